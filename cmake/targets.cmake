@@ -1,0 +1,26 @@
+# Builds every .cc file of the current directory into the library nyala_<name>.
+# The remaining arguments are the libraries that it links.
+function(nyala_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(nyala_${name} STATIC ${sources})
+  target_link_libraries(nyala_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds an executable that needs no shared library other than the C library.
+function(nyala_add_executable name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
+  add_executable(${name} ${argument_SOURCES})
+  target_link_libraries(${name} PRIVATE
+    ${argument_LIBRARIES} "$<LINK_ONLY:nyala_static_dependencies>")
+  target_link_options(${name} PRIVATE -static-libstdc++ -static-libgcc)
+endfunction()
+
+# Builds every .cc file of the current directory into the GoogleTest program <name>_test.
+# The remaining arguments are the libraries that it links.
+function(nyala_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  nyala_add_executable(${name}_test SOURCES ${sources}
+    LIBRARIES ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+endfunction()

@@ -1,0 +1,18 @@
+#include "base/metrics.h"
+
+namespace nyala {
+
+Metric& Metrics::GetMetric(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = metrics_.find(name);
+  return found != metrics_.end() ? found->second : metrics_[std::string(name)];
+}
+
+std::map<std::string, int64_t> Metrics::GetValues() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, int64_t> values;
+  for (const auto& [name, metric] : metrics_) values.emplace(name, metric.value());
+  return values;
+}
+
+}  // namespace nyala

@@ -1,0 +1,39 @@
+// Named counters and gauges of one server or client.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+namespace nyala {
+
+class Metric {
+ public:
+  void Add(int64_t amount = 1) { value_.fetch_add(amount, std::memory_order_relaxed); }
+  void Set(int64_t value) { value_.store(value, std::memory_order_relaxed); }
+  int64_t value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<int64_t> value_ = 0;
+};
+
+// Thread-safe. Names follow Prometheus conventions: a counter ends in "_total", and anything else
+// is a gauge. The simulator reads the counters to show that rare paths ran.
+class Metrics {
+ public:
+  // Creates the metric on first use. The reference stays valid, so a hot path keeps it.
+  Metric& GetMetric(std::string_view name);
+
+  void CountEvent(std::string_view name) { GetMetric(name).Add(); }
+
+  std::map<std::string, int64_t> GetValues() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, Metric, std::less<>> metrics_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,91 @@
+// Hosts all Raft groups of one server: the shared log, peer liveness, elections, read confirmation,
+// membership changes, replica copy and the rejoin check. Masters and tablet servers both use it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "proto/common.pb.h"
+#include "replication/host_options.h"
+#include "replication/hybrid_clock.h"
+#include "replication/replica.h"
+#include "replication/state_machine.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/runtime.h"
+#include "storage/extent_store.h"
+
+namespace nyala::replication {
+
+// Used on the loop only. It registers the methods of proto/replication.proto, and keeps
+// RpcServer::SetIdentity() up to date.
+class Host {
+ public:
+  // Opens or creates the data directory and reads the log, blocking. An empty directory gets a new
+  // server ID. So does one whose log is damaged, after its contents have been moved aside.
+  static absl::StatusOr<std::unique_ptr<Host>> Open(const Runtime& runtime, HostOptions options,
+                                                    rpc::RpcServer& rpc_server,
+                                                    rpc::RpcClient& rpc_client);
+
+  virtual ~Host() = default;
+
+  // Restores the state machines and connects to peers. Called once, before the loop runs. The host
+  // is destroyed before `delegate`, and before whatever the state machines use.
+  virtual absl::Status Start(HostDelegate& delegate) = 0;
+
+  virtual ServerId GetServerId() const = 0;
+  virtual BootId GetBootId() const = 0;
+  virtual ClusterId GetClusterId() const = 0;  // Zero before JoinCluster().
+  virtual HybridClock& GetHybridClock() = 0;
+  virtual storage::ExtentStore& GetExtentStore() = 0;
+
+  // Records the cluster ID, which never changes. The host accepts no peer before this.
+  virtual void JoinCluster(ClusterId cluster_id) = 0;
+
+  // Runs `task` once everything that the host has recorded so far is durable.
+  virtual void RunAfterSync(Task task) = 0;
+
+  // Replicas.
+
+  virtual Replica* FindReplica(TabletId tablet_id) = 0;
+  virtual std::vector<TabletId> ListTablets() const = 0;  // Sorted.
+
+  // Creates one of a new tablet's first replicas from a snapshot without extents. Does nothing if
+  // the replica exists, or was deleted during this boot. The host itself creates later replicas.
+  virtual absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,
+                                     std::string initial_state) = 0;
+
+  // Deletes the replica if the committed `configuration` is newer than the one that added it, and
+  // leaves it out.
+  virtual void DeleteExcludedReplica(TabletId tablet_id,
+                                     const proto::Configuration& configuration) = 0;
+
+  // Deletes the replica of a tablet whose drop is committed and sealed.
+  virtual void DeleteDroppedReplica(TabletId tablet_id) = 0;
+
+  // Addresses. The host stores those of its peers, and learns new ones when they connect.
+
+  virtual void SetServerAddress(ServerId server_id, const std::string& address) = 0;
+  virtual std::string GetServerAddress(ServerId server_id) const = 0;  // Empty if unknown.
+
+  // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
+  // has confirmed its boot history and the role has called AllowActivation().
+
+  // A master calls this at once. A tablet server calls it when a majority of the masters has
+  // confirmed its boot history, or when too few of them can be reached.
+  virtual void AllowActivation() = 0;
+  virtual bool IsActive() const = 0;
+  virtual proto::BootHistory GetBootHistory() const = 0;
+
+  // Acts as a witness for `server_id`. Returns false if a position witnessed earlier is missing
+  // from `history`; otherwise remembers the latest position.
+  virtual bool WitnessServer(ServerId server_id, const proto::BootHistory& history) = 0;
+
+  // A witness has found this server's disk rolled back. Moves the data aside, and restarts the
+  // process as a new server.
+  virtual void RejoinAsNewServer(const std::string& reason) = 0;
+};
+
+}  // namespace nyala::replication

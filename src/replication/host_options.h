@@ -1,0 +1,42 @@
+// Settings of the replication layer.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/units.h"
+
+namespace nyala::replication {
+
+struct HostOptions {
+  std::string data_directory;
+  std::string advertised_address;
+  bool is_master = false;  // A data directory opens only in the role that created it.
+
+  Duration heartbeat_interval = 100ms;
+  // Silence after which a peer is suspect. False suspicions raise it, up to the maximum.
+  Duration suspicion_timeout = 400ms;
+  Duration max_suspicion_timeout = 1500ms;
+  // A log sync that takes longer counts as a hung disk, and the server stops acting as live.
+  Duration disk_stall_timeout = 2s;
+
+  uint64_t log_file_bytes = 16 * kMiB;
+  // The log is kept below this size by checkpoints. A follower that lags by more gets a copy.
+  uint64_t max_log_bytes = 2 * kGiB;
+  // The number of applied entries whose log locations are kept in memory for lagging followers.
+  uint64_t max_retained_entry_count = 2'000'000;
+  // Entry bytes sent to one peer that it has not yet synced.
+  uint64_t peer_window_bytes = 8 * kMiB;
+
+  // Applies separately to the copies that this server sends and to those that it receives.
+  uint64_t copy_bytes_per_second = 200 * kMiB;
+  uint64_t copy_chunk_bytes = 1 * kMiB;
+  uint32_t max_concurrent_copies = 8;
+  // A learner that is unreachable, or whose copy makes no progress, for this long is dropped.
+  Duration learner_timeout = 20s;
+
+  // The rate at which stored extents are read back and verified.
+  uint64_t scrub_bytes_per_second = 2 * kMiB;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,42 @@
+// The server's hybrid logical clock.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "runtime/runtime.h"
+
+namespace nyala::replication {
+
+// Used on the loop only. Never goes back while the server runs.
+class HybridClock {
+ public:
+  explicit HybridClock(const Clock& clock) : clock_(clock) {}
+
+  // At least every timestamp that was issued or observed so far.
+  Timestamp GetTimestamp() { return latest_ = std::max(latest_, GetPhysicalTime()); }
+
+  // Greater than every timestamp that was issued or observed so far.
+  Timestamp IssueTimestamp() { return latest_ = std::max(latest_ + 1, GetPhysicalTime()); }
+
+  // Adopts a timestamp from another server or from the log.
+  void ObserveTimestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
+
+  // Adopts a timestamp from a client, or gives OutOfRange if it is far in the future.
+  absl::Status ObserveClientTimestamp(Timestamp timestamp);
+
+  // Bounds the wall clock by the peers' median, so that one server whose clock jumps forward does
+  // not move the cluster's timestamps. `median_offset` is that median minus the monotonic time.
+  void SetPeerClockOffset(Duration median_offset) { peer_clock_offset_ = median_offset; }
+
+ private:
+  Timestamp GetPhysicalTime() const;
+
+  const Clock& clock_;
+  Timestamp latest_ = 0;
+  std::optional<Duration> peer_clock_offset_;
+};
+
+}  // namespace nyala::replication

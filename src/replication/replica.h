@@ -1,0 +1,76 @@
+// One replica of a Raft group, as its state machine and the role's services see it.
+#pragma once
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "base/shared_buffer.h"
+#include "proto/common.pb.h"
+#include "proto/replication.pb.h"
+#include "replication/state_machine.h"
+
+namespace nyala::replication {
+
+struct Proposal {
+  LogIndex index = 0;
+  Timestamp timestamp = 0;
+};
+
+// Used on the loop only. No method calls the state machine or a callback before it returns. Code
+// outside the state machine looks a replica up again after each asynchronous step.
+class Replica {
+ public:
+  // Gets the index that has been applied, or Unavailable if leadership was lost or the replica is
+  // being deleted.
+  using IndexCallback = absl::AnyInvocable<void(absl::StatusOr<LogIndex>)>;
+
+  virtual ~Replica() = default;
+
+  virtual TabletId GetTabletId() const = 0;
+  virtual StateMachine& GetStateMachine() = 0;
+
+  // Whether this replica leads and has applied an entry of its own term. Every unapplied command in
+  // its log is then one that it proposed in this term.
+  virtual bool IsReadyLeader() const = 0;
+
+  // Zero during an election. This server's own ID shortly before IsReadyLeader() becomes true.
+  virtual ServerId GetLeaderId() const = 0;
+  virtual Term GetTerm() const = 0;
+
+  // Appends a command. It is applied with the returned index and timestamp, unless leadership is
+  // lost first. Gives Unavailable, and appends nothing, unless IsReadyLeader().
+  virtual absl::StatusOr<Proposal> Propose(SharedBuffer payload) = 0;
+
+  // Confirms leadership with a quorum round that starts after this call. When `on_done` succeeds,
+  // the state machine reflects every command that was committed before this call.
+  virtual void ConfirmRead(IndexCallback on_done) = 0;
+
+  // Like ConfirmRead(). On success, also every command that will ever commit with a timestamp of at
+  // most `timestamp` is at or below the reported index. The caller has checked `timestamp` with
+  // HybridClock::ObserveClientTimestamp().
+  virtual void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) = 0;
+
+  // Works on followers too. The caller applies its own timeout.
+  virtual void WaitUntilApplied(LogIndex index, IndexCallback on_done) = 0;
+
+  // Takes a snapshot soon and records it in the log, which releases the previous snapshot's
+  // extents. A state machine calls this to flush, and after a compaction.
+  virtual void RequestCheckpoint() = 0;
+
+  // The state machine's stored data is damaged. The replica gives up leadership, is never the
+  // source of a copy, and is restored from another replica.
+  virtual void ReportCorruption(const absl::Status& cause) = 0;
+
+  // See ReplaceReplicaRequest. Gives Unavailable unless IsReadyLeader(), and FailedPrecondition if
+  // the replacement is stale or unsafe.
+  virtual absl::Status ReplaceReplica(
+      const proto::ReplaceReplicaRequest::Replacement& replacement) = 0;
+
+  // Fills the fields that a heartbeat reports.
+  virtual proto::ReplicaStatus GetStatus() const = 0;
+
+  // NOT_LEADER, with this replica's location hint.
+  virtual proto::TabletError MakeNotLeaderError() const = 0;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,80 @@
+// What a role (tablet server or master) implements in order to be replicated. Every method is
+// called on the loop.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "base/shared_buffer.h"
+#include "storage/extent_store.h"
+
+namespace nyala::replication {
+
+class Replica;
+
+// A state machine's whole state. A copy moves the extents to other files, so `state` refers to them
+// only by their index in `extents`.
+struct Snapshot {
+  std::string state;
+  std::vector<storage::ExtentRef> extents;
+};
+
+struct CommittedCommand {
+  LogIndex index = 0;
+  Term term;
+  Timestamp timestamp = 0;  // Rises strictly in log order.
+  SharedBuffer payload;     // Often a slice of a large frame: copy what is kept.
+};
+
+// The host destroys a state machine when its replica is deleted, and replaces it when a copy is
+// installed; neither happens inside a call from the state machine. Callbacks that it passed to its
+// Replica are then called with an error first.
+class StateMachine {
+ public:
+  using SnapshotCallback = absl::AnyInvocable<void(Snapshot)>;
+
+  virtual ~StateMachine() = default;
+
+  // Applies the next command, deterministically and without blocking. After a restart, the commands
+  // since the last snapshot are applied again.
+  virtual void Apply(const CommittedCommand& command) = 0;
+
+  // Replica::IsReadyLeader() or Replica::GetLeaderId() has changed. Once IsReadyLeader() is false,
+  // the outcome of the proposals that have not been applied is unknown. The host reports every loss
+  // of leadership, before it applies another leader's command.
+  virtual void OnLeadershipChanged() = 0;
+
+  // Captures the effect of exactly the commands applied before this call, and calls `on_done`
+  // (possibly inside this call) once the extents are durable. At most one runs at a time. The host
+  // requests many snapshots in one loop iteration, so that they can share a file.
+  virtual void CreateSnapshot(SnapshotCallback on_done) = 0;
+};
+
+class HostDelegate {
+ public:
+  virtual ~HostDelegate() = default;
+
+  // Restores a state machine without reading extents. `replica` outlives it, and must not be called
+  // before this method returns.
+  virtual absl::StatusOr<std::unique_ptr<StateMachine>> CreateStateMachine(Replica& replica,
+                                                                           Snapshot snapshot) = 0;
+
+  // The replica was created or deleted, or its leadership or committed configuration changed.
+  virtual void OnReplicaChanged(TabletId tablet_id) = 0;
+
+  // State that all of the server's state machines share, such as writers' watermarks. The host
+  // stores or ships the result of a call made after CreateSnapshot() along with every snapshot, and
+  // merges it before that snapshot is restored. Merging must be idempotent and commutative.
+  virtual std::string EncodeSharedState() { return {}; }
+  virtual absl::Status MergeSharedState(std::string_view /*state*/) { return absl::OkStatus(); }
+
+  // While true, the host slows down the leaders that replicate to this server.
+  virtual bool IsOverMemoryLimit() const { return false; }
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,87 @@
+// Sends requests.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "base/shared_buffer.h"
+#include "proto/method.pb.h"
+#include "runtime/runtime.h"
+
+namespace nyala::rpc {
+
+// Each lane to an address has its own connection, so bulk data never delays a small request.
+enum class Lane { kInteractive, kBulk };
+
+struct CallOptions {
+  std::string address;
+  ClusterId cluster_id;  // Zero matches any cluster.
+  ServerId server_id;    // Zero matches any server.
+  Duration timeout = 10s;
+  Lane lane = Lane::kInteractive;
+};
+
+template <typename Response>
+struct Reply {
+  Response message;
+  SharedBuffer attachment;
+  bool is_last = true;
+};
+
+struct RpcClientOptions {
+  // A connection with calls in progress is pinged when it has been silent for `ping_interval`.
+  // After `silence_timeout` the server is suspect, and those calls fail. Silence counts only while
+  // this process runs.
+  Duration ping_interval = 100ms;
+  Duration silence_timeout = 400ms;
+  Duration idle_connection_timeout = 60s;
+};
+
+// Used on the loop only. The requests of one loop iteration to one connection share a write.
+// Nothing is retried here. Destroying the client drops the callbacks of calls in progress.
+class RpcClient {
+ public:
+  static std::unique_ptr<RpcClient> Create(const Runtime& runtime, RpcClientOptions options = {});
+
+  virtual ~RpcClient() = default;
+
+  // `on_reply` takes absl::StatusOr<Reply<Response>>. It runs once per response, never inside this
+  // call, and for the last time with `is_last` or an error. Unavailable (refused, reset, silent or
+  // another server) and DeadlineExceeded leave open whether the request was executed.
+  template <typename Response, typename OnReply>
+  void Call(const CallOptions& options, proto::Method method,
+            const google::protobuf::MessageLite& request, std::vector<SharedBuffer> attachment,
+            OnReply on_reply) {
+    CallRaw(options, method, request, std::move(attachment),
+            [on_reply = std::move(on_reply)](absl::StatusOr<Reply<std::string_view>> raw) mutable {
+              using Result = absl::StatusOr<Reply<Response>>;
+              if (!raw.ok()) {
+                on_reply(Result(std::move(raw).status()));
+                return false;
+              }
+              Reply<Response> reply{{}, std::move(raw->attachment), raw->is_last};
+              const bool is_valid = reply.message.ParseFromArray(
+                  raw->message.data(), static_cast<int>(raw->message.size()));
+              on_reply(is_valid ? Result(std::move(reply))
+                                : Result(absl::UnavailableError("malformed response")));
+              return is_valid;
+            });
+  }
+
+ protected:
+  // Returns whether the call may continue.
+  using RawCallback = absl::AnyInvocable<bool(absl::StatusOr<Reply<std::string_view>>)>;
+
+ private:
+  virtual void CallRaw(const CallOptions& options, proto::Method method,
+                       const google::protobuf::MessageLite& request,
+                       std::vector<SharedBuffer> attachment, RawCallback on_reply) = 0;
+};
+
+}  // namespace nyala::rpc

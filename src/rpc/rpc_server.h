@@ -1,0 +1,79 @@
+// Serves requests.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "proto/method.pb.h"
+#include "rpc/frame_connection.h"
+#include "runtime/runtime.h"
+
+namespace nyala::rpc {
+
+// One incoming call, used on the loop. Responses are dropped if the connection has closed. The
+// responses of one loop iteration to one connection share a write. Destroying a call before its
+// final response answers Unavailable.
+class ServerCall {
+ public:
+  virtual ~ServerCall() = default;
+
+  virtual const SharedBuffer& attachment() const = 0;
+
+  // When the caller stops waiting, by this server's clock.
+  virtual MonotonicTime deadline() const = 0;
+
+  virtual void RespondPartially(const google::protobuf::MessageLite& response,
+                                std::vector<SharedBuffer> attachment = {}) = 0;
+  virtual void Respond(const google::protobuf::MessageLite& response,
+                       std::vector<SharedBuffer> attachment = {}) = 0;
+  virtual void RespondWithError(const absl::Status& status) = 0;
+};
+
+using ServerCallPtr = std::unique_ptr<ServerCall>;
+
+// Used on the loop only. Answers pings itself.
+class RpcServer {
+ public:
+  using RawHandler = absl::AnyInvocable<void(std::string_view request, ServerCallPtr)>;
+  using PeerHandler =
+      absl::AnyInvocable<void(std::unique_ptr<FrameConnection>, SharedBuffer hello)>;
+
+  static absl::StatusOr<std::unique_ptr<RpcServer>> Listen(const Runtime& runtime,
+                                                           const std::string& address);
+
+  virtual ~RpcServer() = default;
+
+  virtual std::string GetAddress() const = 0;
+
+  // From now on, a request that names another cluster gets PermissionDenied, and one that names
+  // another server gets Unavailable. A zero ID in a request matches anything.
+  virtual void SetIdentity(ClusterId cluster_id, ServerId server_id) = 0;
+
+  // `handler` is called as handler(Request, ServerCallPtr).
+  template <typename Request, typename Handler>
+  void RegisterMethod(proto::Method method, Handler handler) {
+    RegisterRawMethod(
+        method, [handler = std::move(handler)](std::string_view bytes, ServerCallPtr call) mutable {
+          Request request;
+          if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+            handler(std::move(request), std::move(call));
+          } else {
+            call->RespondWithError(absl::InvalidArgumentError("malformed request"));
+          }
+        });
+  }
+
+  // Takes over each connection whose first frame is kPeerHello.
+  virtual void SetPeerHandler(PeerHandler handler) = 0;
+
+ private:
+  virtual void RegisterRawMethod(proto::Method method, RawHandler handler) = 0;
+};
+
+}  // namespace nyala::rpc

@@ -1,0 +1,86 @@
+// The event loop, its timers and its worker threads.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "absl/functional/any_invocable.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace nyala {
+
+using Task = absl::AnyInvocable<void()>;
+using TimerId = StrongInteger<struct TimerIdTag>;
+
+// Each queue has its own threads, so work in one never waits for work in another.
+enum class WorkQueue {
+  kLog,         // Log writes and syncs. One thread, in submission order.
+  kRead,        // Short reads that a request or a follower waits for.
+  kScan,        // Scans, at a lower CPU priority than the loop.
+  kBackground,  // Flushes, compactions, copies and deletions, at a lower CPU priority.
+};
+
+// Only Post() is thread-safe; the other methods are called on the loop.
+//
+// An executor is stopped before the components that use it are destroyed. Stopping waits for the
+// work that is running, and no task or callback runs afterwards, so long-lived components may
+// capture `this`.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Runs `task` on the loop, in submission order, and never inside this call.
+  virtual void Post(Task task) = 0;
+
+  // Runs `task` after the loop has polled its sockets once more and has handled what was ready.
+  // This is the batching point: work is queued as it arrives, and one such task sends or syncs it.
+  virtual void RunAfterIo(Task task) = 0;
+
+  virtual TimerId ScheduleTimer(MonotonicTime deadline, Task task) = 0;
+
+  // The task will not run after this call. Does nothing if it has already run.
+  virtual void CancelTimer(TimerId timer_id) = 0;
+
+  // Runs `work` on a thread of `queue`, then `on_done` (which may be null) on the loop. Both are
+  // destroyed on the loop. `work` may block on the file system, but never on other work.
+  virtual void RunOnWorker(WorkQueue queue, Task work, Task on_done) = 0;
+};
+
+// Runs `work` on a worker thread, and passes its result to `on_done` on the loop.
+template <typename Work, typename OnDone>
+void ComputeOnWorker(Executor& executor, WorkQueue queue, Work work, OnDone on_done) {
+  auto result = std::make_unique<std::optional<decltype(work())>>();
+  Task compute = [work = std::move(work), target = result.get()]() mutable {
+    target->emplace(work());
+  };
+  executor.RunOnWorker(queue, std::move(compute),
+                       [on_done = std::move(on_done), result = std::move(result)]() mutable {
+                         on_done(std::move(**result));
+                       });
+}
+
+// A restartable timer that is cancelled by its destructor.
+class Timer {
+ public:
+  explicit Timer(Executor& executor) : executor_(executor) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Cancel(); }
+
+  // Replaces the pending task, if there is one.
+  void Start(MonotonicTime deadline, Task task);
+  void Cancel();
+
+  bool is_pending() const { return static_cast<bool>(timer_id_); }
+  MonotonicTime deadline() const { return deadline_; }
+
+ private:
+  Executor& executor_;
+  TimerId timer_id_;
+  MonotonicTime deadline_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,63 @@
+// The file system interface.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "absl/status/statusor.h"
+
+namespace nyala {
+
+// All methods of File and FileSystem block and are thread-safe. They are called on worker threads,
+// or at start-up before the loop runs. A full disk gives ResourceExhausted, and a missing file
+// NotFound.
+//
+// After a power loss, any subset of the 512-byte sectors written since the file's last Sync() may
+// be lost, and so may any creation, rename or removal since the last SyncDirectory().
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills all of `target`. Gives OutOfRange if the file ends first.
+  virtual absl::Status Read(uint64_t offset, std::span<char> target) = 0;
+
+  // Writes the concatenation of `pieces`.
+  virtual absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) = 0;
+
+  // Makes the data and size durable. After a failure, the state of the unsynced data is unknown
+  // even if a later call succeeds.
+  virtual absl::Status Sync() = 0;
+
+  virtual absl::StatusOr<uint64_t> GetSize() = 0;
+};
+
+enum class OpenMode { kReadOnly, kReadWrite, kCreateNew };
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path,
+                                                         OpenMode mode) = 0;
+
+  // Creates `path` and its missing parents, durably.
+  virtual absl::Status CreateDirectories(const std::string& path) = 0;
+
+  // Returns the sorted names of the files and directories in `path`.
+  virtual absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) = 0;
+
+  // Renames a file or a directory atomically.
+  virtual absl::Status Rename(const std::string& old_path, const std::string& new_path) = 0;
+
+  // Removes a file, or a directory with its contents. Open files stay readable.
+  virtual absl::Status Remove(const std::string& path) = 0;
+
+  virtual absl::Status SyncDirectory(const std::string& path) = 0;
+};
+
+}  // namespace nyala

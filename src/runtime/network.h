@@ -1,0 +1,75 @@
+// The network interface: reliable, ordered byte streams.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/status.h"
+#include "absl/status/statusor.h"
+#include "base/shared_buffer.h"
+
+namespace nyala {
+
+// Receives a stream's events on the loop, never inside a call to the stream. Any method except
+// GetReadBuffer() may destroy the stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // Returns non-empty space for the next bytes. Called only when bytes may be available.
+  virtual std::span<char> GetReadBuffer() = 0;
+
+  // `byte_count` bytes were stored at the start of the last read buffer.
+  virtual void OnBytesRead(size_t byte_count) = 0;
+
+  // The write queue, which could not be written at once, has become empty.
+  virtual void OnWriteQueueEmpty() = 0;
+
+  // The last event. IsConnectionRefused(status) tells whether nothing listens at the address.
+  virtual void OnClosed(absl::Status status) = 0;
+};
+
+inline bool IsConnectionRefused(const absl::Status& status) { return absl::IsNotFound(status); }
+
+// Used on the loop only. The destructor closes the connection, drops the write queue and
+// suppresses all further events.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Starts delivering events. `handler` must outlive the stream.
+  virtual void Start(StreamHandler& handler) = 0;
+
+  // Writes what the socket takes at once, and queues the rest. Allowed while still connecting.
+  virtual void Write(std::vector<SharedBuffer> buffers) = 0;
+
+  virtual size_t GetQueuedWriteBytes() const = 0;
+};
+
+// The destructor stops listening.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // HOST:PORT, with the actual port if port 0 was requested.
+  virtual std::string GetAddress() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                           AcceptCallback on_accept) = 0;
+
+  // Returns at once. A failure to resolve or connect to `address` (HOST:PORT) arrives through
+  // StreamHandler::OnClosed(). There is no connect timeout.
+  virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+};
+
+}  // namespace nyala

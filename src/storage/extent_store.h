@@ -1,0 +1,78 @@
+// Immutable byte ranges (extents), packed into files so that many tablets share one file and one
+// sync. A replica's durable data is a list of extents, which replication records and copies without
+// interpreting them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "runtime/runtime.h"
+
+namespace nyala::storage {
+
+struct ExtentLocation {
+  uint64_t file_id = 0;  // Never reused.
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;  // ComputeChecksum() of the whole extent, taken when it was written.
+};
+
+// Thread-safe. A file is removed, in the background, once no Extent in it is referenced.
+class Extent {
+ public:
+  virtual ~Extent() = default;
+
+  virtual const ExtentLocation& location() const = 0;
+
+  // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum.
+  virtual absl::Status Read(uint64_t offset, std::span<char> target) const = 0;
+};
+
+using ExtentRef = std::shared_ptr<const Extent>;
+
+// Writes one file of consecutive extents. Its methods block; any one thread may use it at a time.
+// If it is destroyed before Finish() succeeds, the file is removed.
+class ExtentFileWriter {
+ public:
+  virtual ~ExtentFileWriter() = default;
+
+  // Appends to the current extent.
+  virtual absl::Status Append(std::string_view bytes) = 0;
+
+  // Ends the current extent, and starts the next.
+  virtual ExtentLocation EndExtent() = 0;
+
+  // Makes the file durable, and returns the ended extents in order.
+  virtual absl::StatusOr<std::vector<ExtentRef>> Finish() = 0;
+};
+
+// Thread-safe. The number of open descriptors is bounded, whatever the number of files. Destroying
+// the store, or an Extent after the executor has stopped, removes no file.
+class ExtentStore {
+ public:
+  // Creates `directory` if it is missing. Blocks.
+  static absl::StatusOr<std::unique_ptr<ExtentStore>> Open(const Runtime& runtime,
+                                                           std::string directory);
+
+  virtual ~ExtentStore() = default;
+
+  // Does not block: the writer creates its file on first use.
+  virtual std::unique_ptr<ExtentFileWriter> CreateFileWriter() = 0;
+
+  // References an extent that was written before this start. Gives DataLoss if its file is missing
+  // or too short. Only allowed before FinishRecovery().
+  virtual absl::StatusOr<ExtentRef> RecoverExtent(const ExtentLocation& location) = 0;
+
+  // Removes the files in which no extent is referenced. No file is removed before this call.
+  virtual void FinishRecovery() = 0;
+
+  // Whether so little of the file of `extent` is still referenced that it should be rewritten.
+  virtual bool IsInSparseFile(const Extent& extent) const = 0;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,80 @@
+// The log that all replicas of a server share. It stores opaque records with group commit.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "base/shared_buffer.h"
+#include "runtime/runtime.h"
+
+namespace nyala::wal {
+
+// A position in the log. Offsets rise in append order, across files and restarts, and are never
+// zero. The offsets of records that a crash lost may be used again.
+using LogOffset = uint64_t;
+
+struct RecordLocation {
+  LogOffset offset = 0;
+  uint32_t size = 0;  // Of the record's contents.
+};
+
+struct LogOptions {
+  std::string directory;
+  // The size at which the log continues in the next file. A record may be larger than a file.
+  uint64_t file_bytes = 16 * kMiB;
+};
+
+// Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported
+// as synced afterwards.
+class WriteAheadLog {
+ public:
+  using RecordVisitor = absl::FunctionRef<absl::Status(RecordLocation, std::string_view record)>;
+  using ReadCallback = absl::AnyInvocable<void(absl::StatusOr<std::vector<SharedBuffer>>)>;
+
+  // Creates or replays the log, blocking. `visit_record` gets a gap-free sequence of records in
+  // append order: it includes every record that was synced and not released, and it may start with
+  // released records and end with unsynced ones. All of them are durable when Open() returns.
+  // Gives DataLoss if a record that is known to have been synced is damaged or missing, and
+  // FailedPrecondition for an unknown format version. `on_synced` runs whenever GetSyncedOffset()
+  // has risen.
+  static absl::StatusOr<std::unique_ptr<WriteAheadLog>> Open(const Runtime& runtime,
+                                                             LogOptions options,
+                                                             RecordVisitor visit_record,
+                                                             Task on_synced);
+
+  virtual ~WriteAheadLog() = default;
+
+  // Buffers one record, the concatenation of `pieces`, which must not be empty.
+  virtual RecordLocation Append(std::initializer_list<std::string_view> pieces) = 0;
+
+  // Makes everything appended so far durable. If a sync is running, the next one starts as soon as
+  // it ends and includes the records appended in the meantime.
+  virtual void RequestSync() = 0;
+
+  // Greater than the offset of every appended record, and at most that of the next one. The records
+  // appended so far are durable once GetSyncedOffset() reaches this value.
+  virtual LogOffset GetAppendedOffset() const = 0;
+  virtual LogOffset GetSyncedOffset() const = 0;
+
+  // The offset at which the oldest retained file starts.
+  virtual LogOffset GetStartOffset() const = 0;
+
+  // How long the running sync has taken so far, or zero. Detects a hung disk.
+  virtual Duration GetSyncDuration() const = 0;
+
+  // Reads records on a worker thread, and verifies their checksums. Waits for records that are not
+  // yet synced. A later ReleaseBefore() does not affect the read.
+  virtual void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) = 0;
+
+  // Allows the files that hold only records before `offset` to be recycled or removed.
+  virtual void ReleaseBefore(LogOffset offset) = 0;
+};
+
+}  // namespace nyala::wal

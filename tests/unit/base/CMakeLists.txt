@@ -1,0 +1,1 @@
+nyala_add_test(base nyala_base)
