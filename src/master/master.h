@@ -1,0 +1,32 @@
+// The master role: owns the catalog, runs DDL, serves locations and keeps tablets replicated.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "master/master_options.h"
+#include "replication/host.h"
+#include "runtime/runtime.h"
+
+namespace nyala::master {
+
+// Used on the loop only. The executor is stopped before a master is destroyed.
+class Master {
+ public:
+  // Opens the data directory and starts listening. Called before the loop runs, and may block.
+  static absl::StatusOr<std::unique_ptr<Master>> Start(const Runtime& runtime,
+                                                       MasterOptions options);
+
+  virtual ~Master() = default;
+
+  // The listening address, with the actual port.
+  virtual std::string GetAddress() const = 0;
+
+  virtual replication::Host& GetHost() = 0;
+
+  // The status page, a complete HTML document without outside assets.
+  virtual std::string RenderStatusPage() = 0;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,49 @@
+// Settings of a master.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "replication/host_options.h"
+
+namespace nyala::master {
+
+struct MasterOptions {
+  replication::HostOptions host;  // Master::Start() sets `is_master`.
+  std::string listen_address;
+  // Where a master with an empty disk looks for its cluster. May include its own address.
+  std::vector<std::string> master_addresses;
+
+  // Silence after which a tablet server's replicas are replaced.
+  Duration repair_delay = 30s;
+  // Silence after which a tablet server gets no new replica and is reported as not live.
+  Duration liveness_timeout = 3s;
+  // The period of the background work. Reports and commits also start it at once.
+  Duration tick_interval = 100ms;
+  // The time after which a command to a tablet server is sent again if no report shows its effect.
+  Duration command_retry_interval = 1s;
+  Duration rpc_timeout = 5s;
+  // The time for which a new tablet may have no leader before it is placed on other servers.
+  Duration creation_timeout = 5s;
+
+  // Placement prefers servers that already share tablets once a server has this many peers.
+  // 0 places replicas without that bound; see journal/placement.md.
+  uint32_t max_peer_count = 32;
+
+  // Balancing starts when no server has joined, returned or gone silent for this long.
+  Duration leader_balance_delay = 3s;
+  Duration replica_balance_delay = 10s;
+  Duration balance_interval = 1s;
+  // The number of replicas that rebalancing or a drain moves to or from one server at a time.
+  uint32_t max_moves_per_server = 64;
+
+  uint64_t max_tablet_count = 2'000'000;
+  // The number of tablets in one command, catalog write, response or step of background work.
+  uint32_t batch_tablet_count = 4096;
+  // The number of finished DDL requests whose outcome is kept for retries.
+  uint32_t max_request_record_count = 10'000;
+};
+
+}  // namespace nyala::master
