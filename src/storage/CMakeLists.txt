@@ -1,0 +1,1 @@
+nyala_add_library(storage nyala_base nyala_runtime)

@@ -1,0 +1,313 @@
+#include "storage/extent_store.h"
+
+#include <algorithm>
+#include <atomic>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/strip.h"
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace nyala::storage {
+namespace {
+
+constexpr size_t kMaxOpenFiles = 64;
+constexpr size_t kWriteBufferBytes = 256 * kKiB;
+constexpr absl::string_view kFileSuffix = ".extents";
+
+// The state that files share with the store, which they may outlive.
+class Directory : public std::enable_shared_from_this<Directory> {
+ public:
+  Directory(const Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
+
+  FileSystem& file_system() const { return runtime_.file_system; }
+  const std::string& path() const { return path_; }
+
+  std::string GetFilePath(uint64_t file_id) const {
+    return absl::StrFormat("%s/%016x%s", path_, file_id, kFileSuffix);
+  }
+
+  absl::StatusOr<std::shared_ptr<File>> OpenForReading(uint64_t file_id) {
+    {
+      const std::lock_guard lock(mutex_);
+      const auto found = std::ranges::find(open_files_, file_id, &OpenFile::file_id);
+      if (found != open_files_.end()) {
+        open_files_.splice(open_files_.begin(), open_files_, found);
+        return found->file;
+      }
+    }
+    NYALA_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
+                           file_system().OpenFile(GetFilePath(file_id), OpenMode::kReadOnly));
+    std::shared_ptr<File> evicted;  // Closed after the mutex is released.
+    const std::lock_guard lock(mutex_);
+    open_files_.push_front({file_id, file});
+    if (open_files_.size() > kMaxOpenFiles) {
+      evicted = std::move(open_files_.back().file);
+      open_files_.pop_back();
+    }
+    return file;
+  }
+
+  // Called on any thread, when nothing refers to the file any more.
+  void ReleaseFile(uint64_t file_id) {
+    {
+      const std::lock_guard lock(mutex_);
+      released_file_ids_.push_back(file_id);
+    }
+    ScheduleRemoval();
+  }
+
+  void SetRemovalEnabled(bool is_enabled) {
+    {
+      const std::lock_guard lock(mutex_);
+      is_removal_enabled_ = is_enabled;
+    }
+    ScheduleRemoval();
+  }
+
+ private:
+  struct OpenFile {
+    uint64_t file_id;
+    std::shared_ptr<File> file;
+  };
+
+  void ScheduleRemoval() {
+    {
+      const std::lock_guard lock(mutex_);
+      if (!is_removal_enabled_ || is_removal_scheduled_ || released_file_ids_.empty()) return;
+      is_removal_scheduled_ = true;
+    }
+    runtime_.executor.Post([self = shared_from_this()] {
+      self->runtime_.executor.RunOnWorker(
+          WorkQueue::kBackground, [self] { self->RemoveReleasedFiles(); }, nullptr);
+    });
+  }
+
+  // The removals need no sync: a file that reappears is unreferenced at the next start.
+  void RemoveReleasedFiles() {
+    std::vector<uint64_t> file_ids;
+    std::list<OpenFile> closed_files;
+    {
+      const std::lock_guard lock(mutex_);
+      is_removal_scheduled_ = false;
+      if (!is_removal_enabled_) return;
+      file_ids.swap(released_file_ids_);
+      std::ranges::sort(file_ids);
+      for (auto next = open_files_.begin(); next != open_files_.end();) {
+        const auto current = next++;
+        if (std::ranges::binary_search(file_ids, current->file_id)) {
+          closed_files.splice(closed_files.end(), open_files_, current);
+        }
+      }
+    }
+    for (const uint64_t file_id : file_ids) {
+      const absl::Status status = file_system().Remove(GetFilePath(file_id));
+      if (!status.ok() && !absl::IsNotFound(status)) {
+        runtime_.logger.LogWarning("Cannot remove %s before the next start: %s",
+                                   GetFilePath(file_id), status.ToString());
+      }
+    }
+  }
+
+  const Runtime runtime_;
+  const std::string path_;
+  std::mutex mutex_;
+  std::list<OpenFile> open_files_;  // Most recently used first.
+  std::vector<uint64_t> released_file_ids_;
+  bool is_removal_enabled_ = false;
+  bool is_removal_scheduled_ = false;
+};
+
+// Owned by the file's extents, and by its writer.
+struct PackedFile {
+  PackedFile(std::shared_ptr<Directory> parent, uint64_t id)
+      : directory(std::move(parent)), file_id(id) {}
+  ~PackedFile() { directory->ReleaseFile(file_id); }
+
+  const std::shared_ptr<Directory> directory;
+  const uint64_t file_id;
+  std::optional<uint64_t> size;  // Set before the first extent is created.
+  std::atomic<uint64_t> referenced_bytes = 0;
+};
+
+class PackedExtent final : public Extent {
+ public:
+  PackedExtent(std::shared_ptr<PackedFile> file, const ExtentLocation& location)
+      : file_(std::move(file)), location_(location) {
+    file_->referenced_bytes += location_.size;
+  }
+  ~PackedExtent() override { file_->referenced_bytes -= location_.size; }
+
+  const ExtentLocation& location() const override { return location_; }
+
+  absl::Status Read(uint64_t offset, std::span<char> target) const override {
+    if (offset > location_.size || target.size() > location_.size - offset) {
+      return absl::OutOfRangeError(
+          absl::StrFormat("Read of %d bytes at offset %d exceeds extent size %d", target.size(),
+                          offset, location_.size));
+    }
+    const auto file = file_->directory->OpenForReading(location_.file_id);
+    absl::Status status =
+        file.ok() ? (*file)->Read(location_.offset + offset, target) : file.status();
+    if (absl::IsNotFound(status) || absl::IsOutOfRange(status)) {
+      return absl::DataLossError(absl::StrCat(file_->directory->GetFilePath(location_.file_id),
+                                              " is missing or truncated: ", status.message()));
+    }
+    return status;
+  }
+
+  bool IsInSparseFile() const { return file_->referenced_bytes * 2 < file_->size.value_or(0); }
+
+ private:
+  const std::shared_ptr<PackedFile> file_;
+  const ExtentLocation location_;
+};
+
+class PackedFileWriter final : public ExtentFileWriter {
+ public:
+  PackedFileWriter(std::shared_ptr<Directory> directory, uint64_t file_id)
+      : directory_(std::move(directory)), file_id_(file_id) {}
+
+  absl::Status Append(std::string_view bytes) override {
+    NYALA_RETURN_IF_ERROR(status_);
+    checksum_.Append(bytes);
+    appended_bytes_ += bytes.size();
+    if (buffer_.size() + bytes.size() < kWriteBufferBytes) {
+      buffer_.append(bytes);
+      return absl::OkStatus();
+    }
+    return status_ = WriteBuffer(bytes);
+  }
+
+  ExtentLocation EndExtent() override {
+    const uint64_t offset =
+        locations_.empty() ? 0 : locations_.back().offset + locations_.back().size;
+    locations_.push_back({file_id_, offset, appended_bytes_ - offset, checksum_.GetChecksum()});
+    checksum_ = ChecksumBuilder();
+    return locations_.back();
+  }
+
+  absl::StatusOr<std::vector<ExtentRef>> Finish() override {
+    NYALA_RETURN_IF_ERROR(status_);
+    status_ = absl::FailedPreconditionError("Finish() was already called on this extent file");
+    std::vector<ExtentRef> extents;
+    if (locations_.empty()) return extents;
+    NYALA_RETURN_IF_ERROR(WriteBuffer({}));
+    NYALA_RETURN_IF_ERROR(file_->Sync());
+    file_.reset();
+    NYALA_RETURN_IF_ERROR(directory_->file_system().SyncDirectory(directory_->path()));
+    packed_file_->size = written_bytes_;
+    extents.reserve(locations_.size());
+    for (const ExtentLocation& location : locations_) {
+      extents.push_back(std::make_shared<PackedExtent>(packed_file_, location));
+    }
+    packed_file_.reset();
+    return extents;
+  }
+
+ private:
+  // Writes the buffer, followed by `suffix`.
+  absl::Status WriteBuffer(std::string_view suffix) {
+    if (!file_) {
+      NYALA_ASSIGN_OR_RETURN(file_, directory_->file_system().OpenFile(
+                                        directory_->GetFilePath(file_id_), OpenMode::kCreateNew));
+      packed_file_ = std::make_shared<PackedFile>(directory_, file_id_);
+    }
+    if (buffer_.empty() && suffix.empty()) return absl::OkStatus();
+    const std::string_view pieces[] = {buffer_, suffix};
+    NYALA_RETURN_IF_ERROR(file_->Write(written_bytes_, pieces));
+    written_bytes_ += buffer_.size() + suffix.size();
+    buffer_.clear();
+    return absl::OkStatus();
+  }
+
+  const std::shared_ptr<Directory> directory_;
+  const uint64_t file_id_;
+  std::shared_ptr<PackedFile> packed_file_;
+  std::unique_ptr<File> file_;
+  absl::Status status_;  // The first error is permanent.
+  std::string buffer_;
+  uint64_t appended_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  ChecksumBuilder checksum_;
+  std::vector<ExtentLocation> locations_;
+};
+
+class PackedExtentStore final : public ExtentStore {
+ public:
+  // Each start numbers its files from a random 62-bit value, so no counter has to be durable.
+  PackedExtentStore(const Runtime& runtime, std::string path)
+      : directory_(std::make_shared<Directory>(runtime, std::move(path))),
+        next_file_id_((runtime.random.GenerateUint64() >> 2) + 1) {}
+  ~PackedExtentStore() override { directory_->SetRemovalEnabled(false); }
+
+  absl::Status ListFiles() {
+    FileSystem& file_system = directory_->file_system();
+    NYALA_RETURN_IF_ERROR(file_system.CreateDirectories(directory_->path()));
+    NYALA_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory_->path()));
+    for (absl::string_view name : names) {
+      uint64_t file_id = 0;
+      if (absl::ConsumeSuffix(&name, kFileSuffix) && absl::SimpleHexAtoi(name, &file_id) &&
+          !listed_files_.contains(file_id)) {
+        listed_files_[file_id] = std::make_shared<PackedFile>(directory_, file_id);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  std::unique_ptr<ExtentFileWriter> CreateFileWriter() override {
+    return std::make_unique<PackedFileWriter>(directory_, next_file_id_++);
+  }
+
+  absl::StatusOr<ExtentRef> RecoverExtent(const ExtentLocation& location) override {
+    const std::lock_guard lock(mutex_);
+    const auto found = listed_files_.find(location.file_id);
+    if (found == listed_files_.end()) {
+      return absl::DataLossError(directory_->GetFilePath(location.file_id) + " is missing");
+    }
+    std::optional<uint64_t>& size = found->second->size;
+    if (!size) {
+      NYALA_ASSIGN_OR_RETURN(const auto file, directory_->OpenForReading(location.file_id));
+      NYALA_ASSIGN_OR_RETURN(size, file->GetSize());
+    }
+    if (location.offset > *size || location.size > *size - location.offset) {
+      return absl::DataLossError(absl::StrFormat(
+          "%s has %d bytes, too few for an extent of %d bytes at offset %d",
+          directory_->GetFilePath(location.file_id), *size, location.size, location.offset));
+    }
+    return std::make_shared<PackedExtent>(found->second, location);
+  }
+
+  void FinishRecovery() override {
+    const std::lock_guard lock(mutex_);
+    listed_files_.clear();
+    directory_->SetRemovalEnabled(true);
+  }
+
+  bool IsInSparseFile(const Extent& extent) const override {
+    return static_cast<const PackedExtent&>(extent).IsInSparseFile();
+  }
+
+ private:
+  const std::shared_ptr<Directory> directory_;
+  std::atomic<uint64_t> next_file_id_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::shared_ptr<PackedFile>> listed_files_;  // Until FinishRecovery().
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ExtentStore>> ExtentStore::Open(const Runtime& runtime,
+                                                               std::string directory) {
+  auto store = std::make_unique<PackedExtentStore>(runtime, std::move(directory));
+  NYALA_RETURN_IF_ERROR(store->ListFiles());
+  return store;
+}
+
+}  // namespace nyala::storage
