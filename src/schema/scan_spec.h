@@ -1,0 +1,34 @@
+// What a scan returns: a projection and a conjunction of predicates, by column ID.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "schema/predicate.h"
+
+namespace nyala::schema {
+
+struct ScanSpec {
+  std::vector<ColumnId> projection;  // In output order. Empty only counts the rows.
+  std::vector<Predicate> predicates;
+
+  std::string Encode() const;
+  static absl::StatusOr<ScanSpec> Decode(std::string_view bytes);
+
+  // Checks that every column exists in `schema`, and that the operands fit. The methods below
+  // require it.
+  absl::Status Validate(const Schema& schema) const;
+
+  std::vector<TypeKind> GetProjectedTypes(const Schema& schema) const;
+
+  // Holds the primary key of every matching row. The predicates must still be applied.
+  KeyRange DerivePrimaryKeyRange(const Schema& schema) const {
+    return DeriveKeyRange(schema, schema.key_column_indexes(), predicates);
+  }
+
+  friend bool operator==(const ScanSpec&, const ScanSpec&) = default;
+};
+
+}  // namespace nyala::schema

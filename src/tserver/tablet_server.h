@@ -1,0 +1,27 @@
+// The tablet server role: serves proto/tserver.proto on top of a replication::Host.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "replication/host.h"
+#include "runtime/runtime.h"
+#include "tserver/tablet_server_options.h"
+
+namespace nyala::tserver {
+
+// Used on the loop only. The executor is stopped before the server is destroyed.
+class TabletServer {
+ public:
+  // Opens the data directory and starts to listen. Called before the loop runs, and blocks.
+  static absl::StatusOr<std::unique_ptr<TabletServer>> Start(const Runtime& runtime,
+                                                             TabletServerOptions options);
+
+  virtual ~TabletServer() = default;
+
+  virtual std::string GetAddress() const = 0;  // With the actual port.
+  virtual replication::Host& GetHost() = 0;
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,38 @@
+// Settings of a tablet server.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "replication/host_options.h"
+
+namespace nyala::tserver {
+
+struct TabletServerOptions {
+  // An empty `host.advertised_address` means the address that the server listens on. The log and
+  // window limits are lowered to fit `memory_limit_bytes`.
+  replication::HostOptions host;
+  std::string listen_address;
+  std::vector<std::string> master_addresses;
+  std::string location;      // The failure domain.
+  std::string http_address;  // Only reported to the masters.
+
+  // Divided among memtables, caches, writes in flight, scans and retry records.
+  uint64_t memory_limit_bytes = 4 * kGiB;
+
+  Duration master_heartbeat_interval = 500ms;
+  // After a replica changes, the next heartbeat waits this long in order to carry more changes.
+  Duration report_delay = 10ms;
+  // How long a request waits at a follower for an election to end.
+  Duration election_hold_timeout = 1s;
+  // The retry record of a writer that has vanished is dropped after this long.
+  Duration retry_record_lifetime = 10min;
+  // History stays pinned this long after each page of a scan.
+  Duration scan_pin_lifetime = 1min;
+  // Caps ScanRequest.max_bytes.
+  uint64_t max_scan_response_bytes = 16 * kMiB;
+};
+
+}  // namespace nyala::tserver
