@@ -1,0 +1,51 @@
+// Settings of the storage engine.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace nyala::storage {
+
+// The shape of the segments that are written. Readers accept any.
+struct SegmentOptions {
+  // A block ends at either limit. The row count is at most 65,535.
+  uint32_t block_row_count = 2048;
+  uint64_t block_bytes = 1 * kMiB;
+  // A block's string column is split into pages of this size, so that a lookup decodes little.
+  uint64_t string_page_bytes = 16 * kKiB;
+};
+
+struct StorageOptions {
+  // Shared by all memtables. Flushes start when half of it is in use.
+  uint64_t memtable_budget_bytes = 1 * kGiB;
+  // A tablet is flushed when its memtable reaches either limit.
+  uint64_t max_memtable_bytes = 64 * kMiB;
+  uint64_t max_memtable_version_count = 262'144;
+  // Bounds decoded pages, indexes, key filters and marks together.
+  uint64_t cache_bytes = 512 * kMiB;
+
+  SegmentOptions segment;
+  // A flush or compaction packs tablets into one file until their input has this size.
+  uint64_t packed_file_bytes = 64 * kMiB;
+  Duration flush_retry_interval = 1s;
+
+  // A segment is rewritten once the newer ones together are (fan-in - 1) times its size.
+  uint32_t compaction_fan_in = 8;
+  // Segments below this size count as being of this size when a compaction is chosen.
+  uint64_t min_tier_bytes = 64 * kKiB;
+  // History segments of this size are no longer merged; they only expire.
+  uint64_t history_segment_bytes = 8 * kMiB;
+  // A compaction returns its worker thread to flushes after this much output.
+  uint64_t compaction_step_bytes = 8 * kMiB;
+  uint32_t max_concurrent_compactions = 2;
+  // How often all tablets are checked for expired history, sparse files and unrecorded compactions.
+  Duration maintenance_interval = 10s;
+
+  // A scan keeps the history that it reads, in all tablets of its table, for at least this long.
+  Duration scan_pin_duration = 60s;
+  // A scan page ends after about this many rows, even if few of them matched.
+  uint64_t max_scan_page_row_count = 8'000'000;
+};
+
+}  // namespace nyala::storage

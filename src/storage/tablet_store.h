@@ -1,0 +1,98 @@
+// The multi-version rows of one tablet replica.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "schema/schema.h"
+#include "storage/extent_store.h"
+#include "storage/tablet_view.h"
+
+namespace nyala::storage {
+
+// Called on the loop, never inside a call to the engine or to a store, and never after the store
+// has been destroyed.
+class TabletStoreListener {
+ public:
+  virtual ~TabletStoreListener() = default;
+
+  // The store needs a CreateSnapshot() call, to free memory or to release compacted extents.
+  virtual void RequestCheckpoint() = 0;
+
+  // A read or a compaction found a damaged segment. Called at most once.
+  virtual void ReportCorruption(const absl::Status& cause) = 0;
+};
+
+// The owner stores these; they are not part of a snapshot.
+struct TabletStoreOptions {
+  TableId table_id;  // A scan pins the history of all tablets with its table ID.
+  Duration history_retention = 24h;
+};
+
+// `state` refers to `extents` by index. It holds no schema: the owner stores the one that was
+// current when it called CreateSnapshot().
+struct StoreSnapshot {
+  std::string state;
+  std::vector<ExtentRef> extents;
+};
+
+enum class RowPresence : uint8_t {
+  kPresent,
+  kAbsent,
+  kUnknown,  // Not in a memtable, and a segment may hold it.
+};
+
+struct TabletStoreStatistics {
+  uint64_t memtable_bytes = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t segment_count = 0;
+};
+
+// Used on the loop only. No method blocks. It may be destroyed at any time; its running flush or
+// compaction is then abandoned, and a pending snapshot callback is destroyed without a call.
+class TabletStore {
+ public:
+  using SnapshotCallback = absl::AnyInvocable<void(StoreSnapshot)>;
+
+  virtual ~TabletStore() = default;
+
+  // Both copy their arguments. `key` is a valid encoded key, and `value` a valid row value in
+  // GetSchema(). Timestamps never decrease, and among a key's versions with one timestamp the last
+  // wins. All versions of one timestamp are applied together: no scan view or snapshot is created
+  // between them.
+  virtual void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) = 0;
+  virtual void DeleteRow(Timestamp timestamp, std::string_view key) = 0;
+
+  // `schema` is a later version. Existing rows are read through it by column ID.
+  virtual void SetSchema(schema::SchemaRef schema) = 0;
+  virtual const schema::SchemaRef& GetSchema() const = 0;
+
+  // Looks for the latest version of `key` in memory. For kPresent, replaces `*value` (unless it is
+  // null) with the row value in GetSchema(). For kUnknown, the answer at this moment is that of a
+  // lookup view which is created before the next write.
+  virtual RowPresence LookUpInMemory(std::string_view key, std::string* value) = 0;
+
+  // For TabletView::LookUpRows() of keys for which LookUpInMemory() gives kUnknown.
+  virtual TabletView CreateLookupView() = 0;
+
+  // For scans and checksums. It holds the versions that were applied so far with a timestamp of at
+  // most `timestamp`, and pins that history for a while. Gives OutOfRange below the history floor.
+  virtual absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) = 0;
+
+  // Versions that were superseded at or before this timestamp may have been discarded.
+  virtual Timestamp GetHistoryFloor() const = 0;
+
+  // Captures exactly what has been applied, and calls `on_done` once it is durable: inside this
+  // call if the memtables are empty. A failed flush is retried. At most one runs at a time.
+  virtual void CreateSnapshot(SnapshotCallback on_done) = 0;
+
+  virtual TabletStoreStatistics GetStatistics() const = 0;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,68 @@
+// Reads of one tablet on worker threads.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "schema/column_batch.h"
+#include "schema/scan_spec.h"
+#include "schema/schema.h"
+
+namespace nyala::storage {
+
+struct TabletContents;
+
+struct ScanPageRequest {
+  const schema::Schema& schema;  // Usually TabletView::schema(). Columns are matched by ID.
+  const schema::ScanSpec& spec;  // Valid in `schema`.
+  std::string_view start_key;    // Inclusive. Empty is unbounded.
+  uint64_t max_bytes = 0;        // Soft. A page always makes progress.
+  bool is_ordered = false;       // Whether rows are returned in key order.
+};
+
+struct RowChecksum {
+  uint64_t row_count = 0;
+  uint64_t checksum = 0;
+
+  friend bool operator==(const RowChecksum&, const RowChecksum&) = default;
+};
+
+// The rows of a tablet at one timestamp. Immutable, thread-safe and cheap to copy. It stays valid
+// while the tablet is written, flushed, compacted or destroyed, but not after the StorageEngine is.
+//
+// The reading methods block. Damaged data gives DataLoss, and the engine then also calls
+// TabletStoreListener::ReportCorruption().
+class TabletView {
+ public:
+  TabletView(std::shared_ptr<const TabletContents> contents, Timestamp timestamp)
+      : contents_(std::move(contents)), timestamp_(timestamp) {}
+
+  // The tablet's schema when the view was created.
+  const schema::SchemaRef& schema() const;
+
+  // Only for a view from TabletStore::CreateLookupView(). Returns the row value of each key in
+  // schema(), or nullopt if the row does not exist.
+  absl::StatusOr<std::vector<std::optional<std::string>>> LookUpRows(
+      std::span<const std::string> keys) const;
+
+  // Appends all matching rows of [request.start_key, resume key) to `output`, which is empty and
+  // has the projected types. Returns the resume key, or nullopt if the scan is complete.
+  absl::StatusOr<std::optional<std::string>> ScanPage(const ScanPageRequest& request,
+                                                      schema::ColumnBatchBuilder& output) const;
+
+  // Digests all rows as read through `schema`. The result depends only on their cells.
+  absl::StatusOr<RowChecksum> ComputeRowChecksum(const schema::Schema& schema) const;
+
+ private:
+  std::shared_ptr<const TabletContents> contents_;
+  Timestamp timestamp_;
+};
+
+}  // namespace nyala::storage
