@@ -1,0 +1,37 @@
+"""The `nyala` command."""
+
+import importlib
+from typing import Any
+
+import click
+
+from nyala.errors import Error
+
+# Command NAME is the attribute NAME of the module nyala.cli.NAME, which is imported on first use.
+COMMAND_NAMES = ["local"]
+
+
+class RootGroup(click.Group):
+    """Loads subcommands on demand, and reports their failures without a traceback."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return COMMAND_NAMES
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMAND_NAMES:
+            return None
+        command: click.Command = getattr(importlib.import_module(f"nyala.cli.{cmd_name}"), cmd_name)
+        return command
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise  # Click exits quietly when the reader of standard output is gone.
+        except (Error, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=RootGroup, context_settings={"help_option_names": ["-h", "--help"]})
+def main() -> None:
+    """Nyala: a replicated table store."""
