@@ -43,6 +43,9 @@ struct RpcClientOptions {
   Duration idle_connection_timeout = 60s;
 };
 
+// Whether a call failed before its connection was established, so that it was not executed.
+bool WasNeverSent(const absl::Status& status);
+
 // Used on the loop only. The requests of one loop iteration to one connection share a write.
 // Nothing is retried here. Destroying the client drops the callbacks of calls in progress.
 class RpcClient {
