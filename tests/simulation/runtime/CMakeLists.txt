@@ -1,0 +1,2 @@
+nyala_add_library(simulated_runtime nyala_runtime)
+target_include_directories(nyala_simulated_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,44 @@
+// One node's clocks.
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/runtime.h"
+#include "simulation/runtime/event_queue.h"
+
+namespace nyala::simulation {
+
+class SimulatedClock final : public Clock {
+ public:
+  // The wall time of an unskewed clock at the start of a simulation: 2025-01-01T00:00:00Z.
+  static constexpr Duration kInitialWallTime = 1'735'689'600s;
+
+  explicit SimulatedClock(const EventQueue& events) : events_(events) {}
+
+  MonotonicTime GetMonotonicTime() const override {
+    return MonotonicTime(events_.now() + monotonic_offset_);
+  }
+
+  uint64_t GetWallTimeNanos() const override {
+    return (kInitialWallTime + events_.now() + wall_skew_).count();
+  }
+
+  Duration ConvertToSimulationTime(MonotonicTime time) const {
+    return time.time_since_epoch() - monotonic_offset_;
+  }
+
+  void SetMonotonicTime(MonotonicTime time) {
+    monotonic_offset_ = time.time_since_epoch() - events_.now();
+  }
+
+  // Makes the wall clock jump to the true time plus `skew`, which may be negative.
+  void SetWallSkew(Duration skew) { wall_skew_ = skew; }
+  Duration wall_skew() const { return wall_skew_; }
+
+ private:
+  const EventQueue& events_;
+  Duration monotonic_offset_{0};
+  Duration wall_skew_{0};
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,110 @@
+// One node's file system, and its faults.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "simulation/runtime/event_queue.h"
+#include "simulation/runtime/seeded_random.h"
+#include "simulation/runtime/simulated_file_contents.h"
+
+namespace nyala::simulation {
+
+// A copy of everything that can be read from a disk. Paths are absolute.
+struct DiskImage {
+  std::set<std::string> directories;
+  std::map<std::string, std::string> files;
+};
+
+// A relative path starts at the root directory.
+class SimulatedDisk final : public FileSystem {
+ public:
+  SimulatedDisk(EventQueue& events, SeededRandom& random);
+
+  absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
+  absl::Status CreateDirectories(const std::string& path) override;
+  absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
+  absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
+  absl::Status Remove(const std::string& path) override;
+  absl::Status SyncDirectory(const std::string& path) override;
+
+  DiskImage SaveImage() const;
+  // Replaces the contents, durably. The node must be down.
+  void RestoreImage(const DiskImage& image);
+  void Wipe() { RestoreImage({}); }
+
+  // Inverts one bit of an existing file, in the page cache and on the device.
+  void FlipBit(const std::string& path, uint64_t bit_index);
+
+  // While the disk is full, creating or extending a file gives ResourceExhausted.
+  void SetFull(bool is_full) { is_full_ = is_full; }
+  // While set, File::Sync() and SyncDirectory() fail.
+  void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
+
+  // Runs `callback` just before the `operation_count`-th next write, sync, creation, rename or
+  // removal; 1 means the next. A null `callback` cancels the previous one.
+  void RunBeforeOperation(uint64_t operation_count, Task callback);
+
+  // The number of writes, syncs, creations, renames and removals so far.
+  uint64_t operation_count() const { return operation_count_; }
+  uint64_t sync_count() const { return sync_count_; }
+
+  // For SimulatedNode. Every operation on a detached disk fails, so a dead process changes nothing.
+  void SetAttached(bool is_attached) { is_attached_ = is_attached; }
+  void LoseUnsyncedChanges();
+
+ private:
+  class OpenedFile;
+  struct Inode;
+  using InodePointer = std::shared_ptr<Inode>;
+
+  struct Inode {
+    bool is_directory = false;
+    SimulatedFileContents contents;
+    std::map<std::string, InodePointer> entries;
+    std::map<std::string, InodePointer> durable_entries;
+  };
+
+  struct DirectoryEntry {
+    InodePointer directory;
+    std::string name;
+  };
+
+  // A creation has no source, and a removal no target.
+  struct DirectoryChange {
+    InodePointer inode;
+    std::optional<DirectoryEntry> source;
+    std::optional<DirectoryEntry> target;
+  };
+
+  absl::Status CheckAttached() const;
+  absl::Status BeginOperation();
+  absl::StatusOr<InodePointer> FindInode(const std::string& path) const;
+  // The parent directory of `path` must exist; the entry itself need not.
+  absl::StatusOr<DirectoryEntry> FindEntry(const std::string& path) const;
+  InodePointer CreateDurableDirectories(const std::string& path);
+  void ApplyChange(DirectoryChange change);
+  static void MakeDurable(const DirectoryChange& change);
+  void RevertToDurableState(Inode& inode, uint64_t loss_percent);
+  static void AddToImage(const Inode& directory, const std::string& path, DiskImage& image);
+
+  EventQueue& events_;
+  SeededRandom& random_;
+  InodePointer root_;
+  std::vector<DirectoryChange> unsynced_changes_;
+  bool is_attached_ = true;
+  bool is_full_ = false;
+  bool is_sync_failing_ = false;
+  uint64_t operation_count_ = 0;
+  uint64_t sync_count_ = 0;
+  uint64_t callback_operation_number_ = 0;
+  Task operation_callback_;
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,75 @@
+#include "simulation/runtime/simulated_file_contents.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nyala::simulation {
+
+void SimulatedFileContents::Write(uint64_t offset, std::string_view data) {
+  if (data.empty()) return;
+  undo_records_.push_back(
+      {offset, data.size(), offset < bytes_.size() ? bytes_.substr(offset, data.size()) : ""});
+  if (bytes_.size() < offset) bytes_.resize(offset);
+  bytes_.replace(offset, data.size(), data);
+}
+
+void SimulatedFileContents::Sync() {
+  for (const UndoRecord& record : undo_records_) {
+    stale_sectors_.erase(
+        stale_sectors_.lower_bound(record.offset / kSectorBytes),
+        stale_sectors_.upper_bound((record.offset + record.size - 1) / kSectorBytes));
+  }
+  undo_records_.clear();
+  synced_size_ = bytes_.size();
+}
+
+void SimulatedFileContents::FailSync(SeededRandom& random) {
+  stale_sectors_.merge(ChooseLostSectors(random, 50));
+  undo_records_.clear();
+}
+
+std::map<uint64_t, std::string> SimulatedFileContents::ChooseLostSectors(
+    SeededRandom& random, uint64_t loss_percent) const {
+  std::map<uint64_t, std::string> lost_sectors;
+  std::map<uint64_t, bool> is_version_chosen;
+  for (const UndoRecord& record : std::views::reverse(undo_records_)) {
+    const uint64_t end_offset = record.offset + record.size;
+    for (uint64_t sector = record.offset / kSectorBytes; sector * kSectorBytes < end_offset;
+         ++sector) {
+      bool& is_chosen = is_version_chosen[sector];
+      is_chosen = is_chosen || !random.GenerateBool(loss_percent);
+      if (is_chosen) continue;
+      const uint64_t sector_offset = sector * kSectorBytes;
+      std::string& version =
+          lost_sectors.try_emplace(sector, bytes_, sector_offset, kSectorBytes).first->second;
+      const uint64_t undo_end_offset = std::min(end_offset, sector_offset + kSectorBytes);
+      for (uint64_t offset = std::max(record.offset, sector_offset); offset < undo_end_offset;
+           ++offset) {
+        const uint64_t index = offset - record.offset;
+        version[offset - sector_offset] =
+            index < record.old_bytes.size() ? record.old_bytes[index] : '\0';
+      }
+    }
+  }
+  return lost_sectors;
+}
+
+void SimulatedFileContents::LoseUnsyncedWrites(SeededRandom& random, uint64_t loss_percent) {
+  stale_sectors_.merge(ChooseLostSectors(random, loss_percent));
+  for (const auto& [sector, version] : stale_sectors_) {
+    bytes_.replace(sector * kSectorBytes, version.size(), version);
+  }
+  stale_sectors_.clear();
+  if (bytes_.size() > synced_size_ && random.GenerateBool(loss_percent)) {
+    bytes_.resize(random.GenerateBool() ? synced_size_
+                                        : random.GenerateInRange(synced_size_, bytes_.size()));
+  }
+  Sync();
+}
+
+void SimulatedFileContents::FlipBit(uint64_t bit_index) {
+  char& byte = bytes_.at(bit_index / 8);
+  byte = static_cast<char>(byte ^ (1 << (bit_index % 8)));
+}
+
+}  // namespace nyala::simulation

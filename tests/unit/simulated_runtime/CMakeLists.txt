@@ -1,0 +1,1 @@
+nyala_add_test(simulated_runtime nyala_simulated_runtime)
