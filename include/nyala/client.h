@@ -1,0 +1,112 @@
+// The entry point of the C++ client. See docs/cpp-client.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "nyala/future.h"
+#include "nyala/scanner.h"
+#include "nyala/table.h"
+#include "nyala/types.h"
+#include "nyala/writer.h"
+
+namespace nyala {
+
+// A thread that runs the network work and the callbacks of any number of clients. It ends with its
+// last reference.
+class ClientLoop;
+std::shared_ptr<ClientLoop> StartClientLoop();
+
+struct ClientOptions {
+  std::string masters;               // HOST:PORT,HOST:PORT,...
+  std::shared_ptr<ClientLoop> loop;  // Null starts a loop for this client alone.
+  // The tablet locations that one master lookup fetches. Opening a table makes the first lookup.
+  uint32_t lookup_tablet_count = 10'000;
+};
+
+// Thread-safe and cheap to copy. Copies, and the tables opened from them, share one set of
+// connections and one location cache. The client closes when the last of them is destroyed.
+class Client {
+ public:
+  // Checks the options. Connections are opened by the first operation that needs them.
+  static absl::StatusOr<Client> Connect(ClientOptions options);
+  static absl::StatusOr<Client> Connect(std::string masters) {
+    return Connect(ClientOptions{.masters = std::move(masters)});
+  }
+
+  // Ends every operation in progress, and every later one, with Cancelled. A write in progress ends
+  // with kUnknown.
+  void Close() const;
+
+  // DDL. After Unavailable, the change may still happen, entirely or not at all.
+
+  Future<absl::StatusOr<Table>> CreateTableAsync(TableDefinition definition,
+                                                 Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<Table> CreateTable(TableDefinition definition,
+                                    Duration timeout = kDefaultTimeout) const {
+    return CreateTableAsync(std::move(definition), timeout).Get();
+  }
+
+  Future<absl::Status> DropTableAsync(std::string name, Duration timeout = kDefaultTimeout) const;
+  absl::Status DropTable(std::string name, Duration timeout = kDefaultTimeout) const {
+    return DropTableAsync(std::move(name), timeout).Get();
+  }
+
+  Future<absl::StatusOr<Table>> OpenTableAsync(std::string name,
+                                               Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<Table> OpenTable(std::string name, Duration timeout = kDefaultTimeout) const {
+    return OpenTableAsync(std::move(name), timeout).Get();
+  }
+
+  // Sorted by name.
+  Future<absl::StatusOr<std::vector<TableDescriptionRef>>> ListTablesAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<std::vector<TableDescriptionRef>> ListTables(
+      Duration timeout = kDefaultTimeout) const {
+    return ListTablesAsync(timeout).Get();
+  }
+
+  // `token` is from Table::CreateScanTokens(), in any process.
+  Future<absl::StatusOr<Scanner>> OpenScanTokenAsync(std::string token,
+                                                     Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<Scanner> OpenScanToken(std::string token,
+                                        Duration timeout = kDefaultTimeout) const {
+    return OpenScanTokenAsync(std::move(token), timeout).Get();
+  }
+
+  // Administration.
+
+  // Makes a new cluster of the masters, waits for its leader and gives the cluster ID. Succeeds
+  // without effect if these masters already form a cluster.
+  Future<absl::StatusOr<uint64_t>> InitializeClusterAsync(Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<uint64_t> InitializeCluster(Duration timeout = kDefaultTimeout) const {
+    return InitializeClusterAsync(timeout).Get();
+  }
+
+  Future<absl::StatusOr<ClusterStatus>> GetClusterStatusAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<ClusterStatus> GetClusterStatus(Duration timeout = kDefaultTimeout) const {
+    return GetClusterStatusAsync(timeout).Get();
+  }
+
+  // Checks once. A cluster that cannot be reached is reported as unhealthy.
+  Future<ClusterHealth> CheckClusterAsync(ClusterCheckOptions options = {}) const;
+  ClusterHealth CheckCluster(ClusterCheckOptions options = {}) const {
+    return CheckClusterAsync(options).Get();
+  }
+
+  // Counters such as "tserver_requests_total", "tablet_retries_total", "master_requests_total" and
+  // "location_lookups_total". One that is still zero may be missing.
+  std::map<std::string, int64_t> GetMetrics() const;
+
+ private:
+  explicit Client(std::shared_ptr<client::ClientHost> host) : host_(std::move(host)) {}
+
+  std::shared_ptr<client::ClientHost> host_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,93 @@
+// Reads and writes one table.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "nyala/future.h"
+#include "nyala/row_batch.h"
+#include "nyala/scanner.h"
+#include "nyala/types.h"
+
+namespace nyala {
+
+namespace client {
+class ClientHost;
+class TableHandle;
+}  // namespace client
+
+// Thread-safe and cheap to copy. It follows its table through alterations and renames, and gives
+// NotFound once the table is dropped.
+class Table {
+ public:
+  Table(std::shared_ptr<client::ClientHost> host, std::shared_ptr<client::TableHandle> handle)
+      : host_(std::move(host)), handle_(std::move(handle)) {}
+
+  // The latest description that this client has seen, without a request.
+  TableDescriptionRef GetDescription() const;
+
+  // Asks the leader master for the current one.
+  Future<absl::StatusOr<TableDescriptionRef>> RefreshAsync(
+      Duration timeout = kDefaultTimeout) const;
+
+  // Encodes `rows` on the calling thread. Each row is atomic and applied at most once. The writes
+  // of one client apply to each key in the order of the calls and of the rows.
+  Future<WriteResult> WriteAsync(Operation operation, RowBatch rows,
+                                 Duration timeout = kDefaultTimeout) const;
+  WriteResult Write(Operation operation, RowBatch rows, Duration timeout = kDefaultTimeout) const {
+    return WriteAsync(operation, std::move(rows), timeout).Get();
+  }
+
+  // Waits again for a write of this client whose outcome was kUnknown, and which has been resent
+  // under its original identity since then.
+  Future<WriteResult> RetryWriteAsync(const WriteResult& unknown,
+                                      Duration timeout = kDefaultTimeout) const;
+  WriteResult RetryWrite(const WriteResult& unknown, Duration timeout = kDefaultTimeout) const {
+    return RetryWriteAsync(unknown, timeout).Get();
+  }
+
+  // Each row is read linearizably; the rows are not one snapshot.
+  Future<absl::StatusOr<GetResult>> GetManyAsync(const std::vector<PrimaryKey>& keys,
+                                                 Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<GetResult> GetMany(const std::vector<PrimaryKey>& keys,
+                                    Duration timeout = kDefaultTimeout) const {
+    return GetManyAsync(keys, timeout).Get();
+  }
+  absl::StatusOr<std::optional<Row>> GetRow(PrimaryKey key,
+                                            Duration timeout = kDefaultTimeout) const;
+
+  Future<absl::StatusOr<Scanner>> OpenScanAsync(ScanOptions options = {}) const;
+  absl::StatusOr<Scanner> OpenScan(ScanOptions options = {}) const {
+    return OpenScanAsync(std::move(options)).Get();
+  }
+
+  // Fixes the snapshot without reading rows. The limit and the order apply to each token by itself.
+  Future<absl::StatusOr<ScanTokens>> CreateScanTokensAsync(ScanOptions options = {}) const;
+  absl::StatusOr<ScanTokens> CreateScanTokens(ScanOptions options = {}) const {
+    return CreateScanTokensAsync(std::move(options)).Get();
+  }
+
+  Future<absl::Status> AlterAsync(TableAlteration alteration,
+                                  Duration timeout = kDefaultTimeout) const;
+  absl::Status Alter(TableAlteration alteration, Duration timeout = kDefaultTimeout) const {
+    return AlterAsync(std::move(alteration), timeout).Get();
+  }
+
+  // Asks the leader master for every tablet, in partition key order, and caches the locations.
+  Future<absl::StatusOr<std::vector<TabletLocation>>> ListTabletsAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<std::vector<TabletLocation>> ListTablets(
+      Duration timeout = kDefaultTimeout) const {
+    return ListTabletsAsync(timeout).Get();
+  }
+
+ private:
+  friend class Writer;
+
+  std::shared_ptr<client::ClientHost> host_;
+  std::shared_ptr<client::TableHandle> handle_;
+};
+
+}  // namespace nyala

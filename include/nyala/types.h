@@ -1,0 +1,194 @@
+// The plain arguments and results of the client's operations.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "schema/column_batch.h"
+#include "schema/partition_schema.h"
+#include "schema/predicate.h"
+#include "schema/schema.h"
+#include "schema/schema_alteration.h"
+#include "schema/write_batch.h"
+
+namespace nyala {
+
+namespace client {
+class WriteOperation;
+}  // namespace client
+
+using schema::Column;
+using schema::ColumnBatch;
+using schema::DataType;
+using schema::Operation;
+using schema::PredicateKind;
+using schema::TypeKind;
+using schema::Value;
+
+// An operation other than a write gives Unavailable when its timeout passes.
+inline constexpr Duration kDefaultTimeout = 60s;
+
+using PrimaryKey = std::vector<Value>;  // In primary key order.
+using Row = std::vector<Value>;         // In column order.
+
+// Values of the range columns, or of a prefix of them. No values is unbounded.
+using RangeBound = std::vector<Value>;
+
+struct Range {
+  RangeBound lower;  // Inclusive.
+  RangeBound upper;  // Exclusive.
+};
+
+struct TableDefinition {
+  std::string name;
+  std::vector<Column> columns;
+  std::vector<std::string> primary_key;
+  std::vector<std::string> hash_columns;
+  uint32_t hash_bucket_count = 0;
+  std::vector<std::string> range_columns;
+  Range range_bounds;
+  std::vector<RangeBound> range_splits;  // In any order.
+  uint32_t replication_factor = 3;
+  Duration history_retention = 24h;
+};
+
+// All steps are applied as one.
+struct TableAlteration {
+  std::string new_name;  // Empty keeps the name.
+  schema::SchemaAlteration columns;
+  std::vector<Range> drop_ranges;
+  std::vector<Range> add_ranges;
+};
+
+// One version of a table's catalog entry.
+struct TableDescription {
+  struct DroppedRange {
+    schema::KeyRange range;
+    Timestamp timestamp = 0;
+  };
+
+  TableId id;
+  std::string name;
+  uint64_t version = 0;
+  schema::SchemaRef schema;
+  schema::PartitionSchema partition_schema;
+  std::vector<schema::KeyRange> ranges;  // Sorted. See PartitionSchema::DecodeRangeBound().
+  std::vector<DroppedRange> dropped_ranges;
+  uint32_t replication_factor = 0;
+  Duration history_retention{};
+};
+
+using TableDescriptionRef = std::shared_ptr<const TableDescription>;
+
+struct RowError {
+  enum class Code { kKeyExists, kKeyNotFound, kInvalidValue, kNoRange };
+
+  size_t index = 0;  // Within the RowBatch.
+  Code code = Code::kInvalidValue;
+  std::string message;
+};
+
+enum class WriteOutcome {
+  kApplied,     // Every row is on the disks of a majority.
+  kRowErrors,   // `row_errors` were rejected, and every other row is applied.
+  kNotApplied,  // No row is applied, and none will be.
+  kUnknown,     // Some rows may or may not be applied. Table::RetryWrite() continues to wait.
+};
+
+struct WriteResult {
+  WriteOutcome outcome = WriteOutcome::kApplied;
+  // OK only for kApplied. With kNotApplied: Unavailable (the timeout passed), NotFound (the table
+  // was dropped), InvalidArgument (the columns do not fit the table) or Cancelled.
+  absl::Status status;
+  Timestamp timestamp = 0;                            // A scan at it includes the applied rows.
+  std::vector<RowError> row_errors;                   // Sorted by index.
+  std::shared_ptr<client::WriteOperation> operation;  // The identity of a kUnknown write.
+};
+
+struct GetResult {
+  TableDescriptionRef table;             // Describes the columns of `rows`.
+  std::vector<std::optional<Row>> rows;  // One per key; empty where no row exists.
+};
+
+struct Filter {
+  std::string column;
+  PredicateKind kind = PredicateKind::kEqual;
+  std::vector<Value> values;  // One for a comparison, any number for kIn, otherwise none.
+};
+
+struct ScanOptions {
+  std::optional<std::vector<std::string>> columns;  // Unset is all. Empty only counts the rows.
+  std::vector<Filter> filters;                      // A row must satisfy all of them.
+  // Unset chooses one that covers every write acknowledged before the scan began.
+  std::optional<Timestamp> timestamp;
+  std::optional<uint64_t> limit;
+  bool is_ordered = false;             // By primary key.
+  Duration timeout = kDefaultTimeout;  // For opening the scan, and for each page of each tablet.
+};
+
+// Independent parts of one snapshot scan, one per tablet, for Client::OpenScanToken().
+struct ScanTokens {
+  Timestamp timestamp = 0;
+  std::vector<Column> columns;
+  std::vector<std::string> tokens;  // Opaque bytes.
+};
+
+struct TabletLocation {
+  uint64_t tablet_id = 0;
+  // The tablet's partition keys; see PartitionSchema::ComputePartitionKey().
+  schema::KeyRange partition;
+  std::string leader_address;  // Empty if unknown.
+  std::vector<std::string> voter_addresses;
+};
+
+struct TabletServerStatus {
+  uint64_t server_id = 0;
+  std::string address;
+  std::string http_address;
+  std::string location;
+  bool is_live = false;
+  uint32_t replica_count = 0;
+  uint32_t leader_count = 0;
+};
+
+// The leader master's view.
+struct ClusterStatus {
+  uint64_t cluster_id = 0;
+  std::string leader_master;
+  std::vector<std::string> masters;
+  std::vector<TabletServerStatus> tservers;
+  std::string repair_blocked_reason;  // Empty unless a repair has no target.
+};
+
+struct ClusterCheckOptions {
+  bool verify_checksums = false;
+  Duration master_timeout = 5s;  // A master group without a leader for this long is unhealthy.
+  Duration checksum_timeout = 10min;
+};
+
+// The servers' own view.
+struct ClusterHealth {
+  struct UnhealthyTablet {
+    uint64_t tablet_id = 0;
+    std::string table_name;
+    std::string reason;
+  };
+
+  bool is_healthy = false;
+  ClusterStatus status;  // With the liveness and the counts that the servers themselves gave.
+  uint64_t tablet_count = 0;
+  uint64_t under_replicated_count = 0;  // Has a leader, but not exactly its caught-up voters.
+  uint64_t unavailable_count = 0;       // Has no leader with a live majority.
+  uint64_t checksum_mismatch_count = 0;
+  std::vector<UnhealthyTablet> unhealthy_tablets;
+  std::vector<std::string> problems;  // Those that concern no single user tablet.
+};
+
+}  // namespace nyala

@@ -1,0 +1,41 @@
+// Pipelined writes with back pressure.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "nyala/table.h"
+
+namespace nyala {
+
+struct WriterOptions {
+  uint64_t max_pending_bytes = 64 * kMiB;  // Of the encoded rows that have no result yet.
+};
+
+// Thread-safe. Keeps the order per key, like Table::WriteAsync(). Destroying a writer does not wait
+// for its writes.
+class Writer {
+ public:
+  explicit Writer(Table table, WriterOptions options = {});
+
+  // First blocks until the pending bytes are below the limit, so it must not be called inside a
+  // callback. `timeout` starts after that.
+  Future<WriteResult> WriteAsync(Operation operation, RowBatch rows,
+                                 Duration timeout = kDefaultTimeout);
+
+  // Returns whether WriteAsync() would not block. Blocks for at most `timeout`.
+  bool WaitForCapacity(Duration timeout) const;
+
+  // Ready when every earlier write has its result. Gives the status of the first write since the
+  // previous flush whose outcome was not kApplied.
+  Future<absl::Status> FlushAsync();
+  absl::Status Flush() { return FlushAsync().Get(); }
+
+ private:
+  struct State;
+
+  Table table_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace nyala

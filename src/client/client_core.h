@@ -1,0 +1,74 @@
+// The client's logic, single-threaded on a Runtime. include/nyala wraps it with a thread and
+// futures, and documents the operations; the simulator drives it directly.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "client/core_options.h"
+#include "client/scan_stream.h"
+#include "client/table_handle.h"
+#include "nyala/row_batch.h"
+#include "nyala/types.h"
+#include "runtime/runtime.h"
+
+namespace nyala::client {
+
+template <typename T>
+using ResultCallback = absl::AnyInvocable<void(absl::StatusOr<T>)>;
+using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
+using WriteCallback = absl::AnyInvocable<void(WriteResult)>;
+
+// Encodes `rows` for the table's cached schema. May be called on any thread.
+std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, Operation operation,
+                                             RowBatch rows);
+
+// Used on the loop only. A callback runs exactly once, in a task of its own, and may start other
+// operations. The destructor drops the callbacks of operations in progress.
+class ClientCore {
+ public:
+  ClientCore(const Runtime& runtime, CoreOptions options);
+  ClientCore(const ClientCore&) = delete;
+  ClientCore& operator=(const ClientCore&) = delete;
+  ~ClientCore();
+
+  void CreateTable(const TableDefinition& definition, Duration timeout,
+                   ResultCallback<TableHandleRef> on_done);
+  void OpenTable(const std::string& name, Duration timeout, ResultCallback<TableHandleRef> on_done);
+  void AlterTable(const TableHandle& table, const TableAlteration& alteration, Duration timeout,
+                  StatusCallback on_done);
+  void DropTable(const std::string& name, Duration timeout, StatusCallback on_done);
+  void ListTables(Duration timeout, ResultCallback<std::vector<TableDescriptionRef>> on_done);
+  void RefreshTable(const TableHandle& table, Duration timeout,
+                    ResultCallback<TableDescriptionRef> on_done);
+  void ListTablets(const TableHandle& table, Duration timeout,
+                   ResultCallback<std::vector<TabletLocation>> on_done);
+
+  // Starts an operation from PrepareWrite(). Given WriteResult::operation, waits for it again.
+  void Write(std::shared_ptr<WriteOperation> operation, Duration timeout, WriteCallback on_done);
+
+  void GetRows(const TableHandle& table, const std::vector<PrimaryKey>& keys, Duration timeout,
+               ResultCallback<GetResult> on_done);
+
+  void OpenScan(const TableHandle& table, ScanOptions options,
+                ResultCallback<std::shared_ptr<ScanStream>> on_done);
+  void CreateScanTokens(const TableHandle& table, ScanOptions options,
+                        ResultCallback<ScanTokens> on_done);
+  void OpenScanToken(const std::string& token, Duration timeout,
+                     ResultCallback<std::shared_ptr<ScanStream>> on_done);
+
+  void InitializeCluster(Duration timeout, ResultCallback<uint64_t> on_done);
+  void GetClusterStatus(Duration timeout, ResultCallback<ClusterStatus> on_done);
+  void CheckCluster(const ClusterCheckOptions& options,
+                    absl::AnyInvocable<void(ClusterHealth)> on_done);
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace nyala::client

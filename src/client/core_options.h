@@ -1,0 +1,44 @@
+// The limits and timeouts of the client core.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "rpc/rpc_client.h"
+
+namespace nyala::client {
+
+struct CoreOptions {
+  std::vector<std::string> master_addresses;
+  rpc::RpcClientOptions rpc;
+
+  // The wait for one attempt on a server that still answers pings. It doubles with each timeout.
+  Duration attempt_timeout = 5s;
+  // The delay of a retry is a tenth of the time for which its call has been failing, within these
+  // bounds. A call may skip the delay `immediate_retry_count` times, to try another replica.
+  Duration min_retry_delay = 2ms;
+  Duration max_retry_delay = 1s;
+  uint32_t immediate_retry_count = 4;
+
+  // A call that no replica has served for this long asks a master for the tablet's members.
+  Duration lookup_delay = 2s;
+  uint32_t lookup_tablet_count = 10'000;
+
+  uint64_t max_batch_bytes = 2 * kMiB;    // Of the rows in one batch for one tablet.
+  uint64_t max_request_bytes = 4 * kMiB;  // Of the batches or keys in one request.
+  // An older server timestamp is renewed before it becomes a write's issue timestamp. Well below
+  // the servers' retention of retry records.
+  Duration max_issue_timestamp_age = 20s;
+  // Writes whose outcome was reported as unknown are resent until they are this old, or until newer
+  // ones hold this many bytes.
+  Duration unresolved_write_lifetime = 10min;
+  uint64_t max_unresolved_bytes = 1 * kGiB;
+
+  uint64_t scan_page_bytes = 4 * kMiB;     // Of one scan request.
+  uint64_t scan_buffer_bytes = 64 * kMiB;  // Of one scan's requested and unread pages.
+  uint32_t scan_request_tablet_count = 256;
+};
+
+}  // namespace nyala::client
