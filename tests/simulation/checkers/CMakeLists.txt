@@ -1,0 +1,2 @@
+nyala_add_library(simulation_checkers nyala_base)
+target_include_directories(nyala_simulation_checkers PUBLIC ${PROJECT_SOURCE_DIR}/tests)

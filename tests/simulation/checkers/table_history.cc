@@ -1,0 +1,52 @@
+#include "simulation/checkers/table_history.h"
+
+#include <ranges>
+#include <utility>
+
+namespace nyala::simulation {
+
+void TableHistory::BeginAlteration(Duration time, int64_t extra_generation,
+                                   std::vector<bool> has_range) {
+  alterations_.push_back({time, Duration::max(), extra_generation, std::move(has_range)});
+}
+
+void TableHistory::EndAlteration(Duration time, bool was_applied) {
+  if (was_applied) {
+    alterations_.back().end_time = time;
+  } else {
+    alterations_.pop_back();
+  }
+}
+
+bool TableHistory::MayHaveHadGeneration(int64_t generation, Duration start_time) const {
+  for (const Alteration& alteration : std::views::reverse(alterations_)) {
+    if (alteration.extra_generation == generation) return true;
+    if (alteration.end_time < start_time) return false;
+  }
+  return generation == 0;
+}
+
+absl::Status TableHistory::Check() const {
+  for (size_t key = 0; key < operations_by_key_.size(); ++key) {
+    std::vector<const KeyOperation*> operations;
+    for (const OperationSlot& slot : operations_by_key_[key]) {
+      if (slot) operations.push_back(&*slot);
+    }
+    std::deque<KeyOperation> alter_operations;
+    for (const Alteration& alteration : alterations_) {
+      operations.push_back(&alter_operations.emplace_back(
+          KeyOperation{.order = {.start_time = alteration.start_time,
+                                 .end_time = alteration.end_time,
+                                 .is_outcome_unknown = alteration.end_time == Duration::max()},
+                       .kind = KeyOperation::Kind::kAlter,
+                       .extra_generation = alteration.extra_generation,
+                       .has_range = alteration.has_range[key]}));
+    }
+    const absl::Status status =
+        LinearizabilityChecker<KeyState, KeyOperation>(std::move(operations)).Check({});
+    if (!status.ok()) return absl::InternalError(absl::StrCat("key ", key, ": ", status.message()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,1 @@
+nyala_add_test(simulation_checkers nyala_simulation_checkers)
