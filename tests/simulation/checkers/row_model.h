@@ -34,7 +34,10 @@ struct KeyState {
   friend bool operator==(const KeyState&, const KeyState&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const KeyState& state) {
-    return Hash::combine(std::move(hash), state.has_range, state.extra_generation, state.row,
+    if (state.row) {
+      hash = Hash::combine_contiguous(std::move(hash), state.row->data(), state.row->size());
+    }
+    return Hash::combine(std::move(hash), state.has_range, state.extra_generation,
                          state.row_extra_generation);
   }
 };
