@@ -28,6 +28,9 @@ struct KeyRange {
 
 void AppendKeyPart(TypeKind kind, std::string_view cell_bytes, std::string& output);
 
+// Returns the size of the part at the start of `key`, or 0 if it is malformed.
+size_t GetKeyPartSize(TypeKind kind, std::string_view key);
+
 // `cells` has one element per column index; only the key columns are read. Gives InvalidArgument,
 // and leaves `output` unchanged, if one is absent, null or invalid, or if the key is too long.
 absl::Status AppendKey(const Schema& schema, std::span<const Cell> cells, std::string& output);

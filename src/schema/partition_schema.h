@@ -58,8 +58,6 @@ class PartitionSchema {
   friend bool operator==(const PartitionSchema&, const PartitionSchema&) = default;
 
  private:
-  friend class PartitionPruner;
-
   absl::Status Validate(const Schema& schema) const;
   uint32_t ComputeBucket(const KeyParts& parts) const;
 

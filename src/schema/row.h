@@ -19,6 +19,10 @@ inline bool TestBit(const char* bitmap, size_t index) {
   return ((static_cast<uint8_t>(bitmap[index / 8]) >> (index % 8)) & 1) != 0;
 }
 
+inline void SetBit(char* bitmap, size_t index) {
+  bitmap[index / 8] = static_cast<char>(bitmap[index / 8] | (1 << (index % 8)));
+}
+
 // Reads a valid row value in constant time per column. Key columns are not in it.
 class RowView {
  public:
@@ -48,11 +52,17 @@ class RowView {
 // be right. An absent cell is stored as zeros and is not null. `output` must not hold the cells.
 void AppendRowValue(const Schema& schema, std::span<const Cell> cells, std::string& output);
 
+// The two halves of AppendRowValue(), for a caller that needs the size first.
+size_t GetRowValueSize(const Schema& schema, std::span<const Cell> cells);
+void StoreRowValue(const Schema& schema, std::span<const Cell> cells, char* target);
+
 // Checks only what makes a RowView of `value` safe to read.
 bool HasValidLayout(const Schema& schema, std::string_view value);
 
 // Checks an untrusted row value completely.
 absl::Status ValidateRowValue(const Schema& schema, std::string_view value);
+
+absl::Status CheckRowValueSize(size_t size);
 
 // Returns one Value per column index. Gives InvalidArgument if `key` or `value` is malformed.
 absl::StatusOr<std::vector<Value>> DecodeRow(const Schema& schema, std::string_view key,

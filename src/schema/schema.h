@@ -45,6 +45,12 @@ struct Column {
 void AppendColumn(std::string& output, const Column& column);
 Column ReadColumn(ByteReader& reader);  // Not validated.
 
+// Returns InvalidArgument with a message that names `column`.
+absl::Status MakeColumnError(const Column& column, std::string_view problem);
+
+// Checks a cell that is not absent against the type and nullability of `column`.
+absl::Status ValidateColumnCell(const Column& column, Cell cell);
+
 // Where a column is stored. See row.h for the layout of a row value.
 struct ColumnSlot {
   bool is_key = false;

@@ -74,6 +74,11 @@ constexpr bool IsFloatingPoint(TypeKind kind) {
   return kind == TypeKind::kFloat32 || kind == TypeKind::kFloat64;
 }
 
+// Whether ValidateCell() can reject a cell that has the right size.
+constexpr bool HasInvalidCells(TypeKind kind) {
+  return kind == TypeKind::kString || kind == TypeKind::kBool || kind == TypeKind::kDecimal128;
+}
+
 // Calls `visitor` with a default value of the physical type of `kind`: int8_t (also for kBool),
 // int16_t, int32_t, int64_t, Int128, float, double or std::string_view.
 template <typename Visitor>

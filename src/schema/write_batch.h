@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/coding.h"
+#include "schema/row.h"
 #include "schema/schema.h"
 
 namespace nyala::schema {
@@ -30,6 +31,10 @@ struct WriteRow {
   std::string_view presence;  // Empty if every value column is present.
   std::string_view value;     // A row value; empty for kDelete.
   std::string_view encoded;   // The whole row within its batch.
+
+  bool IsPresent(const ColumnSlot& slot) const {
+    return presence.empty() || TestBit(presence.data(), slot.position);
+  }
 };
 
 // Appends a row to `batch`, and returns the encoded key within `batch`. `cells` has one element per

@@ -1,0 +1,1 @@
+nyala_add_library(schema nyala_base)

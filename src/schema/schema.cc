@@ -1,0 +1,211 @@
+#include "schema/schema.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+
+namespace nyala::schema {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kNullableFlag = 1;
+constexpr uint8_t kDefaultFlag = 2;
+
+uint32_t ReadUint32(ByteReader& reader) {
+  const uint64_t value = reader.ReadVarint();
+  if (value > std::numeric_limits<uint32_t>::max()) reader.MarkFailed();
+  return static_cast<uint32_t>(value);
+}
+
+absl::Status ValidateColumn(const Column& column) {
+  if (column.name.empty() || column.name.size() > kMaxNameBytes || !IsValidUtf8(column.name) ||
+      column.name.find('\0') != std::string::npos) {
+    return absl::InvalidArgumentError(absl::StrCat("a column name must be 1 to ", kMaxNameBytes,
+                                                   " bytes of UTF-8 without a null character; got ",
+                                                   column.name.size(), " bytes"));
+  }
+  if (const absl::Status status = ValidateType(column.type); !status.ok()) {
+    return MakeColumnError(column, status.message());
+  }
+  if (!column.default_bytes) return absl::OkStatus();
+  if (column.default_bytes->size() > kMaxDefaultBytes) {
+    return MakeColumnError(column,
+                           absl::StrCat("the default is longer than ", kMaxDefaultBytes, " bytes"));
+  }
+  return ValidateColumnCell(column, column.GetDefaultCell());
+}
+
+absl::Status ValidateColumns(const std::vector<Column>& columns, ColumnId next_column_id) {
+  if (columns.empty() || columns.size() > kMaxColumnCount) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("a table has 1 to ", kMaxColumnCount, " columns, not ", columns.size()));
+  }
+  std::set<std::string_view> names;
+  ColumnId previous_id = 0;
+  for (const Column& column : columns) {
+    NYALA_RETURN_IF_ERROR(ValidateColumn(column));
+    if (!names.insert(column.name).second) return MakeColumnError(column, "the name is used twice");
+    if (column.id <= previous_id || column.id >= next_column_id) {
+      return MakeColumnError(column, absl::StrCat("column ID ", column.id, " is out of order"));
+    }
+    previous_id = column.id;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateKeyColumn(const Column& column) {
+  if (IsFloatingPoint(column.type.kind)) {
+    return MakeColumnError(column, "a primary key column cannot be floating-point");
+  }
+  if (column.is_nullable || column.default_bytes) {
+    return MakeColumnError(column, "a primary key column cannot be nullable or have a default");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AppendColumn(std::string& output, const Column& column) {
+  AppendVarint(output, column.id);
+  AppendLengthPrefixed(output, column.name);
+  AppendFixed(output, column.type.kind);
+  AppendFixed(output, column.type.precision);
+  AppendFixed(output, column.type.scale);
+  AppendLengthPrefixed(output, column.type.time_zone);
+  AppendFixed<uint8_t>(
+      output, (column.is_nullable ? kNullableFlag : 0) | (column.default_bytes ? kDefaultFlag : 0));
+  if (column.default_bytes) AppendLengthPrefixed(output, *column.default_bytes);
+}
+
+Column ReadColumn(ByteReader& reader) {
+  Column column;
+  column.id = ReadUint32(reader);
+  column.name = reader.ReadLengthPrefixed();
+  column.type.kind = reader.ReadFixed<TypeKind>();
+  column.type.precision = reader.ReadFixed<uint8_t>();
+  column.type.scale = reader.ReadFixed<uint8_t>();
+  column.type.time_zone = reader.ReadLengthPrefixed();
+  const auto flags = reader.ReadFixed<uint8_t>();
+  column.is_nullable = (flags & kNullableFlag) != 0;
+  if ((flags & kDefaultFlag) != 0) column.default_bytes = reader.ReadLengthPrefixed();
+  return column;
+}
+
+absl::Status MakeColumnError(const Column& column, std::string_view problem) {
+  return absl::InvalidArgumentError(
+      absl::StrCat("column '", column.name, "': ", std::string(problem)));
+}
+
+absl::Status ValidateColumnCell(const Column& column, Cell cell) {
+  if (cell.is_null()) {
+    return column.is_nullable ? absl::OkStatus()
+                              : MakeColumnError(column, "the column is not nullable");
+  }
+  const absl::Status status = ValidateCell(column.type, cell.bytes);
+  return status.ok() ? absl::OkStatus() : MakeColumnError(column, status.message());
+}
+
+absl::StatusOr<SchemaRef> Schema::Create(std::vector<Column> columns,
+                                         const std::vector<std::string>& primary_key) {
+  ColumnId next_column_id = 1;
+  for (Column& column : columns) column.id = next_column_id++;
+  std::vector<ColumnId> key_column_ids;
+  for (const std::string& name : primary_key) {
+    const auto column = std::ranges::find(columns, name, &Column::name);
+    if (column == columns.end()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("primary key column '", name, "' is not in the schema"));
+    }
+    column->is_nullable = false;
+    key_column_ids.push_back(column->id);
+  }
+  return CreateVersion(1, next_column_id, std::move(columns), key_column_ids);
+}
+
+absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId next_column_id,
+                                                std::vector<Column> columns,
+                                                const std::vector<ColumnId>& key_column_ids) {
+  if (version == 0) return absl::InvalidArgumentError("a schema version must be positive");
+  NYALA_RETURN_IF_ERROR(ValidateColumns(columns, next_column_id));
+  if (key_column_ids.empty() || key_column_ids.size() > kMaxKeyColumnCount) {
+    return absl::InvalidArgumentError(absl::StrCat("a primary key has 1 to ", kMaxKeyColumnCount,
+                                                   " columns, not ", key_column_ids.size()));
+  }
+  Schema schema;
+  schema.version_ = version;
+  schema.next_column_id_ = next_column_id;
+  schema.columns_ = std::move(columns);
+  schema.slots_.resize(schema.columns_.size());
+  for (const ColumnId id : key_column_ids) {
+    const std::optional<size_t> index = schema.FindColumnById(id);
+    if (!index) return absl::InvalidArgumentError(absl::StrCat("no key column has ID ", id));
+    const Column& column = schema.columns_[*index];
+    NYALA_RETURN_IF_ERROR(ValidateKeyColumn(column));
+    ColumnSlot& slot = schema.slots_[*index];
+    if (slot.is_key) return MakeColumnError(column, "the column is in the primary key twice");
+    slot.is_key = true;
+    slot.position = static_cast<uint16_t>(schema.key_column_indexes_.size());
+    schema.key_column_indexes_.push_back(static_cast<uint32_t>(*index));
+  }
+  schema.ComputeLayout();
+
+  AppendVarint(schema.encoded_, kFormatVersion, version, next_column_id, schema.columns_.size());
+  for (const Column& column : schema.columns_) AppendColumn(schema.encoded_, column);
+  AppendVarint(schema.encoded_, key_column_ids.size());
+  for (const ColumnId id : key_column_ids) AppendVarint(schema.encoded_, id);
+  return std::make_shared<const Schema>(std::move(schema));
+}
+
+absl::StatusOr<SchemaRef> Schema::Decode(std::string_view bytes) {
+  ByteReader reader(bytes);
+  if (const uint64_t format = reader.ReadVarint(); format != kFormatVersion) {
+    return absl::InvalidArgumentError(absl::StrCat("unknown schema format version ", format));
+  }
+  const SchemaVersion version = ReadUint32(reader);
+  const ColumnId next_column_id = ReadUint32(reader);
+  std::vector<Column> columns(std::min(reader.ReadCount(), kMaxColumnCount + 1));
+  for (Column& column : columns) column = ReadColumn(reader);
+  std::vector<ColumnId> key_column_ids(std::min(reader.ReadCount(), kMaxKeyColumnCount + 1));
+  for (ColumnId& id : key_column_ids) id = ReadUint32(reader);
+  if (!reader.ok() || !reader.empty()) return absl::InvalidArgumentError("malformed schema");
+  return CreateVersion(version, next_column_id, std::move(columns), key_column_ids);
+}
+
+std::optional<size_t> Schema::FindColumnByName(std::string_view name) const {
+  const auto column = std::ranges::find(columns_, name, &Column::name);
+  if (column == columns_.end()) return std::nullopt;
+  return column - columns_.begin();
+}
+
+std::optional<size_t> Schema::FindColumnById(ColumnId id) const {
+  const auto column = std::ranges::lower_bound(columns_, id, {}, &Column::id);
+  if (column == columns_.end() || column->id != id) return std::nullopt;
+  return column - columns_.begin();
+}
+
+void Schema::ComputeLayout() {
+  for (uint32_t index = 0; index < columns_.size(); ++index) {
+    ColumnSlot& slot = slots_[index];
+    slot.width = static_cast<uint8_t>(GetFixedWidth(columns_[index].type.kind));
+    if (slot.is_key) continue;
+    slot.position = static_cast<uint16_t>(value_column_indexes_.size());
+    value_column_indexes_.push_back(index);
+  }
+  auto offset = static_cast<uint32_t>(bitmap_bytes());
+  for (const uint32_t index : value_column_indexes_) {
+    slots_[index].offset = offset;
+    offset += slots_[index].width;
+  }
+  end_offsets_start_ = offset;
+  for (const uint32_t index : value_column_indexes_) {
+    if (slots_[index].width != 0) continue;
+    slots_[index].offset = offset;
+    offset += sizeof(uint32_t);
+  }
+  fixed_bytes_ = offset;
+}
+
+}  // namespace nyala::schema
