@@ -94,9 +94,8 @@ Column ReadColumn(ByteReader& reader) {
   return column;
 }
 
-absl::Status MakeColumnError(const Column& column, std::string_view problem) {
-  return absl::InvalidArgumentError(
-      absl::StrCat("column '", column.name, "': ", std::string(problem)));
+absl::Status MakeColumnError(const Column& column, absl::string_view problem) {
+  return absl::InvalidArgumentError(absl::StrCat("column '", column.name, "': ", problem));
 }
 
 absl::Status ValidateColumnCell(const Column& column, Cell cell) {

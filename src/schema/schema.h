@@ -46,7 +46,7 @@ void AppendColumn(std::string& output, const Column& column);
 Column ReadColumn(ByteReader& reader);  // Not validated.
 
 // Returns InvalidArgument with a message that names `column`.
-absl::Status MakeColumnError(const Column& column, std::string_view problem);
+absl::Status MakeColumnError(const Column& column, absl::string_view problem);
 
 // Checks a cell that is not absent against the type and nullability of `column`.
 absl::Status ValidateColumnCell(const Column& column, Cell cell);
