@@ -1,0 +1,2 @@
+nyala_add_library(bench_generator nyala_base)
+target_include_directories(nyala_bench_generator PUBLIC ${PROJECT_SOURCE_DIR}/bench)

@@ -1,0 +1,131 @@
+#include "generator/batch_writer.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace nyala::bench {
+namespace {
+
+constexpr uint32_t kPreloadBatchRows = 2000;
+// A batch is built this much per row ahead of its start, so that building it is not latency.
+constexpr double kBuildSecondsPerRow = 500e-9;
+
+uint64_t GetKeysPerWriter(const TableSpec& spec) {
+  return std::max<uint64_t>(spec.key_count / spec.writer_count, 1);
+}
+
+}  // namespace
+
+std::vector<ZipfSlice> MakeZipfSlices(const TableSpec& spec) {
+  std::vector<ZipfSlice> slices;
+  slices.reserve(spec.writer_count);
+  for (uint32_t owner = 0; owner < spec.writer_count; ++owner) {
+    slices.emplace_back(owner, spec.writer_count, GetKeysPerWriter(spec), spec.zipf_exponent);
+  }
+  return slices;
+}
+
+BatchWriter::BatchWriter(RunContext& context, TableState& table, uint32_t owner,
+                         std::unique_ptr<TableClient> client)
+    : context_(context),
+      table_(table),
+      owner_(owner),
+      random_(context.DeriveSeed(table.model.spec().name, owner)),
+      client_(std::move(client)) {
+  const TableSpec& spec = table.model.spec();
+  double writer_share = 1.0 / spec.writer_count;
+  if (table.model.IsAppendOnly(owner)) {
+    table.ledger.appends[owner] = std::make_unique<AppendLedger>();
+  } else {
+    table.ledger.versions[owner] = std::make_unique<VersionLedger>(GetKeysPerWriter(spec));
+    const std::vector<ZipfSlice> slices = MakeZipfSlices(spec);
+    double total_weight = 0;
+    for (const ZipfSlice& slice : slices) total_weight += slice.weight();
+    keys_ = slices[owner];
+    writer_share = keys_->weight() / total_weight;
+  }
+  rows_per_second_ = context.workload.writers.rows_per_second * spec.row_share * writer_share;
+}
+
+absl::Status BatchWriter::Preload() {
+  std::mutex mutex;
+  absl::Status status;
+  const uint32_t total_row_count = table_.model.GetPreloadRowsPerWriter();
+  for (uint32_t first_index = 0; first_index < total_row_count; first_index += kPreloadBatchRows) {
+    std::vector<uint32_t> indexes(std::min(kPreloadBatchRows, total_row_count - first_index));
+    std::iota(indexes.begin(), indexes.end(), first_index);
+    PreparedWrite write = keys_ ? PrepareOverwrite(table_, owner_, WriteKind::kUpsert, indexes)
+                                : PrepareAppend(table_, owner_, indexes.size());
+    pending_.WaitUntilBelow(context_.workload.writers.max_pending_batches);
+    if (const std::scoped_lock lock(mutex); !status.ok()) break;
+    pending_.Increment();
+    client_->Write(write.kind, std::move(write.rows),
+                   [&, update_ledger =
+                           std::move(write.update_ledger)](const absl::StatusOr<uint64_t>& result) {
+                     update_ledger(result);
+                     {
+                       const std::scoped_lock lock(mutex);
+                       status.Update(result.status());
+                     }
+                     pending_.Decrement();
+                   });
+  }
+  pending_.WaitUntilBelow(1);
+  return status;
+}
+
+void BatchWriter::Run() {
+  if (context_.workload.writers.closed_loop) {
+    RunClosedLoop();
+  } else if (rows_per_second_ > 0) {
+    RunOpenLoop();
+  }
+  pending_.WaitUntilBelow(1);
+}
+
+void BatchWriter::RunOpenLoop() {
+  const WriterSpec& spec = context_.workload.writers;
+  const double batches_per_second =
+      rows_per_second_ / GetLogUniformMean(spec.min_batch_rows, spec.max_batch_rows);
+  for (double start_time = 0;;) {
+    start_time += random_.DrawInterval(batches_per_second);
+    const uint32_t row_count = DrawRowCount();
+    if (!context_.clock.WaitUntil(start_time - row_count * kBuildSecondsPerRow)) return;
+    if (context_.DropIfExpired(RequestKind::kWrite, start_time)) continue;
+    PreparedWrite write = PrepareBatch(row_count);
+    context_.clock.WaitUntil(start_time);
+    SendTimedWrite(context_, *client_, std::move(write), RequestKind::kWrite, start_time, pending_);
+  }
+}
+
+void BatchWriter::RunClosedLoop() {
+  while (context_.clock.WaitUntil(std::max(context_.clock.GetTime(), 0.0))) {
+    PreparedWrite write = PrepareBatch(DrawRowCount());
+    pending_.WaitUntilBelow(context_.workload.writers.max_pending_batches);
+    SendTimedWrite(context_, *client_, std::move(write), RequestKind::kWrite,
+                   context_.clock.GetTime(), pending_);
+  }
+}
+
+uint32_t BatchWriter::DrawRowCount() {
+  const WriterSpec& spec = context_.workload.writers;
+  return random_.DrawLogUniform(spec.min_batch_rows, spec.max_batch_rows);
+}
+
+PreparedWrite BatchWriter::PrepareBatch(uint32_t row_count) {
+  if (!keys_) return PrepareAppend(table_, owner_, row_count);
+  const VersionLedger& ledger = *table_.ledger.versions[owner_];
+  // An update needs an existing key, which FindIssuedIndex() finds once key 0 exists.
+  const bool is_update = random_.DrawFraction() < table_.model.spec().update_fraction &&
+                         ledger.GetIssuedVersion(0) > 0;
+  std::vector<uint32_t> indexes(row_count);
+  for (uint32_t& index : indexes) {
+    index = keys_->DrawIndex(random_);
+    if (is_update) index = ledger.FindIssuedIndex(index);
+  }
+  return PrepareOverwrite(table_, owner_, is_update ? WriteKind::kUpdate : WriteKind::kUpsert,
+                          indexes);
+}
+
+}  // namespace nyala::bench

@@ -1,0 +1,54 @@
+// Writes to chosen tablets of one table, so that no outage goes unseen.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "generator/random.h"
+#include "generator/run_context.h"
+
+namespace nyala::bench {
+
+// A victim probe sends rounds of one row for each selected tablet. A round ends with its slowest
+// tablet, so the highest latency is the longest outage of any tablet. An unaffected probe sends
+// single rows to tablets that have no replica on a victim.
+class Probe : public TrafficSource {
+ public:
+  // Finds one key in each tablet of `table`.
+  static absl::StatusOr<std::unique_ptr<Probe>> Connect(RunContext& context, TableState& table,
+                                                        ProbeKind kind);
+
+  Probe(RunContext& context, TableState& table, ProbeKind kind,
+        std::unique_ptr<TableClient> client);
+
+  // Updates the selection for the tablets' current locations, and returns its size. A victim probe
+  // adds the tablets that `victims` lead, or every tablet if `victims` is empty. Thread-safe.
+  absl::StatusOr<size_t> SelectTablets(const std::set<std::string>& victims);
+  // Writes to every selected tablet. Thread-safe, until the clock stops.
+  void SendRound(double start_time);
+
+  void Run() override;
+
+ private:
+  absl::Status FindKeys();
+  absl::StatusOr<std::vector<RowLocation>> LocateKeys(const std::vector<uint32_t>& indexes);
+  void SendSingleRow(double start_time);
+
+  RunContext& context_;
+  TableState& table_;
+  ProbeKind kind_;
+  uint32_t owner_;
+  Random random_;
+  std::vector<uint32_t> key_indexes_;  // One for each tablet.
+  // Also keeps the writes in the order of their versions.
+  std::mutex mutex_;
+  std::vector<uint32_t> selected_indexes_;
+  PendingCounter pending_;
+  std::unique_ptr<TableClient> client_;
+};
+
+}  // namespace nyala::bench

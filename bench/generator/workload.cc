@@ -1,0 +1,24 @@
+#include "generator/workload.h"
+
+#include <nlohmann/json.hpp>
+
+namespace nyala::bench {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(TableKind,
+                             {{TableKind::kEvents, "events"}, {TableKind::kShipments, "shipments"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, kind, hash_buckets, time_ranges, row_bytes,
+                                   history_retention, preload_row_count, writer_count, row_share,
+                                   sensor_count, rows_per_sensor, sensor_skew, late_fraction,
+                                   key_count, zipf_exponent, update_fraction)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterSpec, rows_per_second, closed_loop, min_batch_rows,
+                                   max_batch_rows, max_pending_batches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_second,
+                                   writes_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnalystSpec, table, count, interval, selectivity, all_columns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeSpec, interval, unaffected_writes_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, request_timeout, timeline_interval,
+                                   process_count, tables, writers, small_clients, analysts, probe)
+
+Workload ParseWorkload(const nlohmann::json& document) { return document.get<Workload>(); }
+
+}  // namespace nyala::bench

@@ -1,0 +1,80 @@
+// The workload, as `nyala bench` passes it to the load generator: complete, validated, and with
+// times in seconds. docs/benchmarking.md describes each field.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <nlohmann/json_fwd.hpp>
+
+namespace nyala::bench {
+
+enum class TableKind { kEvents, kShipments };
+
+struct TableSpec {
+  std::string name;
+  TableKind kind = TableKind::kEvents;
+  uint32_t hash_buckets = 1;
+  uint32_t time_ranges = 1;
+  uint32_t row_bytes = 444;
+  double history_retention = 0;
+  uint64_t preload_row_count = 0;
+
+  uint32_t writer_count = 0;
+  double row_share = 1;
+
+  uint32_t sensor_count = 100'000;
+  uint32_t rows_per_sensor = 1;
+  uint32_t sensor_skew = 2;
+  double late_fraction = 0;
+
+  uint64_t key_count = 1'000'000;
+  double zipf_exponent = 0.99;
+  double update_fraction = 0;
+};
+
+struct WriterSpec {
+  double rows_per_second = 0;
+  bool closed_loop = false;
+  uint32_t min_batch_rows = 1;
+  uint32_t max_batch_rows = 1;
+  uint32_t max_pending_batches = 2;
+};
+
+struct SmallClientSpec {
+  std::string table;
+  uint32_t count = 0;
+  double reads_per_second = 0;
+  double writes_per_second = 0;
+};
+
+struct AnalystSpec {
+  std::string table;
+  uint32_t count = 0;
+  double interval = 0;
+  double selectivity = 0.1;
+  bool all_columns = false;
+};
+
+struct ProbeSpec {
+  double interval = 0.1;
+  double unaffected_writes_per_second = 0;
+};
+
+struct Workload {
+  uint64_t seed = 1;
+  double request_timeout = 30;
+  double timeline_interval = 0.1;
+  uint32_t process_count = 1;  // On all machines together.
+  std::vector<TableSpec> tables;
+  WriterSpec writers;
+  SmallClientSpec small_clients;
+  AnalystSpec analysts;
+  ProbeSpec probe;
+};
+
+// Throws nlohmann::json::exception if a field is missing or has another type.
+Workload ParseWorkload(const nlohmann::json& document);
+
+}  // namespace nyala::bench

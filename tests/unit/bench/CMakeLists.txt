@@ -1,0 +1,1 @@
+nyala_add_test(bench nyala_bench_generator)
