@@ -3,52 +3,82 @@
 
 #include <cstdint>
 #include <memory>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/status.h"
 #include "base/shared_buffer.h"
+#include "rpc/frame_codec.h"
 #include "runtime/runtime.h"
 
 namespace nyala::rpc {
 
-inline constexpr size_t kMaxFrameBytes = 256 * kMiB;
-
-enum class FrameType : uint8_t {
-  kRequest = 1,
-  kPartialResponse = 2,
-  kResponse = 3,
-  kPing = 4,
-  kPong = 5,
-  kPeerHello = 6,  // As a connection's first frame, hands it to the replication layer.
-  kPeerMessages = 7,
-};
-
 // Used on the loop only. Callbacks never run inside a call to the connection, and may destroy it or
 // replace the callbacks. A malformed frame closes the connection.
-class FrameConnection {
+class FrameConnection final : private StreamHandler {
  public:
   struct Callbacks {
     absl::AnyInvocable<void(FrameType, SharedBuffer body)> on_frame;
     absl::AnyInvocable<void(absl::Status)> on_closed;  // See StreamHandler::OnClosed().
+    absl::AnyInvocable<void()> on_partial_frame;       // Optional. A read ended inside a frame.
   };
 
   static std::unique_ptr<FrameConnection> Create(const Runtime& runtime,
                                                  std::unique_ptr<Stream> stream);
 
-  virtual ~FrameConnection() = default;
+  FrameConnection(const Runtime& runtime, std::unique_ptr<Stream> stream);
+  ~FrameConnection() override;
 
   // The first call starts reading.
-  virtual void SetCallbacks(Callbacks callbacks) = 0;
+  void SetCallbacks(Callbacks callbacks);
 
-  // Queues one frame, whose body is the concatenation of `pieces`. Nothing is sent before Flush().
-  virtual void QueueFrame(FrameType type, std::vector<SharedBuffer> pieces) = 0;
-  virtual void Flush() = 0;
+  // Queues one frame, whose body is `prefix` followed by `pieces`, and has at most kMaxFrameBytes.
+  // Nothing is sent before a flush, or after the connection has closed.
+  void QueueFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> pieces);
+  void QueueFrame(FrameType type, std::vector<SharedBuffer> pieces) {
+    QueueFrame(type, {}, std::move(pieces));
+  }
 
-  virtual size_t GetQueuedWriteBytes() const = 0;
+  void Flush();
+
+  // Flushes from Executor::RunAfterIo(), so that the frames queued until then share a write.
+  void FlushAfterIo();
+
+  size_t GetQueuedWriteBytes() const;
 
   // Counts partial frames too, so a change is a sign of life while a large frame is in transit.
-  virtual uint64_t GetReceivedByteCount() const = 0;
+  uint64_t GetReceivedByteCount() const { return received_byte_count_; }
+
+  // The bytes that have left the write queue.
+  uint64_t GetSentByteCount() const;
+
+  bool HasPartialFrame() const { return decoder_.HasPartialFrame(); }
+  size_t GetReadBufferBytes() const { return decoder_.GetBufferCapacity(); }
+
+  bool HasConnected() const { return stream_ ? stream_->HasConnected() : had_connected_; }
+  PeerRole GetPeerRole() const { return stream_ ? stream_->GetPeerRole() : PeerRole::kNone; }
+
+ private:
+  std::span<char> GetReadBuffer() override { return decoder_.GetReadBuffer(); }
+  void OnBytesRead(size_t byte_count) override;
+  void OnWriteQueueEmpty() override {}
+  void OnClosed(absl::Status status) override;
+
+  Executor& executor_;
+  Metrics& metrics_;
+  std::unique_ptr<Stream> stream_;  // Null once closed.
+  // Shared, so that a running callback outlives its replacement and the connection.
+  std::shared_ptr<Callbacks> callbacks_;
+  // Points to this connection, and to null after its destruction.
+  std::shared_ptr<FrameConnection*> self_ = std::make_shared<FrameConnection*>(this);
+  FrameEncoder encoder_;
+  FrameDecoder decoder_;
+  uint64_t received_byte_count_ = 0;
+  uint64_t flushed_byte_count_ = 0;
+  bool is_flush_scheduled_ = false;
+  bool had_connected_ = false;
 };
 
 }  // namespace nyala::rpc

@@ -37,6 +37,22 @@ class ServerCall {
 
 using ServerCallPtr = std::unique_ptr<ServerCall>;
 
+struct RpcServerOptions {
+  // Bounds the incomplete requests and unsent responses of all connections together. Above it, the
+  // connections that hold the most are closed.
+  uint64_t max_buffered_bytes = 2 * kMaxFrameBytes;
+  // Above this count, new connections are closed at once.
+  size_t max_connection_count = 50'000;
+  // A connection is closed if it takes this long for one request frame, for its first frame, or to
+  // accept any byte of a response.
+  Duration stall_timeout = 30s;
+  // A connection without traffic is closed after this time. Clients ping during a call.
+  Duration idle_timeout = 300s;
+  // While bytes keep arriving and nothing is sent, a pong is sent at this interval, because the
+  // client's ping may be queued behind a large request.
+  Duration keepalive_interval = 50ms;
+};
+
 // Used on the loop only. Answers pings itself.
 class RpcServer {
  public:
@@ -45,7 +61,8 @@ class RpcServer {
       absl::AnyInvocable<void(std::unique_ptr<FrameConnection>, SharedBuffer hello)>;
 
   static absl::StatusOr<std::unique_ptr<RpcServer>> Listen(const Runtime& runtime,
-                                                           const std::string& address);
+                                                           const std::string& address,
+                                                           RpcServerOptions options = {});
 
   virtual ~RpcServer() = default;
 
@@ -69,7 +86,8 @@ class RpcServer {
         });
   }
 
-  // Takes over each connection whose first frame is kPeerHello.
+  // Takes over each connection whose first frame is kPeerHello and whose role is kNode. `handler`
+  // calls SetCallbacks() on the connection, or destroys it, before it returns.
   virtual void SetPeerHandler(PeerHandler handler) = 0;
 
  private:

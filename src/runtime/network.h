@@ -34,6 +34,15 @@ class StreamHandler {
 
 inline bool IsConnectionRefused(const absl::Status& status) { return absl::IsNotFound(status); }
 
+// The role in a peer's certificate. Each role may do everything that the ones before it may.
+enum class PeerRole { kNone, kReader, kWriter, kAdmin, kNode };
+
+// Returns "none", "reader", "writer", "admin" or "node".
+inline const char* GetRoleName(PeerRole role) {
+  constexpr const char* kNames[] = {"none", "reader", "writer", "admin", "node"};
+  return kNames[static_cast<int>(role)];
+}
+
 // Used on the loop only. The destructor closes the connection, drops the write queue and
 // suppresses all further events.
 class Stream {
@@ -47,6 +56,12 @@ class Stream {
   virtual void Write(std::vector<SharedBuffer> buffers) = 0;
 
   virtual size_t GetQueuedWriteBytes() const = 0;
+
+  // False only if no written byte can have reached the peer.
+  virtual bool HasConnected() const { return true; }
+
+  // Known once bytes have been read. Without TLS, every peer has the highest role.
+  virtual PeerRole GetPeerRole() const { return PeerRole::kNode; }
 };
 
 // The destructor stops listening.

@@ -1,0 +1,90 @@
+#include "rpc/envelope.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "base/coding.h"
+#include "rpc/frame_codec.h"
+
+namespace nyala::rpc {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = 4 * kMaxVarintBytes + 2 * sizeof(uint64_t);
+
+// Follows message.ByteSizeLong(), which returned `message_bytes` and cached the nested sizes.
+void AppendMessage(std::string& output, const google::protobuf::MessageLite& message,
+                   size_t message_bytes) {
+  AppendVarint(output, message_bytes);
+  const size_t offset = output.size();
+  output.resize(offset + message_bytes);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + offset));
+}
+
+}  // namespace
+
+std::string EncodeRequest(const RequestHeader& header,
+                          const google::protobuf::MessageLite& message) {
+  const size_t message_bytes = message.ByteSizeLong();
+  std::string output;
+  output.reserve(kMaxHeaderBytes + message_bytes);
+  AppendVarint(output, header.call_id, header.method, header.timeout.count());
+  AppendFixed(output, header.cluster_id.value());
+  AppendFixed(output, header.server_id.value());
+  AppendMessage(output, message, message_bytes);
+  return output;
+}
+
+std::string EncodeResponse(uint64_t call_id, const google::protobuf::MessageLite& message) {
+  const size_t message_bytes = message.ByteSizeLong();
+  std::string output;
+  output.reserve(kMaxHeaderBytes + message_bytes);
+  AppendVarint(output, call_id, absl::StatusCode::kOk);
+  AppendMessage(output, message, message_bytes);
+  return output;
+}
+
+std::string EncodeErrorResponse(uint64_t call_id, const absl::Status& status) {
+  std::string output;
+  AppendVarint(output, call_id, status.ok() ? absl::StatusCode::kInternal : status.code());
+  AppendLengthPrefixed(output, {status.message().data(), status.message().size()});
+  return output;
+}
+
+std::optional<RequestEnvelope> DecodeRequest(std::string_view body) {
+  ByteReader reader(body);
+  RequestEnvelope request;
+  request.header.call_id = reader.ReadVarint();
+  request.header.method = reader.ReadVarint();
+  request.header.timeout =
+      Duration(std::min<uint64_t>(reader.ReadVarint(), kMaxCallTimeout.count()));
+  request.header.cluster_id = ClusterId(reader.ReadFixed<uint64_t>());
+  request.header.server_id = ServerId(reader.ReadFixed<uint64_t>());
+  request.message = reader.ReadLengthPrefixed();
+  request.attachment = reader.remaining();
+  if (!reader.ok()) return std::nullopt;
+  return request;
+}
+
+std::optional<ResponseEnvelope> DecodeResponse(std::string_view body) {
+  ByteReader reader(body);
+  ResponseEnvelope response;
+  response.call_id = reader.ReadVarint();
+  const uint64_t code = reader.ReadVarint();
+  response.message = reader.ReadLengthPrefixed();
+  response.attachment = reader.remaining();
+  if (!reader.ok() || code > static_cast<uint64_t>(absl::StatusCode::kUnauthenticated)) {
+    return std::nullopt;
+  }
+  response.code = static_cast<absl::StatusCode>(code);
+  return response;
+}
+
+absl::Status CheckBodySize(std::string_view prefix, const std::vector<SharedBuffer>& attachment) {
+  size_t body_bytes = prefix.size();
+  for (const SharedBuffer& piece : attachment) body_bytes += piece.size();
+  if (body_bytes <= kMaxFrameBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "message of %d bytes exceeds the frame limit of %d bytes", body_bytes, kMaxFrameBytes));
+}
+
+}  // namespace nyala::rpc

@@ -1,0 +1,56 @@
+// The bodies of request and response frames (docs/formats/wire.md).
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "base/shared_buffer.h"
+#include "base/units.h"
+
+namespace nyala::rpc {
+
+// Longer timeouts are shortened to this, so that deadlines cannot overflow.
+inline constexpr Duration kMaxCallTimeout = std::chrono::hours(24 * 365);
+
+struct RequestHeader {
+  uint64_t call_id = 0;  // Unique within a connection.
+  uint64_t method = 0;
+  Duration timeout{};
+  ClusterId cluster_id;
+  ServerId server_id;
+};
+
+// The views point into the frame's body.
+struct RequestEnvelope {
+  RequestHeader header;
+  std::string_view message;
+  std::string_view attachment;
+};
+
+struct ResponseEnvelope {
+  uint64_t call_id = 0;
+  absl::StatusCode code = absl::StatusCode::kOk;
+  std::string_view message;  // The error's text if `code` is not kOk.
+  std::string_view attachment;
+};
+
+// Each returns the part of the body that precedes the attachment.
+std::string EncodeRequest(const RequestHeader& header,
+                          const google::protobuf::MessageLite& message);
+std::string EncodeResponse(uint64_t call_id, const google::protobuf::MessageLite& message);
+std::string EncodeErrorResponse(uint64_t call_id, const absl::Status& status);
+
+std::optional<RequestEnvelope> DecodeRequest(std::string_view body);
+std::optional<ResponseEnvelope> DecodeResponse(std::string_view body);
+
+// Gives InvalidArgument if the body would not fit in a frame.
+absl::Status CheckBodySize(std::string_view prefix, const std::vector<SharedBuffer>& attachment);
+
+}  // namespace nyala::rpc

@@ -1,0 +1,349 @@
+#include "rpc/rpc_server.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "absl/container/btree_map.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "rpc/authorization.h"
+#include "rpc/envelope.h"
+
+namespace nyala::rpc {
+namespace {
+
+class FrameRpcServer;
+
+struct Connection {
+  FrameRpcServer& server;
+  uint64_t id;
+  std::unique_ptr<FrameConnection> frames;  // Null once closed or handed to the peer handler.
+  uint64_t frame_count = 0;
+  size_t accounted_bytes = 0;  // Its share of the server's `buffered_bytes_`.
+  // When the first bytes arrived after the last frame was sent.
+  std::optional<MonotonicTime> unanswered_since;
+
+  // As of the last sweep.
+  uint64_t swept_frame_count = 0;
+  uint64_t swept_sent_byte_count = 0;
+  int stalled_sweep_count = 0;
+  int idle_sweep_count = 0;
+};
+
+class FrameRpcServer final : public RpcServer {
+ public:
+  FrameRpcServer(const Runtime& runtime, RpcServerOptions options)
+      : runtime_(runtime),
+        options_(options),
+        request_count_(runtime.metrics.GetMetric("rpc_requests_total")),
+        connection_count_(runtime.metrics.GetMetric("rpc_connections")),
+        sweep_timer_(runtime.executor) {}
+
+  absl::Status StartListening(const std::string& address) {
+    NYALA_ASSIGN_OR_RETURN(listener_,
+                           runtime_.network.Listen(address, [this](std::unique_ptr<Stream> stream) {
+                             AcceptConnection(std::move(stream));
+                           }));
+    return absl::OkStatus();
+  }
+
+  std::string GetAddress() const override { return listener_->GetAddress(); }
+
+  void SetIdentity(ClusterId cluster_id, ServerId server_id) override {
+    cluster_id_ = cluster_id;
+    server_id_ = server_id;
+  }
+
+  void SetPeerHandler(PeerHandler handler) override { peer_handler_ = std::move(handler); }
+
+  // May close `connection`.
+  void SendFrame(Connection& connection, FrameType type, std::string_view prefix,
+                 std::vector<SharedBuffer> attachment);
+
+ private:
+  static constexpr int kSweepsPerStallTimeout = 4;
+
+  void RegisterRawMethod(proto::Method method, RawHandler handler) override {
+    handlers_[method] = std::move(handler);
+  }
+
+  void AcceptConnection(std::unique_ptr<Stream> stream);
+  std::unique_ptr<FrameConnection> RemoveConnection(Connection& connection);
+  void HandleFrame(const std::shared_ptr<Connection>& connection, FrameType type,
+                   SharedBuffer body);
+  void HandleRequest(const std::shared_ptr<Connection>& connection, const SharedBuffer& body);
+  void HandlePeerHello(Connection& connection, SharedBuffer hello);
+  absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
+  void NoteInput(Connection& connection);
+  void UpdateBufferedBytes(Connection& connection);
+  void EnforceBufferLimit();
+  void ScheduleSweep();
+  void SweepConnections();
+
+  const Runtime runtime_;
+  const RpcServerOptions options_;
+  Metric& request_count_;
+  Metric& connection_count_;
+  ClusterId cluster_id_;
+  ServerId server_id_;
+  absl::btree_map<uint64_t, RawHandler> handlers_;
+  PeerHandler peer_handler_;
+  // The only owners, apart from running callbacks.
+  absl::btree_map<uint64_t, std::shared_ptr<Connection>> connections_;
+  uint64_t next_connection_id_ = 1;
+  // An upper bound: a write queue that drains is noticed at the next update.
+  uint64_t buffered_bytes_ = 0;
+  Timer sweep_timer_;
+  std::unique_ptr<Listener> listener_;
+};
+
+class FrameServerCall final : public ServerCall {
+ public:
+  FrameServerCall(std::weak_ptr<Connection> connection, uint64_t call_id, MonotonicTime deadline,
+                  SharedBuffer attachment)
+      : connection_(std::move(connection)),
+        call_id_(call_id),
+        deadline_(deadline),
+        attachment_(std::move(attachment)) {}
+
+  ~FrameServerCall() override {
+    if (!connection_.expired()) SendError(absl::UnavailableError("the server dropped the call"));
+  }
+
+  const SharedBuffer& attachment() const override { return attachment_; }
+  MonotonicTime deadline() const override { return deadline_; }
+
+  void RespondPartially(const google::protobuf::MessageLite& response,
+                        std::vector<SharedBuffer> attachment) override {
+    SendResponse(FrameType::kPartialResponse, response, std::move(attachment));
+  }
+
+  void Respond(const google::protobuf::MessageLite& response,
+               std::vector<SharedBuffer> attachment) override {
+    SendResponse(FrameType::kResponse, response, std::move(attachment));
+  }
+
+  void RespondWithError(const absl::Status& status) override { SendError(status); }
+
+ private:
+  void SendResponse(FrameType type, const google::protobuf::MessageLite& response,
+                    std::vector<SharedBuffer> attachment) {
+    if (connection_.expired()) return;
+    const std::string prefix = EncodeResponse(call_id_, response);
+    if (const absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
+      // Not InvalidArgument, since the request was executed.
+      SendError(absl::InternalError(status.message()));
+      return;
+    }
+    SendFrame(type, prefix, std::move(attachment));
+  }
+
+  void SendError(const absl::Status& status) {
+    SendFrame(FrameType::kResponse, EncodeErrorResponse(call_id_, status), {});
+  }
+
+  void SendFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> attachment) {
+    const std::shared_ptr<Connection> connection = connection_.lock();
+    if (type == FrameType::kResponse) connection_.reset();
+    if (connection && connection->frames) {
+      connection->server.SendFrame(*connection, type, prefix, std::move(attachment));
+    }
+  }
+
+  std::weak_ptr<Connection> connection_;  // Reset by the final response.
+  const uint64_t call_id_;
+  const MonotonicTime deadline_;
+  const SharedBuffer attachment_;
+};
+
+void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
+  if (connections_.size() >= options_.max_connection_count) {
+    runtime_.metrics.CountEvent("rpc_refused_connections_total");
+    return;
+  }
+  const auto connection = std::make_shared<Connection>(Connection{
+      *this, next_connection_id_++, FrameConnection::Create(runtime_, std::move(stream))});
+  connections_.emplace(connection->id, connection);
+  connection_count_.Add(1);
+  const std::weak_ptr<Connection> weak = connection;
+  connection->frames->SetCallbacks({
+      .on_frame = [this, weak](
+                      FrameType type,
+                      SharedBuffer body) { HandleFrame(weak.lock(), type, std::move(body)); },
+      .on_closed = [this, weak](const absl::Status&) { RemoveConnection(*weak.lock()); },
+      .on_partial_frame = [this, weak] { NoteInput(*weak.lock()); },
+  });
+  if (!sweep_timer_.is_pending()) ScheduleSweep();
+}
+
+// The caller keeps `connection` alive. Discarding the result closes the connection.
+std::unique_ptr<FrameConnection> FrameRpcServer::RemoveConnection(Connection& connection) {
+  buffered_bytes_ -= std::exchange(connection.accounted_bytes, 0);
+  connection_count_.Add(-1);
+  connections_.erase(connection.id);
+  return std::move(connection.frames);
+}
+
+void FrameRpcServer::HandleFrame(const std::shared_ptr<Connection>& connection, FrameType type,
+                                 SharedBuffer body) {
+  ++connection->frame_count;
+  if (type == FrameType::kPeerHello && connection->frame_count == 1) {
+    HandlePeerHello(*connection, std::move(body));
+  } else if (type == FrameType::kPing) {
+    SendFrame(*connection, FrameType::kPong, {}, {});
+  } else if (type == FrameType::kRequest) {
+    NoteInput(*connection);
+    if (connection->frames) HandleRequest(connection, body);
+  } else {
+    runtime_.metrics.CountEvent("rpc_malformed_frames_total");
+    RemoveConnection(*connection);
+  }
+}
+
+void FrameRpcServer::HandlePeerHello(Connection& connection, SharedBuffer hello) {
+  std::unique_ptr<FrameConnection> frames = RemoveConnection(connection);
+  if (frames->GetPeerRole() != PeerRole::kNode) {
+    runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
+  } else if (peer_handler_) {
+    frames->SetCallbacks({
+        .on_frame = [](FrameType, const SharedBuffer&) { NYALA_CHECK(false, "no peer callbacks"); },
+        .on_closed = [](const absl::Status&) {},
+    });
+    peer_handler_(std::move(frames), std::move(hello));
+  }
+}
+
+void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection,
+                                   const SharedBuffer& body) {
+  const std::optional<RequestEnvelope> request = DecodeRequest(body.view());
+  if (!request) {
+    runtime_.metrics.CountEvent("rpc_malformed_frames_total");
+    RemoveConnection(*connection);
+    return;
+  }
+  request_count_.Add();
+  const RequestHeader& header = request->header;
+  auto call = std::make_unique<FrameServerCall>(
+      connection, header.call_id, runtime_.clock.GetMonotonicTime() + header.timeout,
+      request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment));
+  if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {
+    call->RespondWithError(status);
+    return;
+  }
+  handlers_.at(header.method)(request->message, std::move(call));
+}
+
+absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
+                                          const RequestHeader& header) const {
+  if (header.cluster_id && cluster_id_ && header.cluster_id != cluster_id_) {
+    return absl::PermissionDeniedError(
+        absl::StrFormat("the request names cluster %016x, but %s belongs to cluster %016x",
+                        header.cluster_id.value(), GetAddress(), cluster_id_.value()));
+  }
+  if (header.server_id && server_id_ && header.server_id != server_id_) {
+    return absl::UnavailableError(
+        absl::StrFormat("the request names server %016x, but %s is server %016x",
+                        header.server_id.value(), GetAddress(), server_id_.value()));
+  }
+  if (!handlers_.contains(header.method)) {
+    return absl::UnimplementedError(
+        absl::StrFormat("%s does not serve method %d; check whether it is a master or a tablet "
+                        "server",
+                        GetAddress(), header.method));
+  }
+  const auto method = static_cast<proto::Method>(header.method);
+  const PeerRole role = connection.frames->GetPeerRole();
+  if (role < GetRequiredRole(method)) {
+    runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "%s needs a certificate with the role %s, but the caller's role is %s",
+        proto::Method_Name(method), GetRoleName(GetRequiredRole(method)), GetRoleName(role)));
+  }
+  return absl::OkStatus();
+}
+
+void FrameRpcServer::SendFrame(Connection& connection, FrameType type, std::string_view prefix,
+                               std::vector<SharedBuffer> attachment) {
+  connection.unanswered_since.reset();
+  connection.frames->QueueFrame(type, prefix, std::move(attachment));
+  connection.frames->FlushAfterIo();
+  UpdateBufferedBytes(connection);
+  EnforceBufferLimit();
+}
+
+// May close `connection`.
+void FrameRpcServer::NoteInput(Connection& connection) {
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  if (!connection.unanswered_since) connection.unanswered_since = now;
+  if (now - *connection.unanswered_since >= options_.keepalive_interval) {
+    SendFrame(connection, FrameType::kPong, {}, {});
+  } else {
+    UpdateBufferedBytes(connection);
+    EnforceBufferLimit();
+  }
+}
+
+void FrameRpcServer::UpdateBufferedBytes(Connection& connection) {
+  buffered_bytes_ -= connection.accounted_bytes;
+  connection.accounted_bytes =
+      connection.frames->GetReadBufferBytes() + connection.frames->GetQueuedWriteBytes();
+  buffered_bytes_ += connection.accounted_bytes;
+}
+
+void FrameRpcServer::EnforceBufferLimit() {
+  while (buffered_bytes_ > options_.max_buffered_bytes) {
+    std::shared_ptr<Connection> largest;
+    for (const auto& [id, connection] : connections_) {
+      UpdateBufferedBytes(*connection);
+      if (!largest || connection->accounted_bytes > largest->accounted_bytes) largest = connection;
+    }
+    if (buffered_bytes_ <= options_.max_buffered_bytes) return;
+    runtime_.metrics.CountEvent("rpc_evicted_connections_total");
+    RemoveConnection(*largest);
+  }
+}
+
+void FrameRpcServer::ScheduleSweep() {
+  sweep_timer_.Start(
+      runtime_.clock.GetMonotonicTime() + options_.stall_timeout / kSweepsPerStallTimeout,
+      [this] { SweepConnections(); });
+}
+
+// Timeouts are counted in sweeps, so a pause of this process closes no connection.
+void FrameRpcServer::SweepConnections() {
+  const Duration sweep_interval = options_.stall_timeout / kSweepsPerStallTimeout;
+  std::vector<std::shared_ptr<Connection>> expired_connections;
+  for (const auto& [id, connection] : connections_) {
+    const FrameConnection& frames = *connection->frames;
+    const bool has_received = std::exchange(connection->swept_frame_count,
+                                            connection->frame_count) != connection->frame_count;
+    const bool has_sent = std::exchange(connection->swept_sent_byte_count,
+                                        frames.GetSentByteCount()) != frames.GetSentByteCount();
+    const bool is_stalled =
+        (!has_received && (frames.HasPartialFrame() || connection->frame_count == 0)) ||
+        (!has_sent && frames.GetQueuedWriteBytes() > 0);
+    connection->stalled_sweep_count = is_stalled ? connection->stalled_sweep_count + 1 : 0;
+    connection->idle_sweep_count = has_received || has_sent ? 0 : connection->idle_sweep_count + 1;
+    if (connection->stalled_sweep_count > kSweepsPerStallTimeout ||
+        connection->idle_sweep_count * sweep_interval >= options_.idle_timeout) {
+      expired_connections.push_back(connection);
+    }
+  }
+  for (const auto& connection : expired_connections) {
+    runtime_.metrics.CountEvent("rpc_expired_connections_total");
+    RemoveConnection(*connection);
+  }
+  if (!connections_.empty()) ScheduleSweep();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Listen(const Runtime& runtime,
+                                                             const std::string& address,
+                                                             RpcServerOptions options) {
+  auto server = std::make_unique<FrameRpcServer>(runtime, options);
+  NYALA_RETURN_IF_ERROR(server->StartListening(address));
+  return server;
+}
+
+}  // namespace nyala::rpc
