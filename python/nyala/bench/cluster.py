@@ -1,0 +1,120 @@
+"""The system under test, as the benchmark sees it."""
+
+import http.client
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import nyala
+from nyala.bench.workload import ClusterSpec
+from nyala.errors import Error
+from nyala.executables import find_executable
+from nyala.local import LocalCluster, LocalClusterOptions
+from nyala.local.process import ServerProcess
+
+HTTP_TIMEOUT_SECONDS = 5
+
+
+class Cluster(ABC):
+    system: str
+    masters: str
+    # The counters that the result reports as election_count and copy_count.
+    election_counter: str
+    copy_counter: str
+
+    def list_processes(self) -> Sequence[ServerProcess]:
+        """Returns the servers on this machine that faults may target."""
+        return []
+
+    def spawn_process(self, process: ServerProcess) -> None:
+        """Starts one of list_processes() that has exited, without waiting until it is ready."""
+        raise NotImplementedError
+
+    def list_remote_servers(self) -> list[dict[str, Any]]:
+        """Returns the "address" and "http_address" of other live tablet servers."""
+        return []
+
+    def wait_for_tables(self, table_names: Sequence[str], unix_deadline: float) -> None:
+        """Waits until another shard has created the tables."""
+        raise NotImplementedError
+
+    def get_adapter_command(self) -> list[str] | None:
+        """Returns the program that gives the load generator access to another system."""
+        return None
+
+    @abstractmethod
+    def get_leader_master(self) -> str:
+        """Returns its address."""
+
+    @abstractmethod
+    def check_health(self, checksum: bool = False) -> dict[str, Any]:
+        """Returns the fields of `nyala cluster check --json`."""
+
+    @abstractmethod
+    def read_metrics(self, http_address: str) -> dict[str, float]:
+        """Returns one server's metrics. Counters end in "_total"."""
+
+
+class NyalaCluster(Cluster):
+    system = "nyala"
+    election_counter = "elections_started_total"
+    copy_counter = "copies_started_total"
+
+    def __init__(self, masters: str, local_cluster: LocalCluster | None = None) -> None:
+        self.masters = masters
+        self._processes = local_cluster.list_processes() if local_cluster else []
+        self._client = nyala.connect(masters)
+
+    def list_processes(self) -> Sequence[ServerProcess]:
+        return self._processes
+
+    def spawn_process(self, process: ServerProcess) -> None:
+        process.spawn(find_executable("nyalad"), self.masters)
+
+    def list_remote_servers(self) -> list[dict[str, Any]]:
+        if self._processes:
+            return []
+        return [server for server in self._client.list_tservers() if server["live"]]
+
+    def wait_for_tables(self, table_names: Sequence[str], unix_deadline: float) -> None:
+        while missing_names := set(table_names) - set(self._client.list_tables()):
+            if time.time() > unix_deadline:
+                raise Error(f"shard 0 has not created {sorted(missing_names)} by --start-at")
+            time.sleep(0.2)
+
+    def get_leader_master(self) -> str:
+        return str(self._client.get_cluster_status()["leader_master"])
+
+    def check_health(self, checksum: bool = False) -> dict[str, Any]:
+        return self._client.check_cluster(checksum=checksum)
+
+    def read_metrics(self, http_address: str) -> dict[str, float]:
+        metrics: dict[str, float] = {}
+        for line in fetch_page(http_address, "/metrics").splitlines():
+            if line and not line.startswith("#"):
+                series, _, value = line.rpartition(" ")
+                name = series.partition("{")[0].removeprefix("nyala_")
+                metrics[name] = metrics.get(name, 0) + float(value)
+        return metrics
+
+
+def start_local_cluster(spec: ClusterSpec, directory: Path) -> LocalCluster:
+    """The caller stops the cluster."""
+    options = spec.model_dump() | {"repair_delay": f"{round(spec.repair_delay * 1000)}ms"}
+    return LocalCluster(directory).start(LocalClusterOptions(**options))
+
+
+def fetch_page(http_address: str, path: str) -> str:
+    connection = http.client.HTTPConnection(http_address, timeout=HTTP_TIMEOUT_SECONDS)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        if response.status != http.HTTPStatus.OK:
+            raise Error(f"http://{http_address}{path} gave status {response.status}")
+        return response.read().decode()
+    except (OSError, http.client.HTTPException) as error:
+        raise Error(f"cannot read http://{http_address}{path}: {error}") from None
+    finally:
+        connection.close()

@@ -1,0 +1,202 @@
+"""The workload file. docs/benchmarking.md describes each field; times are in seconds."""
+
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Any, Literal, Self
+
+from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
+
+from nyala.errors import Error
+
+LEADER_MASTER = "leader-master"
+ALL_PROCESSES = "all"
+
+Count = Annotated[int, Field(ge=0, lt=2**31)]
+PositiveCount = Annotated[int, Field(gt=0, lt=2**31)]
+NonNegative = Annotated[float, Field(ge=0)]
+Positive = Annotated[float, Field(gt=0)]
+Fraction = Annotated[float, Field(ge=0, le=1)]
+
+
+class Section(BaseModel):
+    model_config = ConfigDict(extra="forbid", allow_inf_nan=False)
+
+
+class ClusterSpec(Section):
+    master_count: PositiveCount = 3
+    tserver_count: PositiveCount = 6
+    location_count: PositiveCount | None = None
+    memory_limit: str | None = None
+    copy_rate: str | None = None
+    repair_delay: NonNegative = 30
+    master_arguments: list[str] = []
+    tserver_arguments: list[str] = []
+
+
+class TableSpec(Section):
+    kind: Literal["events", "shipments"]
+    hash_buckets: PositiveCount = 1
+    row_bytes: Annotated[int, Field(ge=64, le=16384)] = 444
+    history_retention: Positive = 86400
+    preload_row_count: Count = 0
+    writer_count: Annotated[int, Field(ge=0, le=10000)] = 0
+    row_share: Fraction = 1
+
+    time_ranges: Annotated[int, Field(gt=0, le=1000)] = 1
+    sensor_count: PositiveCount = 100_000
+    sensor_skew: Annotated[int, Field(ge=1, le=8)] = 2
+    rows_per_sensor: PositiveCount = 1
+    late_fraction: Fraction = 0
+
+    key_count: PositiveCount = 1_000_000
+    zipf_exponent: Annotated[float, Field(ge=0, lt=1)] = 0.99
+    update_fraction: Fraction = 0
+
+    @model_validator(mode="after")
+    def check_consistency(self) -> Self:
+        if self.kind == "shipments" and self.time_ranges != 1:
+            raise ValueError("time_ranges applies only to kind 'events'")
+        if self.kind == "shipments" and self.preload_row_count > self.key_count:
+            raise ValueError(f"preload_row_count exceeds key_count {self.key_count}")
+        if self.preload_row_count and not self.writer_count:
+            raise ValueError("preload_row_count needs a writer_count above 0")
+        return self
+
+
+class WriterSpec(Section):
+    rows_per_second: NonNegative = 0
+    closed_loop: bool = False
+    min_batch_rows: PositiveCount = 1
+    max_batch_rows: Annotated[int, Field(gt=0, le=100_000)] = 5000
+    max_pending_batches: PositiveCount = 2
+
+    @model_validator(mode="after")
+    def check_consistency(self) -> Self:
+        if self.min_batch_rows > self.max_batch_rows:
+            raise ValueError(f"min_batch_rows exceeds max_batch_rows {self.max_batch_rows}")
+        return self
+
+
+class SmallClientSpec(Section):
+    table: str = ""
+    count: Count = 0
+    reads_per_second: NonNegative = 0
+    writes_per_second: NonNegative = 0
+
+
+class AnalystSpec(Section):
+    table: str = ""
+    count: Count = 0
+    interval: NonNegative = 1
+    selectivity: Annotated[float, Field(ge=0.00001, le=1)] = 0.1
+    all_columns: bool = False
+
+
+class ProbeSpec(Section):
+    interval: Positive = 0.1
+    unaffected_writes_per_second: NonNegative = 200
+
+
+class FaultSpec(Section):
+    action: Literal["kill", "pause", "restart", "observe"]
+    target: str
+    after: Literal["warmup", "previous_fault", "repair_halfway"] = "warmup"
+    delay: NonNegative = 0
+    duration: Positive | None = None
+
+
+class Workload(Section):
+    name: str = ""
+    description: str = ""
+    seed: Count = 1
+    warmup: NonNegative = 3
+    duration: Positive = 30
+    cooldown: NonNegative = 5
+    row_limit: Annotated[int, Field(gt=0)] | None = None
+    request_timeout: Positive = 30
+    recovery_timeout: Positive = 300
+    timeline_interval: Annotated[float, Field(ge=0.01)] = 0.1
+    process_count: Annotated[int, Field(gt=0, le=10000)] = 1
+    verify_after_restart: bool = False
+    cluster: ClusterSpec = ClusterSpec()
+    tables: Annotated[dict[str, TableSpec], Field(min_length=1)]
+    writers: WriterSpec = WriterSpec()
+    small_clients: SmallClientSpec = SmallClientSpec()
+    analysts: AnalystSpec = AnalystSpec()
+    probe: ProbeSpec = ProbeSpec()
+    faults: list[FaultSpec] = []
+
+    @model_validator(mode="after")
+    def check_consistency(self) -> Self:
+        for name, section, kind in [
+            ("small_clients", self.small_clients, "shipments"),
+            ("analysts", self.analysts, "events"),
+        ]:
+            table = self.tables.get(section.table)
+            if section.count and (table is None or table.kind != kind):
+                raise ValueError(f"{name}.table {section.table!r} is not a table of kind {kind!r}")
+        if self.faults and self.faults[0].after != "warmup":
+            raise ValueError("faults.0.after must be 'warmup', since no fault precedes it")
+        return self
+
+    def build_generator_input(self, shard_count: int) -> dict[str, Any]:
+        """Returns the document that `nyala-bench --workload` reads."""
+        document = self.model_dump()
+        document["tables"] = [{"name": name} | spec for name, spec in document["tables"].items()]
+        document["process_count"] *= shard_count
+        return document
+
+
+def load_workload(path: Path, overrides: Iterable[str] = ()) -> Workload:
+    """Reads `path` and the files that it extends. Each override is `section.field=value`."""
+    document = _read_with_bases(path, ()) | {"name": path.stem}
+    for override in overrides:
+        _apply_override(document, override)
+    try:
+        return Workload.model_validate(document)
+    except ValidationError as error:
+        problems = [
+            f"{'.'.join(map(str, problem['loc'])) or 'workload'}: {problem['msg']}"
+            for problem in error.errors()
+        ]
+        raise Error(f"{path}: " + "; ".join(problems)) from None
+
+
+def _read_with_bases(path: Path, including_paths: tuple[Path, ...]) -> dict[str, Any]:
+    if path.resolve() in including_paths:
+        raise Error(f"{path} extends itself")
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise Error(f"{path} is not valid TOML: {error}") from None
+    base_names = document.pop("extends", [])
+    merged: dict[str, Any] = {}
+    for name in base_names if isinstance(base_names, list) else [base_names]:
+        base = _read_with_bases(path.parent / str(name), (*including_paths, path.resolve()))
+        merged = _merge_sections(merged, base)
+    return _merge_sections(merged, document)
+
+
+def _merge_sections(base: Any, changes: Any) -> Any:
+    if not (isinstance(base, dict) and isinstance(changes, dict)):
+        return changes
+    return base | {key: _merge_sections(base.get(key), value) for key, value in changes.items()}
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    name, separator, text = override.partition("=")
+    if not separator:
+        raise Error(f"the override {override!r} is not of the form section.field=value")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        value = text  # A string needs no quotes.
+    *section_names, field_name = name.strip().split(".")
+    section: Any = document
+    try:
+        for key in section_names:
+            section = section[int(key)] if isinstance(section, list) else section.setdefault(key, {})
+        section[field_name] = value
+    except (AttributeError, IndexError, TypeError, ValueError):
+        raise Error(f"the override {override!r} names no field of the workload") from None
