@@ -76,7 +76,9 @@ class NyalaCluster(Cluster):
     def list_remote_servers(self) -> list[dict[str, Any]]:
         if self._processes:
             return []
-        return [server for server in self._client.list_tservers() if server["live"]]
+        return [
+            server for server in self._client.get_cluster_status()["tservers"] if server["live"]
+        ]
 
     def wait_for_tables(self, table_names: Sequence[str], unix_deadline: float) -> None:
         while missing_names := set(table_names) - set(self._client.list_tables()):

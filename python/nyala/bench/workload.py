@@ -196,7 +196,9 @@ def _apply_override(document: dict[str, Any], override: str) -> None:
     section: Any = document
     try:
         for key in section_names:
-            section = section[int(key)] if isinstance(section, list) else section.setdefault(key, {})
+            section = (
+                section[int(key)] if isinstance(section, list) else section.setdefault(key, {})
+            )
         section[field_name] = value
     except (AttributeError, IndexError, TypeError, ValueError):
         raise Error(f"the override {override!r} names no field of the workload") from None
