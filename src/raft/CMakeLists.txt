@@ -1,0 +1,1 @@
+nyala_add_library(raft nyala_base)

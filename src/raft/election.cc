@@ -1,0 +1,161 @@
+// Elections, with pre-vote (9.6). The members' order ranks the candidates, so votes rarely split.
+#include <algorithm>
+
+#include "raft/group.h"
+
+namespace nyala::raft {
+
+// A voter whose removal is not committed may hold the only log that can win (4.2.2).
+bool Group::CanCampaign() const {
+  return !is_removed_ &&
+         (GetActiveConfiguration().IsVoter(self_) || applied_configuration_.IsVoter(self_));
+}
+
+bool Group::IsQuorumReachable() const {
+  const Configuration& configuration = GetActiveConfiguration();
+  return environment_.IsReachable(self_.server_id) && configuration.HasQuorum([&](size_t position) {
+    return environment_.IsReachable(configuration.members[position].id.server_id);
+  });
+}
+
+// Returns the member count for a server that is not a member.
+size_t Group::GetPosition(ServerId server_id) const {
+  const auto& members = GetActiveConfiguration().members;
+  const auto found = std::ranges::find(members, server_id,
+                                       [](const Member& member) { return member.id.server_id; });
+  return static_cast<size_t>(found - members.begin());
+}
+
+void Group::ScheduleRankedElection(Duration stagger, ServerId lost_leader_id) {
+  if (!CanCampaign()) return;
+  const Configuration& configuration = GetActiveConfiguration();
+  size_t rank = avoids_leadership_ ? configuration.members.size() : 0;
+  for (const Member& member : configuration.members) {
+    const ServerId server_id = member.id.server_id;
+    if (server_id == self_.server_id) break;
+    if (!member.can_vote() || server_id == lost_leader_id) continue;
+    const bool is_reachable = environment_.IsReachable(server_id);
+    if (is_reachable) environment_.Send(member.id, ElectionPrompt{});
+    if (is_reachable || !lost_leader_id) ++rank;
+  }
+  deadline_ = environment_.GetTime() + static_cast<int>(rank) * stagger;
+}
+
+void Group::ScheduleElectionRetry() {
+  if (!CanCampaign()) return;
+  const GroupOptions& options = environment_.GetOptions();
+  const Duration mean = std::min(options.election_timeout * (1 << election_attempt_count_),
+                                 options.max_election_timeout);
+  deadline_ = environment_.GetTime() + environment_.ScaleElectionTimeout(mean);
+}
+
+void Group::OnLeaderLost() {
+  const ServerId lost_leader_id = leader_id_;
+  ClearLeadership();
+  ScheduleRankedElection(environment_.GetOptions().election_stagger, lost_leader_id);
+}
+
+VoteRequest Group::MakeVoteRequest(bool is_pre_vote) const {
+  return {is_pre_vote, log_.last_index(), log_.last_term()};
+}
+
+// Without a reachable quorum the group sleeps until OnServerUp().
+void Group::StartPreVote() {
+  if (!CanCampaign() || !IsQuorumReachable()) return;
+  ScheduleElectionRetry();
+  constexpr uint8_t kMaxBackoffExponent = 8;
+  if (election_attempt_count_ < kMaxBackoffExponent) ++election_attempt_count_;
+  election_.is_pre_candidate = true;
+  election_.pre_votes = 0;
+  for (const Member& member : GetActiveConfiguration().members) {
+    if (member.can_vote() && member.id != self_)
+      environment_.Send(member.id, MakeVoteRequest(true));
+  }
+  Handle(self_, VoteGrant{.is_pre_vote = true});
+}
+
+void Group::StartElection() {
+  environment_.CountEvent("elections_started_total");
+  ClearLeadership();
+  hard_state_ = {.term = Term(term().value() + 1), .has_voted = true};
+  environment_.StoreHardState(hard_state_);
+  election_.is_candidate = true;
+  ScheduleElectionRetry();
+  for (const Member& member : GetActiveConfiguration().members) {
+    if (member.id == self_) {
+      environment_.SendAfterSync(self_, VoteGrant{.is_pre_vote = false});
+    } else if (member.can_vote()) {
+      environment_.SendAfterSync(member.id, MakeVoteRequest(false));
+    }
+  }
+}
+
+void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
+  if (sender.server_id == leader_id_) OnLeaderLost();
+  if (leader_id_) {
+    // The sender has lost track of this leader, which its next request corrects.
+    Progress* progress = is_leader() ? FindProgress(sender) : nullptr;
+    if (progress != nullptr) progress->state = Progress::State::kProbeDue;
+    return;
+  }
+
+  const auto comparison = std::pair(request.last_term, request.last_index) <=>
+                          std::pair(log_.last_term(), log_.last_index());
+  // Two pre-votes that cross would split the vote. Only the first attempt insists on its rank,
+  // because a replica that cannot win must not block the others.
+  const bool outranks_sender = request.is_pre_vote && election_.is_pre_candidate &&
+                               election_attempt_count_ == 1 && std::is_eq(comparison) &&
+                               GetPosition(self_.server_id) < GetPosition(sender.server_id);
+  if (std::is_lt(comparison) || outranks_sender) {
+    if (election_.is_pre_candidate) {
+      Handle(sender, ElectionPrompt{});
+    } else if (!election_.is_candidate) {
+      StartPreVote();
+    }
+    return;
+  }
+
+  if (request.is_pre_vote) {
+    environment_.Send(sender, VoteGrant{.is_pre_vote = true});
+  } else if (hard_state_.has_voted) {
+    return;
+  } else {
+    hard_state_.has_voted = true;
+    environment_.StoreHardState(hard_state_);
+    environment_.SendAfterSync(sender, VoteGrant{.is_pre_vote = false});
+  }
+  election_.is_pre_candidate = false;
+  ScheduleElectionRetry();
+}
+
+void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
+  if (!(grant.is_pre_vote ? election_.is_pre_candidate : election_.is_candidate)) return;
+  const Configuration& configuration = GetActiveConfiguration();
+  uint16_t& grants = grant.is_pre_vote ? election_.pre_votes : election_.votes;
+  if (configuration.Contains(sender)) grants |= 1U << GetPosition(sender.server_id);
+  if (!configuration.HasQuorum([&](size_t position) { return (grants >> position & 1U) != 0; })) {
+    return;
+  }
+  if (grant.is_pre_vote) {
+    StartElection();
+  } else {
+    BecomeLeader();
+  }
+}
+
+void Group::Handle(const ReplicaId& sender, const ElectionPrompt& /*prompt*/) {
+  if (election_.is_pre_candidate && GetActiveConfiguration().IsVoter(sender)) {
+    environment_.Send(sender, MakeVoteRequest(true));
+  }
+}
+
+void Group::Handle(const ReplicaId& sender, const CampaignOrder& /*order*/) {
+  if (sender.server_id != leader_id_) return;
+  if (CanCampaign()) {
+    StartElection();
+  } else {
+    OnLeaderLost();
+  }
+}
+
+}  // namespace nyala::raft

@@ -1,0 +1,252 @@
+// One replica's part in Raft consensus, as a state machine without I/O. Section numbers refer to
+// Ongaro's thesis, "Consensus: Bridging Theory and Practice".
+//
+// There are no per-group heartbeats. The host reports which servers are reachable, and a group has
+// a deadline only while it has pending work.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "absl/status/status.h"
+#include "raft/configuration.h"
+#include "raft/environment.h"
+#include "raft/log.h"
+#include "raft/messages.h"
+
+namespace nyala::raft {
+
+inline constexpr MonotonicTime kNoDeadline = MonotonicTime::max();
+
+// The last entry that a snapshot includes, and the configuration in effect there.
+struct SnapshotPosition {
+  LogIndex index = 0;
+  Term term;
+  Configuration configuration;
+};
+
+// After any number of inputs, the host calls Flush(), applies the entries up to commit_index(), and
+// looks at deadline().
+class Group {
+ public:
+  // `entries` follow `position`. Those up to `commit_index` are known to be committed.
+  Group(Environment& environment, ReplicaId self, HardState hard_state, SnapshotPosition position,
+        std::vector<Entry> entries = {}, LogIndex commit_index = 0);
+
+  const ReplicaId& self() const { return self_; }
+  HardState hard_state() const { return hard_state_; }
+  Term term() const { return hard_state_.term; }
+  ServerId leader_id() const { return leader_id_; }
+  bool is_leader() const { return leader_ != nullptr; }
+  const Log& log() const { return log_; }
+  LogIndex commit_index() const { return commit_index_; }
+  LogIndex applied_index() const { return applied_index_; }
+  MonotonicTime deadline() const { return deadline_; }
+  bool avoids_leadership() const { return avoids_leadership_; }
+
+  // Whether a committed configuration has removed this replica, which the host then deletes.
+  bool is_removed() const { return is_removed_; }
+
+  // Leads, and has applied an entry of its own term.
+  bool IsReadyLeader() const { return is_leader() && applied_index_ >= leader_->term_start_index; }
+
+  const Configuration& applied_configuration() const { return applied_configuration_; }
+
+  // The latest one in the log, committed or not (4.1).
+  const Configuration& GetActiveConfiguration() const {
+    return unapplied_configurations_.empty() ? applied_configuration_
+                                             : unapplied_configurations_.back();
+  }
+
+  SnapshotPosition GetAppliedPosition() const;
+
+  // Inputs. CopyOrder is for the host, which also checks the recipient.
+
+  void Receive(const ReplicaId& sender, Term term, const Message& message);
+  void OnDeadline();
+
+  // The server, which may be this one, has become reachable, or messages to or from it were lost.
+  void OnServerUp(ServerId server_id);
+
+  // The server, which may be this one, is suspect or has restarted.
+  void OnServerDown(ServerId server_id);
+
+  // Asks the leader whether it still leads: the backstop for a lost StepDownNotice.
+  void CheckLeader();
+
+  // Such a replica (damaged, or about to stop) votes and logs, but leads only if no other can.
+  void SetAvoidsLeadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
+
+  // Sends what the inputs have made due.
+  void Flush();
+
+  // Applying.
+
+  // Marks the entry after applied_index() as applied, and returns it. Requires it to be committed.
+  Entry TakeNextCommittedEntry();
+
+  // Forgets the applied entries that every member has.
+  void DropReplicatedEntries();
+
+  // Forgets the applied entries that are stored before `stored_offset`, needed or not.
+  void DropEntriesStoredBefore(uint64_t stored_offset);
+
+  // Stores the unapplied entries again, so that their old records can be released.
+  void RewriteUnappliedEntries();
+
+  // Continues from a copy of another replica, whose term was `source_term`. Requires
+  // position.index >= applied_index(). The host stores the result, and then calls
+  // AcknowledgeCopy().
+  void InstallSnapshot(SnapshotPosition position, Term source_term);
+  void AcknowledgeCopy(const ReplicaId& leader);
+
+  // Leading. All of these require is_leader().
+
+  const Entry& Propose(SharedBuffer payload);
+
+  // Returns the number of a round that starts after this call. Leadership at the time of this call
+  // is proven once GetConfirmedRound() reaches it (6.4), and so is `fence`: every later leader's
+  // timestamps are above it.
+  uint64_t RequestConfirmation(Timestamp fence);
+  uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
+
+  // Starts to replace the voter on `old_server_id` by a new replica. Either ID may be zero.
+  absl::Status ReplaceReplica(LogIndex expected_configuration_index, ServerId old_server_id,
+                              ServerId new_server_id, bool is_repair);
+
+  // Steps down in favor of `server_id` if that is a caught-up voter (3.10). Returns whether it did.
+  bool TransferLeadership(ServerId server_id);
+
+  // Whether the member is reachable, has been sent every entry and has acknowledged this term.
+  bool IsCaughtUp(ServerId server_id) const;
+
+  // After Environment::DeferSending(): the index of the first entry that the server still needs
+  // from the log, if there is one.
+  std::optional<LogIndex> GetDeferredIndex(ServerId server_id) const;
+
+  // Ends the deferral. `entries` are copies of those from `first_index` on, with their payloads,
+  // taken in the current term; they are ignored if they are not the ones that are due.
+  void ResumeSending(ServerId server_id, LogIndex first_index, std::span<const Entry> entries);
+
+ private:
+  // What a leader knows about one member, which may be itself.
+  struct Progress {
+    enum class State : uint8_t { kProbeDue, kProbeSent, kStreaming };
+
+    ReplicaId id;
+    LogIndex match_index = 0;
+    LogIndex next_index = 0;
+    LogIndex sent_commit_index = 0;
+    LogIndex sent_replicated_index = 0;
+    uint64_t confirmed_round = 0;
+    // A missing replica is ordered to copy once `copy_round` is confirmed.
+    uint64_t copy_round = 0;
+    BootId copy_boot_id;
+    uint32_t stalled_tick_count = 0;
+    State state = State::kStreaming;
+    bool is_deferred = false;
+    bool is_missing_entries = false;  // Waits for a copy.
+    bool has_copy_failed = false;
+    bool avoids_leadership = false;
+  };
+
+  struct LeaderState {
+    LogIndex term_start_index = 0;
+    uint64_t started_round = 0;
+    uint64_t confirmed_round = 0;
+    Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
+    bool is_round_requested = false;
+    absl::InlinedVector<Progress, 3> progress;  // Parallel to the active members.
+  };
+
+  // Bit sets over the positions of the active members. A candidate that times out starts a new
+  // pre-vote, and still counts late votes.
+  struct Election {
+    uint16_t pre_votes = 0;
+    uint16_t votes = 0;
+    bool is_pre_candidate = false;
+    bool is_candidate = false;
+  };
+
+  // group.cc
+  void AdoptTerm(Term term);
+  void ClearLeadership();
+  Entry& AppendEntry(Entry entry);
+  void Handle(const ReplicaId& sender, const LeaderCheck& check);
+  void Handle(const ReplicaId& sender, const StepDownNotice& notice);
+  void Handle(const ReplicaId&, const TermNotice&) {}
+  void Handle(const ReplicaId&, const RemovalNotice&) {}
+  void Handle(const ReplicaId&, const CopyOrder&) {}
+
+  // election.cc
+  bool CanCampaign() const;
+  bool IsQuorumReachable() const;
+  size_t GetPosition(ServerId server_id) const;
+  void ScheduleRankedElection(Duration stagger, ServerId lost_leader_id);
+  void ScheduleElectionRetry();
+  void OnLeaderLost();
+  void StartPreVote();
+  void StartElection();
+  VoteRequest MakeVoteRequest(bool is_pre_vote) const;
+  void Handle(const ReplicaId& sender, const VoteRequest& request);
+  void Handle(const ReplicaId& sender, const VoteGrant& grant);
+  void Handle(const ReplicaId& sender, const ElectionPrompt& prompt);
+  void Handle(const ReplicaId& sender, const CampaignOrder& order);
+
+  // follower.cc
+  void FollowLeader(ServerId leader_id);
+  void TruncateLogFrom(LogIndex index);
+  void Handle(const ReplicaId& sender, const AppendRequest& request);
+  void Handle(const ReplicaId& sender, const ConfirmRequest& request);
+
+  // leader.cc
+  void BecomeLeader();
+  void StepDown();
+  Progress* FindProgress(ServerId server_id) const;
+  Progress* FindProgress(const ReplicaId& id) const;
+  void RebuildProgress();
+  void FlushLeader();
+  void TickLeader();
+  bool HasPendingWork(const Progress& progress) const;
+  void Replicate(Progress& progress);
+  void SendAppend(Progress& progress, std::span<const Entry> entries);
+  void AnnounceCommit(Progress& progress);
+  void AdvanceCommitIndex();
+  void Handle(const ReplicaId& sender, const AppendAck& ack);
+  void Handle(const ReplicaId& sender, const AppendRejection& rejection);
+  void StartConfirmationRound();
+  void Handle(const ReplicaId& sender, const ConfirmAck& ack);
+
+  // membership.cc
+  void AppendConfiguration(Configuration configuration);
+  void ApplyNextConfiguration();
+  void AdvanceMembership();
+  bool ShouldDropLearner(const Member& learner) const;
+  bool HasCaughtUpQuorum(const Configuration& configuration) const;
+  bool HandOverLeadership();
+  void OrderCopy(const Progress& progress, BootId boot_id);
+  void Handle(const ReplicaId& sender, const MissingReplicaNotice& notice);
+  void Handle(const ReplicaId& sender, const CopyFailureNotice& notice);
+
+  Environment& environment_;
+  ReplicaId self_;
+  HardState hard_state_;
+  ServerId leader_id_;  // Non-zero only while that leader is believed to be live.
+  Log log_;
+  LogIndex commit_index_;
+  LogIndex applied_index_;
+  LogIndex replicated_index_ = 0;
+  Configuration applied_configuration_;
+  std::vector<Configuration> unapplied_configurations_;
+  MonotonicTime deadline_ = kNoDeadline;
+  std::unique_ptr<LeaderState> leader_;
+  Election election_;
+  uint8_t election_attempt_count_ = 0;
+  bool avoids_leadership_ = false;
+  bool is_removed_ = false;
+};
+
+}  // namespace nyala::raft

@@ -1,0 +1,24 @@
+#include "raft/log.h"
+
+#include <iterator>
+
+namespace nyala::raft {
+
+void Log::DropThrough(LogIndex index) {
+  if (index <= base_index_) return;
+  base_term_ = GetTerm(index);
+  dropped_count_ += index - base_index_;
+  base_index_ = index;
+  if (dropped_count_ < size()) return;
+
+  const auto first_kept = entries_.begin() + static_cast<ptrdiff_t>(dropped_count_);
+  if (size() == 0 || entries_.capacity() > 16 * size()) {
+    entries_ =
+        std::vector(std::make_move_iterator(first_kept), std::make_move_iterator(entries_.end()));
+  } else {
+    entries_.erase(entries_.begin(), first_kept);
+  }
+  dropped_count_ = 0;
+}
+
+}  // namespace nyala::raft

@@ -1,0 +1,202 @@
+// Membership changes by joint consensus (4.3), leadership transfer and copy orders.
+//
+// A replacement passes through three configurations: with a learner, joint, and final. Each records
+// the whole intent, so any leader continues from its log.
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_format.h"
+#include "raft/group.h"
+
+namespace nyala::raft {
+namespace {
+
+Configuration MakeJointConfiguration(Configuration configuration) {
+  for (Member& member : configuration.members) {
+    if (member.role == Role::kLearner) member.role = Role::kIncoming;
+    if (member.id.server_id == configuration.replaced_server_id) member.role = Role::kOutgoing;
+  }
+  return configuration;
+}
+
+// Makes voters of all members except those with `removed_role`.
+Configuration MakeFinalConfiguration(const Configuration& configuration, Role removed_role) {
+  Configuration result;
+  for (const Member& member : configuration.members) {
+    if (member.role != removed_role) result.members.push_back({member.id, Role::kVoter});
+  }
+  return result;
+}
+
+}  // namespace
+
+absl::Status Group::ReplaceReplica(LogIndex expected_configuration_index, ServerId old_server_id,
+                                   ServerId new_server_id, bool is_repair) {
+  // Before an entry of this term commits, another leader's change may survive elsewhere.
+  if (!IsReadyLeader()) return absl::UnavailableError("the leader has not committed in its term");
+  Configuration next = GetActiveConfiguration();
+  if (next.index != expected_configuration_index || next.index > applied_index_ ||
+      next.HasPendingChange()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "expected the settled configuration %d, but the latest is %d%s",
+        expected_configuration_index, next.index, next.HasPendingChange() ? " (pending)" : ""));
+  }
+  if (old_server_id ? next.FindMember(old_server_id) == nullptr : !new_server_id) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("server %016x is not a member", old_server_id.value()));
+  }
+  // A voter that is reachable but behind is brought up to date where it is.
+  if (is_repair && old_server_id && environment_.IsReachable(old_server_id) &&
+      !FindProgress(old_server_id)->has_copy_failed) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the leader can reach server %016x", old_server_id.value()));
+  }
+
+  next.replaced_server_id = old_server_id;
+  next.is_repair = is_repair;
+  if (new_server_id) {
+    // The new replica inherits the old one's election rank.
+    next.members.insert(next.members.begin() + GetPosition(old_server_id),
+                        {{new_server_id, log_.last_index() + 1}, Role::kLearner});
+  } else {
+    next = MakeJointConfiguration(std::move(next));
+  }
+  if (!next.IsValid()) {
+    return absl::FailedPreconditionError(
+        "the change would repeat a server, leave no voter or exceed the member limit");
+  }
+  if (!new_server_id && !HasCaughtUpQuorum(next)) {
+    return absl::FailedPreconditionError("the remaining replicas have no live majority");
+  }
+  environment_.CountEvent("replacements_started_total");
+  AppendConfiguration(std::move(next));
+  return absl::OkStatus();
+}
+
+void Group::AppendConfiguration(Configuration configuration) {
+  configuration.index = log_.last_index() + 1;
+  std::string payload;
+  EncodeConfiguration(configuration, payload);
+  AppendEntry({.term = term(),
+               .timestamp = environment_.IssueTimestamp(),
+               .payload = SharedBuffer(std::move(payload)),
+               .type = EntryType::kConfiguration});
+  RebuildProgress();
+}
+
+void Group::ApplyNextConfiguration() {
+  const Configuration previous =
+      std::exchange(applied_configuration_, std::move(unapplied_configurations_.front()));
+  unapplied_configurations_.erase(unapplied_configurations_.begin());
+  unapplied_configurations_.shrink_to_fit();
+  const bool is_self_removed = applied_configuration_.Excludes(self_);
+  is_removed_ |= is_self_removed;
+  if (!is_leader()) return;
+
+  for (const Member& member : previous.members) {
+    if (member.id != self_ && applied_configuration_.Excludes(member.id)) {
+      environment_.Send(member.id, RemovalNotice{});
+    }
+  }
+  for (Progress& progress : leader_->progress) {
+    // A follower can be the source of a copy only once it has applied the learner's entry.
+    AnnounceCommit(progress);
+    if (progress.copy_round != 0) leader_->is_round_requested = true;
+  }
+  if (is_self_removed && !HandOverLeadership()) StepDown();
+}
+
+void Group::AdvanceMembership() {
+  if (!IsReadyLeader() || !unapplied_configurations_.empty()) return;
+  if (avoids_leadership_ && HandOverLeadership()) return;
+  const Configuration& configuration = applied_configuration_;
+  if (configuration.IsJoint()) {
+    environment_.CountEvent("replacements_finished_total");
+    AppendConfiguration(MakeFinalConfiguration(configuration, Role::kOutgoing));
+    return;
+  }
+
+  const Member* learner = configuration.FindLearner();
+  if (learner == nullptr) return;
+  if (ShouldDropLearner(*learner)) {
+    environment_.CountEvent("replacements_cancelled_total");
+    AppendConfiguration(MakeFinalConfiguration(configuration, Role::kLearner));
+  } else if (IsCaughtUp(learner->id.server_id)) {
+    if (configuration.replaced_server_id == self_.server_id && HandOverLeadership()) return;
+    Configuration joint = MakeJointConfiguration(configuration);
+    if (HasCaughtUpQuorum(joint)) AppendConfiguration(std::move(joint));
+  }
+}
+
+bool Group::ShouldDropLearner(const Member& learner) const {
+  const GroupOptions& options = environment_.GetOptions();
+  const Progress& progress = *FindProgress(learner.id);
+  const bool has_timed_out =
+      !environment_.IsReachable(learner.id.server_id) &&
+      progress.stalled_tick_count * options.leader_tick_interval >= options.learner_timeout;
+  return has_timed_out || progress.has_copy_failed ||
+         (applied_configuration_.is_repair &&
+          IsCaughtUp(applied_configuration_.replaced_server_id));
+}
+
+bool Group::HasCaughtUpQuorum(const Configuration& configuration) const {
+  return configuration.HasQuorum(
+      [&](size_t position) { return IsCaughtUp(configuration.members[position].id.server_id); });
+}
+
+// The order follows the last entry on the same connection, so the target has the longest log.
+bool Group::TransferLeadership(ServerId server_id) {
+  Progress* progress = FindProgress(server_id);
+  if (server_id == self_.server_id || progress == nullptr || progress->avoids_leadership ||
+      !GetActiveConfiguration().IsVoter(progress->id)) {
+    return false;
+  }
+  Replicate(*progress);
+  if (!IsCaughtUp(server_id) || progress->next_index <= log_.last_index()) return false;
+  environment_.CountEvent("leadership_transfers_total");
+  environment_.Send(progress->id, CampaignOrder{});
+  ClearLeadership();
+  ScheduleElectionRetry();
+  return true;
+}
+
+bool Group::HandOverLeadership() {
+  return std::ranges::any_of(GetActiveConfiguration().members, [&](const Member& member) {
+    return TransferLeadership(member.id.server_id);
+  });
+}
+
+void Group::OrderCopy(const Progress& progress, BootId boot_id) {
+  CopyOrder order{.boot_id = boot_id,
+                  .minimum_index = std::max(log_.base_index(), progress.id.added_index),
+                  .preferred_source_id = self_.server_id};
+  for (const Progress& source : leader_->progress) {
+    if (source.id != self_ && source.id != progress.id && !source.avoids_leadership &&
+        IsCaughtUp(source.id.server_id)) {
+      order.preferred_source_id = source.id.server_id;
+    }
+  }
+  environment_.Send(progress.id, order);
+}
+
+// A deposed leader must not recreate a replica that was removed and has forgotten its votes. So the
+// order names the boot, and waits for a round that starts after that boot is known. A removal
+// during that boot leaves a tombstone.
+void Group::Handle(const ReplicaId& sender, const MissingReplicaNotice& notice) {
+  if (!is_leader()) {
+    if (sender.server_id == leader_id_) OnLeaderLost();
+    return;
+  }
+  Progress* progress = FindProgress(sender);
+  if (progress == nullptr || sender == self_) return;
+  progress->state = Progress::State::kProbeSent;
+  progress->is_missing_entries = true;
+  progress->copy_boot_id = notice.boot_id;
+  progress->copy_round = RequestConfirmation(0);
+}
+
+void Group::Handle(const ReplicaId& sender, const CopyFailureNotice& /*notice*/) {
+  if (Progress* progress = FindProgress(sender)) progress->has_copy_failed = true;
+}
+
+}  // namespace nyala::raft

@@ -1,0 +1,108 @@
+// The messages between the replicas of a group. Each travels with its sender, its recipient and the
+// sender's term. GetFields() lists what goes on the wire.
+#pragma once
+
+#include <span>
+#include <tuple>
+#include <variant>
+
+#include "base/ids.h"
+#include "raft/log.h"
+
+namespace nyala::raft {
+
+// A refusal has no reply. A pre-vote carries the sender's current term, not the next one.
+struct VoteRequest {
+  bool is_pre_vote = false;
+  LogIndex last_index = 0;
+  Term last_term;
+  auto GetFields() { return std::tie(is_pre_vote, last_index, last_term); }
+};
+
+struct VoteGrant {
+  bool is_pre_vote = false;
+  auto GetFields() { return std::tie(is_pre_vote); }
+};
+
+// The sender has no leader now, so a pre-vote that it refused or missed is worth repeating.
+struct ElectionPrompt {};
+
+// Without entries, it is acknowledged only if `is_probe`.
+struct AppendRequest {
+  LogIndex previous_index = 0;
+  Term previous_term;
+  LogIndex commit_index = 0;
+  LogIndex replicated_index = 0;  // Every member has the entries up to here.
+  bool is_probe = false;
+  std::span<const Entry> entries;
+  auto GetFields() {
+    return std::tie(previous_index, previous_term, commit_index, replicated_index, is_probe);
+  }
+};
+
+// The sender's log is durable, and equal to the leader's, up to `match_index`.
+struct AppendAck {
+  LogIndex match_index = 0;
+  bool avoids_leadership = false;
+  auto GetFields() { return std::tie(match_index, avoids_leadership); }
+};
+
+struct AppendRejection {
+  LogIndex previous_index = 0;  // Of the rejected request.
+  LogIndex hint_index = 0;      // The previous_index to try next.
+  auto GetFields() { return std::tie(previous_index, hint_index); }
+};
+
+// A round of leadership confirmation. The recipient first makes sure that its clock stays above
+// `fence`, across restarts too.
+struct ConfirmRequest {
+  uint64_t round = 0;  // Rises within a term.
+  Timestamp fence = 0;
+  auto GetFields() { return std::tie(round, fence); }
+};
+
+struct ConfirmAck {
+  uint64_t round = 0;
+  auto GetFields() { return std::tie(round); }
+};
+
+// The sender has stepped down in favor of the recipient, which skips the pre-vote.
+struct CampaignOrder {};
+
+// The sender does not lead in its term.
+struct StepDownNotice {};
+
+// Asks whether the recipient still leads. If it does, there is no reply.
+struct LeaderCheck {};
+
+// Tells a replica with a lower term the current one.
+struct TermNotice {};
+
+// A committed configuration has removed the recipient.
+struct RemovalNotice {};
+
+// From a server that does not hold the addressed replica. It repeats the request's term.
+struct MissingReplicaNotice {
+  BootId boot_id;
+  auto GetFields() { return std::tie(boot_id); }
+};
+
+// The recipient needs a copy that reaches at least `minimum_index`. It may create the replica only
+// during boot `boot_id`, which the leader learned before its last confirmation round.
+struct CopyOrder {
+  BootId boot_id;
+  LogIndex minimum_index = 0;
+  ServerId preferred_source_id;
+  auto GetFields() { return std::tie(boot_id, minimum_index, preferred_source_id); }
+};
+
+// The sender's copy has failed repeatedly.
+struct CopyFailureNotice {};
+
+// The position of a type in this list is its wire tag.
+using Message =
+    std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck, AppendRejection,
+                 ConfirmRequest, ConfirmAck, CampaignOrder, StepDownNotice, LeaderCheck, TermNotice,
+                 RemovalNotice, MissingReplicaNotice, CopyOrder, CopyFailureNotice>;
+
+}  // namespace nyala::raft
