@@ -47,6 +47,10 @@ class Host {
   // Runs `task` once everything that the host has recorded so far is durable.
   virtual void RunAfterSync(Task task) = 0;
 
+  // Prepares a planned stop: hands every leadership to another replica, and takes no new one.
+  // `on_done` runs when other replicas lead, or after one second.
+  virtual void HandOverLeaderships(Task on_done) = 0;
+
   // Replicas.
 
   virtual Replica* FindReplica(TabletId tablet_id) = 0;

@@ -5,8 +5,21 @@
 #include <string>
 
 #include "base/units.h"
+#include "raft/environment.h"
 
 namespace nyala::replication {
+
+// Lets a test check Raft's invariants across servers.
+class HostObserver {
+ public:
+  virtual ~HostObserver() = default;
+
+  virtual void OnLeaderElected(ServerId server_id, TabletId tablet_id, Term term) = 0;
+
+  // Called for every type of entry, and again for those that are replayed after a restart.
+  virtual void OnEntryApplied(ServerId server_id, TabletId tablet_id, LogIndex index,
+                              const raft::Entry& entry) = 0;
+};
 
 struct HostOptions {
   std::string data_directory;
@@ -32,11 +45,15 @@ struct HostOptions {
   uint64_t copy_bytes_per_second = 200 * kMiB;
   uint64_t copy_chunk_bytes = 1 * kMiB;
   uint32_t max_concurrent_copies = 8;
-  // A learner that is unreachable, or whose copy makes no progress, for this long is dropped.
-  Duration learner_timeout = 20s;
+  // Small tablets share one copy, up to these limits.
+  uint32_t max_tablets_per_copy = 128;
+  uint64_t max_bytes_per_copy = 64 * kMiB;
 
   // The rate at which stored extents are read back and verified.
   uint64_t scrub_bytes_per_second = 2 * kMiB;
+
+  raft::GroupOptions group;
+  HostObserver* observer = nullptr;
 };
 
 }  // namespace nyala::replication

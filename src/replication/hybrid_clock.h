@@ -21,6 +21,9 @@ class HybridClock {
   // Greater than every timestamp that was issued or observed so far.
   Timestamp IssueTimestamp() { return latest_ = std::max(latest_ + 1, GetPhysicalTime()); }
 
+  // The same bound, without reading the wall clock.
+  Timestamp GetLatestTimestamp() const { return latest_; }
+
   // Adopts a timestamp from another server or from the log.
   void ObserveTimestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
 

@@ -1,0 +1,1 @@
+nyala_add_library(replication nyala_raft nyala_rpc nyala_storage nyala_wal)

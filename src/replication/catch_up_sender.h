@@ -1,0 +1,49 @@
+// Sends the entries that a leader could not send when it appended them, reading released payloads
+// back from the log. Each peer has one queue of tablets, served as its flow control window allows.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "raft/log.h"
+#include "replication/host_context.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+class CatchUpSender {
+ public:
+  explicit CatchUpSender(HostContext& context) : context_(context) {}
+
+  // See raft::Environment::DeferSending().
+  void AddTablet(ServerId server_id, TabletId tablet_id);
+
+  // The peer's window has opened.
+  void Resume(ServerId server_id);
+
+  // The peer is down. Its groups start again when it is back.
+  void Cancel(ServerId server_id);
+
+ private:
+  struct PeerQueue {
+    std::deque<TabletId> tablet_ids;
+    bool is_busy = false;  // A round is scheduled, or is reading.
+  };
+
+  struct Batch {
+    TabletId tablet_id;
+    Term term;
+    LogIndex first_index = 0;
+    std::vector<raft::Entry> entries;
+  };
+
+  void StartRound(ServerId server_id);
+  void FinishRound(ServerId server_id, std::vector<Batch> batches,
+                   const std::vector<SharedBuffer>& records);
+
+  HostContext& context_;
+  absl::btree_map<ServerId, PeerQueue> queues_;
+};
+
+}  // namespace nyala::replication

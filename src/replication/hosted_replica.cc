@@ -1,0 +1,267 @@
+#include "replication/hosted_replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "replication/catch_up_sender.h"
+#include "replication/checkpointer.h"
+#include "replication/copy_receiver.h"
+#include "replication/outbox.h"
+#include "replication/peer_transport.h"
+#include "replication/proto_conversion.h"
+#include "replication/replica_set.h"
+#include "replication/server_state.h"
+#include "replication/shared_log.h"
+
+namespace nyala::replication {
+namespace {
+
+absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
+
+}  // namespace
+
+HostedReplica::HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+                             raft::HardState hard_state, raft::SnapshotPosition position,
+                             std::vector<raft::Entry> entries, LogIndex commit_index)
+    : context_(context),
+      tablet_id_(tablet_id),
+      group_(*this, {context.server_state->server_id(), added_index}, hard_state,
+             std::move(position), std::move(entries), commit_index) {}
+
+absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
+  if (state_machine_ != nullptr) {
+    ReportLeadership();
+    FailWaiters();
+    state_machine_.reset();
+  }
+  is_corrupt_ = false;
+  GetGroupForInput().SetAvoidsLeadership(context_.replicas->is_stopping());
+  NYALA_ASSIGN_OR_RETURN(state_machine_,
+                         context_.delegate->CreateStateMachine(*this, std::move(snapshot)));
+  SetPeers(ListPeers());
+  return absl::OkStatus();
+}
+
+void HostedReplica::Close() {
+  if (std::exchange(reported_ready_term_, Term())) state_machine_->OnLeadershipChanged();
+  FailWaiters();
+  SetPeers({});
+}
+
+raft::Group& HostedReplica::GetGroupForInput() {
+  if (!std::exchange(is_scheduled_, true)) context_.replicas->ScheduleProcessing(*this);
+  return group_;
+}
+
+void HostedReplica::Process() {
+  ReportLeadership();
+  ApplyCommittedEntries();
+  ReportLeadership();
+  // Inputs from the callbacks above are covered by this flush.
+  is_scheduled_ = false;
+  group_.Flush();
+  group_.DropReplicatedEntries();
+  SetPeers(ListPeers());
+  ReportLeadership();
+  CompleteWaiters();
+}
+
+void HostedReplica::ApplyCommittedEntries() {
+  while (group_.applied_index() < group_.commit_index() && !is_apply_paused_) {
+    raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (HostObserver* observer = context_.options.observer) {
+      observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
+    }
+    if (entry.type == raft::EntryType::kCommand) {
+      state_machine_->Apply(
+          {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
+    } else if (entry.type == raft::EntryType::kConfiguration) {
+      context_.delegate->OnReplicaChanged(tablet_id_);
+    }
+  }
+}
+
+void HostedReplica::ReportLeadership() {
+  const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
+  if (ready_term == reported_ready_term_ && group_.leader_id() == reported_leader_id_) return;
+  if (context_.options.observer != nullptr && group_.is_leader()) {
+    context_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
+  }
+  reported_leader_id_ = group_.leader_id();
+  if (std::exchange(reported_ready_term_, ready_term) != ready_term) {
+    if (ready_term) CountEvent("elections_won_total");
+    context_.delegate->OnReplicaChanged(tablet_id_);
+  }
+  state_machine_->OnLeadershipChanged();
+}
+
+HostedReplica::ServerIdList HostedReplica::ListPeers() const {
+  ServerIdList peer_ids;
+  for (const raft::Configuration* configuration :
+       {&group_.GetActiveConfiguration(), &group_.applied_configuration()}) {
+    for (const raft::Member& member : configuration->members) {
+      const ServerId server_id = member.id.server_id;
+      if (server_id != group_.self().server_id && std::ranges::count(peer_ids, server_id) == 0) {
+        peer_ids.push_back(server_id);
+      }
+    }
+  }
+  return peer_ids;
+}
+
+void HostedReplica::SetPeers(ServerIdList peer_ids) {
+  if (peer_ids == peer_ids_) return;
+  for (const ServerId server_id : peer_ids) context_.transport->AddReference(server_id);
+  for (const ServerId server_id : peer_ids_) context_.transport->RemoveReference(server_id);
+  peer_ids_ = std::move(peer_ids);
+}
+
+void HostedReplica::SetApplyPaused(bool is_paused) {
+  is_apply_paused_ = is_paused;
+  GetGroupForInput();
+}
+
+bool HostedReplica::IsReadyLeader() const {
+  return group_.is_leader() && group_.term() == reported_ready_term_;
+}
+
+absl::StatusOr<Proposal> HostedReplica::Propose(SharedBuffer payload) {
+  if (!IsReadyLeader()) return MakeNotLeaderStatus();
+  const Timestamp timestamp = GetGroupForInput().Propose(std::move(payload)).timestamp;
+  return Proposal{group_.log().last_index(), timestamp};
+}
+
+void HostedReplica::ConfirmRead(IndexCallback on_done) {
+  WaitForConfirmation(0, group_.commit_index(), std::move(on_done));
+}
+
+void HostedReplica::FenceTimestamp(Timestamp timestamp, IndexCallback on_done) {
+  context_.hybrid_clock.ObserveTimestamp(timestamp);
+  WaitForConfirmation(timestamp, group_.log().last_index(), std::move(on_done));
+}
+
+void HostedReplica::WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done) {
+  raft::Group& group = GetGroupForInput();
+  const uint64_t round = IsReadyLeader() ? group.RequestConfirmation(fence) : 1;
+  waiters_.push_back({index, round, IsReadyLeader() ? group.term() : Term(), std::move(on_done)});
+}
+
+void HostedReplica::WaitUntilApplied(LogIndex index, IndexCallback on_done) {
+  GetGroupForInput();
+  waiters_.push_back({.index = index, .on_done = std::move(on_done)});
+}
+
+void HostedReplica::CompleteWaiters() {
+  if (waiters_.empty()) return;
+  // A callback may add waiters.
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const bool needs_leadership = waiter.round != 0;
+    if (needs_leadership && (!IsReadyLeader() || waiter.term != group_.term())) {
+      waiter.on_done(MakeNotLeaderStatus());
+    } else if (waiter.index <= group_.applied_index() &&
+               (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
+      waiter.on_done(waiter.index);
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+}
+
+void HostedReplica::FailWaiters() {
+  while (!waiters_.empty()) {
+    for (Waiter& waiter : std::exchange(waiters_, {})) waiter.on_done(MakeNotLeaderStatus());
+  }
+}
+
+void HostedReplica::RequestCheckpoint() { context_.checkpointer->RequestCheckpoint(tablet_id_); }
+
+void HostedReplica::ReportCorruption(const absl::Status& cause) {
+  if (std::exchange(is_corrupt_, true)) return;
+  CountEvent("corrupt_replicas_total");
+  context_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
+                                   tablet_id_.value(), cause.ToString());
+  GetGroupForInput().SetAvoidsLeadership(true);
+  context_.copy_receiver->RequestRestoration(*this);
+}
+
+absl::Status HostedReplica::ReplaceReplica(
+    const proto::ReplaceReplicaRequest::Replacement& replacement) {
+  if (!IsReadyLeader()) return MakeNotLeaderStatus();
+  context_.transport->SetAddressIfUnknown(replacement.new_server());
+  return GetGroupForInput().ReplaceReplica(
+      replacement.expected_configuration_index(), ServerId(replacement.old_server_id()),
+      ServerId(replacement.new_server().server_id()), replacement.is_repair());
+}
+
+proto::ReplicaStatus HostedReplica::GetStatus() const {
+  proto::ReplicaStatus status;
+  status.set_tablet_id(tablet_id_.value());
+  status.set_added_index(group_.self().added_index);
+  status.set_term(group_.term().value());
+  status.set_is_leader(IsReadyLeader());
+  *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
+  return status;
+}
+
+proto::TabletError HostedReplica::MakeNotLeaderError() const {
+  proto::TabletError error;
+  error.set_code(proto::TabletError::NOT_LEADER);
+  proto::LocationHint& hint = *error.mutable_hint();
+  hint.set_term(group_.term().value());
+  hint.set_leader_id(group_.leader_id().value());
+  hint.set_configuration_index(group_.applied_configuration().index);
+  for (const raft::Member& member : group_.applied_configuration().members) {
+    const ServerId server_id = member.id.server_id;
+    if (member.can_vote() || server_id == group_.leader_id()) {
+      *hint.add_voters() =
+          MakeServerAddress(server_id, context_.server_state->GetAddress(server_id));
+    }
+  }
+  return error;
+}
+
+// An election takes three syncs in a row: the candidate's, the voter's and the first entry's.
+Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
+  return context_.runtime.random.AddJitter(mean) + 4 * context_.log->GetSyncLatency();
+}
+
+bool HostedReplica::IsReachable(ServerId server_id) const {
+  return context_.transport->IsReachable(server_id);
+}
+
+void HostedReplica::StoreHardState(raft::HardState hard_state) {
+  context_.log->AppendHardState(tablet_id_, hard_state);
+}
+
+void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {
+  context_.hybrid_clock.ObserveTimestamp(entry.timestamp);
+  context_.log->AppendEntry(tablet_id_, index, group_.commit_index(), entry);
+  if (entry.type != raft::EntryType::kCommand) return;
+  recovery_.last_command_index = std::max(recovery_.last_command_index, index);
+  if (recovery_.first_command_offset == 0) recovery_.first_command_offset = entry.stored_offset;
+}
+
+bool HostedReplica::StoreFence(Timestamp fence) { return context_.server_state->StoreFence(fence); }
+
+MessageHeader HostedReplica::MakeHeader(const raft::ReplicaId& recipient) const {
+  return {tablet_id_, group_.self().added_index, recipient.added_index, group_.term()};
+}
+
+void HostedReplica::Send(const raft::ReplicaId& recipient, const raft::Message& message) {
+  context_.transport->Send(recipient.server_id, MakeHeader(recipient), message);
+}
+
+void HostedReplica::SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) {
+  context_.outbox->SendAfterSync(recipient.server_id, MakeHeader(recipient), message);
+}
+
+uint64_t HostedReplica::GetSendWindow(ServerId server_id) const {
+  return context_.transport->GetSendWindow(server_id);
+}
+
+void HostedReplica::DeferSending(ServerId server_id) {
+  context_.catch_up_sender->AddTablet(server_id, tablet_id_);
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,123 @@
+// Joins one Raft group to its state machine and to the host's shared log and connections.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "raft/group.h"
+#include "replication/host_context.h"
+#include "replication/message_coding.h"
+#include "replication/replica.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+// What a replica needs on disk in order to restart. The Checkpointer maintains it.
+struct RecoveryState {
+  std::vector<storage::ExtentRef> extents;  // Of the latest checkpoint.
+  wal::LogOffset start_offset = 0;          // No earlier record is needed.
+  // At or before the first command that no checkpoint covers. Zero if there is none.
+  wal::LogOffset first_command_offset = 0;
+  LogIndex last_command_index = 0;
+  uint64_t rewrite_bytes = 0;  // What moving start_offset forward cost last time.
+};
+
+class HostedReplica final : public Replica, private raft::Environment {
+ public:
+  HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+                raft::HardState hard_state, raft::SnapshotPosition position,
+                std::vector<raft::Entry> entries = {}, LogIndex commit_index = 0);
+
+  // Creates the state machine, after destroying the previous one.
+  absl::Status RestoreStateMachine(Snapshot snapshot);
+
+  // Fails all waiting callbacks, and releases the replica's peers.
+  void Close();
+
+  const raft::Group& group() const { return group_; }
+
+  // Schedules Process(), since the caller is about to give the group an input.
+  raft::Group& GetGroupForInput();
+
+  // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
+  void Process();
+
+  RecoveryState& recovery() { return recovery_; }
+
+  bool is_corrupt() const { return is_corrupt_; }
+
+  // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
+  void SetApplyPaused(bool is_paused);
+
+  // The deadline under which the ReplicaSet has queued this replica.
+  MonotonicTime& queued_deadline() { return queued_deadline_; }
+
+  // Replica:
+  TabletId GetTabletId() const override { return tablet_id_; }
+  StateMachine& GetStateMachine() override { return *state_machine_; }
+  bool IsReadyLeader() const override;
+  ServerId GetLeaderId() const override { return group_.leader_id(); }
+  Term GetTerm() const override { return group_.term(); }
+  absl::StatusOr<Proposal> Propose(SharedBuffer payload) override;
+  void ConfirmRead(IndexCallback on_done) override;
+  void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
+  void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
+  void RequestCheckpoint() override;
+  void ReportCorruption(const absl::Status& cause) override;
+  absl::Status ReplaceReplica(
+      const proto::ReplaceReplicaRequest::Replacement& replacement) override;
+  proto::ReplicaStatus GetStatus() const override;
+  proto::TabletError MakeNotLeaderError() const override;
+
+ private:
+  using ServerIdList = absl::InlinedVector<ServerId, 2>;
+
+  struct Waiter {
+    LogIndex index = 0;
+    uint64_t round = 0;  // Zero if the waiter needs no leadership.
+    Term term;           // In which the round was requested.
+    IndexCallback on_done;
+  };
+
+  void WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done);
+  void CompleteWaiters();
+  void FailWaiters();
+  void ApplyCommittedEntries();
+  void ReportLeadership();
+  void SetPeers(ServerIdList peer_ids);
+  ServerIdList ListPeers() const;
+  MessageHeader MakeHeader(const raft::ReplicaId& recipient) const;
+
+  // raft::Environment:
+  const raft::GroupOptions& GetOptions() const override { return context_.options.group; }
+  MonotonicTime GetTime() const override { return context_.GetTime(); }
+  Duration ScaleElectionTimeout(Duration mean) override;
+  Timestamp IssueTimestamp() override { return context_.hybrid_clock.IssueTimestamp(); }
+  bool IsReachable(ServerId server_id) const override;
+  void StoreHardState(raft::HardState hard_state) override;
+  void StoreEntry(LogIndex index, raft::Entry& entry) override;
+  bool StoreFence(Timestamp fence) override;
+  void Send(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  void SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  uint64_t GetSendWindow(ServerId server_id) const override;
+  void DeferSending(ServerId server_id) override;
+  void CountEvent(std::string_view name) override { context_.runtime.metrics.CountEvent(name); }
+
+  HostContext& context_;
+  const TabletId tablet_id_;
+  raft::Group group_;
+  RecoveryState recovery_;
+  ServerIdList peer_ids_;
+  std::vector<Waiter> waiters_;
+  MonotonicTime queued_deadline_ = raft::kNoDeadline;
+  // What the state machine was last told. The term is zero unless this replica is a ready leader.
+  ServerId reported_leader_id_;
+  Term reported_ready_term_;
+  bool is_scheduled_ = false;
+  bool is_corrupt_ = false;
+  bool is_apply_paused_ = false;
+  std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
+};
+
+}  // namespace nyala::replication

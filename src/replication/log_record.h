@@ -1,0 +1,62 @@
+// The records of the shared log. See docs/formats/replication.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/coding.h"
+#include "raft/log.h"
+
+namespace nyala::replication {
+
+// Covers every record type, and the checkpoints in copies.
+inline constexpr uint32_t kFormatVersion = 1;
+
+// The first byte of a record.
+enum class RecordType : uint8_t {
+  kServer = 1,      // proto::HostRecord
+  kCheckpoint = 2,  // proto::Checkpoint
+  kHardState = 3,   // Tablet ID, term, has_voted.
+  kEntry = 4,       // EntryRecord
+  kDeletion = 5,    // Tablet ID.
+};
+
+struct EntryRecord {
+  static constexpr size_t kMaxPrefixBytes = 1 + sizeof(Timestamp) + 5 * kMaxVarintBytes;
+
+  TabletId tablet_id;
+  LogIndex index = 0;
+  LogIndex commit_index = 0;  // As known when the record was written.
+  Term term;
+  Timestamp timestamp = 0;
+  raft::EntryType type = raft::EntryType::kNoOp;
+  std::string_view payload;
+
+  // Encodes all that precedes the payload, the record type included, into `buffer`.
+  std::string_view EncodePrefix(char (&buffer)[kMaxPrefixBytes]) const {
+    char* end = buffer;
+    *end++ = static_cast<char>(RecordType::kEntry);
+    StoreFixed(end, timestamp);
+    end += sizeof(timestamp);
+    for (const uint64_t field :
+         {tablet_id.value(), index, commit_index, term.value(), static_cast<uint64_t>(type)}) {
+      end = StoreVarint(end, field);
+    }
+    return {buffer, static_cast<size_t>(end - buffer)};
+  }
+
+  // `reader` is positioned after the record type.
+  static EntryRecord Decode(ByteReader& reader) {
+    EntryRecord record;
+    record.timestamp = reader.ReadFixed<Timestamp>();
+    record.tablet_id = TabletId(reader.ReadVarint());
+    record.index = reader.ReadVarint();
+    record.commit_index = reader.ReadVarint();
+    record.term = Term(reader.ReadVarint());
+    record.type = static_cast<raft::EntryType>(reader.ReadVarint());
+    record.payload = reader.remaining();
+    return record;
+  }
+};
+
+}  // namespace nyala::replication

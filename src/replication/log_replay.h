@@ -1,0 +1,58 @@
+// Rebuilds the state of a server and its replicas from the records of the shared log.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/status/status.h"
+#include "base/coding.h"
+#include "proto/replica_storage.pb.h"
+#include "raft/environment.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+struct RecoveredServer {
+  std::optional<proto::HostRecord::Identity> identity;
+  Timestamp clock = 0;  // Above every stored timestamp and fence.
+  Timestamp clock_bound = 0;
+  absl::btree_map<ServerId, std::string> addresses;
+  absl::btree_map<ServerId, proto::LogPosition> witnessed_positions;
+  std::optional<std::string> shared_state;
+};
+
+struct RecoveredReplica {
+  std::optional<proto::Checkpoint> checkpoint;
+  wal::RecordLocation checkpoint_location;
+  raft::HardState hard_state;
+  LogIndex commit_index = 0;
+  LogIndex first_index = 0;  // Of `entries`.
+  std::vector<raft::Entry> entries;
+};
+
+// The oldest records may belong to replicas whose earlier records were released. A later checkpoint
+// always supersedes them.
+class LogReplay {
+ public:
+  absl::Status AddRecord(wal::RecordLocation location, std::string_view record);
+
+  // Gives DataLoss unless every replica has a checkpoint, and entries that continue it.
+  absl::Status CheckComplete() const;
+
+  RecoveredServer& server() { return server_; }
+  std::map<TabletId, RecoveredReplica>& replicas() { return replicas_; }
+
+ private:
+  absl::Status AddServerRecord(ByteReader& reader);
+  void AddCheckpoint(wal::RecordLocation location, ByteReader& reader);
+  void AddEntry(wal::RecordLocation location, ByteReader& reader);
+
+  RecoveredServer server_;
+  std::map<TabletId, RecoveredReplica> replicas_;
+};
+
+}  // namespace nyala::replication

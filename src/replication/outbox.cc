@@ -1,0 +1,29 @@
+#include "replication/outbox.h"
+
+#include "replication/peer_transport.h"
+#include "replication/replica_set.h"
+#include "replication/server_state.h"
+#include "replication/shared_log.h"
+
+namespace nyala::replication {
+
+void Outbox::SendAfterSync(ServerId server_id, const MessageHeader& header,
+                           const raft::Message& message) {
+  messages_.push_back({context_.log->GetSyncTicket(), server_id, header, message});
+  context_.replicas->ScheduleFlush();
+}
+
+void Outbox::ReleaseDueMessages() {
+  const ServerId self_id = context_.server_state->server_id();
+  for (; !messages_.empty() && context_.log->IsSynced(messages_.front().ticket);
+       messages_.pop_front()) {
+    const HeldMessage& held = messages_.front();
+    if (held.server_id == self_id) {
+      context_.replicas->ReceiveMessage(self_id, held.header, held.message);
+    } else {
+      context_.transport->Send(held.server_id, held.header, held.message);
+    }
+  }
+}
+
+}  // namespace nyala::replication

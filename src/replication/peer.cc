@@ -1,0 +1,346 @@
+#include "replication/peer.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "replication/catch_up_sender.h"
+#include "replication/host.h"
+#include "replication/peer_transport.h"
+#include "replication/proto_conversion.h"
+#include "replication/replica_set.h"
+#include "replication/server_state.h"
+#include "replication/shared_log.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 1;
+constexpr size_t kTargetFrameBytes = 1 * kMiB;
+constexpr Duration kMinDialDelay = 2ms;
+constexpr Duration kMaxDialDelay = 500ms;
+constexpr Duration kUnusedTimeout = 5s;
+
+// Precedes the messages of every frame. A heartbeat is a frame without messages.
+struct FrameHeader {
+  static constexpr uint64_t kIsServing = 1;
+  static constexpr uint64_t kHasDroppedMessages = 2;
+  static constexpr uint64_t kNeedsConnection = 4;
+
+  uint64_t flags = 0;
+  Timestamp timestamp = 0;
+  uint64_t wall_time_nanos = 0;
+  uint64_t log_position = 0;
+  uint64_t synced_bytes = 0;
+};
+
+void SendHello(HostContext& context, rpc::FrameConnection& connection, ServerId recipient_id,
+               proto::PeerHello::Verdict verdict) {
+  const ServerState& state = *context.server_state;
+  proto::PeerHello hello;
+  hello.set_protocol_version(kProtocolVersion);
+  hello.set_cluster_id(state.cluster_id().value());
+  *hello.mutable_sender() =
+      MakeServerAddress(state.server_id(), state.GetAddress(state.server_id()));
+  hello.set_recipient_id(recipient_id.value());
+  *hello.mutable_boot_history() = state.GetBootHistory();
+  hello.set_verdict(verdict);
+  connection.QueueFrame(rpc::FrameType::kPeerHello, {SharedBuffer(hello.SerializeAsString())});
+  connection.Flush();
+}
+
+BootId GetBootId(const proto::PeerHello& hello) {
+  return BootId(hello.boot_history().positions().rbegin()->boot_id());
+}
+
+}  // namespace
+
+Peer::Peer(HostContext& context, ServerId server_id)
+    : context_(context),
+      server_id_(server_id),
+      dial_timer_(context.runtime.executor),
+      last_heard_time_(context.GetTime()),
+      last_used_time_(last_heard_time_) {}
+
+bool Peer::CheckHello(HostContext& context, const proto::PeerHello& hello,
+                      rpc::FrameConnection& connection) {
+  ServerState& state = *context.server_state;
+  const ServerId sender_id(hello.sender().server_id());
+  if (hello.verdict() == proto::PeerHello::WRONG_RECIPIENT) return false;
+  if (hello.protocol_version() != kProtocolVersion || !state.cluster_id() ||
+      hello.cluster_id() != state.cluster_id().value() || !sender_id ||
+      hello.recipient_id() != state.server_id().value() || sender_id == state.server_id() ||
+      hello.boot_history().positions().empty()) {
+    SendHello(context, connection, sender_id, proto::PeerHello::WRONG_RECIPIENT);
+    return false;
+  }
+  if (hello.verdict() == proto::PeerHello::ROLLED_BACK) {
+    context.host->RejoinAsNewServer(absl::StrFormat(
+        "%s has witnessed a log position that this disk lacks", hello.sender().address()));
+    return false;
+  }
+  if (!state.WitnessHistory(sender_id, hello.boot_history())) {
+    SendHello(context, connection, sender_id, proto::PeerHello::ROLLED_BACK);
+    return false;
+  }
+  return true;
+}
+
+void Peer::AddReference() {
+  if (++reference_count_ > 1) return;
+  context_.server_state->AppendAddress(server_id_);
+  if (connection_ == nullptr && !dial_timer_.is_pending()) {
+    dial_timer_.Start(context_.GetTime(), [this] { Dial(); });
+  }
+}
+
+bool Peer::IsUnused(MonotonicTime now) const {
+  return !is_referenced() && now - last_used_time_ > kUnusedTimeout;
+}
+
+void Peer::Dial() {
+  const std::string& address = context_.server_state->GetAddress(server_id_);
+  if (!is_referenced() || address.empty()) return;
+  SetConnection(
+      rpc::FrameConnection::Create(context_.runtime, context_.runtime.network.Connect(address)));
+  SendHello(context_, *connection_, server_id_, proto::PeerHello::ACCEPTED);
+}
+
+void Peer::SetConnection(std::unique_ptr<rpc::FrameConnection> connection) {
+  dial_timer_.Cancel();
+  session_.reset();
+  connection_ = std::move(connection);
+  connection_time_ = context_.GetTime();
+  observed_byte_count_ = connection_->GetReceivedByteCount();
+  connection_->SetCallbacks(
+      {.on_frame =
+           [this](rpc::FrameType type, const SharedBuffer& body) {
+             if (type == rpc::FrameType::kPeerHello) {
+               OnHello(body);
+             } else if (type == rpc::FrameType::kPeerMessages && session_) {
+               OnMessages(body);
+             } else {
+               Disconnect(false);
+             }
+           },
+       .on_closed =
+           [this](const absl::Status& status) { Disconnect(IsConnectionRefused(status)); }});
+}
+
+// A reset alone is no evidence. If the process has died, the redial is refused within moments.
+void Peer::Disconnect(bool is_refused) {
+  connection_.reset();
+  session_.reset();
+  dial_timer_.Start(context_.GetTime() + context_.runtime.random.AddJitter(dial_delay_),
+                    [this] { Dial(); });
+  dial_delay_ = std::clamp(dial_delay_ * 2, kMinDialDelay, kMaxDialDelay);
+  if (is_refused) Suspect("refuses connections");
+}
+
+void Peer::OnAddressChanged() {
+  if (!session_) Dial();
+}
+
+void Peer::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                            const proto::PeerHello& hello) {
+  const bool is_new_address =
+      context_.server_state->SetAddress(server_id_, hello.sender().address());
+  // When both servers dial at once, the connection from the lower ID survives.
+  if (connection_ != nullptr && !session_ && !is_new_address &&
+      context_.server_state->server_id() < server_id_ &&
+      context_.GetTime() - connection_time_ < context_.options.heartbeat_interval) {
+    return;
+  }
+  SetConnection(std::move(connection));
+  SendHello(context_, *connection_, server_id_, proto::PeerHello::ACCEPTED);
+  BeginSession(hello);
+}
+
+void Peer::OnHello(const SharedBuffer& body) {
+  proto::PeerHello hello;
+  if (!hello.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
+      hello.sender().server_id() != server_id_.value() ||
+      !CheckHello(context_, hello, *connection_) || session_) {
+    Disconnect(true);
+    return;
+  }
+  BeginSession(hello);
+}
+
+void Peer::BeginSession(const proto::PeerHello& hello) {
+  session_.emplace();
+  has_dropped_messages_ = true;
+  last_heard_time_ = last_used_time_ = context_.GetTime();
+  if (boot_id_ != GetBootId(hello)) {
+    boot_id_ = GetBootId(hello);
+    silence_suspicion_time_.reset();
+    is_remote_serving_ = false;
+    UpdateReachability();
+  }
+  SendHeartbeat();
+}
+
+void Peer::OnMessages(const SharedBuffer& body) {
+  ByteReader reader(body.view());
+  const auto header = reader.ReadFixed<FrameHeader>();
+  if (!reader.ok() || header.synced_bytes > session_->sent_bytes) {
+    Disconnect(false);
+    return;
+  }
+  const MonotonicTime now = context_.GetTime();
+  context_.hybrid_clock.ObserveTimestamp(header.timestamp);
+  context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position);
+  clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
+  if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
+  dial_delay_ = {};
+  OnHeard(now);
+
+  const bool was_reachable = is_reachable_;
+  is_remote_serving_ = (header.flags & FrameHeader::kIsServing) != 0;
+  UpdateReachability();
+  if (was_reachable && is_reachable_ && (header.flags & FrameHeader::kHasDroppedMessages) != 0) {
+    context_.replicas->OnServerUp(server_id_);
+  }
+  // A peer that finds this server rolled back sends a hello instead of a first frame.
+  if (!std::exchange(has_confirmed_history_, true)) context_.transport->UpdateServing();
+
+  const std::string_view messages = reader.remaining();
+  if (!messages.empty()) {
+    if (!is_reachable_) {
+      has_dropped_messages_ = true;
+    } else if (!context_.replicas->ReceiveMessages(server_id_, body.Slice(messages))) {
+      Disconnect(false);
+      return;
+    }
+    session_->received_bytes += messages.size();
+    session_->unsynced_receipts.emplace_back(context_.log->GetSyncTicket(),
+                                             session_->received_bytes);
+  }
+  if (header.synced_bytes > session_->credited_bytes) {
+    session_->credited_bytes = header.synced_bytes;
+    context_.catch_up_sender->Resume(server_id_);
+  }
+}
+
+void Peer::OnHeard(MonotonicTime now) {
+  last_heard_time_ = now;
+  observed_byte_count_ = connection_->GetReceivedByteCount();
+  is_suspect_ = false;
+  if (silence_suspicion_time_) {
+    context_.transport->OnSuspicionEnded(now - *silence_suspicion_time_);
+    silence_suspicion_time_.reset();
+  }
+}
+
+void Peer::Suspect(const char* reason) {
+  if (std::exchange(is_suspect_, true)) return;
+  if (is_reachable_) {
+    context_.runtime.metrics.CountEvent("peer_suspicions_total");
+    context_.runtime.logger.LogWarning("Peer %s %s", context_.server_state->GetAddress(server_id_),
+                                       reason);
+  }
+  UpdateReachability();
+  context_.transport->UpdateServing();
+}
+
+void Peer::UpdateReachability() {
+  const bool is_reachable = context_.transport->is_serving() && is_remote_serving_ && !is_suspect_;
+  if (std::exchange(is_reachable_, is_reachable) == is_reachable) return;
+  if (is_reachable) {
+    has_dropped_messages_ = true;
+    context_.replicas->OnServerUp(server_id_);
+  } else {
+    context_.catch_up_sender->Cancel(server_id_);
+    context_.replicas->OnServerDown(server_id_);
+  }
+}
+
+void Peer::Send(const MessageHeader& header, const raft::Message& message) {
+  if (!is_reachable_ || !session_) {
+    has_dropped_messages_ = true;
+    return;
+  }
+  session_->outgoing.Write(header, message);
+  if (session_->outgoing.size() >= kTargetFrameBytes) QueueFrame();
+}
+
+uint64_t Peer::GetSendWindow() const {
+  if (!is_reachable_ || !session_) return 0;
+  const uint64_t used = session_->sent_bytes + session_->outgoing.size() - session_->credited_bytes;
+  const uint64_t limit = context_.options.peer_window_bytes;
+  return limit - std::min(used, limit);
+}
+
+void Peer::QueueFrame() {
+  FrameHeader header{.timestamp = context_.hybrid_clock.GetLatestTimestamp(),
+                     .wall_time_nanos = context_.runtime.clock.GetWallTimeNanos(),
+                     .log_position = context_.log->GetPosition(),
+                     .synced_bytes = session_->synced_bytes};
+  if (context_.transport->is_serving()) header.flags |= FrameHeader::kIsServing;
+  if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
+  if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
+  std::string prefix;
+  AppendFixed(prefix, header);
+
+  std::vector<SharedBuffer> pieces;
+  session_->sent_bytes += session_->outgoing.size();
+  session_->outgoing.MovePiecesTo(pieces);
+  session_->reported_synced_bytes = session_->synced_bytes;
+  connection_->QueueFrame(rpc::FrameType::kPeerMessages, prefix, std::move(pieces));
+  has_unflushed_frames_ = true;
+}
+
+void Peer::Flush() {
+  if (!session_) return;
+  auto& receipts = session_->unsynced_receipts;
+  if (!receipts.empty() && !context_.delegate->IsOverMemoryLimit()) {
+    for (; !receipts.empty() && context_.log->IsSynced(receipts.front().first);
+         receipts.pop_front()) {
+      session_->synced_bytes = receipts.front().second;
+    }
+  }
+  const uint64_t unreported_bytes = session_->synced_bytes - session_->reported_synced_bytes;
+  if (session_->outgoing.size() > 0 ||
+      unreported_bytes > context_.options.peer_window_bytes / 4 + sizeof(FrameHeader)) {
+    QueueFrame();
+  }
+  if (std::exchange(has_unflushed_frames_, false)) {
+    last_sent_time_ = context_.GetTime();
+    connection_->Flush();
+  }
+}
+
+void Peer::SendHeartbeat() {
+  if (session_) QueueFrame();
+  Flush();
+}
+
+void Peer::Tick(MonotonicTime now) {
+  if (is_referenced()) last_used_time_ = now;
+  if (session_ && now - last_sent_time_ >= context_.options.heartbeat_interval / 2) QueueFrame();
+  Flush();
+}
+
+void Peer::ExcuseSilence(Duration duration, MonotonicTime now) {
+  last_heard_time_ = std::min(last_heard_time_ + duration, now);
+}
+
+MonotonicTime Peer::CheckSilence(MonotonicTime now, Duration timeout) {
+  if (session_ && connection_->GetReceivedByteCount() != observed_byte_count_) {
+    // Part of a large frame has arrived.
+    observed_byte_count_ = connection_->GetReceivedByteCount();
+    last_heard_time_ = now;
+  }
+  if (now - last_heard_time_ < timeout) return last_heard_time_ + timeout;
+  if (is_reachable_) silence_suspicion_time_ = now;
+  Suspect("is silent");
+  // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
+  const Duration redial_timeout = context_.options.max_suspicion_timeout;
+  if (connection_ != nullptr &&
+      now - std::max(last_heard_time_, connection_time_) > redial_timeout) {
+    dial_delay_ = {};
+    Disconnect(false);
+  }
+  return MonotonicTime::max();
+}
+
+}  // namespace nyala::replication

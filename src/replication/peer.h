@@ -1,0 +1,119 @@
+// The connection to one other server, which carries the messages of all shared groups.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "proto/replica_storage.pb.h"
+#include "replication/host_context.h"
+#include "replication/message_coding.h"
+#include "rpc/frame_connection.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+// Messages arrive in order, or are dropped. After any drop both servers get
+// ReplicaSet::OnServerUp() once they can talk again, and their groups resend what is still needed.
+class Peer {
+ public:
+  Peer(HostContext& context, ServerId server_id);
+
+  // Checks a hello against this server's identity and witnessed positions. Unless it returns true,
+  // it has told the other side why, and `connection` must be closed.
+  static bool CheckHello(HostContext& context, const proto::PeerHello& hello,
+                         rpc::FrameConnection& connection);
+
+  // Both servers may vote, and the peer is not suspect.
+  bool is_reachable() const { return is_reachable_; }
+
+  // The peer has accepted this server's boot history, or is suspect.
+  bool is_settled() const { return has_confirmed_history_ || is_suspect_; }
+
+  // The peer's wall clock minus this server's monotonic clock.
+  Duration clock_offset() const { return clock_offset_; }
+
+  // Counts the local replicas that have a member on the peer.
+  void AddReference();
+  void RemoveReference() { --reference_count_; }
+  bool is_referenced() const { return reference_count_ > 0; }
+
+  // Neither server has had a use for the connection for a while.
+  bool IsUnused(MonotonicTime now) const;
+
+  // Takes a connection that the peer opened, and whose hello has passed CheckHello().
+  void AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                        const proto::PeerHello& hello);
+  void OnAddressChanged();
+
+  void Send(const MessageHeader& header, const raft::Message& message);
+  uint64_t GetSendWindow() const;
+
+  // Writes the queued messages, and returns credit for received bytes that are now synced.
+  void Flush();
+
+  void SendHeartbeat();
+
+  // Sends a heartbeat, unless other frames have just been sent.
+  void Tick(MonotonicTime now);
+
+  // Must follow a change of PeerTransport::is_serving().
+  void UpdateReachability();
+
+  // Discounts a time during which this process did not run.
+  void ExcuseSilence(Duration duration, MonotonicTime now);
+
+  // Suspects the peer if it has been silent for `timeout`. Returns when that could next happen.
+  MonotonicTime CheckSilence(MonotonicTime now, Duration timeout);
+
+ private:
+  // The state of one connection whose hellos have been exchanged.
+  struct Session {
+    MessageWriter outgoing;
+    // Flow control, in cumulative message bytes.
+    uint64_t sent_bytes = 0;
+    uint64_t credited_bytes = 0;
+    uint64_t received_bytes = 0;
+    uint64_t synced_bytes = 0;
+    uint64_t reported_synced_bytes = 0;
+    std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
+  };
+
+  void Dial();
+  void SetConnection(std::unique_ptr<rpc::FrameConnection> connection);
+  void Disconnect(bool is_refused);
+  void BeginSession(const proto::PeerHello& hello);
+  void OnHello(const SharedBuffer& body);
+  void OnMessages(const SharedBuffer& body);
+  void QueueFrame();
+  void OnHeard(MonotonicTime now);
+  void Suspect(const char* reason);
+
+  HostContext& context_;
+  const ServerId server_id_;
+  BootId boot_id_;
+  int reference_count_ = 0;
+
+  std::unique_ptr<rpc::FrameConnection> connection_;  // Without a session, it is being dialed.
+  std::optional<Session> session_;
+  Timer dial_timer_;
+  Duration dial_delay_{};
+  MonotonicTime connection_time_;
+  uint64_t observed_byte_count_ = 0;
+
+  MonotonicTime last_heard_time_;
+  MonotonicTime last_used_time_;
+  MonotonicTime last_sent_time_;
+  std::optional<MonotonicTime> silence_suspicion_time_;
+  Duration clock_offset_{};
+
+  bool is_suspect_ = false;
+  bool is_reachable_ = false;
+  bool is_remote_serving_ = false;
+  bool has_confirmed_history_ = false;
+  bool has_dropped_messages_ = false;
+  bool has_unflushed_frames_ = false;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,205 @@
+#include "replication/peer_transport.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "replication/replica_set.h"
+#include "replication/server_state.h"
+#include "replication/shared_log.h"
+
+namespace nyala::replication {
+namespace {
+
+// The time constant with which a raised suspicion timeout returns to its setting.
+constexpr Duration kSuspicionDecayTime = 60s;
+
+}  // namespace
+
+PeerTransport::PeerTransport(HostContext& context)
+    : context_(context),
+      heartbeat_timer_(context.runtime.executor),
+      silence_timer_(context.runtime.executor),
+      suspicion_timeout_(context.options.suspicion_timeout) {}
+
+void PeerTransport::Start() {
+  context_.rpc_server.SetPeerHandler(
+      [this](std::unique_ptr<rpc::FrameConnection> connection, const SharedBuffer& hello) {
+        OnIncomingConnection(std::move(connection), hello);
+      });
+  const MonotonicTime now = context_.GetTime();
+  for (const auto& [server_id, peer] : peers_) peer->ExcuseSilence(now.time_since_epoch(), now);
+  ScheduleTimer(heartbeat_timer_, now, &PeerTransport::Tick);
+}
+
+void PeerTransport::AllowActivation() {
+  is_activation_allowed_ = true;
+  context_.runtime.executor.Post([this] { UpdateServing(); });
+}
+
+void PeerTransport::UpdateServing() {
+  if (!is_active_ && is_activation_allowed_ && std::ranges::all_of(peers_, [](const auto& entry) {
+        return entry.second->is_settled() || !entry.second->is_referenced();
+      })) {
+    is_active_ = true;
+  }
+  const bool is_serving = is_active_ && disk_stall_duration_ < context_.options.disk_stall_timeout;
+  if (std::exchange(is_serving_, is_serving) == is_serving) return;
+
+  const ServerId self_id = context_.server_state->server_id();
+  if (!is_serving) {
+    context_.runtime.metrics.CountEvent("disk_stalls_total");
+    context_.runtime.logger.LogError("A log sync has taken over %d ms; giving up all leaderships",
+                                     disk_stall_duration_ / 1ms);
+    context_.replicas->OnServerDown(self_id);
+  }
+  for (const auto& [server_id, peer] : peers_) {
+    peer->UpdateReachability();
+    peer->SendHeartbeat();
+  }
+  if (is_serving) context_.replicas->OnServerUp(self_id);
+}
+
+Peer* PeerTransport::FindPeer(ServerId server_id) const {
+  const auto found = peers_.find(server_id);
+  return found == peers_.end() ? nullptr : found->second.get();
+}
+
+Peer& PeerTransport::GetOrAddPeer(ServerId server_id) {
+  std::unique_ptr<Peer>& peer = peers_[server_id];
+  if (peer == nullptr) peer = std::make_unique<Peer>(context_, server_id);
+  return *peer;
+}
+
+bool PeerTransport::IsPeer(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr && peer->is_referenced();
+}
+
+void PeerTransport::SetAddress(ServerId server_id, const std::string& address) {
+  if (!context_.server_state->SetAddress(server_id, address)) return;
+  if (Peer* peer = FindPeer(server_id)) peer->OnAddressChanged();
+}
+
+void PeerTransport::SetAddressIfUnknown(const proto::ServerAddress& address) {
+  const ServerId server_id(address.server_id());
+  if (context_.server_state->GetAddress(server_id).empty())
+    SetAddress(server_id, address.address());
+}
+
+bool PeerTransport::IsReachable(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr ? peer->is_reachable()
+                         : is_serving_ && server_id == context_.server_state->server_id();
+}
+
+uint64_t PeerTransport::GetSendWindow(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr ? peer->GetSendWindow() : 0;
+}
+
+void PeerTransport::Send(ServerId server_id, const MessageHeader& header,
+                         const raft::Message& message) {
+  if (Peer* peer = FindPeer(server_id)) peer->Send(header, message);
+  context_.replicas->ScheduleFlush();
+}
+
+void PeerTransport::Flush() {
+  for (const auto& [server_id, peer] : peers_) peer->Flush();
+}
+
+void PeerTransport::OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                                         const SharedBuffer& hello_bytes) {
+  proto::PeerHello hello;
+  if (hello.ParseFromArray(hello_bytes.data(), static_cast<int>(hello_bytes.size())) &&
+      Peer::CheckHello(context_, hello, *connection)) {
+    GetOrAddPeer(ServerId(hello.sender().server_id()))
+        .AcceptConnection(std::move(connection), hello);
+  }
+}
+
+// The time by which a timer is late is time in which this process may not have run, so it does not
+// count as the peers' silence. `method` runs after the sockets have been read.
+void PeerTransport::ScheduleTimer(Timer& timer, MonotonicTime deadline,
+                                  void (PeerTransport::*method)()) {
+  timer.Start(deadline, [this, deadline, method] {
+    context_.runtime.executor.RunAfterIo([this, deadline, method] {
+      const MonotonicTime now = context_.GetTime();
+      const Duration delay = now - std::max(deadline, last_excuse_time_);
+      if (delay > context_.options.heartbeat_interval / 4) {
+        last_excuse_time_ = now;
+        const Duration excused = delay + context_.options.heartbeat_interval;
+        for (const auto& [server_id, peer] : peers_) peer->ExcuseSilence(excused, now);
+      }
+      (this->*method)();
+    });
+  });
+}
+
+void PeerTransport::Tick() {
+  const HostOptions& options = context_.options;
+  const MonotonicTime now = context_.GetTime();
+  // Heartbeats fall on multiples of the interval by the wall clock, so that those of all peers
+  // arrive together and share a wake-up.
+  const Duration phase =
+      Duration(context_.runtime.clock.GetWallTimeNanos()) % options.heartbeat_interval;
+  const bool is_early = phase > options.heartbeat_interval * 3 / 4;
+  ScheduleTimer(heartbeat_timer_, now + options.heartbeat_interval * (is_early ? 2 : 1) - phase,
+                &PeerTransport::Tick);
+
+  // Counting ticks leaves out the time for which this process was paused.
+  const wal::WriteAheadLog& log = context_.log->file_log();
+  const bool is_stalled = log.GetSyncDuration() >= options.heartbeat_interval;
+  disk_stall_duration_ =
+      is_stalled ? disk_stall_duration_ + options.heartbeat_interval : Duration();
+  UpdateServing();
+
+  std::vector<ServerId> unused_ids;
+  for (const auto& [server_id, peer] : peers_) {
+    peer->Tick(now);
+    if (peer->IsUnused(now)) unused_ids.push_back(server_id);
+  }
+  for (const ServerId server_id : unused_ids) {
+    peers_.erase(server_id);
+    context_.replicas->OnServerDown(server_id);
+  }
+
+  suspicion_timeout_ -= (suspicion_timeout_ - options.suspicion_timeout) /
+                        std::max<int64_t>(kSuspicionDecayTime / options.heartbeat_interval, 1);
+  UpdateClockBound(now);
+  CheckSilence();
+}
+
+void PeerTransport::CheckSilence() {
+  const MonotonicTime now = context_.GetTime();
+  MonotonicTime next_deadline = MonotonicTime::max();
+  for (const auto& [server_id, peer] : peers_) {
+    next_deadline = std::min(next_deadline, peer->CheckSilence(now, suspicion_timeout_));
+  }
+  if (next_deadline < heartbeat_timer_.deadline()) {
+    ScheduleTimer(silence_timer_, next_deadline, &PeerTransport::CheckSilence);
+  }
+}
+
+void PeerTransport::OnSuspicionEnded(Duration duration) {
+  const Duration maximum = context_.options.max_suspicion_timeout;
+  const Duration silence = suspicion_timeout_ + duration;
+  // No allowed timeout would have avoided the suspicion.
+  if (silence > maximum) return;
+  context_.runtime.metrics.CountEvent("peer_false_suspicions_total");
+  suspicion_timeout_ = std::min(std::max(suspicion_timeout_ * 5 / 4, silence), maximum);
+}
+
+void PeerTransport::UpdateClockBound(MonotonicTime now) {
+  std::vector<Duration> offsets = {Duration(context_.runtime.clock.GetWallTimeNanos()) -
+                                   now.time_since_epoch()};
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer->is_reachable()) offsets.push_back(peer->clock_offset());
+  }
+  // Of two clocks, neither is known to be the right one, so the last bound stays in effect.
+  if (offsets.size() < 3) return;
+  const auto median = offsets.begin() + static_cast<ptrdiff_t>(offsets.size() / 2);
+  std::ranges::nth_element(offsets, median);
+  context_.hybrid_clock.SetPeerClockOffset(*median);
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,68 @@
+// The set of peers: heartbeats, failure detection, and whether this server may vote and answer.
+#pragma once
+
+#include <memory>
+
+#include "absl/container/btree_map.h"
+#include "replication/host_context.h"
+#include "replication/peer.h"
+
+namespace nyala::replication {
+
+class PeerTransport {
+ public:
+  explicit PeerTransport(HostContext& context);
+
+  void Start();
+
+  // See Host::AllowActivation().
+  void AllowActivation();
+  bool is_active() const { return is_active_; }
+
+  // Active, and the disk is not hung. Peers treat a server that is not serving as down.
+  bool is_serving() const { return is_serving_; }
+  void UpdateServing();
+
+  // A server is a peer while a local replica has a member on it.
+  void AddReference(ServerId server_id) { GetOrAddPeer(server_id).AddReference(); }
+  void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
+  bool IsPeer(ServerId server_id) const;
+
+  void SetAddress(ServerId server_id, const std::string& address);
+
+  // For an address of unknown age, which must not replace one that is known.
+  void SetAddressIfUnknown(const proto::ServerAddress& address);
+
+  bool IsReachable(ServerId server_id) const;
+  uint64_t GetSendWindow(ServerId server_id) const;
+
+  // Queues the message until Flush(), or drops it if the server is unreachable.
+  void Send(ServerId server_id, const MessageHeader& header, const raft::Message& message);
+  void Flush();
+
+  // A peer that was suspected for its silence has been heard again, `duration` later.
+  void OnSuspicionEnded(Duration duration);
+
+ private:
+  Peer* FindPeer(ServerId server_id) const;
+  Peer& GetOrAddPeer(ServerId server_id);
+  void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                            const SharedBuffer& hello_bytes);
+  void Tick();
+  void ScheduleTimer(Timer& timer, MonotonicTime deadline, void (PeerTransport::*method)());
+  void CheckSilence();
+  void UpdateClockBound(MonotonicTime now);
+
+  HostContext& context_;
+  absl::btree_map<ServerId, std::unique_ptr<Peer>> peers_;
+  Timer heartbeat_timer_;
+  Timer silence_timer_;
+  MonotonicTime last_excuse_time_;
+  Duration suspicion_timeout_;
+  Duration disk_stall_duration_{};
+  bool is_activation_allowed_ = false;
+  bool is_active_ = false;
+  bool is_serving_ = false;
+};
+
+}  // namespace nyala::replication

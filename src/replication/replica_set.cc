@@ -1,0 +1,229 @@
+#include "replication/replica_set.h"
+
+#include "base/check.h"
+#include "replication/checkpointer.h"
+#include "replication/copy_receiver.h"
+#include "replication/outbox.h"
+#include "replication/peer_transport.h"
+#include "replication/server_state.h"
+#include "replication/shared_log.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr Duration kLeaderCheckInterval = 30s;
+constexpr Duration kHandOverTimeout = 1s;
+constexpr Duration kHandOverPollInterval = 5ms;
+
+bool Involves(const raft::Group& group, ServerId server_id) {
+  return server_id == group.self().server_id || server_id == group.leader_id() ||
+         group.GetActiveConfiguration().FindMember(server_id) != nullptr;
+}
+
+bool NeedsReplica(const raft::Message& message) {
+  return std::holds_alternative<raft::AppendRequest>(message) ||
+         std::holds_alternative<raft::LeaderCheck>(message);
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(HostContext& context)
+    : context_(context),
+      deadline_timer_(context.runtime.executor),
+      leader_check_timer_(context.runtime.executor) {}
+
+void ReplicaSet::Start() {
+  leader_check_timer_.Start(
+      context_.GetTime() + context_.runtime.random.AddJitter(kLeaderCheckInterval),
+      [this] { CheckLeaders(); });
+}
+
+void ReplicaSet::CheckLeaders() {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (!replica->group().is_leader()) replica->GetGroupForInput().CheckLeader();
+  }
+  Start();
+}
+
+HostedReplica* ReplicaSet::FindReplica(TabletId tablet_id) const {
+  const auto found = replica_index_.find(tablet_id);
+  return found == replica_index_.end() ? nullptr : found->second;
+}
+
+absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedReplica> replica,
+                                                      Snapshot snapshot) {
+  NYALA_RETURN_IF_ERROR(replica->RestoreStateMachine(std::move(snapshot)));
+  const TabletId tablet_id = replica->GetTabletId();
+  HostedReplica* added = replica.get();
+  NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
+  replica_index_.emplace(tablet_id, added);
+  if (context_.transport->is_serving()) {
+    added->GetGroupForInput().OnServerUp(context_.server_state->server_id());
+  }
+  context_.delegate->OnReplicaChanged(tablet_id);
+  return added;
+}
+
+void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
+  LogIndex& tombstone = tombstones_[tablet_id];
+  tombstone = std::max(tombstone, added_index);
+  HostedReplica* replica = FindReplica(tablet_id);
+  if (replica == nullptr || replica->group().self().added_index > added_index) return;
+
+  context_.runtime.metrics.CountEvent("replicas_deleted_total");
+  replica->Close();
+  context_.checkpointer->CancelCheckpoints(tablet_id);
+  context_.log->AppendDeletion(tablet_id);
+  // A crash before the sync brings the replica back, so its extents must outlive the sync.
+  context_.log->RunAfterSync([extents = std::move(replica->recovery().extents)] {});
+  replica_index_.erase(tablet_id);
+  replicas_.extract(tablet_id);
+  context_.delegate->OnReplicaChanged(tablet_id);
+}
+
+bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
+  const auto found = tombstones_.find(tablet_id);
+  return found != tombstones_.end() && added_index <= found->second;
+}
+
+bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
+  MessageReader reader(std::move(messages));
+  MessageHeader header;
+  raft::Message message;
+  while (reader.ReadNext(header, message)) ReceiveMessage(sender_id, header, message);
+  return reader.ok();
+}
+
+void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
+                                const raft::Message& message) {
+  const raft::ReplicaId sender{sender_id, header.sender_added_index};
+  HostedReplica* replica = FindReplica(header.tablet_id);
+  if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
+    // This server is added to a group again only after its removal has committed.
+    DeleteReplica(header.tablet_id, replica->group().self().added_index);
+    replica = nullptr;
+  }
+  if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {
+    context_.copy_receiver->OnCopyOrder(sender, header, *order);
+  } else if (replica != nullptr &&
+             replica->group().self().added_index == header.recipient_added_index) {
+    replica->GetGroupForInput().Receive(sender, header.term, message);
+  } else if (NeedsReplica(message)) {
+    context_.transport->Send(
+        sender_id,
+        {header.tablet_id, header.recipient_added_index, sender.added_index, header.term},
+        raft::MissingReplicaNotice{context_.server_state->boot_id()});
+  }
+}
+
+void ReplicaSet::OnServerUp(ServerId server_id) {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (Involves(replica->group(), server_id)) replica->GetGroupForInput().OnServerUp(server_id);
+  }
+  ScheduleFlush();
+}
+
+void ReplicaSet::OnServerDown(ServerId server_id) {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (Involves(replica->group(), server_id)) replica->GetGroupForInput().OnServerDown(server_id);
+  }
+}
+
+void ReplicaSet::HandOverLeaderships(Task on_done) {
+  is_stopping_ = true;
+  std::vector<TabletId> led_tablet_ids;
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (replica->group().is_leader() &&
+        replica->group().GetActiveConfiguration().members.size() > 1) {
+      led_tablet_ids.push_back(tablet_id);
+    }
+    replica->GetGroupForInput().SetAvoidsLeadership(true);
+  }
+  WaitForHandOver(std::move(led_tablet_ids), context_.GetTime() + kHandOverTimeout,
+                  std::move(on_done));
+}
+
+void ReplicaSet::WaitForHandOver(std::vector<TabletId> tablet_ids, MonotonicTime deadline,
+                                 Task on_done) {
+  context_.runtime.executor.ScheduleTimer(
+      context_.GetTime() + kHandOverPollInterval,
+      [this, tablet_ids = std::move(tablet_ids), deadline, on_done = std::move(on_done)]() mutable {
+        std::erase_if(tablet_ids, [&](TabletId tablet_id) {
+          const HostedReplica* replica = FindReplica(tablet_id);
+          return replica == nullptr || (replica->GetLeaderId() && !replica->group().is_leader());
+        });
+        if (tablet_ids.empty() || context_.GetTime() >= deadline) {
+          on_done();
+        } else {
+          WaitForHandOver(std::move(tablet_ids), deadline, std::move(on_done));
+        }
+      });
+}
+
+void ReplicaSet::ScheduleProcessing(HostedReplica& replica) {
+  scheduled_tablet_ids_.push_back(replica.GetTabletId());
+  ScheduleFlush();
+}
+
+void ReplicaSet::PostFlush() {
+  is_flush_scheduled_ = true;
+  context_.runtime.executor.RunAfterIo([this] {
+    is_flush_scheduled_ = false;
+    Flush();
+  });
+}
+
+void ReplicaSet::Flush() {
+  // Work that this flush causes is part of it.
+  const bool was_flush_scheduled = std::exchange(is_flush_scheduled_, true);
+  do {
+    // Processing a replica may schedule more.
+    // NOLINTNEXTLINE(modernize-loop-convert)
+    for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
+      if (HostedReplica* replica = FindReplica(scheduled_tablet_ids_[position])) {
+        ProcessReplica(*replica);
+      }
+    }
+    scheduled_tablet_ids_.clear();
+    context_.log->RunDueTasks();
+    context_.outbox->ReleaseDueMessages();
+  } while (!scheduled_tablet_ids_.empty());
+  context_.log->StartSync();
+  context_.transport->Flush();
+  ScheduleDeadlineTimer();
+  is_flush_scheduled_ = was_flush_scheduled;
+}
+
+void ReplicaSet::ProcessReplica(HostedReplica& replica) {
+  replica.Process();
+  const raft::Group& group = replica.group();
+  if (group.is_removed()) {
+    DeleteReplica(replica.GetTabletId(), group.self().added_index);
+  } else if (group.deadline() < replica.queued_deadline()) {
+    replica.queued_deadline() = group.deadline();
+    deadlines_.emplace(group.deadline(), replica.GetTabletId());
+  }
+}
+
+void ReplicaSet::ScheduleDeadlineTimer() {
+  if (deadlines_.empty()) return;
+  const MonotonicTime deadline = deadlines_.top().first;
+  if (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline) return;
+  // Replies that have already arrived come before the timeouts that they would cancel.
+  deadline_timer_.Start(
+      deadline, [this] { context_.runtime.executor.RunAfterIo([this] { OnDeadlineTimer(); }); });
+}
+
+void ReplicaSet::OnDeadlineTimer() {
+  const MonotonicTime now = context_.GetTime();
+  for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop()) {
+    HostedReplica* replica = FindReplica(deadlines_.top().second);
+    if (replica == nullptr || replica->queued_deadline() != deadlines_.top().first) continue;
+    replica->queued_deadline() = raft::kNoDeadline;
+    raft::Group& group = replica->GetGroupForInput();
+    if (group.deadline() <= now) group.OnDeadline();
+  }
+  Flush();
+}
+
+}  // namespace nyala::replication

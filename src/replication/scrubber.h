@@ -1,0 +1,24 @@
+// Reads every replica's extents back at a slow rate, in order to find damage in cold data.
+#pragma once
+
+#include "replication/host_context.h"
+
+namespace nyala::replication {
+
+class Scrubber {
+ public:
+  explicit Scrubber(HostContext& context);
+
+  void ScheduleRound(uint64_t verified_bytes = 0);
+
+ private:
+  void RunRound();
+
+  HostContext& context_;
+  Timer timer_;
+  // The next extent to verify.
+  TabletId tablet_id_;
+  size_t extent_index_ = 0;
+};
+
+}  // namespace nyala::replication
