@@ -1,5 +1,41 @@
-"""The Python client of Nyala, a replicated table store."""
+"""The Python client of Nyala, a replicated table store. Start with `connect()`."""
 
-from nyala.errors import Error
+from nyala.client import Client, connect
+from nyala.description import TableDescription
+from nyala.errors import (
+    AlreadyExists,
+    Error,
+    InvalidArgument,
+    NotFound,
+    OutcomeUnknown,
+    RowError,
+    RowErrorCode,
+    RowErrors,
+    SnapshotExpired,
+    Unavailable,
+)
+from nyala.scan import Scan
+from nyala.table import Table
+from nyala.writing import Operation, WriteFuture, Writer, WriteResult
 
-__all__ = ["Error"]
+__all__ = [
+    "AlreadyExists",
+    "Client",
+    "Error",
+    "InvalidArgument",
+    "NotFound",
+    "Operation",
+    "OutcomeUnknown",
+    "RowError",
+    "RowErrorCode",
+    "RowErrors",
+    "Scan",
+    "SnapshotExpired",
+    "Table",
+    "TableDescription",
+    "Unavailable",
+    "WriteFuture",
+    "WriteResult",
+    "Writer",
+    "connect",
+]

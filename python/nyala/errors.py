@@ -1,5 +1,99 @@
 """Exceptions that the package raises."""
 
+from collections.abc import Callable
+from enum import Enum
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from nyala.writing import WriteResult
+
+DEFAULT_TIMEOUT = 60.0
+
 
 class Error(Exception):
     """The base class of every Nyala exception."""
+
+
+class InvalidArgument(Error, ValueError):
+    """The call was refused, and had no effect."""
+
+
+class NotFound(Error):
+    """The table does not exist."""
+
+
+class AlreadyExists(Error):
+    """A table, column or range with that name or those bounds exists."""
+
+
+class SnapshotExpired(Error):
+    """The scan's timestamp is older than the table's history."""
+
+
+class Unavailable(Error):
+    """The timeout passed. If the call was a write, none of its rows is or will be applied."""
+
+
+class RowErrorCode(Enum):
+    KEY_EXISTS = 0
+    KEY_NOT_FOUND = 1
+    INVALID_VALUE = 2
+    NO_RANGE = 3
+
+
+class RowError(NamedTuple):
+    """Why the row at `index` of a write was rejected."""
+
+    index: int  # type: ignore[assignment]  # Hides tuple.index.
+    message: str
+    code: RowErrorCode
+
+
+class RowErrors(Error):
+    """The rows in `errors` were rejected. All others are applied, and visible at `timestamp`."""
+
+    def __init__(self, table_name: str, timestamp: int, errors: list[RowError]) -> None:
+        super().__init__(table_name, timestamp, errors)
+        self.table_name = table_name
+        self.timestamp = timestamp
+        self.errors = errors
+
+    def __str__(self) -> str:
+        details = "; ".join(f"row {error.index}: {error.message}" for error in self.errors[:3])
+        suffix = f"; and {len(self.errors) - 3} more" if len(self.errors) > 3 else ""
+        return f"table {self.table_name!r} rejected {details}{suffix}"
+
+
+class OutcomeUnknown(Error):
+    """The timeout passed, and rows of the write may or may not be applied."""
+
+    def __init__(self, message: str, retry: "Callable[[float], WriteResult] | None" = None) -> None:
+        super().__init__(message)
+        self._retry = retry
+
+    def retry(self, timeout: float = DEFAULT_TIMEOUT) -> "WriteResult":
+        """Continues the same write under the same identity, so that it is applied once.
+
+        Returns or raises as the original call does.
+        """
+        if self._retry is None:
+            raise Error("only the process that started a write can retry it")
+        return self._retry(timeout)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return OutcomeUnknown, self.args
+
+
+ERROR_CLASSES_BY_STATUS_CODE: dict[str, type[Error]] = {
+    "INVALID_ARGUMENT": InvalidArgument,
+    "NOT_FOUND": NotFound,
+    "ALREADY_EXISTS": AlreadyExists,
+    "OUT_OF_RANGE": SnapshotExpired,
+    "UNAVAILABLE": Unavailable,
+    "DEADLINE_EXCEEDED": Unavailable,
+}
+
+
+def create_error(status_code: str, message: str) -> Error:
+    """Returns the exception for an absl::Status. The binding calls it."""
+    return ERROR_CLASSES_BY_STATUS_CODE.get(status_code, Error)(message)

@@ -1,6 +1,12 @@
 """Options that several commands share."""
 
+import functools
+from collections.abc import Callable
+from typing import Any
+
 import click
+
+from nyala.client import connect
 
 masters_option = click.option(
     "--masters",
@@ -12,3 +18,27 @@ masters_option = click.option(
 )
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def client_option(command: Callable[..., None]) -> Callable[..., None]:
+    """Adds the connection options to `command`, which gets the parameter `client` instead."""
+
+    @functools.wraps(command)
+    def run_with_client(masters: str, **parameters: Any) -> None:
+        with connect(masters) as client:
+            command(client=client, **parameters)
+
+    return masters_option(run_with_client)
+
+
+timestamp_option = click.option(
+    "--timestamp",
+    type=click.IntRange(1, 2**64 - 1),
+    metavar="T",
+    help="Read the snapshot at this timestamp of a write, scan or export, instead of the latest.",
+)
+
+
+def split_names(context: click.Context, parameter: click.Parameter, text: str | None) -> list[str]:
+    """The callback of an option that takes COLUMN,..."""
+    return [name.strip() for name in text.split(",")] if text else []

@@ -10,7 +10,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, Self
 
-import nyala
+from nyala.client import Client, connect
 from nyala.errors import Error
 from nyala.executables import find_executable
 from nyala.local.file_lock import open_locked
@@ -22,9 +22,10 @@ LOCK_FILE_NAME = "cluster.lock"
 STATE_FORMAT_VERSION = 1
 START_TIMEOUT_SECONDS = 120.0
 STOP_TIMEOUT_SECONDS = 10.0
+POLL_TIMEOUT_SECONDS = 1.0
 MIN_MEMORY_LIMIT_MIB = 32
 MAX_MEMORY_LIMIT_MIB = 4096
-MAX_WORKER_THREAD_COUNT = 8
+MAX_THREAD_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -64,6 +65,9 @@ class LocalCluster:
     def masters(self) -> str:
         """The masters' addresses, in the form that `nyala.connect` takes."""
         return str(self._load_state()["masters"])
+
+    def connect(self) -> Client:
+        return connect(self.masters)
 
     def list_processes(self, role: str | None = None) -> list[ServerProcess]:
         """Returns all servers, or those whose role is "master" or "tserver"."""
@@ -108,12 +112,14 @@ class LocalCluster:
             if not self.exists:
                 self._create_state(options or LocalClusterOptions())
             state = self._load_state()
-            with self._spawn_processes(self.list_processes()) as started_processes:
+            with self._spawn_processes(self.list_processes()) as started, self.connect() as client:
                 # Initialization never repeats: emptied masters must not form a second cluster.
                 if not state["is_initialized"]:
-                    self._wait_until(self._initialize_cluster, started_processes)
+                    self._wait_until(
+                        lambda: client.initialize_cluster(POLL_TIMEOUT_SECONDS), started
+                    )
                     self._save_state(state | {"is_initialized": True})
-                self._wait_for_tservers(self.list_processes("tserver"), started_processes)
+                self._wait_for_tservers(self.list_processes("tserver"), started)
         return self
 
     def add_tservers(self, tserver_count: int) -> list[ServerProcess]:
@@ -222,28 +228,26 @@ class LocalCluster:
             _stop_processes(stopped_processes)
             raise
 
-    def _initialize_cluster(self) -> None:
-        nyala.initialize_cluster(self.masters, timeout=1)
-
     def _wait_for_tservers(
         self, tservers: list[ServerProcess], started_processes: list[ServerProcess]
     ) -> None:
         def check_tservers_are_live() -> None:
-            statuses = client.list_tservers(timeout=1)
+            statuses = client.get_cluster_status(POLL_TIMEOUT_SECONDS)["tservers"]
             live_addresses = {status["address"] for status in statuses if status["live"]}
             missing_names = [each.name for each in tservers if each.address not in live_addresses]
             if missing_names:
                 raise Error(f"the leader master has not heard from {', '.join(missing_names)}")
 
-        with nyala.connect(self.masters) as client:
+        with self.connect() as client:
             self._wait_until(check_tservers_are_live, started_processes)
 
-    def _wait_until(self, action: Callable[[], None], processes: list[ServerProcess]) -> None:
+    def _wait_until(self, action: Callable[[], object], processes: list[ServerProcess]) -> None:
         """Repeats `action` until it raises no error. Fails at once if one of `processes` exits."""
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while True:
             try:
-                return action()
+                action()
+                return
             except Error as error:
                 for process in processes:
                     if process.pid is None:
@@ -263,14 +267,14 @@ def _build_arguments(options: LocalClusterOptions, role: str, index: int) -> lis
     """Gives each server an equal share of the cores, and of half the machine's memory."""
     process_count = max(1, options.tserver_count + (0 if options.join else options.master_count))
     core_count = len(os.sched_getaffinity(0))
-    worker_thread_count = min(max(1, core_count // process_count), MAX_WORKER_THREAD_COUNT)
-    flags = {"--worker-threads": str(worker_thread_count), "--repair-delay": options.repair_delay}
+    thread_count = min(max(1, core_count // process_count), MAX_THREAD_COUNT)
+    flags = {"--threads": str(thread_count), "--repair-delay": options.repair_delay}
     extra_arguments = options.master_arguments
     if role == "tserver":
         memory_mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
         limit_mib = max(MIN_MEMORY_LIMIT_MIB, memory_mib // 2 // process_count)
         flags = {
-            "--worker-threads": str(worker_thread_count),
+            "--threads": str(thread_count),
             "--memory-limit": options.memory_limit or f"{min(limit_mib, MAX_MEMORY_LIMIT_MIB)}MiB",
             "--copy-rate": options.copy_rate,
         }

@@ -1,0 +1,120 @@
+// The class that holds the connections: DDL and administration.
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "absl/strings/str_format.h"
+#include "blocking.h"
+#include "definitions.h"
+#include "module.h"
+#include "nyala/client.h"
+
+namespace nyala::python {
+namespace {
+
+std::string FormatId(uint64_t id) { return absl::StrFormat("%016x", id); }
+
+nb::dict ExportClusterStatus(const ClusterStatus& status) {
+  nb::list tservers;
+  for (const TabletServerStatus& server : status.tservers) {
+    nb::dict tserver;
+    tserver["address"] = server.address;
+    tserver["live"] = server.is_live;
+    tserver["replica_count"] = server.replica_count;
+    tserver["leader_count"] = server.leader_count;
+    tserver["location"] = server.location;
+    tserver["http_address"] = server.http_address;
+    tserver["server_id"] = FormatId(server.server_id);
+    tservers.append(tserver);
+  }
+  nb::dict result;
+  result["cluster_id"] = FormatId(status.cluster_id);
+  result["leader_master"] =
+      status.leader_master.empty() ? nb::none() : nb::cast(status.leader_master);
+  result["masters"] = status.masters;
+  result["tservers"] = tservers;
+  result["repair_blocked_reason"] = status.repair_blocked_reason;
+  return result;
+}
+
+nb::dict ExportClusterHealth(const ClusterHealth& health) {
+  nb::list unhealthy_tablets;
+  for (const ClusterHealth::UnhealthyTablet& unhealthy : health.unhealthy_tablets) {
+    nb::dict tablet;
+    tablet["tablet_id"] = unhealthy.tablet_id;
+    tablet["table"] = unhealthy.table_name;
+    tablet["reason"] = unhealthy.reason;
+    unhealthy_tablets.append(tablet);
+  }
+  nb::dict result;
+  result["healthy"] = health.is_healthy;
+  result["tablet_count"] = health.tablet_count;
+  result["under_replicated_count"] = health.under_replicated_count;
+  result["unavailable_count"] = health.unavailable_count;
+  result["checksum_mismatch_count"] = health.checksum_mismatch_count;
+  result.update(ExportClusterStatus(health.status));
+  result["problems"] = health.problems;
+  result["unhealthy_tablets"] = unhealthy_tablets;
+  return result;
+}
+
+}  // namespace
+
+void DefineClientClass(nb::module_& module) {
+  using Self = const Handle<Client>&;
+  nb::class_<Handle<Client>>(module, "Client")
+      .def_static("connect",
+                  [](const std::string& masters) {
+                    return Handle(GetValueOrRaise(Client::Connect(masters)));
+                  })
+      .def("close", [](Self self) { CallWithoutGil([&client = self.get()] { client.Close(); }); })
+      .def("create_table",
+           [](Self self, const nb::dict& definition, double timeout) {
+             return Handle(GetValueOrRaise(AwaitResult(self.get().CreateTableAsync(
+                 ImportDefinition(definition), ConvertSeconds(timeout)))));
+           })
+      .def("open_table",
+           [](Self self, const std::string& name, double timeout) {
+             return Handle(GetValueOrRaise(
+                 AwaitResult(self.get().OpenTableAsync(name, ConvertSeconds(timeout)))));
+           })
+      .def("drop_table",
+           [](Self self, const std::string& name, double timeout) {
+             RaiseIfError(AwaitResult(self.get().DropTableAsync(name, ConvertSeconds(timeout))));
+           })
+      .def("list_tables",
+           [](Self self, double timeout) {
+             nb::list tables;
+             for (const TableDescriptionRef& table : GetValueOrRaise(
+                      AwaitResult(self.get().ListTablesAsync(ConvertSeconds(timeout))))) {
+               tables.append(ExportDescription(*table));
+             }
+             return tables;
+           })
+      .def("open_scan_token",
+           [](Self self, const nb::bytes& token, double timeout) {
+             return Handle(GetValueOrRaise(AwaitResult(self.get().OpenScanTokenAsync(
+                 std::string(token.c_str(), token.size()), ConvertSeconds(timeout)))));
+           })
+      .def("initialize_cluster",
+           [](Self self, double timeout) {
+             return FormatId(GetValueOrRaise(
+                 AwaitResult(self.get().InitializeClusterAsync(ConvertSeconds(timeout)))));
+           })
+      .def("get_cluster_status",
+           [](Self self, double timeout) {
+             return ExportClusterStatus(GetValueOrRaise(
+                 AwaitResult(self.get().GetClusterStatusAsync(ConvertSeconds(timeout)))));
+           })
+      .def("check_cluster",
+           [](Self self, bool verify_checksums, double master_timeout) {
+             return ExportClusterHealth(AwaitResult(
+                 self.get().CheckClusterAsync({.verify_checksums = verify_checksums,
+                                               .master_timeout = ConvertSeconds(master_timeout)})));
+           })
+      .def("get_metrics", [](Self self) {
+        return CallWithoutGil([&client = self.get()] { return client.GetMetrics(); });
+      });
+}
+
+}  // namespace nyala::python

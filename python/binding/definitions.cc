@@ -1,0 +1,139 @@
+#include "definitions.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "absl/strings/str_cat.h"
+#include "blocking.h"
+#include "capsules.h"
+#include "values.h"
+
+namespace nyala::python {
+namespace {
+
+template <typename T>
+void ImportField(const nb::dict& source, const char* key, T& target) {
+  if (nb::try_cast(source[key], target)) return;
+  RaiseIfError(absl::InvalidArgumentError(
+      absl::StrCat(nb::repr(source[key]).c_str(), " is not a valid value of ", key)));
+}
+
+std::vector<Column> ImportColumnsWithDefaults(const nb::dict& source) {
+  std::vector<Column> columns = ImportColumns(source["schema"]);
+  const auto defaults = nb::cast<nb::list>(source["defaults"]);
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (defaults[index].is_none()) continue;
+    columns[index].default_bytes =
+        GetValueOrRaise(schema::EncodeCell(columns[index].type, ImportValue(defaults[index])));
+  }
+  return columns;
+}
+
+Range ImportRange(nb::handle bounds) {
+  const auto pair = nb::cast<nb::tuple>(bounds);
+  return {ImportValues(pair[0]), ImportValues(pair[1])};
+}
+
+std::vector<Range> ImportRanges(nb::handle sequence) {
+  std::vector<Range> ranges;
+  for (const nb::handle bounds : sequence) ranges.push_back(ImportRange(bounds));
+  return ranges;
+}
+
+nb::list ExportBound(const TableDescription& description, const std::string& encoded_bound) {
+  const schema::Schema& schema = *description.schema;
+  const auto column_indexes = description.partition_schema.GetRangeColumnIndexes(schema);
+  const auto values =
+      GetValueOrRaise(description.partition_schema.DecodeRangeBound(schema, encoded_bound));
+  nb::list bound;
+  for (size_t index = 0; index < values.size(); ++index) {
+    bound.append(ExportValue(schema.column(column_indexes[index]).type.kind, values[index]));
+  }
+  return bound;
+}
+
+nb::list ExportColumnNames(const schema::Schema& schema, const std::vector<uint32_t>& indexes) {
+  nb::list names;
+  for (const uint32_t index : indexes) names.append(schema.column(index).name);
+  return names;
+}
+
+}  // namespace
+
+TableDefinition ImportDefinition(const nb::dict& definition) {
+  TableDefinition result;
+  ImportField(definition, "name", result.name);
+  result.columns = ImportColumnsWithDefaults(definition);
+  ImportField(definition, "primary_key", result.primary_key);
+  ImportField(definition, "hash_columns", result.hash_columns);
+  ImportField(definition, "hash_buckets", result.hash_bucket_count);
+  ImportField(definition, "range_columns", result.range_columns);
+  result.range_bounds = ImportRange(definition["range_bounds"]);
+  for (const nb::handle split : definition["range_splits"]) {
+    result.range_splits.push_back(ImportValues(split));
+  }
+  ImportField(definition, "replication_factor", result.replication_factor);
+  result.history_retention = ConvertSeconds(nb::cast<double>(definition["history_retention"]));
+  return result;
+}
+
+TableAlteration ImportAlteration(const nb::dict& alteration) {
+  TableAlteration result;
+  ImportField(alteration, "new_name", result.new_name);
+  result.columns.add_columns = ImportColumnsWithDefaults(alteration);
+  ImportField(alteration, "drop_columns", result.columns.drop_columns);
+  ImportField(alteration, "rename_columns", result.columns.rename_columns);
+  result.drop_ranges = ImportRanges(alteration["drop_ranges"]);
+  result.add_ranges = ImportRanges(alteration["add_ranges"]);
+  return result;
+}
+
+ScanOptions ImportScanOptions(const nb::dict& options) {
+  ScanOptions result;
+  ImportField(options, "columns", result.columns);
+  for (const nb::handle predicate : options["predicates"]) {
+    const auto fields = nb::cast<nb::tuple>(predicate);
+    result.filters.push_back({nb::cast<std::string>(fields[0]),
+                              static_cast<PredicateKind>(nb::cast<uint8_t>(fields[1])),
+                              ImportValues(fields[2])});
+  }
+  ImportField(options, "timestamp", result.timestamp);
+  ImportField(options, "limit", result.limit);
+  ImportField(options, "ordered", result.is_ordered);
+  result.timeout = ConvertSeconds(nb::cast<double>(options["timeout"]));
+  return result;
+}
+
+nb::dict ExportDescription(const TableDescription& description) {
+  const schema::Schema& schema = *description.schema;
+  const schema::PartitionSchema& partitioning = description.partition_schema;
+  nb::list defaults;
+  for (const Column& column : schema.columns()) {
+    const TypeKind kind = column.type.kind;
+    defaults.append(column.default_bytes
+                        ? ExportValue(kind, schema::DecodeCell(kind, column.GetDefaultCell()))
+                        : nb::none());
+  }
+  nb::list ranges;
+  for (const schema::KeyRange& range : description.ranges) {
+    ranges.append(nb::make_tuple(ExportBound(description, range.lower),
+                                 ExportBound(description, range.upper)));
+  }
+  nb::dict result;
+  result["name"] = description.name;
+  result["schema"] = ExportColumns(schema.columns());
+  result["defaults"] = defaults;
+  result["primary_key"] = ExportColumnNames(schema, schema.key_column_indexes());
+  result["hash_columns"] = ExportColumnNames(schema, partitioning.GetHashColumnIndexes(schema));
+  result["hash_buckets"] = partitioning.bucket_count();
+  result["range_columns"] = ExportColumnNames(schema, partitioning.GetRangeColumnIndexes(schema));
+  result["ranges"] = ranges;
+  result["replication_factor"] = description.replication_factor;
+  result["history_retention"] =
+      std::chrono::duration<double>(description.history_retention).count();
+  return result;
+}
+
+}  // namespace nyala::python

@@ -1,0 +1,192 @@
+// The classes that read and write one table.
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "blocking.h"
+#include "capsules.h"
+#include "definitions.h"
+#include "module.h"
+#include "nyala/client.h"
+#include "values.h"
+
+namespace nyala::python {
+namespace {
+
+struct Description {
+  TableDescriptionRef table;
+};
+
+// Several threads may wait. The GIL guards `result`.
+struct PendingWrite {
+  Handle<Future<WriteResult>> future;
+  std::optional<Handle<WriteResult>> result;
+
+  bool Wait(double timeout) {
+    const auto wait_for = [&waited = future.get()](Duration interval) {
+      return waited.WaitFor(interval);
+    };
+    if (!result && !WaitInterruptibly(wait_for, ConvertSeconds(timeout))) return false;
+    if (!result) result.emplace(future.get().Get());
+    return true;
+  }
+
+  const WriteResult& GetResult() const { return result.value().get(); }
+};
+
+template <typename Function>
+PendingWrite StartWrite(Function start) {
+  return {Handle(CallWithoutGil(start)), std::nullopt};
+}
+
+nb::tuple ExportWriteResult(const PendingWrite& write) {
+  const WriteResult& result = write.GetResult();
+  nb::list row_errors;
+  for (const RowError& error : result.row_errors) {
+    row_errors.append(
+        nb::make_tuple(error.index, DecodeMessage(error.message), static_cast<int>(error.code)));
+  }
+  return nb::make_tuple(static_cast<int>(result.outcome), result.timestamp, row_errors,
+                        result.status.ok() ? nb::none() : CreateException(result.status));
+}
+
+nb::tuple GetRows(const Handle<Table>& table, const nb::list& keys, double timeout) {
+  std::vector<PrimaryKey> primary_keys;
+  for (const nb::handle key : keys) primary_keys.push_back(ImportValues(key));
+  const GetResult result =
+      GetValueOrRaise(AwaitResult(table.get().GetManyAsync(primary_keys, ConvertSeconds(timeout))));
+  nb::list rows;
+  for (const std::optional<Row>& row : result.rows) {
+    if (!row) {
+      rows.append(nb::none());
+      continue;
+    }
+    nb::list values;
+    for (size_t index = 0; index < row->size(); ++index) {
+      values.append(ExportValue(result.table->schema->column(index).type.kind, (*row)[index]));
+    }
+    rows.append(values);
+  }
+  return nb::make_tuple(Description{result.table}, rows);
+}
+
+nb::list ListTablets(const Handle<Table>& table, double timeout) {
+  nb::list tablets;
+  for (const TabletLocation& location :
+       GetValueOrRaise(AwaitResult(table.get().ListTabletsAsync(ConvertSeconds(timeout))))) {
+    nb::dict tablet;
+    tablet["tablet_id"] = location.tablet_id;
+    tablet["leader"] = location.leader_address;
+    tablet["voters"] = location.voter_addresses;
+    tablets.append(tablet);
+  }
+  return tablets;
+}
+
+void DefineRowClasses(nb::module_& module) {
+  nb::class_<Handle<RowBatch>>(module, "Rows")
+      .def_static("import_arrow", [](nb::handle rows) { return Handle(ImportRows(rows)); })
+      .def("__len__", [](const Handle<RowBatch>& rows) { return rows.get().GetRowCount(); });
+
+  nb::class_<Description>(module, "Description")
+      .def_prop_ro("version", [](const Description& self) { return self.table->version; })
+      .def("to_dict", [](const Description& self) { return ExportDescription(*self.table); })
+      .def("build_rows", [](const Description& self, const nb::list& rows,
+                            const std::vector<size_t>& column_indexes, const nb::list& encoders) {
+        std::vector<Column> columns;
+        columns.reserve(column_indexes.size());
+        for (const size_t index : column_indexes) {
+          columns.push_back(self.table->schema->columns().at(index));
+        }
+        auto [batch, invalid_row_count] = BuildRowBatch(rows, columns, encoders);
+        return std::pair(Handle(std::move(batch)), invalid_row_count);
+      });
+}
+
+void DefineWriteClasses(nb::module_& module) {
+  nb::class_<PendingWrite>(module, "PendingWrite")
+      .def("wait", &PendingWrite::Wait)
+      .def("get_result", &ExportWriteResult);
+
+  nb::class_<Handle<Writer>>(module, "Writer")
+      .def("write", [](const Handle<Writer>& self, uint8_t operation, const Handle<RowBatch>& rows,
+                       double timeout) {
+        Writer& writer = self.get();
+        WaitInterruptibly([&](Duration interval) { return writer.WaitForCapacity(interval); });
+        return StartWrite([&, batch = rows.get(), duration = ConvertSeconds(timeout)] {
+          return writer.WriteAsync(static_cast<Operation>(operation), batch, duration);
+        });
+      });
+}
+
+void DefineScannerClass(nb::module_& module) {
+  using Self = const Handle<Scanner>&;
+  nb::class_<Handle<Scanner>>(module, "Scanner")
+      .def_prop_ro("timestamp", [](Self self) { return self.get().GetTimestamp(); })
+      .def("export_schema", [](Self self) { return ExportColumns(self.get().GetColumns()); })
+      .def("read_batch", [](Self self) -> nb::object {
+        const auto batch = GetValueOrRaise(AwaitResult(self.get().ReadBatchAsync()));
+        return batch ? nb::object(ExportBatch(*batch)) : nb::none();
+      });
+}
+
+void DefineTableClass(nb::module_& module) {
+  using Self = const Handle<Table>&;
+  nb::class_<Handle<Table>>(module, "Table")
+      .def("get_description", [](Self self) { return Description{self.get().GetDescription()}; })
+      .def("refresh",
+           [](Self self, double timeout) {
+             GetValueOrRaise(AwaitResult(self.get().RefreshAsync(ConvertSeconds(timeout))));
+           })
+      .def("write",
+           [](Self self, uint8_t operation, const Handle<RowBatch>& rows, double timeout) {
+             return StartWrite(
+                 [&, &table = self.get(), batch = rows.get(), duration = ConvertSeconds(timeout)] {
+                   return table.WriteAsync(static_cast<Operation>(operation), batch, duration);
+                 });
+           })
+      .def("retry_write",
+           [](Self self, const PendingWrite& write, double timeout) {
+             return PendingWrite{
+                 Handle(self.get().RetryWriteAsync(write.GetResult(), ConvertSeconds(timeout))),
+                 std::nullopt};
+           })
+      .def("create_writer",
+           [](Self self, uint64_t max_pending_bytes) {
+             return Handle(Writer(self.get(), {.max_pending_bytes = max_pending_bytes}));
+           })
+      .def("get_rows", &GetRows)
+      .def("open_scan",
+           [](Self self, const nb::dict& options) {
+             return Handle(GetValueOrRaise(
+                 AwaitResult(self.get().OpenScanAsync(ImportScanOptions(options)))));
+           })
+      .def("create_scan_tokens",
+           [](Self self, const nb::dict& options) {
+             const ScanTokens result = GetValueOrRaise(
+                 AwaitResult(self.get().CreateScanTokensAsync(ImportScanOptions(options))));
+             nb::list tokens;
+             for (const std::string& token : result.tokens) {
+               tokens.append(nb::bytes(token.data(), token.size()));
+             }
+             return tokens;
+           })
+      .def("alter",
+           [](Self self, const nb::dict& alteration, double timeout) {
+             RaiseIfError(AwaitResult(
+                 self.get().AlterAsync(ImportAlteration(alteration), ConvertSeconds(timeout))));
+           })
+      .def("list_tablets", &ListTablets);
+}
+
+}  // namespace
+
+void DefineTableClasses(nb::module_& module) {
+  DefineRowClasses(module);
+  DefineWriteClasses(module);
+  DefineScannerClass(module);
+  DefineTableClass(module);
+}
+
+}  // namespace nyala::python

@@ -1,0 +1,270 @@
+"""`nyala table`: DDL, and reading rows."""
+
+from datetime import timedelta
+
+import click
+import pyarrow as pa
+
+from nyala.cli import table_arguments as arguments
+from nyala.cli.options import client_option, json_option, split_names, timestamp_option
+from nyala.cli.output import escape_control_characters, print_json, print_table
+from nyala.cli.rows import print_rows
+from nyala.cli.table_files import export_table, import_files
+from nyala.client import Client
+from nyala.description import TableDescription
+from nyala.files.definitions import TYPE_NAMES, export_definition
+from nyala.files.formatting import format_as_text, format_json_objects
+
+name_argument = click.argument("name", metavar="TABLE")
+default_option = click.option(
+    "--default",
+    "default_texts",
+    multiple=True,
+    metavar="COLUMN=VALUE",
+    help="The default of a new column. Repeatable.",
+)
+COLUMN_HELP = f"NAME:TYPE or NAME:TYPE:not-null. Repeatable. The types are {TYPE_NAMES}."
+RANGE_HELP = "The lower bound is inclusive, and either can be `unbounded`."
+
+
+@click.group(commands=[import_files, export_table])
+def table() -> None:
+    """Create, change, read, import and export tables."""
+
+
+@table.command("create")
+@name_argument
+@click.option("--column", "column_texts", multiple=True, required=True, help=COLUMN_HELP)
+@click.option("--primary-key", required=True, metavar="COLUMN,...", callback=split_names)
+@default_option
+@click.option(
+    "--hash-columns", metavar="COLUMN,...", callback=split_names, help="Default: the primary key."
+)
+@click.option("--hash-buckets", type=click.IntRange(1))
+@click.option("--range-columns", metavar="COLUMN,...", callback=split_names)
+@click.option(
+    "--range-split", "split_texts", multiple=True, metavar="VALUE,...", help="Repeatable."
+)
+@click.option(
+    "--range-bounds",
+    nargs=2,
+    default=(arguments.UNBOUNDED, arguments.UNBOUNDED),
+    metavar="LOWER UPPER",
+    help=RANGE_HELP,
+)
+@click.option("--replication-factor", type=click.IntRange(1), default=3, show_default=True)
+@click.option(
+    "--history-hours",
+    type=click.FloatRange(0, 1e6, min_open=True),
+    default=24,
+    show_default=True,
+    help="How long old snapshots can be scanned.",
+)
+@client_option
+@json_option
+def create_table(
+    client: Client,
+    name: str,
+    column_texts: list[str],
+    primary_key: list[str],
+    default_texts: list[str],
+    hash_columns: list[str],
+    hash_buckets: int | None,
+    range_columns: list[str],
+    split_texts: list[str],
+    range_bounds: tuple[str, str],
+    replication_factor: int,
+    history_hours: float,
+    as_json: bool,
+) -> None:
+    """Create a table."""
+    schema = pa.schema(map(arguments.parse_field, column_texts))
+    range_fields = [arguments.find_field(schema, column) for column in range_columns]
+    created_table = client.create_table(
+        name,
+        schema,
+        primary_key,
+        hash_columns=hash_columns,
+        hash_buckets=hash_buckets,
+        range_columns=range_columns,
+        range_splits=[arguments.parse_range_bound(text, range_fields) for text in split_texts],
+        range_bounds=arguments.parse_range(range_bounds, range_fields),
+        defaults=arguments.parse_assignments(default_texts, schema),
+        replication_factor=replication_factor,
+        history_retention=timedelta(hours=history_hours),
+    )
+    _print_description(created_table.description, as_json)
+
+
+@table.command("list")
+@client_option
+@json_option
+def list_tables(client: Client, as_json: bool) -> None:
+    """List the tables."""
+    descriptions = client.describe_tables()
+    if as_json:
+        print_json(list(map(export_definition, descriptions)))
+        return
+    print_table(
+        ["Table", "Columns", "Primary key", "Tablets"],
+        (
+            [each.name, len(each.schema), ", ".join(each.primary_key), each.tablet_count]
+            for each in descriptions
+        ),
+    )
+
+
+@table.command("describe")
+@name_argument
+@client_option
+@json_option
+def describe_table(client: Client, name: str, as_json: bool) -> None:
+    """Print a table's columns and partitioning."""
+    _print_description(client.open_table(name).description, as_json)
+
+
+@table.command("alter")
+@name_argument
+@click.option("--add-column", "column_texts", multiple=True, help=COLUMN_HELP)
+@default_option
+@click.option("--drop-column", "drop_columns", multiple=True, metavar="COLUMN")
+@click.option("--rename-column", "rename_texts", multiple=True, metavar="OLD=NEW")
+@click.option(
+    "--add-range", "add_ranges", nargs=2, multiple=True, metavar="LOWER UPPER", help=RANGE_HELP
+)
+@click.option("--drop-range", "drop_ranges", nargs=2, multiple=True, metavar="LOWER UPPER")
+@click.option("--rename", "new_name", metavar="NAME", help="The table's new name.")
+@click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Drop data without asking.")
+@client_option
+@json_option
+def alter_table(
+    client: Client,
+    name: str,
+    column_texts: list[str],
+    default_texts: list[str],
+    drop_columns: list[str],
+    rename_texts: list[str],
+    add_ranges: list[tuple[str, str]],
+    drop_ranges: list[tuple[str, str]],
+    new_name: str | None,
+    is_confirmed: bool,
+    as_json: bool,
+) -> None:
+    """Apply any number of changes as one."""
+    if not any([column_texts, drop_columns, rename_texts, add_ranges, drop_ranges, new_name]):
+        raise click.UsageError("Name at least one change.")
+    opened_table = client.open_table(name)
+    range_fields = list(map(opened_table.schema.field, opened_table.description.range_columns))
+    added_fields = pa.schema(map(arguments.parse_field, column_texts))
+    if (drop_columns or drop_ranges) and not is_confirmed:
+        parts = [f"column {column!r}" for column in drop_columns]
+        parts += [f"range [{lower}, {upper})" for lower, upper in drop_ranges]
+        _confirm_deletion(f"Delete the data in {' and '.join(parts)} of table {name!r}?")
+    opened_table.alter(
+        add_columns=added_fields,
+        defaults=arguments.parse_assignments(default_texts, added_fields),
+        drop_columns=drop_columns,
+        rename_columns=dict(map(arguments.split_assignment, rename_texts)),
+        add_ranges=[arguments.parse_range(texts, range_fields) for texts in add_ranges],
+        drop_ranges=[arguments.parse_range(texts, range_fields) for texts in drop_ranges],
+        new_name=new_name,
+    )
+    _print_description(opened_table.description, as_json)
+
+
+@table.command("drop")
+@name_argument
+@click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+@client_option
+def drop_table(client: Client, name: str, is_confirmed: bool) -> None:
+    """Delete a table and all of its rows."""
+    if not is_confirmed:
+        client.open_table(name)
+        _confirm_deletion(f"Delete table {name!r} and all of its rows?")
+    client.drop_table(name)
+    click.echo(f"Dropped table {name!r}.")
+
+
+@table.command("get")
+@name_argument
+@click.argument("key_texts", metavar="COLUMN=VALUE...", nargs=-1, required=True)
+@client_option
+@json_option
+def get_row(client: Client, name: str, key_texts: list[str], as_json: bool) -> None:
+    """Print the row with the given primary key. Fails if there is none."""
+    opened_table = client.open_table(name)
+    row = opened_table.get(arguments.parse_assignments(key_texts, opened_table.schema))
+    if row is None:
+        raise click.ClickException(f"table {name!r} has no row with {', '.join(key_texts)}")
+    batch = pa.RecordBatch.from_pylist([row], opened_table.schema)
+    if as_json:
+        click.echo(format_json_objects(batch)[0].as_py())
+        return
+    texts = [format_as_text(values).fill_null("NULL")[0].as_py() for values in batch.columns]
+    print_table(["Column", "Value"], zip(batch.schema.names, texts, strict=True))
+
+
+@table.command("scan")
+@name_argument
+@click.option("--columns", metavar="COLUMN,...", callback=split_names)
+@click.option(
+    "--where",
+    "condition_texts",
+    multiple=True,
+    metavar="CONDITION",
+    help="Such as 'weight >= 10' or 'note is null'. A row must satisfy all.",
+)
+@click.option("--limit", type=click.IntRange(0))
+@click.option("--ordered/--unordered", default=True, help="Primary key order is the default.")
+@timestamp_option
+@client_option
+@json_option
+def scan_table(
+    client: Client,
+    name: str,
+    columns: list[str],
+    condition_texts: list[str],
+    limit: int | None,
+    ordered: bool,
+    timestamp: int | None,
+    as_json: bool,
+) -> None:
+    """Print the rows of one snapshot."""
+    opened_table = client.open_table(name)
+    condition = arguments.parse_conditions(condition_texts, opened_table.schema)
+    scan = opened_table.scan(columns or None, condition, timestamp, limit=limit, ordered=ordered)
+    print_rows(scan.schema, scan.to_batches(), as_json)
+
+
+def _confirm_deletion(question: str) -> None:
+    try:
+        click.confirm(question, abort=True, err=True)
+    except click.Abort:
+        raise click.ClickException("nothing was changed; --yes skips the question") from None
+
+
+def _print_description(description: TableDescription, as_json: bool) -> None:
+    definition = export_definition(description)
+    if as_json:
+        print_json(definition)
+        return
+    lines = [f"Table: {description.name}", f"Primary key: {', '.join(description.primary_key)}"]
+    if description.hash_columns:
+        hashed_names = ", ".join(description.hash_columns)
+        lines.append(f"Hash: {description.hash_buckets} buckets of {hashed_names}")
+    if description.range_columns:
+        lines.append(f"Ranges of {', '.join(description.range_columns)}:")
+        for bounds in definition["ranges"]:
+            lower, upper = (",".join(bound or [arguments.UNBOUNDED]) for bound in bounds)
+            lines.append(f"  [{lower}, {upper})")
+    lines.append(f"Tablets: {description.tablet_count}")
+    lines.append(f"Replicas per tablet: {description.replication_factor}")
+    lines.append(f"History: {description.history_retention / timedelta(hours=1):g} hours")
+    click.echo("\n".join(map(escape_control_characters, lines)) + "\n")
+    print_table(
+        ["Column", "Type", "Nullable", "Default"],
+        (
+            [each["name"], each["type"], "yes" if each["nullable"] else "no", each["default"] or ""]
+            for each in definition["columns"]
+        ),
+    )

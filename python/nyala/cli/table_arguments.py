@@ -1,0 +1,82 @@
+"""Parses the columns, values, ranges and conditions of the `nyala table` commands."""
+
+import csv
+import functools
+import operator
+import re
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala.errors import InvalidArgument
+from nyala.files.definitions import parse_bound, parse_type, parse_value
+
+UNBOUNDED = "unbounded"
+COMPARISONS = {
+    "=": operator.eq,
+    "==": operator.eq,
+    "!=": operator.ne,
+    "<>": operator.ne,
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
+}
+
+
+def find_field(schema: pa.Schema, name: str) -> pa.Field:
+    if name not in schema.names:
+        raise InvalidArgument(f"{name!r} is not one of the columns {', '.join(schema.names)}")
+    return schema.field(name)
+
+
+def parse_field(text: str) -> pa.Field:
+    match = re.fullmatch(r"([^:]+):(.+?)([ :]not[ -]?null)?", text, re.IGNORECASE)
+    if match is None:
+        raise InvalidArgument(f"a column is NAME:TYPE or NAME:TYPE:not-null, not {text!r}")
+    return pa.field(match[1].strip(), parse_type(match[2]), nullable=match[3] is None)
+
+
+def split_assignment(text: str) -> tuple[str, str]:
+    name, separator, value = text.partition("=")
+    if not separator:
+        raise InvalidArgument(f"expected COLUMN=VALUE, not {text!r}")
+    return name.strip(), value
+
+
+def parse_assignments(texts: Iterable[str], schema: pa.Schema) -> dict[str, pa.Scalar]:
+    assignments = map(split_assignment, texts)
+    return {name: parse_value(value, find_field(schema, name)) for name, value in assignments}
+
+
+def parse_range_bound(text: str, fields: Sequence[pa.Field]) -> Any:
+    """The values of several range columns are written as one CSV row."""
+    if text == UNBOUNDED:
+        return None
+    return parse_bound([text] if len(fields) == 1 else next(csv.reader([text])), fields)
+
+
+def parse_range(texts: tuple[str, str], fields: Sequence[pa.Field]) -> tuple[Any, Any]:
+    return parse_range_bound(texts[0], fields), parse_range_bound(texts[1], fields)
+
+
+def parse_conditions(texts: Sequence[str], schema: pa.Schema) -> pc.Expression | None:
+    conditions = [_parse_condition(text.strip(), schema) for text in texts]
+    return functools.reduce(operator.and_, conditions) if conditions else None
+
+
+def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
+    if match := re.fullmatch(r"(.+?)\s+is\s+(not\s+)?null", text, re.IGNORECASE):
+        column = pc.field(find_field(schema, match[1]).name)
+        return column.is_valid() if match[2] else column.is_null()
+    match = re.fullmatch(r"(.+?)\s*(==|!=|<>|<=|>=|=|<|>)\s*(?:'(.*)'|(.*))", text, re.DOTALL)
+    if match is None:
+        raise InvalidArgument(
+            f"a condition is 'COLUMN < VALUE' with one of {' '.join(COMPARISONS)}, or "
+            f"'COLUMN is [not] null', not {text!r}; `nyala sql` takes any other"
+        )
+    field = find_field(schema, match[1])
+    value = parse_value(match[4] if match[3] is None else match[3], field)
+    return COMPARISONS[match[2]](pc.field(field.name), value)

@@ -1,0 +1,234 @@
+"""`nyala table import` and `nyala table export`."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import click
+import pyarrow as pa
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
+
+from nyala.cli.options import client_option, json_option, split_names, timestamp_option
+from nyala.cli.output import escape_control_characters, print_json
+from nyala.cli.rows import format_row_count
+from nyala.cli.table_arguments import parse_field
+from nyala.client import Client
+from nyala.errors import AlreadyExists, Error, NotFound
+from nyala.files.exporting import export_scan
+from nyala.files.formats import FORMATS, select_format
+from nyala.files.importing import create_table_for_files, import_file, open_source
+from nyala.files.source import ReadOptions
+from nyala.table import Table
+from nyala.writing import Operation
+
+MAX_PRINTED_REJECTION_COUNT = 100
+
+format_option = click.option(
+    "--format", "file_format", type=click.Choice(FORMATS), help="Default: from the file's name."
+)
+
+
+def check_encoding(context: click.Context, parameter: click.Parameter, name: str) -> str:
+    try:
+        "".encode(name)
+    except LookupError:
+        raise click.BadParameter(f"{name!r} is not a text encoding") from None
+    return name
+
+
+def parse_delimiter(context: click.Context, parameter: click.Parameter, text: str | None) -> Any:
+    delimiter = "\t" if text in ("\\t", "tab") else text
+    if delimiter is not None and (len(delimiter.encode()) != 1 or delimiter in '"\r\n\0'):
+        raise click.BadParameter(f"{text!r} is not one ASCII character that can separate cells")
+    return delimiter
+
+
+@click.command("import")
+@click.argument("name", metavar="TABLE")
+@click.argument(
+    "paths",
+    metavar="FILE...",
+    nargs=-1,
+    required=True,
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+)
+@click.option("--create", "should_create", is_flag=True, help="Create the table from the files.")
+@click.option("--primary-key", metavar="COLUMN,...", callback=split_names, help="With --create.")
+@click.option(
+    "--column",
+    "column_texts",
+    multiple=True,
+    metavar="NAME:TYPE",
+    help="With --create: a type instead of the inferred one. Repeatable.",
+)
+@click.option(
+    "--hash-buckets", type=click.IntRange(1), help="With --create. Default: two per tablet server."
+)
+@click.option("--upsert", is_flag=True, help="Overwrite rows whose keys exist; do not reject them.")
+@format_option
+@click.option("--encoding", default="utf-8", show_default=True, callback=check_encoding)
+@click.option("--delimiter", callback=parse_delimiter, help="Default: from the header row.")
+@click.option("--decimal-separator", type=click.Choice([".", ","]))
+@click.option("--date-format", metavar="FORMAT", help="Of dates, such as %d/%m/%Y, without a time.")
+@click.option("--ignore-unknown-columns", is_flag=True)
+@click.option(
+    "--unescape-formulas/--no-unescape-formulas",
+    default=True,
+    help="Read the CSV cell '=A1 as the text =A1. On by default.",
+)
+@click.option(
+    "--rejections",
+    "rejections_file",
+    type=click.File("w", encoding="utf-8"),
+    help="List every rejected row in this file.",
+)
+@client_option
+@json_option
+def import_files(
+    client: Client,
+    name: str,
+    paths: list[Path],
+    should_create: bool,
+    primary_key: list[str],
+    column_texts: list[str],
+    hash_buckets: int | None,
+    upsert: bool,
+    file_format: str | None,
+    rejections_file: Any,
+    as_json: bool,
+    **read_options: Any,
+) -> None:
+    """Load CSV, Parquet or JSON Lines files.
+
+    Rows that cannot be stored are reported by position, and make the command fail after all other
+    rows are imported.
+    """
+    if not should_create and (primary_key or column_texts or hash_buckets):
+        raise click.UsageError("--primary-key, --column and --hash-buckets need --create.")
+    for path in paths:
+        if not path.is_file():
+            raise Error(f"{path} is not a regular file; an import can read a file more than once")
+    options = ReadOptions(format=file_format, **read_options)
+    column_types = {field.name: field.type for field in map(parse_field, column_texts)}
+    operation = Operation.UPSERT if upsert else Operation.INSERT
+    imported_count = rejected_count = 0
+    first_rejections: list[dict[str, Any]] = []
+    with _show_progress() as progress:
+        table = _open_target_table(client, name, should_create)
+        if table is None:
+            task = progress.add_task("Finding the column types", total=None, rows="")
+            table = create_table_for_files(
+                client, name, paths, options, primary_key, column_types, hash_buckets
+            )
+            progress.remove_task(task)
+        for source in [open_source(path, options, table.primary_key) for path in paths]:
+            task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
+            for result in import_file(table, source, operation):
+                imported_count += result.imported_count
+                for position, message in result.rejections:
+                    rejected_count += 1
+                    line = f"{source.path}, {source.position_name} {position}: {message}"
+                    if rejections_file is not None:
+                        print(escape_control_characters(line), file=rejections_file)
+                    if rejected_count <= MAX_PRINTED_REJECTION_COUNT:
+                        progress.console.out(escape_control_characters(line), highlight=False)
+                        first_rejections.append(
+                            {"file": str(source.path), "position": position, "message": message}
+                        )
+                progress.update(
+                    task, completed=result.progress, rows=format_row_count(imported_count)
+                )
+            progress.remove_task(task)
+    if as_json:
+        counts = {"imported_count": imported_count, "rejected_count": rejected_count}
+        print_json({"table": name, **counts, "rejections": first_rejections})
+    else:
+        click.echo(f"Imported {format_row_count(imported_count)} into table {name!r}.")
+    if rejected_count:
+        is_truncated = rejected_count > MAX_PRINTED_REJECTION_COUNT and rejections_file is None
+        hint = "; --rejections FILE lists all of them" if is_truncated else ""
+        raise click.ClickException(f"rejected {format_row_count(rejected_count)}{hint}")
+
+
+@click.command("export")
+@click.argument("name", metavar="TABLE")
+@click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@timestamp_option
+@format_option
+@click.option("--ordered", is_flag=True, help="Write the rows in primary key order.")
+@click.option(
+    "--escape-formulas/--no-escape-formulas",
+    default=True,
+    help="In CSV, put an apostrophe before text that a spreadsheet would run. On by default.",
+)
+@client_option
+@json_option
+def export_table(
+    client: Client,
+    name: str,
+    path: Path,
+    timestamp: int | None,
+    file_format: str | None,
+    ordered: bool,
+    escape_formulas: bool,
+    as_json: bool,
+) -> None:
+    """Write one snapshot of a table as CSV, Parquet or JSON Lines.
+
+    A Parquet file also holds the table's definition, so `import --create` restores the table.
+    """
+    file_format = select_format(path, file_format)
+    if not path.parent.is_dir() or (path.exists() and not path.is_file()):
+        raise Error(f"{path} must be a regular file in an existing directory")
+    table = client.open_table(name)
+    scan = table.scan(timestamp=timestamp, ordered=ordered)
+    row_count = 0
+    with _show_progress() as progress:
+        total_count = None
+        if not progress.disable:
+            total_count = table.scan([], timestamp=scan.timestamp).count_rows()
+        task = progress.add_task(escape_control_characters(path.name), total=total_count, rows="")
+
+        def report_rows(batch_row_count: int) -> None:
+            nonlocal row_count
+            row_count += batch_row_count
+            progress.update(task, completed=row_count, rows=format_row_count(row_count))
+
+        export_scan(scan, table.description, path, file_format, escape_formulas, report_rows)
+    if as_json:
+        print_json({"table": name, "row_count": row_count, "timestamp": scan.timestamp})
+    else:
+        click.echo(f"Exported {format_row_count(row_count)} at timestamp {scan.timestamp}.")
+
+
+def _open_target_table(client: Client, name: str, should_create: bool) -> Table | None:
+    try:
+        table = client.open_table(name)
+    except NotFound as error:
+        if should_create:
+            return None
+        raise NotFound(f"{error}; --create --primary-key COLUMN,... creates it") from None
+    if should_create:
+        raise AlreadyExists(f"table {name!r} exists; leave out --create to add rows to it")
+    return table
+
+
+@contextmanager
+def _show_progress() -> Iterator[Progress]:
+    """Draws on standard error if that is a terminal. Also reports a damaged file as an error."""
+    console = Console(stderr=True)
+    columns = [
+        TextColumn("{task.description}", markup=False),
+        BarColumn(),
+        TextColumn("{task.fields[rows]}"),
+        TimeElapsedColumn(),
+    ]
+    try:
+        with Progress(
+            *columns, console=console, transient=True, disable=not console.is_terminal
+        ) as bar:
+            yield bar
+    except pa.ArrowException as error:
+        raise Error(str(error)) from None

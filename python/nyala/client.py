@@ -1,0 +1,140 @@
+"""The connection to a cluster: DDL and administration."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
+from typing import Any, Self
+
+import pyarrow as pa
+
+from nyala import _native
+from nyala.description import (
+    Range,
+    TableDescription,
+    create_codecs,
+    encode_bound,
+    encode_columns,
+    encode_range,
+    list_names,
+)
+from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument
+from nyala.scan import Scan
+from nyala.table import Table
+
+
+def connect(masters: str | Sequence[str] | None = None) -> "Client":
+    """Returns a client of the masters at "HOST:PORT,...". The default is $NYALA_MASTERS.
+
+    Connections are opened by the first call that needs them.
+    """
+    masters = masters or os.environ.get("NYALA_MASTERS")
+    if not masters:
+        raise InvalidArgument("pass the masters' addresses, or set NYALA_MASTERS")
+    return Client(_native.Client.connect(",".join(list_names(masters))))
+
+
+class Client:
+    """Thread-safe. Its tables share one set of connections and one location cache.
+
+    Timeouts are in seconds. A DDL call that raises `Unavailable` may still take effect, entirely
+    or not at all.
+    """
+
+    def __init__(self, native: _native.Client) -> None:
+        self._native = native
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends every call in progress, and every later one, with an error."""
+        self._native.close()
+
+    def create_table(
+        self,
+        name: str,
+        schema: pa.Schema,
+        primary_key: Sequence[str],
+        *,
+        hash_columns: Sequence[str] | None = None,
+        hash_buckets: int | None = None,
+        range_columns: Sequence[str] | None = None,
+        range_splits: Iterable[Any] | None = None,
+        range_bounds: Range | None = None,
+        defaults: Mapping[str, Any] | None = None,
+        replication_factor: int = 3,
+        history_retention: timedelta = timedelta(hours=24),
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Table:
+        """Creates a table with one tablet per hash bucket and range.
+
+        Hash and range columns are primary key columns; with `hash_buckets` alone, the whole key is
+        hashed. `range_splits` divides `range_bounds`, with a tuple per split for several columns.
+        `defaults` maps column names to the values of new rows that leave them out.
+        """
+        definition = encode_columns(schema, defaults)
+        codecs = create_codecs(definition["schema"])
+        range_column_names = list_names(range_columns)
+        for column in range_column_names:
+            if column not in codecs:
+                raise InvalidArgument(f"the range column {column!r} is not in table {name!r}")
+        range_codecs = [codecs[column] for column in range_column_names]
+        if not hash_columns and hash_buckets is not None and hash_buckets > 1:
+            hash_columns = primary_key
+        definition |= {
+            "name": name,
+            "primary_key": list_names(primary_key),
+            "hash_columns": list_names(hash_columns),
+            "hash_buckets": hash_buckets or 0,
+            "range_columns": range_column_names,
+            "range_splits": [
+                encode_bound(split, range_codecs)
+                for split in (() if range_splits is None else range_splits)
+            ],
+            "range_bounds": encode_range(range_bounds or (None, None), range_codecs),
+            "replication_factor": replication_factor,
+            "history_retention": history_retention.total_seconds(),
+        }
+        return Table(self._native.create_table(definition, timeout))
+
+    def open_table(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> Table:
+        """Raises `NotFound` if there is no such table."""
+        return Table(self._native.open_table(name, timeout))
+
+    def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Deletes the table and all of its rows."""
+        self._native.drop_table(name, timeout)
+
+    def list_tables(self, timeout: float = DEFAULT_TIMEOUT) -> list[str]:
+        """Returns the names of all tables, sorted."""
+        return [fields["name"] for fields in self._native.list_tables(timeout)]
+
+    def describe_tables(self, timeout: float = DEFAULT_TIMEOUT) -> list[TableDescription]:
+        """Returns the definitions of all tables, sorted by name."""
+        return list(map(TableDescription.from_native, self._native.list_tables(timeout)))
+
+    def open_scan_token(self, token: bytes, timeout: float = DEFAULT_TIMEOUT) -> Scan:
+        """Opens one part of a scan that `Scan.to_tokens()` split, in this or another process."""
+        return Scan._open_token(self._native, token, timeout)
+
+    def initialize_cluster(self, timeout: float = DEFAULT_TIMEOUT) -> str:
+        """Makes a cluster of the masters, unless they already form one. Returns the cluster ID."""
+        return self._native.initialize_cluster(timeout)
+
+    def get_cluster_status(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, Any]:
+        """Returns the leader master's view: "leader_master", "masters" and "tservers"."""
+        return self._native.get_cluster_status(timeout)
+
+    def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
+        """Asks every server, and returns the document of `nyala cluster check --json`.
+
+        A master group that has no leader for `timeout` seconds is reported as unhealthy.
+        """
+        return self._native.check_cluster(checksum, timeout)
+
+    def get_metrics(self) -> dict[str, int]:
+        """Returns this client's counters, such as "tserver_requests_total"."""
+        return self._native.get_metrics()

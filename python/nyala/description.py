@@ -1,0 +1,124 @@
+"""A table's definition, and the encoding of the keys, bounds and defaults that depend on it."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import timedelta
+from functools import cached_property
+from typing import Any, Self
+
+import pyarrow as pa
+
+from nyala import _native
+from nyala.errors import InvalidArgument
+from nyala.values import ColumnCodec, Physical
+
+# (lower, upper). A bound is a value, a tuple of values for several columns, or None for unbounded.
+Range = tuple[Any, Any]
+
+
+@dataclass(frozen=True)
+class TableDescription:
+    """One version of a table's definition."""
+
+    name: str
+    schema: pa.Schema
+    defaults: dict[str, Any]
+    primary_key: list[str]
+    hash_columns: list[str]
+    hash_buckets: int
+    range_columns: list[str]
+    ranges: list[Range]
+    replication_factor: int
+    history_retention: timedelta
+
+    @classmethod
+    def from_native(cls, fields: dict[str, Any]) -> Self:
+        schema = import_schema(fields["schema"])
+        codecs = create_codecs(schema)
+        range_codecs = [codecs[name] for name in fields["range_columns"]]
+
+        def decode_bound(bound: list[Physical]) -> Any:
+            values = [codec.decode(each) for codec, each in zip(range_codecs, bound, strict=False)]
+            if not values:
+                return None
+            return values[0] if len(range_codecs) == 1 else tuple(values)
+
+        decoded_fields = {
+            "schema": schema,
+            "defaults": {
+                name: codec.decode(value)
+                for (name, codec), value in zip(codecs.items(), fields["defaults"], strict=True)
+                if value is not None
+            },
+            "ranges": [tuple(map(decode_bound, bounds)) for bounds in fields["ranges"]],
+            "history_retention": timedelta(seconds=fields["history_retention"]),
+        }
+        return cls(**fields | decoded_fields)
+
+    @property
+    def tablet_count(self) -> int:
+        return self.hash_buckets * len(self.ranges)
+
+    @cached_property
+    def codecs(self) -> dict[str, ColumnCodec]:
+        return create_codecs(self.schema)
+
+    def check_columns(self, names: Iterable[str]) -> None:
+        for name in names:
+            if name not in self.codecs:
+                raise InvalidArgument(
+                    f"table {self.name!r} has no column {name!r}; "
+                    f"its columns are {', '.join(self.codecs)}"
+                )
+
+    def encode_key(self, key: Mapping[str, Any]) -> list[Physical]:
+        if not isinstance(key, Mapping) or key.keys() != set(self.primary_key):
+            raise InvalidArgument(
+                f"a key of table {self.name!r} is a dict of exactly the columns "
+                f"{', '.join(self.primary_key)}, not {key!r}"
+            )
+        return [self.codecs[name].encode(key[name]) for name in self.primary_key]
+
+
+def import_schema(capsule: object) -> pa.Schema:
+    return pa.Schema._import_from_c_capsule(capsule)
+
+
+def create_codecs(schema: pa.Schema) -> dict[str, ColumnCodec]:
+    return {field.name: ColumnCodec(field) for field in schema}
+
+
+def list_names(names: str | Iterable[str] | None) -> list[str]:
+    """Takes one name as a list of one, instead of as its characters."""
+    return [names] if isinstance(names, str) else list(names or [])
+
+
+def encode_columns(fields: Any, defaults: Mapping[str, Any] | None) -> dict[str, Any]:
+    """Returns the "schema" (in the stored types) and "defaults" of a definition or alteration."""
+    schema = import_schema(_native.convert_schema(pa.schema(fields)))
+    defaults = defaults or {}
+    for name in defaults.keys() - set(schema.names):
+        raise InvalidArgument(f"defaults names {name!r}, which is not one of the new columns")
+    return {
+        "schema": schema,
+        "defaults": [ColumnCodec(field).encode(defaults.get(field.name)) for field in schema],
+    }
+
+
+def encode_bound(bound: Any, codecs: Sequence[ColumnCodec]) -> list[Physical]:
+    if bound is None:
+        return []
+    values = bound if isinstance(bound, tuple | list) else [bound]
+    if len(values) > len(codecs):
+        raise InvalidArgument(
+            f"the range bound {bound!r} has more values than the {len(codecs)} range columns"
+        )
+    return [codec.encode(value) for codec, value in zip(codecs, values, strict=False)]
+
+
+def encode_range(
+    bounds: Range, codecs: Sequence[ColumnCodec]
+) -> tuple[list[Physical], list[Physical]]:
+    if not isinstance(bounds, tuple | list) or len(bounds) != 2:
+        raise InvalidArgument(f"a range is a (lower, upper) pair, not {bounds!r}")
+    return encode_bound(bounds[0], codecs), encode_bound(bounds[1], codecs)

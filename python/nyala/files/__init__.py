@@ -1,0 +1,1 @@
+"""Import and export of CSV, Parquet and JSON Lines files."""

@@ -1,0 +1,151 @@
+"""A table's definition as JSON, with types and values as the command line takes them."""
+
+import itertools
+import json
+import re
+from collections.abc import Sequence
+from datetime import timedelta
+from typing import Any
+
+import pyarrow as pa
+
+from nyala.client import Client
+from nyala.description import TableDescription
+from nyala.errors import InvalidArgument
+from nyala.files.formatting import format_as_text
+from nyala.files.spellings import Conventions
+from nyala.files.text_columns import parse_column
+from nyala.table import Table
+
+TYPES_BY_NAME = {
+    "bool": pa.bool_(),
+    "int8": pa.int8(),
+    "int16": pa.int16(),
+    "int32": pa.int32(),
+    "int64": pa.int64(),
+    "float32": pa.float32(),
+    "float64": pa.float64(),
+    "string": pa.string(),
+    "binary": pa.binary(),
+    "date": pa.date32(),
+    "timestamp": pa.timestamp("us"),
+}
+TYPE_NAMES = f"{', '.join(TYPES_BY_NAME)}, timestamp[ZONE], decimal128(PRECISION,SCALE)"
+
+
+def format_type(data_type: pa.DataType) -> str:
+    if pa.types.is_decimal(data_type):
+        return f"decimal128({data_type.precision},{data_type.scale})"
+    if pa.types.is_timestamp(data_type) and data_type.tz:
+        return f"timestamp[{data_type.tz}]"
+    return next(name for name, each in TYPES_BY_NAME.items() if each == data_type)
+
+
+def parse_type(text: str) -> pa.DataType:
+    text = text.strip()
+    if text.lower() in TYPES_BY_NAME:
+        return TYPES_BY_NAME[text.lower()]
+    try:
+        if match := re.fullmatch(r"decimal(?:128)?\((\d{1,2}), *(\d{1,2})\)", text.lower()):
+            return pa.decimal128(int(match[1]), int(match[2]))
+        if match := re.fullmatch(r"timestamp\[(.+)\]", text, re.IGNORECASE):
+            pa.lib.string_to_tzinfo(match[1])
+            return pa.timestamp("us", match[1])
+    except (ValueError, KeyError) as error:
+        raise InvalidArgument(f"{text!r} is not a valid type: {error}") from None
+    raise InvalidArgument(f"{text!r} is not a type; the types are {TYPE_NAMES}")
+
+
+def parse_value(text: str, field: pa.Field) -> pa.Scalar:
+    values, errors = parse_column(pa.array([text]), field, Conventions())
+    if errors:
+        raise InvalidArgument(errors[0])
+    return values[0]
+
+
+def format_value(value: Any, field: pa.Field) -> str:
+    return str(format_as_text(pa.array([value], field.type))[0].as_py())
+
+
+def parse_bound(texts: Sequence[str] | None, fields: Sequence[pa.Field]) -> Any:
+    if texts is None:
+        return None
+    if len(texts) > len(fields):
+        raise InvalidArgument(
+            f"the range bound {','.join(texts)} has more values than the {len(fields)} range columns"
+        )
+    return tuple(map(parse_value, texts, fields))
+
+
+def export_definition(description: TableDescription) -> dict[str, Any]:
+    range_fields = [description.schema.field(name) for name in description.range_columns]
+
+    def format_bound(bound: Any) -> list[str] | None:
+        if bound is None:
+            return None
+        return list(map(format_value, bound if isinstance(bound, tuple) else [bound], range_fields))
+
+    def format_default(field: pa.Field) -> str | None:
+        value = description.defaults.get(field.name)
+        return None if value is None else format_value(value, field)
+
+    return {
+        "name": description.name,
+        "columns": [
+            {
+                "name": field.name,
+                "type": format_type(field.type),
+                "nullable": field.nullable,
+                "default": format_default(field),
+            }
+            for field in description.schema
+        ],
+        "primary_key": description.primary_key,
+        "hash_columns": description.hash_columns,
+        "hash_buckets": description.hash_buckets,
+        "range_columns": description.range_columns,
+        "ranges": [list(map(format_bound, bounds)) for bounds in description.ranges],
+        "tablet_count": description.tablet_count,
+        "replication_factor": description.replication_factor,
+        "history_retention_seconds": description.history_retention.total_seconds(),
+    }
+
+
+def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:
+    """The inverse of `export_definition`."""
+    columns = definition["columns"]
+    schema = pa.schema(
+        pa.field(column["name"], parse_type(column["type"]), column["nullable"])
+        for column in columns
+    )
+    range_fields = [schema.field(column) for column in definition["range_columns"]]
+    # A new table has no gaps between its ranges, so each gap is created and then dropped.
+    ranges = definition["ranges"]
+    edges = [bound for bounds in ranges or [[None, None]] for bound in bounds]
+    splits = [json.loads(text) for text in dict.fromkeys(map(json.dumps, edges[1:-1]))]
+    all_ranges = itertools.pairwise([edges[0], *splits, edges[-1]])
+    table = client.create_table(
+        name,
+        schema,
+        definition["primary_key"],
+        hash_columns=definition["hash_columns"],
+        hash_buckets=definition["hash_buckets"],
+        range_columns=definition["range_columns"],
+        range_bounds=(parse_bound(edges[0], range_fields), parse_bound(edges[-1], range_fields)),
+        range_splits=[parse_bound(split, range_fields) for split in splits],
+        defaults={
+            column["name"]: parse_value(column["default"], schema.field(column["name"]))
+            for column in columns
+            if column["default"] is not None
+        },
+        replication_factor=definition["replication_factor"],
+        history_retention=timedelta(seconds=definition["history_retention_seconds"]),
+    )
+    gaps = [
+        (parse_bound(lower, range_fields), parse_bound(upper, range_fields))
+        for lower, upper in all_ranges
+        if [lower, upper] not in ranges
+    ]
+    if gaps:
+        table.alter(drop_ranges=gaps)
+    return table

@@ -1,0 +1,114 @@
+"""Writes a snapshot of a table to a file."""
+
+import json
+import os
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
+
+from nyala.description import TableDescription
+from nyala.files.definitions import export_definition
+from nyala.files.formats import get_format_suffix
+from nyala.files.formatting import escape_formulas, format_as_text, format_json_objects
+from nyala.files.parquet_source import DEFINITION_METADATA_KEY
+from nyala.files.source import COMPRESSIONS_BY_SUFFIX, map_in_parallel
+from nyala.scan import Scan
+
+ROW_GROUP_BYTES = 64 << 20
+
+
+def export_scan(
+    scan: Scan,
+    description: TableDescription,
+    path: Path,
+    file_format: str,
+    should_escape_formulas: bool,
+    report_rows: Callable[[int], None],
+) -> None:
+    """Replaces `path` only with a complete file that is on disk."""
+
+    def read_batches() -> Iterator[pa.RecordBatch]:
+        for batch in scan.to_batches():
+            yield batch
+            report_rows(batch.num_rows)
+
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    compression = COMPRESSIONS_BY_SUFFIX.get(path.suffix.lower())
+    try:
+        with pa.output_stream(str(temporary_path), compression) as stream:
+            if file_format == "parquet":
+                _write_parquet(stream, read_batches(), description)
+            elif file_format == "csv":
+                delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
+                write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
+            else:
+                _write_json_lines(stream, read_batches())
+        with temporary_path.open("rb") as file:
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def write_csv(
+    stream: pa.NativeFile,
+    schema: pa.Schema,
+    batches: Iterable[pa.RecordBatch],
+    delimiter: str = ",",
+    should_escape_formulas: bool = True,
+) -> None:
+    """Quotes all text, so that the empty string differs from null, which is an empty cell."""
+
+    def format_column(values: pa.Array) -> pa.Array:
+        if pa.types.is_primitive(values.type) and not pa.types.is_timestamp(values.type):
+            return values
+        if pa.types.is_decimal(values.type):
+            return values
+        texts = format_as_text(values)
+        return escape_formulas(texts) if should_escape_formulas else texts
+
+    names = format_column(pa.array(schema.names, pa.string())).to_pylist()
+
+    def format_batch(batch: pa.RecordBatch, include_header: bool = False) -> pa.Buffer:
+        buffer = pa.BufferOutputStream()
+        options = pyarrow.csv.WriteOptions(include_header=include_header, delimiter=delimiter)
+        text_batch = pa.record_batch(list(map(format_column, batch.columns)), names=names)
+        pyarrow.csv.write_csv(text_batch, buffer, options)
+        return buffer.getvalue()
+
+    stream.write(format_batch(pa.RecordBatch.from_pylist([], schema), include_header=True))
+    for buffer in map_in_parallel(format_batch, batches):
+        stream.write(buffer)
+
+
+def _write_json_lines(stream: pa.NativeFile, batches: Iterable[pa.RecordBatch]) -> None:
+    def format_batch(batch: pa.RecordBatch) -> pa.Buffer:
+        lines = pa.ListArray.from_arrays([0, batch.num_rows], format_json_objects(batch))
+        return pc.binary_join(lines, "\n")[0].as_buffer()
+
+    for buffer in map_in_parallel(format_batch, batches):
+        stream.write(buffer)
+        stream.write(b"\n")
+
+
+def _write_parquet(
+    stream: pa.NativeFile, batches: Iterable[pa.RecordBatch], description: TableDescription
+) -> None:
+    metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
+    schema = description.schema.with_metadata(metadata)
+    with pyarrow.parquet.ParquetWriter(
+        stream, schema, compression="zstd", write_page_checksum=True
+    ) as writer:
+        group, group_bytes = [], 0
+        for batch in batches:
+            group.append(batch)
+            group_bytes += batch.nbytes
+            if group_bytes >= ROW_GROUP_BYTES:
+                writer.write_table(pa.Table.from_batches(group))
+                group, group_bytes = [], 0
+        if group:
+            writer.write_table(pa.Table.from_batches(group))

@@ -1,0 +1,152 @@
+"""Loads files into a table."""
+
+from collections import deque
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from nyala.client import Client
+from nyala.errors import Error, InvalidArgument, RowErrors
+from nyala.files.csv_source import CsvSource
+from nyala.files.definitions import create_table_from_definition
+from nyala.files.formats import select_format
+from nyala.files.json_source import JsonSource
+from nyala.files.parquet_source import ParquetSource
+from nyala.files.source import ReadOptions, Rejection, Source, find_matching_name
+from nyala.files.text_columns import choose_type
+from nyala.table import Table
+from nyala.writing import Operation, WriteFuture
+
+# The smallest types that hold every value of types that no column has.
+WIDENED_TYPES = {
+    pa.uint8(): pa.int16(),
+    pa.uint16(): pa.int32(),
+    pa.uint32(): pa.int64(),
+    pa.uint64(): pa.decimal128(20, 0),
+    pa.null(): pa.string(),
+}
+
+
+class ChunkResult(NamedTuple):
+    imported_count: int
+    rejections: list[Rejection]
+    progress: float
+
+
+class PendingChunk(NamedTuple):
+    future: WriteFuture | None
+    positions: Sequence[int]
+    rejections: list[Rejection]
+    progress: float
+
+
+def open_source(path: Path, options: ReadOptions, primary_key: Sequence[str]) -> Source:
+    file_format = select_format(path, options.format)
+    if file_format == "csv":
+        return CsvSource(path, options, primary_key)
+    return JsonSource(path, options) if file_format == "jsonl" else ParquetSource(path, options)
+
+
+def read_stored_definition(path: Path, options: ReadOptions) -> dict[str, Any] | None:
+    """Returns the definition of the table that `path` was exported from, if the file has it."""
+    if select_format(path, options.format) != "parquet":
+        return None
+    return ParquetSource(path, options).read_definition()
+
+
+def infer_schema(
+    sources: Sequence[Source], primary_key: Sequence[str], column_types: Mapping[str, pa.DataType]
+) -> pa.Schema:
+    """Reads all of every text file, because one late value (00123) can decide a column's type.
+
+    A column is spelled as in `primary_key` or `column_types`, or else as in its first file.
+    """
+    given_names = list(dict.fromkeys([*primary_key, *column_types]))
+    findings: dict[str, list[Any]] = {}
+    for source in sources:
+        known_names = list(dict.fromkeys([*given_names, *findings]))
+        for part in source.list_column_types():
+            for name, finding in part.items():
+                match = find_matching_name(name, known_names)
+                findings.setdefault(name if match is None or match in part else match, []).append(
+                    finding
+                )
+    for name in given_names:
+        if name not in findings:
+            raise InvalidArgument(
+                f"{sources[0].path} has no column {name!r}; "
+                f"its columns are {', '.join(findings) or 'none'}"
+            )
+
+    def select_type(name: str) -> pa.DataType:
+        if name in column_types:
+            return column_types[name]
+        stored_type = next((each for each in findings[name] if isinstance(each, pa.DataType)), None)
+        if stored_type is not None:
+            return WIDENED_TYPES.get(stored_type, stored_type)
+        return choose_type(findings[name], is_key=name in primary_key)
+
+    return pa.schema(
+        pa.field(name, select_type(name), name not in primary_key) for name in findings
+    )
+
+
+def create_table_for_files(
+    client: Client,
+    name: str,
+    paths: Sequence[Path],
+    options: ReadOptions,
+    primary_key: Sequence[str],
+    column_types: Mapping[str, pa.DataType],
+    hash_buckets: int | None,
+) -> Table:
+    """Uses the definition in an exported Parquet file, unless the arguments change it."""
+    definition = read_stored_definition(paths[0], options)
+    if definition is not None and list(primary_key) in ([], definition["primary_key"]):
+        if not column_types and hash_buckets is None:
+            return create_table_from_definition(client, name, definition)
+        primary_key = definition["primary_key"]
+    if not primary_key:
+        raise InvalidArgument("--create needs --primary-key COLUMN,...")
+    sources = [open_source(path, options, primary_key) for path in paths]
+    schema = infer_schema(sources, primary_key, column_types)
+    next(sources[0].read_chunks(schema, {}), None)  # An ambiguous file leaves no table behind.
+    tserver_count = sum(server["live"] for server in client.get_cluster_status()["tservers"])
+    return client.create_table(
+        name,
+        schema,
+        primary_key,
+        hash_columns=primary_key,
+        hash_buckets=hash_buckets or max(2, 2 * tserver_count),
+    )
+
+
+def import_file(table: Table, source: Source, operation: Operation) -> Iterator[ChunkResult]:
+    """Writes the file's rows in order, and yields the result of each chunk."""
+    description = table.description
+    pending_chunks: deque[PendingChunk] = deque()
+    writer = table.writer()
+    for chunk in source.read_chunks(description.schema, description.defaults):
+        future = writer.write(operation, chunk.batch) if chunk.positions else None
+        pending_chunks.append(
+            PendingChunk(future, chunk.positions, chunk.rejections, chunk.progress)
+        )
+        while pending_chunks and ((oldest := pending_chunks[0].future) is None or oldest.done()):
+            yield _wait_for_chunk(source, pending_chunks.popleft())
+    while pending_chunks:
+        yield _wait_for_chunk(source, pending_chunks.popleft())
+
+
+def _wait_for_chunk(source: Source, chunk: PendingChunk) -> ChunkResult:
+    error = None if chunk.future is None else chunk.future.exception()
+    row_errors = error.errors if isinstance(error, RowErrors) else []
+    if error is not None and not row_errors:
+        raise Error(
+            f"the import of {source.path} stopped at {source.position_name} {chunk.positions[0]}: "
+            f"{error}; some later rows may be written too, so repeat it with --upsert"
+        )
+    rejections = [Rejection(chunk.positions[each.index], each.message) for each in row_errors]
+    imported_count = len(chunk.positions) - len(row_errors)
+    return ChunkResult(imported_count, sorted(chunk.rejections + rejections), chunk.progress)

@@ -1,0 +1,163 @@
+"""Reads JSON Lines files. A position is a line number, and a missing key is the column's default."""
+
+import json
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.json
+
+from nyala.files.formatting import format_as_text
+from nyala.files.source import CHUNK_BYTES, Chunk, Rejection, Source, map_in_parallel
+from nyala.files.text_columns import list_possible_types
+
+UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
+
+
+class Lines(NamedTuple):
+    data: bytes
+    positions: range
+    progress: float
+
+
+class NumberText(str):
+    """A JSON number as it is written, so that no digit is lost."""
+
+
+class JsonSource(Source):
+    position_name = "line"
+
+    def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
+        default_texts = {
+            name: format_as_text(pa.array([value], schema.field(name).type))[0].as_py()
+            for name, value in defaults.items()
+        }
+
+        def convert_lines(lines: Lines) -> Chunk:
+            chunk = _parse_regular_lines(lines, schema, defaults)
+            if chunk is None:
+                return self._convert_irregular_lines(lines, schema, default_texts)
+            return self.convert_chunk(chunk, {field.name: field for field in schema})
+
+        return map_in_parallel(convert_lines, self._read_lines())
+
+    def list_column_types(self) -> Iterator[dict[str, Any]]:
+        for lines in self._read_lines():
+            rows = self._parse_lines(lines)[0].values()
+            names = dict.fromkeys(name for row in rows for name in row)
+            yield {name: _list_json_types([row.get(name) for row in rows]) for name in names}
+
+    def read_texts(self, name: str) -> Iterator[pa.Array]:
+        for lines in self._read_lines():
+            rows = self._parse_lines(lines)[0].values()
+            yield pa.array([_format_value(row.get(name)) for row in rows], pa.string())
+
+    def _read_lines(self) -> Iterator[Lines]:
+        position = 1
+        with self.open_stream() as (stream, get_progress):
+            remainder = b""
+            try:
+                while (block := stream.read(CHUNK_BYTES)) or remainder:
+                    data = remainder + block
+                    if position == 1:
+                        data = data.removeprefix(UTF8_BYTE_ORDER_MARK)
+                    end = data.rfind(b"\n") + 1 if block else len(data)
+                    data, remainder = data[:end], data[end:]
+                    if data:
+                        line_count = data.count(b"\n") + (not block)
+                        yield Lines(data, range(position, position + line_count), get_progress())
+                        position += line_count
+            except UnicodeError:
+                raise self.create_encoding_error() from None
+
+    def _parse_lines(self, lines: Lines) -> tuple[dict[int, dict[str, Any]], list[Rejection]]:
+        """Returns the objects by their positions, and the other lines that are not blank."""
+        try:
+            texts = lines.data.decode().split("\n")
+        except UnicodeError:
+            raise self.create_encoding_error() from None
+        decoder = json.JSONDecoder(
+            parse_float=NumberText, parse_int=NumberText, parse_constant=NumberText
+        )
+        rows, rejections = {}, []
+        for position, text in zip(lines.positions, texts, strict=False):
+            if not text.strip():
+                continue
+            try:
+                row = decoder.decode(text)
+                if not isinstance(row, dict):
+                    raise ValueError("each line must hold one object")
+                if "\\u" in text:
+                    json.dumps(row, ensure_ascii=False).encode()  # Refuses a lone surrogate.
+                if any(isinstance(value, list | dict) for value in row.values()):
+                    row |= {k: v for k, v in json.loads(text).items() if isinstance(v, list | dict)}
+                rows[position] = row
+            except (ValueError, RecursionError) as error:
+                reason = getattr(error, "msg", error)
+                rejections.append(Rejection(position, f"it is not a JSON object: {reason}"))
+        return rows, rejections
+
+    def _convert_irregular_lines(
+        self, lines: Lines, schema: pa.Schema, default_texts: dict[str, str]
+    ) -> Chunk:
+        rows, rejections = self._parse_lines(lines)
+        names = list(dict.fromkeys(name for row in rows.values() for name in row))
+        fields = self.match_columns(names, schema)
+        found_names = {field.name for field in fields.values()}
+        fields |= {field.name: field for field in schema if field.name not in found_names}
+        columns = {
+            name: pa.array(
+                [
+                    _format_value(row.get(name, default_texts.get(field.name)))
+                    for row in rows.values()
+                ],
+                pa.string(),
+            )
+            for name, field in fields.items()
+        }
+        chunk = Chunk(pa.record_batch(columns), list(rows), lines.progress, rejections)
+        return self.convert_chunk(chunk, fields)
+
+
+def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, Any]) -> Chunk | None:
+    """The fast path: one object on every line, with the table's names and JSON's natural types."""
+    json_schema = pa.schema(
+        (field.name, pa.string() if _is_json_string(field.type) else field.type) for field in schema
+    )
+    try:
+        table = pyarrow.json.read_json(
+            pa.BufferReader(lines.data),
+            pyarrow.json.ReadOptions(use_threads=False, block_size=len(lines.data) + 1),
+            pyarrow.json.ParseOptions(json_schema, unexpected_field_behavior="error"),
+        )
+        table.validate(full=True)
+    except pa.ArrowInvalid:
+        return None
+    has_possible_default = any(table[name].null_count for name in defaults)
+    may_have_overflowed = any(
+        pa.types.is_floating(values.type) and pc.any(pc.is_inf(values)).as_py()
+        for values in table.columns
+    )
+    if table.num_rows != len(lines.positions) or has_possible_default or may_have_overflowed:
+        return None
+    return Chunk(table.combine_chunks().to_batches()[0], lines.positions, lines.progress)
+
+
+def _is_json_string(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_temporal(data_type) or data_type == pa.binary())
+
+
+def _format_value(value: Any) -> str | None:
+    """A nested value becomes its JSON text."""
+    if value is None or isinstance(value, str):
+        return value
+    return json.dumps(value, ensure_ascii=False)
+
+
+def _list_json_types(values: list[Any]) -> set[pa.DataType] | None:
+    types = list_possible_types(pa.array(map(_format_value, values), pa.string()))
+    quoted_texts = {value for value in values if type(value) is str} - {"nan", "inf", "-inf"}
+    if not quoted_texts:
+        return types
+    return {each for each in types or () if pa.types.is_temporal(each)}

@@ -1,0 +1,190 @@
+"""The ways in which people write numbers, dates and times, and a parser of one such text.
+
+The patterns are valid for both `re` and pyarrow's RE2, and ignore case. DuckDB's and pyarrow's own
+lenient conversions are not used here, because they round and guess (journal/file-import.md).
+"""
+
+import base64
+import math
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import UTC, date, datetime, time, timedelta, timezone
+from decimal import Decimal, InvalidOperation
+from typing import Any
+
+import pyarrow as pa
+
+from nyala.errors import InvalidArgument
+
+NULL_TEXTS = ("", "null", "na", "n/a", "#n/a", "\\n")  # Only in columns that are not text.
+BOOLEANS = {"true": True, "t": True, "yes": True, "y": True, "1": True}
+BOOLEANS |= {"false": False, "f": False, "no": False, "n": False, "0": False}
+
+GROUP_SPACES = " '\u00a0\u202f\u2019"
+EXPONENT = r"(?:e[+-]?\d+)?"
+
+MONTH_NAMES = ["january", "february", "march", "april", "may", "june", "july", "august", "september", "october", "november", "december"]
+MONTH = "(?:sept|" + "|".join(f"{name}|{name[:3]}" for name in MONTH_NAMES) + r")\.?"
+YEAR_FIRST_DATE = r"(\d{4})[-/.](\d{1,2})[-/.](\d{1,2})"
+DOTTED_DATE = r"(\d{1,2})\. ?(\d{1,2})\. ?(\d{4})"  # Every locale that uses dots has the day first.
+YEAR_LAST_DATE = r"(\d{1,2})[-/](\d{1,2})[-/](\d{4})"
+DAY_MONTH_NAME_DATE = rf"(\d{{1,2}})[- /.]+({MONTH})[- /,]+(\d{{4}})"
+MONTH_NAME_DAY_DATE = rf"({MONTH})[- /]+(\d{{1,2}})[- /,]+(\d{{4}})"
+SHORT_YEAR_DATE = rf"\d{{1,2}}/\d{{1,2}}/\d{{2}}|\d{{1,2}}[- ]{MONTH}[- ]\d{{2}}"
+TIME_OF_DAY = r"[T ,]+(\d{1,2}):(\d{2})(?::(\d{2})(?:[.,](\d+))?)? ?([AP]M)?"
+ZONE = r" ?(Z|UTC|GMT|[+-]\d{2}(?::?\d{2})?)"
+
+
+def create_number_pattern(decimal_separator: str) -> str:
+    group_separator = "," if decimal_separator == "." else "."
+    integer = rf"\d*|[1-9]\d{{0,2}}(?:[{group_separator}{GROUP_SPACES}]\d{{3}})+"
+    return rf"[+-]?(?:{integer})(?:[{decimal_separator}]\d*)?{EXPONENT}"
+
+
+NUMBER_PATTERNS = {separator: create_number_pattern(separator) for separator in ".,"}
+DATE_ORDER_PATTERNS = {
+    "%d/%m/%Y": r"\d{1,2}[-/](?:0?[1-9]|1[0-2])[-/]\d{4}.*",
+    "%m/%d/%Y": r"(?:0?[1-9]|1[0-2])[-/]\d{1,2}[-/]\d{4}.*",
+}
+
+
+class AmbiguousText(InvalidArgument):
+    """A text has two readings, and nothing else in its column decides between them."""
+
+
+@dataclass(frozen=True)
+class Conventions:
+    """How one column is written. `choose` returns the key of the pattern that the column follows,
+    or None if its values fit all patterns equally."""
+
+    choose: Callable[[dict[str, str]], str | None] = lambda patterns: None
+    decimal_separator: str | None = None
+    date_format: str | None = None
+    may_group_with_point: bool = False  # Whether 1.234 alone could be 1234.
+
+
+def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> Any:
+    """Returns the Python value of `text`. Raises ValueError with the reason if it has none."""
+    if data_type == pa.string():
+        return text
+    if data_type == pa.binary():
+        try:
+            return base64.b64decode(text, validate=True)
+        except ValueError:
+            raise ValueError("it is not Base64") from None
+    text = text.strip()
+    if text.lower() in NULL_TEXTS:
+        return None
+    if data_type == pa.bool_():
+        if text.lower() not in BOOLEANS:
+            raise ValueError("it is neither true nor false")
+        return BOOLEANS[text.lower()]
+    if pa.types.is_temporal(data_type):
+        return _parse_datetime(text, getattr(data_type, "tz", None), conventions)
+    number = _parse_number(text, conventions)
+    if not pa.types.is_floating(data_type):
+        return number
+    nearest_float = pa.scalar(float(number), data_type).as_py()
+    if math.isinf(nearest_float) and number.is_finite():
+        raise ValueError("it is out of range")
+    return nearest_float
+
+
+def _match(pattern: str, text: str) -> re.Match[str] | None:
+    return re.fullmatch(pattern, text, re.IGNORECASE | re.ASCII)
+
+
+def _parse_number(text: str, conventions: Conventions) -> Decimal:
+    if _match(r"[+-]?(nan|inf|infinity)", text):
+        return Decimal(text)
+    text = text.replace("\u2212", "-")
+    separator = conventions.decimal_separator
+    if separator is None and ("," in text or "." in text):
+        separator = conventions.choose(NUMBER_PATTERNS)
+        valid_separators = [key for key, each in NUMBER_PATTERNS.items() if _match(each, text)]
+        if separator is None and len(valid_separators) == 1:
+            separator = valid_separators[0]
+        elif separator is None and valid_separators:
+            if "," in text or conventions.may_group_with_point:
+                raise AmbiguousText(
+                    f"the separator in {text!r} may mark decimals or thousands; "
+                    "pass --decimal-separator"
+                )
+    separator = separator or "."
+    if not _match(NUMBER_PATTERNS[separator], text):
+        detail = f" with the decimal separator {separator!r}" if _match(r"[-\d.,]+", text) else ""
+        raise ValueError(f"it is not a number{detail}")
+    try:
+        return Decimal(re.sub(rf"[^-+\deE{separator}]", "", text).replace(",", "."))
+    except InvalidOperation:
+        raise ValueError("it is not a number") from None
+
+
+def _parse_datetime(text: str, time_zone: str | None, conventions: Conventions) -> datetime:
+    """A time without a zone is read in `time_zone`, the column's."""
+    match = _match(f"(.{{1,64}}?)(?:{TIME_OF_DAY}(?:{ZONE})?)?", text)
+    if match is None:
+        raise ValueError("it is not a date")
+    date_text, hour_text, minute, second, fraction, half_day, zone = match.groups("")
+    if fraction[6:].strip("0"):
+        raise ValueError("it is more precise than a microsecond")
+    hour = int(hour_text or 0)
+    if half_day and hour <= 12:
+        hour = hour % 12 + (12 if half_day.upper() == "PM" else 0)
+    time_of_day = time(hour, int(minute or 0), int(second or 0), int(fraction[:6].ljust(6, "0")))
+    moment = datetime.combine(_parse_date(date_text, conventions), time_of_day)
+    if zone:
+        return moment.replace(tzinfo=_parse_zone(zone))
+    if time_zone is None:
+        return moment
+    moment = moment.replace(tzinfo=pa.lib.string_to_tzinfo(time_zone))
+    if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+        raise ValueError(f"that time is skipped or repeated in {time_zone}; add its UTC offset")
+    return moment
+
+
+def _parse_zone(text: str) -> timezone:
+    if text[0] not in "+-":
+        return UTC
+    offset = timedelta(hours=int(text[1:3]), minutes=int(text[3:].lstrip(":") or 0))
+    return timezone(-offset if text[0] == "-" else offset)
+
+
+def _parse_date(text: str, conventions: Conventions) -> date:
+    if conventions.date_format is not None:
+        try:
+            return datetime.strptime(text, conventions.date_format).date()
+        except ValueError:
+            if not _match(YEAR_FIRST_DATE, text):
+                raise ValueError(f"it does not match {conventions.date_format}") from None
+    if match := _match(YEAR_FIRST_DATE, text) or _match(r"(\d{4})(\d{2})(\d{2})", text):
+        year, month, day = match.groups()
+    elif match := _match(DOTTED_DATE, text) or _match(DAY_MONTH_NAME_DATE, text):
+        day, month, year = match.groups()
+    elif match := _match(MONTH_NAME_DAY_DATE, text):
+        month, day, year = match.groups()
+    elif match := _match(YEAR_LAST_DATE, text):
+        day, month, year = match.groups()
+        if _is_month_first(text, int(day), int(month), conventions):
+            day, month = month, day
+    elif _match(SHORT_YEAR_DATE, text):
+        raise AmbiguousText(f"{text!r} has a two-digit year; pass --date-format, such as %m/%d/%y")
+    else:
+        raise ValueError("it is not a date in a known spelling; see --date-format")
+    if not month.isdigit():
+        month = str([name[:3] for name in MONTH_NAMES].index(month[:3].lower()) + 1)
+    return date(int(year), int(month), int(day))
+
+
+def _is_month_first(text: str, first: int, second: int, conventions: Conventions) -> bool:
+    order = conventions.choose(DATE_ORDER_PATTERNS)
+    if order is not None:
+        return order.startswith("%m")
+    if first != second and max(first, second) <= 12:
+        separator = "/" if "/" in text else "-"
+        formats = " or ".join(each.replace("/", separator) for each in DATE_ORDER_PATTERNS)
+        raise AmbiguousText(
+            f"{text!r} may have the day or the month first; pass --date-format {formats}"
+        )
+    return second > 12

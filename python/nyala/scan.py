@@ -1,0 +1,145 @@
+"""Snapshot scans, and the tokens that split one among processes."""
+
+import base64
+import json
+import threading
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any, Self
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala import _native
+from nyala.arrow_filters import serialize_expression
+from nyala.description import import_schema
+from nyala.errors import Error, InvalidArgument
+
+TOKEN_FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class LocalSteps:
+    """What remains to be done with the batches that the servers return, in this order."""
+
+    filter: pc.Expression | None = None
+    columns: list[str] | None = None
+    limit: int | None = None
+
+
+class Scan:
+    """The rows of one snapshot. It can be read any number of times, with the same result.
+
+    `timestamp` is that of the snapshot, and `schema` describes the batches.
+    """
+
+    def __init__(
+        self,
+        scanner: _native.Scanner,
+        reopen_scanner: Callable[[], _native.Scanner],
+        create_tokens: Callable[[], list[bytes]],
+        steps: LocalSteps,
+    ) -> None:
+        self._unread_scanner: _native.Scanner | None = scanner
+        self._reopen_scanner = reopen_scanner
+        self._create_tokens = create_tokens
+        self._steps = steps
+        self._lock = threading.Lock()
+        self._server_schema = import_schema(scanner.export_schema())
+        self.timestamp: int = scanner.timestamp
+        self.schema: pa.Schema = self._server_schema
+        if steps.columns is not None:
+            self.schema = pa.schema(map(self._server_schema.field, steps.columns))
+        if steps.filter is not None:
+            _apply_filter(self._server_schema.empty_table(), steps.filter)
+
+    @classmethod
+    def _open_token(cls, client: _native.Client, token: bytes, timeout: float) -> Self:
+        try:
+            header_text, _, native_token = bytes(token).partition(b"\n")
+            header = json.loads(header_text)
+            if header["version"] != TOKEN_FORMAT_VERSION:
+                raise ValueError(f"its format is {header['version']}")
+            filter_bytes = base64.b64decode(header["filter"])
+            steps = LocalSteps(
+                pc.Expression._deserialize(pa.py_buffer(filter_bytes)) if filter_bytes else None,
+                header["columns"],
+            )
+        except (ValueError, KeyError, TypeError) as error:
+            raise InvalidArgument(f"the scan token is not from Scan.to_tokens(): {error}") from None
+
+        def open_scanner() -> _native.Scanner:
+            return client.open_scan_token(native_token, timeout)
+
+        return cls(open_scanner(), open_scanner, lambda: [native_token], steps)
+
+    def to_tokens(self) -> list[bytes]:
+        """Splits the scan into one token per tablet, for `Client.open_scan_token()`.
+
+        Together the tokens give this scan's rows. An ordered scan is ordered within each token.
+        """
+        if self._steps.limit is not None:
+            raise InvalidArgument("a scan with a limit cannot be split into tokens")
+        expression = self._steps.filter
+        filter_bytes = b"" if expression is None else serialize_expression(expression)
+        header = {
+            "version": TOKEN_FORMAT_VERSION,
+            "filter": base64.b64encode(filter_bytes).decode(),
+            "columns": self._steps.columns,
+        }
+        return [json.dumps(header).encode() + b"\n" + token for token in self._create_tokens()]
+
+    def to_batches(self) -> Iterator[pa.RecordBatch]:
+        """Streams the rows, with bounded memory."""
+        remaining_count = self._steps.limit
+        scanner = self._take_scanner()
+        while remaining_count != 0 and (capsule := scanner.read_batch()) is not None:
+            server_batch = pa.RecordBatch._import_from_c_capsule(
+                self._server_schema.__arrow_c_schema__(), capsule
+            )
+            for batch in self._filter_and_project(server_batch):
+                if remaining_count is not None:
+                    batch = batch.slice(0, min(remaining_count, batch.num_rows))
+                    remaining_count -= batch.num_rows
+                if batch.num_rows:
+                    yield batch
+
+    def to_reader(self) -> pa.RecordBatchReader:
+        return pa.RecordBatchReader.from_batches(self.schema, self.to_batches())
+
+    def to_arrow(self) -> pa.Table:
+        """Reads all rows into memory."""
+        return pa.Table.from_batches(self.to_batches(), self.schema)
+
+    def count_rows(self) -> int:
+        return sum(batch.num_rows for batch in self.to_batches())
+
+    def __arrow_c_schema__(self) -> object:
+        return self.schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object:
+        return self.to_reader().__arrow_c_stream__(requested_schema)
+
+    def _take_scanner(self) -> _native.Scanner:
+        with self._lock:
+            scanner, self._unread_scanner = self._unread_scanner, None
+        if scanner is None:
+            scanner = self._reopen_scanner()
+            if import_schema(scanner.export_schema()) != self._server_schema:
+                raise Error("the table's columns have changed since the scan began; scan it again")
+        return scanner
+
+    def _filter_and_project(self, batch: pa.RecordBatch) -> list[pa.RecordBatch]:
+        batches = [batch]
+        if self._steps.filter is not None:
+            batches = _apply_filter(pa.Table.from_batches(batches), self._steps.filter).to_batches()
+        if self._steps.columns is not None:
+            batches = [each.select(self._steps.columns) for each in batches]
+        return batches
+
+
+def _apply_filter(table: pa.Table, expression: pc.Expression) -> pa.Table:
+    try:
+        return table.filter(expression)
+    except pa.ArrowException as error:
+        raise InvalidArgument(f"the filter {expression} cannot be evaluated: {error}") from None

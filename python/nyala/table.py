@@ -1,0 +1,273 @@
+"""Reads, writes and alters one table."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala import _native
+from nyala.arrow_filters import FilterPlan, plan_filter
+from nyala.description import Range, TableDescription, encode_columns, encode_range, list_names
+from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument, Unavailable
+from nyala.predicates import Predicate
+from nyala.scan import LocalSteps, Scan
+from nyala.writing import (
+    Operation,
+    Rows,
+    WriteFuture,
+    WriteOperations,
+    Writer,
+    WriteResult,
+    import_arrow_rows,
+    list_dict_rows,
+)
+
+if TYPE_CHECKING:
+    import polars
+
+    from nyala.dataset import Dataset
+
+# Bounds the wait for a newer schema, so that a bad argument is reported with the masters down too.
+SCHEMA_REFRESH_TIMEOUT = 2.0
+
+Result = TypeVar("Result")
+
+
+class CachedDescription(NamedTuple):
+    native: _native.Description
+    description: TableDescription
+
+
+class Table(WriteOperations[WriteResult]):
+    """A handle that follows its table through alterations and renames. Thread-safe."""
+
+    def __init__(self, native: _native.Table) -> None:
+        self._native = native
+        self._cached_description: CachedDescription | None = None
+
+    def __repr__(self) -> str:
+        return f"<nyala.Table {self.name!r}>"
+
+    @property
+    def description(self) -> TableDescription:
+        """The latest definition that this client has seen. See also `refresh()`."""
+        return self._describe(self._native.get_description())
+
+    @property
+    def name(self) -> str:
+        return self.description.name
+
+    @property
+    def schema(self) -> pa.Schema:
+        return self.description.schema
+
+    @property
+    def primary_key(self) -> list[str]:
+        return list(self.description.primary_key)
+
+    def refresh(self, timeout: float = DEFAULT_TIMEOUT) -> TableDescription:
+        """Fetches the current definition from the leader master."""
+        self._native.refresh(timeout)
+        return self.description
+
+    def write(
+        self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT
+    ) -> WriteResult:
+        """Applies `operation` to each row, and returns when all are on the disks of a majority."""
+        pending_write = self._native.write(operation, self._convert_rows(rows), timeout)
+        return WriteFuture(self, pending_write).result()
+
+    def writer(self, max_pending_bytes: int = 64 << 20) -> Writer:
+        """Returns a pipelined writer, which blocks while `max_pending_bytes` are in flight."""
+        return Writer(self, max_pending_bytes)
+
+    def get(
+        self, key: Mapping[str, Any], timeout: float = DEFAULT_TIMEOUT
+    ) -> dict[str, Any] | None:
+        """Reads the row with the primary key `key` linearizably. Returns None if there is none."""
+        return self.get_many([key], timeout)[0]
+
+    def get_many(self, keys: Rows, timeout: float = DEFAULT_TIMEOUT) -> list[dict[str, Any] | None]:
+        """Returns `get(key)` for each key. The rows are not one snapshot."""
+        if hasattr(keys, "__arrow_c_stream__") or hasattr(keys, "__arrow_c_array__"):
+            keys = pa.table(keys).select(self.primary_key).to_pylist()
+        key_list = list_dict_rows(keys)
+        encoded_keys = self._call_with_description(
+            lambda description: [description.encode_key(key) for key in key_list]
+        )
+        native_description, rows = self._native.get_rows(encoded_keys, timeout)
+        codecs = self._describe(native_description).codecs.values()
+        return [
+            None
+            if row is None
+            else {codec.name: codec.decode(value) for codec, value in zip(codecs, row, strict=True)}
+            for row in rows
+        ]
+
+    def scan(
+        self,
+        columns: Sequence[str] | None = None,
+        filter: pc.Expression | None = None,
+        timestamp: int | None = None,
+        *,
+        limit: int | None = None,
+        ordered: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Scan:
+        """Opens a scan of the snapshot at `timestamp`.
+
+        Without `timestamp`, the snapshot includes every write acknowledged before the call.
+        `filter` is any pyarrow expression; the servers evaluate the parts that they can. `ordered`
+        gives the rows in primary key order. `timeout` applies to each request, not the whole scan.
+        """
+        if filter is not None and not isinstance(filter, pc.Expression):
+            raise InvalidArgument(
+                f"filter must be an expression such as pc.field('a') > 1, not {filter!r}"
+            )
+        if limit is not None and limit < 0:
+            raise InvalidArgument(f"limit must be 0 or more, not {limit}")
+        output_columns = None if columns is None else list_names(columns)
+
+        def open_scan(description: TableDescription) -> Scan:
+            plan = FilterPlan([], is_exact=True, column_names=[])
+            if filter is not None:
+                plan = plan_filter(filter, description.codecs)
+            description.check_columns([*plan.column_names, *(output_columns or [])])
+            server_columns = None
+            if output_columns is not None:
+                filter_columns = [] if plan.is_exact else plan.column_names
+                server_columns = list(dict.fromkeys(output_columns + filter_columns))
+            steps = LocalSteps(
+                filter=None if plan.is_exact else filter,
+                columns=None if server_columns == output_columns else output_columns,
+                limit=limit,
+            )
+            return self._open_scan(
+                server_columns, plan.predicates, timestamp, steps, ordered, timeout
+            )
+
+        return self._call_with_description(open_scan)
+
+    def get_snapshot_timestamp(self, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Returns a timestamp at which a scan includes every write acknowledged so far."""
+        return self.scan(columns=[], limit=0, timeout=timeout).timestamp
+
+    def to_dataset(self, timestamp: int | None = None) -> "Dataset":
+        """Returns a pyarrow dataset of the snapshot at `timestamp` (default: now), for DuckDB."""
+        from nyala.dataset import Dataset
+
+        scan = self.scan(timestamp=timestamp, limit=0)
+        return Dataset(self, scan.schema, scan.timestamp)
+
+    def to_polars(self, timestamp: int | None = None) -> "polars.LazyFrame":
+        """Returns a LazyFrame of the snapshot at `timestamp` (default: now)."""
+        from nyala.polars_source import create_lazy_frame
+
+        scan = self.scan(timestamp=timestamp, limit=0)
+        return create_lazy_frame(self, scan.schema, scan.timestamp)
+
+    def alter(
+        self,
+        *,
+        add_columns: Iterable[pa.Field] = (),
+        defaults: Mapping[str, Any] | None = None,
+        drop_columns: Iterable[str] = (),
+        rename_columns: Mapping[str, str] | None = None,
+        drop_ranges: Iterable[Range] = (),
+        add_ranges: Iterable[Range] = (),
+        new_name: str | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> None:
+        """Applies all of the steps, or none.
+
+        `defaults` is for the added columns. Drops and renames refer to the names before the call.
+        A range is (lower, upper), with the lower bound inclusive and None for unbounded.
+        """
+        if new_name == "":
+            raise InvalidArgument(f"the new name of table {self.name!r} is empty")
+        description = self.description
+        range_codecs = [description.codecs[name] for name in description.range_columns]
+        alteration = encode_columns(add_columns, defaults) | {
+            "new_name": new_name or "",
+            "drop_columns": list_names(drop_columns),
+            "rename_columns": list((rename_columns or {}).items()),
+            "drop_ranges": [encode_range(bounds, range_codecs) for bounds in drop_ranges],
+            "add_ranges": [encode_range(bounds, range_codecs) for bounds in add_ranges],
+        }
+        self._native.alter(alteration, timeout)
+
+    def list_tablets(self, timeout: float = DEFAULT_TIMEOUT) -> list[dict[str, Any]]:
+        """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them."""
+        return self._native.list_tablets(timeout)
+
+    def _describe(self, native: _native.Description) -> TableDescription:
+        cached = self._cached_description
+        if cached is None or cached.native.version != native.version:
+            cached = CachedDescription(native, TableDescription.from_native(native.to_dict()))
+            self._cached_description = cached
+        return cached.description
+
+    def _fetch_newer_description(self, stale_version: int) -> bool:
+        """Returns whether another client has altered the table, which may explain a refusal."""
+        try:
+            self._native.refresh(SCHEMA_REFRESH_TIMEOUT)
+        except Unavailable:
+            return False
+        return self._native.get_description().version != stale_version
+
+    def _call_with_description(self, function: Callable[[TableDescription], Result]) -> Result:
+        native = self._native.get_description()
+        try:
+            return function(self._describe(native))
+        except InvalidArgument:
+            if not self._fetch_newer_description(native.version):
+                raise
+        return function(self.description)
+
+    def _convert_rows(self, rows: Rows) -> _native.Rows:
+        if (arrow_rows := import_arrow_rows(rows)) is not None:
+            return arrow_rows
+        dict_rows = list_dict_rows(rows)
+        names = set[str]().union(*dict_rows)
+        while True:
+            self._call_with_description(lambda description: description.check_columns(names))
+            native = self._native.get_description()
+            description = self._describe(native)
+            description.check_columns(names)
+            used_codecs = {
+                index: codec
+                for index, codec in enumerate(description.codecs.values())
+                if codec.name in names or codec.name in description.primary_key
+            }
+            native_rows, invalid_row_count = native.build_rows(
+                dict_rows, list(used_codecs), [codec.encode for codec in used_codecs.values()]
+            )
+            if invalid_row_count == 0 or not self._fetch_newer_description(native.version):
+                return native_rows
+
+    def _open_scan(
+        self,
+        columns: list[str] | None,
+        predicates: list[Predicate],
+        timestamp: int | None,
+        steps: LocalSteps,
+        ordered: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Scan:
+        options = {
+            "columns": columns,
+            "predicates": predicates,
+            "timestamp": timestamp,
+            "limit": steps.limit if steps.filter is None else None,
+            "ordered": bool(ordered),
+            "timeout": timeout,
+        }
+        scanner = self._native.open_scan(options)
+        pinned_options = options | {"timestamp": scanner.timestamp}
+        return Scan(
+            scanner,
+            lambda: self._native.open_scan(pinned_options),
+            lambda: self._native.create_scan_tokens(pinned_options),
+            steps,
+        )

@@ -1,0 +1,236 @@
+"""The five write operations, their results, and the pipelined writer."""
+
+import math
+import re
+import sys
+import threading
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import TYPE_CHECKING, Any, Generic, Protocol, Self, TypeVar
+
+import pyarrow as pa
+
+from nyala import _native
+from nyala.errors import (
+    DEFAULT_TIMEOUT,
+    Error,
+    InvalidArgument,
+    OutcomeUnknown,
+    RowError,
+    RowErrorCode,
+    RowErrors,
+)
+
+if TYPE_CHECKING:
+    from nyala.table import Table
+
+
+class ArrowStreamExportable(Protocol):
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+class ArrowArrayExportable(Protocol):
+    def __arrow_c_array__(self, requested_schema: Any = None) -> tuple[object, object]: ...
+
+
+Rows = Iterable[Mapping[str, Any]] | ArrowStreamExportable | ArrowArrayExportable
+Result = TypeVar("Result")
+
+
+class Operation(IntEnum):
+    """nyala::schema::Operation."""
+
+    INSERT = 1
+    UPSERT = 2
+    UPDATE = 3
+    DELETE = 4
+    INCREMENT = 5
+
+
+class WriteOutcome(IntEnum):
+    """nyala::WriteOutcome."""
+
+    APPLIED = 0
+    ROW_ERRORS = 1
+    NOT_APPLIED = 2
+    UNKNOWN = 3
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """Every row is on the disks of a majority. A scan at `timestamp` includes the write."""
+
+    timestamp: int
+
+
+class WriteOperations(ABC, Generic[Result]):
+    """The operations that `Table` and `Writer` share.
+
+    `rows` is a list of dicts, or anything with the Arrow C stream or array interface. Each row is
+    atomic; a batch is not. A write fails with `RowErrors` if some rows were rejected, with
+    `OutcomeUnknown` if `timeout` seconds passed and rows may be applied, and otherwise with an
+    `Error` that means that no row is applied.
+    """
+
+    def insert(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Adds rows. A row whose key exists is rejected."""
+        return self.write(Operation.INSERT, rows, timeout)
+
+    def upsert(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Adds or updates rows. Columns left out keep their values, or get their defaults."""
+        return self.write(Operation.UPSERT, rows, timeout)
+
+    def update(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Sets the given columns. A row whose key does not exist is rejected."""
+        return self.write(Operation.UPDATE, rows, timeout)
+
+    def delete(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Deletes rows by key. A row whose key does not exist is rejected."""
+        return self.write(Operation.DELETE, rows, timeout)
+
+    def increment(self, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Adds the given values to integer columns of existing rows, exactly once."""
+        return self.write(Operation.INCREMENT, rows, timeout)
+
+    @abstractmethod
+    def write(self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT) -> Result:
+        """Applies `operation` to each row."""
+
+
+class WriteFuture:
+    """A write in progress. Thread-safe."""
+
+    def __init__(self, table: "Table", pending_write: _native.PendingWrite) -> None:
+        self._table = table
+        self._pending_write = pending_write
+        self._was_reported = False
+
+    def done(self) -> bool:
+        """Returns whether `result()` would return or raise at once."""
+        return self._pending_write.wait(0)
+
+    def result(self, timeout: float | None = None) -> WriteResult:
+        """Waits, and then returns or raises as the same method of `Table` does.
+
+        Raises TimeoutError if the write is still in progress after `timeout` seconds.
+        """
+        if error := self.exception(timeout):
+            raise error
+        return WriteResult(self._pending_write.get_result()[1])
+
+    def exception(self, timeout: float | None = None) -> Error | None:
+        """Waits, and returns the error that `result()` would raise, or None."""
+        if not self._pending_write.wait(math.inf if timeout is None else timeout):
+            raise TimeoutError(f"the write to table {self._table.name!r} is still in progress")
+        self._was_reported = True
+        outcome, timestamp, row_errors, error = self._pending_write.get_result()
+        if outcome == WriteOutcome.ROW_ERRORS:
+            errors = [RowError(index, text, RowErrorCode(code)) for index, text, code in row_errors]
+            return RowErrors(self._table.name, timestamp, errors)
+        if outcome == WriteOutcome.UNKNOWN:
+            return OutcomeUnknown(str(error), self._retry_write)
+        return error
+
+    def _retry_write(self, timeout: float) -> WriteResult:
+        pending_write = self._table._native.retry_write(self._pending_write, timeout)
+        return WriteFuture(self._table, pending_write).result()
+
+    def _has_failed(self) -> bool:
+        return self._pending_write.get_result()[0] != WriteOutcome.APPLIED
+
+
+class Writer(WriteOperations[WriteFuture]):
+    """Pipelines writes, and keeps their order per key. Thread-safe.
+
+    A call blocks only while too many bytes are in flight. The Arrow buffers of a write must not
+    change until it has a result. Leaving a `with` block calls `flush()`.
+    """
+
+    def __init__(self, table: "Table", max_pending_bytes: int) -> None:
+        self._table = table
+        self._native = table._native.create_writer(max_pending_bytes)
+        self._lock = threading.Lock()
+        self._pending_futures: deque[WriteFuture] = deque()
+        self._failed_futures: deque[WriteFuture] = deque()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        if exception_type is None:
+            self.flush()
+        elif issubclass(exception_type, Exception):  # Ctrl-C does not wait.
+            self._wait_for_writes()
+
+    def write(
+        self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT
+    ) -> WriteFuture:
+        """Starts to apply `operation` to each row."""
+        native_rows = self._table._convert_rows(rows)
+        future = WriteFuture(self._table, self._native.write(operation, native_rows, timeout))
+        with self._lock:
+            self._pending_futures.append(future)
+            self._collect_finished_futures()
+        return future
+
+    def flush(self) -> None:
+        """Waits for all earlier writes, and raises the first error that no future has reported."""
+        self._wait_for_writes()
+        with self._lock:
+            self._collect_finished_futures()
+            while self._failed_futures:
+                future = self._failed_futures.popleft()
+                if not future._was_reported:
+                    future.result()
+
+    def _wait_for_writes(self) -> None:
+        with self._lock:
+            futures = list(self._pending_futures)
+        for future in futures:
+            future._pending_write.wait(math.inf)
+
+    def _collect_finished_futures(self) -> None:
+        while self._failed_futures and self._failed_futures[0]._was_reported:
+            self._failed_futures.popleft()
+        while self._pending_futures and self._pending_futures[0].done():
+            future = self._pending_futures.popleft()
+            if not future._was_reported and future._has_failed():
+                self._failed_futures.append(future)
+
+
+def import_arrow_rows(rows: object) -> _native.Rows | None:
+    """Returns None if `rows` does not have an Arrow interface."""
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and isinstance(rows, pandas.DataFrame):
+        rows = _convert_data_frame(rows)
+    if hasattr(rows, "__arrow_c_stream__") or hasattr(rows, "__arrow_c_array__"):
+        return _native.Rows.import_arrow(rows)
+    return None
+
+
+def list_dict_rows(rows: Any) -> list[dict[str, Any]]:
+    if isinstance(rows, Mapping | str | bytes) or not isinstance(rows, Iterable):
+        raise InvalidArgument(
+            f"rows must be a list of dicts or Arrow data, not {type(rows).__name__}"
+        )
+    dict_rows = list(rows)
+    if set(map(type, dict_rows)) <= {dict}:
+        return dict_rows
+    for index, row in enumerate(dict_rows):
+        if not isinstance(row, Mapping):
+            raise InvalidArgument(f"row {index} must be a dict, not {type(row).__name__}")
+    return [dict(row) for row in dict_rows]
+
+
+def _convert_data_frame(frame: Any) -> pa.Table:
+    """A named index becomes columns, and an unnamed one is left out."""
+    try:
+        table = pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
+    except (pa.ArrowException, ValueError, OverflowError) as error:
+        raise InvalidArgument(f"the DataFrame has no Arrow form: {error}") from None
+    return table.drop_columns(
+        [name for name in table.column_names if re.fullmatch(r"__index_level_\d+__", name)]
+    )
