@@ -3,6 +3,7 @@
 # objects link nyala_shared_dependencies.
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+find_package(OpenSSL 3.0 REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(absl REQUIRED)
 
@@ -13,9 +14,9 @@ file(GLOB absl_archives ${library_directory}/libabsl_*.a)
 add_library(nyala_static_dependencies INTERFACE)
 target_link_libraries(nyala_static_dependencies INTERFACE
   "$<LINK_GROUP:RESCAN,${absl_archives}>"
-  -l:libprotobuf-lite.a -l:liblz4.a -l:libzstd.a Threads::Threads)
+  -l:libprotobuf-lite.a -l:liblz4.a -l:libzstd.a -l:libssl.a -l:libcrypto.a Threads::Threads)
 
 add_library(nyala_shared_dependencies INTERFACE)
 target_link_libraries(nyala_shared_dependencies INTERFACE
-  absl::btree absl::flat_hash_map absl::statusor absl::str_format absl::strings absl::time
-  protobuf::libprotobuf-lite lz4 Threads::Threads)
+  absl::btree absl::cord absl::flat_hash_map absl::statusor absl::str_format absl::strings absl::time
+  protobuf::libprotobuf-lite lz4 OpenSSL::SSL Threads::Threads)

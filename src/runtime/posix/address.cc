@@ -1,0 +1,47 @@
+#include "runtime/posix/address.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+
+namespace nyala::posix {
+
+std::string HostAndPort::ToString() const {
+  return absl::StrContains(host, ':') ? absl::StrFormat("[%s]:%d", host, port)
+                                      : absl::StrFormat("%s:%d", host, port);
+}
+
+absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
+  const size_t separator = address.rfind(':');
+  std::string host = address.substr(0, separator);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  uint32_t port = 0;
+  if (separator == std::string::npos || host.empty() ||
+      !absl::SimpleAtoi(address.substr(separator + 1), &port) || port > UINT16_MAX) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("address \"%s\" is not of the form HOST:PORT", address));
+  }
+  return HostAndPort{std::move(host), static_cast<uint16_t>(port)};
+}
+
+absl::StatusOr<AddressScope> GetAddressScope(const std::string& address) {
+  NYALA_ASSIGN_OR_RETURN(const HostAndPort parsed, ParseAddress(address));
+  boost::asio::io_context io_context;
+  boost::system::error_code error;
+  const auto entries = boost::asio::ip::tcp::resolver(io_context).resolve(parsed.host, "", error);
+  if (error) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("cannot resolve %s: %s", address, error.message()));
+  }
+  for (const auto& entry : entries) {
+    if (entry.endpoint().address().is_unspecified()) return AddressScope::kAllInterfaces;
+    if (!entry.endpoint().address().is_loopback()) return AddressScope::kExternal;
+  }
+  return AddressScope::kLoopback;
+}
+
+}  // namespace nyala::posix

@@ -1,0 +1,134 @@
+#include "runtime/posix/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+
+#include "absl/container/inlined_vector.h"
+
+namespace nyala::posix {
+namespace {
+
+// Flushes free the memory that writes wait for, so they rank above scans.
+constexpr int kScanNiceIncrement = 10;
+constexpr int kBackgroundNiceIncrement = 5;
+
+}  // namespace
+
+EventLoop::EventLoop(const PosixRuntimeOptions& options)
+    : worker_pools_{{
+          {*this, {"nyala-log", 1, 0, options.worker_idle_timeout}},
+          {*this, {"nyala-read", options.read_thread_count, 0, options.worker_idle_timeout}},
+          {*this,
+           {"nyala-scan", options.scan_thread_count, kScanNiceIncrement,
+            options.worker_idle_timeout}},
+          {*this,
+           {"nyala-backgrnd", options.background_thread_count, kBackgroundNiceIncrement,
+            options.worker_idle_timeout}},
+      }} {}
+
+void EventLoop::Post(Task task) {
+  std::unique_lock lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  const bool needs_wake_up = std::exchange(needs_wake_up_, false);
+  lock.unlock();
+  if (needs_wake_up) boost::asio::post(io_context_, [] {});
+}
+
+TimerId EventLoop::ScheduleTimer(MonotonicTime deadline, Task task) {
+  const TimerId timer_id(next_timer_id_++);
+  timers_.emplace(std::pair(deadline, timer_id), std::move(task));
+  timer_deadlines_.emplace(timer_id, deadline);
+  return timer_id;
+}
+
+Task EventLoop::TakeTimer(TimerId timer_id) {
+  const auto deadline = timer_deadlines_.extract(timer_id);
+  if (!deadline) return nullptr;
+  return std::move(timers_.extract(std::pair(deadline.mapped(), timer_id)).mapped());
+}
+
+void EventLoop::RunOnWorker(WorkQueue queue, Task work, Task on_done) {
+  worker_pools_.at(static_cast<size_t>(queue)).Submit(std::move(work), std::move(on_done));
+}
+
+void EventLoop::Run() {
+  const auto work_guard = boost::asio::make_work_guard(io_context_);
+  std::vector<Task> posted_tasks;
+  std::vector<Task> after_io_tasks;
+  while (!is_stopped_) {
+    if (after_io_tasks_.empty()) WaitForEvent();
+    after_io_tasks.swap(after_io_tasks_);
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    io_context_.poll();
+    RunTasks(io_tasks_);
+    {
+      const std::lock_guard lock(mutex_);
+      posted_tasks.swap(posted_tasks_);
+    }
+    RunTasks(posted_tasks);
+    RunTimers(now);
+    RunTasks(after_io_tasks);
+  }
+  Shutdown();
+}
+
+void EventLoop::Stop() {
+  is_stopped_ = true;
+  io_context_.stop();
+}
+
+void EventLoop::WaitForEvent() {
+  // Arming is a system call, so a wake-up time that has become too early is left as it is.
+  if (!timers_.empty() && timers_.begin()->first.first < wake_up_time_) {
+    wake_up_time_ = timers_.begin()->first.first;
+    wake_up_timer_.expires_at(wake_up_time_);
+    wake_up_timer_.async_wait([this](const boost::system::error_code& error) {
+      if (!error) wake_up_time_ = MonotonicTime::max();
+    });
+  }
+  std::unique_lock lock(mutex_);
+  if (!posted_tasks_.empty()) return;
+  needs_wake_up_ = true;
+  lock.unlock();
+  io_context_.run_one();
+  lock.lock();
+  needs_wake_up_ = false;
+}
+
+void EventLoop::RunTasks(std::vector<Task>& tasks) {
+  for (Task& queued_task : tasks) {
+    Task task = std::move(queued_task);
+    if (!is_stopped_) task();
+  }
+  tasks.clear();
+}
+
+void EventLoop::RunTimers(MonotonicTime now) {
+  absl::InlinedVector<TimerId, 16> due_timer_ids;
+  for (const auto& [key, task] : timers_) {
+    if (key.first > now) break;
+    due_timer_ids.push_back(key.second);
+  }
+  for (const TimerId timer_id : due_timer_ids) {
+    if (Task task = TakeTimer(timer_id); task && !is_stopped_) task();
+  }
+}
+
+void EventLoop::Shutdown() {
+  for (WorkerPool& pool : worker_pools_) pool.Stop();
+  // The destructor of a task may queue another one.
+  for (bool has_tasks = true; has_tasks;) {
+    std::vector<Task> posted_tasks;
+    {
+      const std::lock_guard lock(mutex_);
+      posted_tasks.swap(posted_tasks_);
+    }
+    timer_deadlines_.clear();
+    const auto timers = std::exchange(timers_, {});
+    const std::vector<Task> after_io_tasks = std::exchange(after_io_tasks_, {});
+    has_tasks = !posted_tasks.empty() || !timers.empty() || !after_io_tasks.empty();
+    for (WorkerPool& pool : worker_pools_) has_tasks |= pool.DestroyQueuedJobs();
+  }
+}
+
+}  // namespace nyala::posix

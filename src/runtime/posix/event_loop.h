@@ -1,0 +1,78 @@
+// The Executor of a real process.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "runtime/executor.h"
+#include "runtime/posix/posix_runtime.h"
+#include "runtime/posix/worker_pool.h"
+
+namespace nyala::posix {
+
+// An iteration polls all sockets, then runs the I/O tasks, the posted tasks, the timers that were
+// due before the poll, and the RunAfterIo() tasks that were queued before the poll. Tasks queued
+// meanwhile wait for the next iteration, so no source of work starves another.
+class EventLoop final : public Executor {
+ public:
+  explicit EventLoop(const PosixRuntimeOptions& options);
+
+  void Post(Task task) override;
+  void RunAfterIo(Task task) override { after_io_tasks_.push_back(std::move(task)); }
+  TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
+  void CancelTimer(TimerId timer_id) override { TakeTimer(timer_id); }
+  void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
+
+  // See PosixRuntime.
+  void Run();
+  void Stop();
+
+  // Waits for running work, and destroys the tasks that have not run. Precedes the destructor.
+  void Shutdown();
+
+  boost::asio::io_context& io_context() { return io_context_; }
+
+  // Wraps an Asio completion handler, so that it runs as an I/O task after the poll. A handler that
+  // ran inside the poll and started its next operation could keep the poll from returning.
+  template <typename Handler>
+  auto DeferHandler(Handler handler) {
+    return [this, handler = std::move(handler)](auto... results) mutable {
+      io_tasks_.push_back(
+          [handler = std::move(handler), results...]() mutable { handler(results...); });
+    };
+  }
+
+ private:
+  void WaitForEvent();
+  void RunTasks(std::vector<Task>& tasks);
+  void RunTimers(MonotonicTime now);
+  Task TakeTimer(TimerId timer_id);
+
+  boost::asio::io_context io_context_{1};
+  std::atomic<bool> is_stopped_ = false;
+  std::vector<Task> io_tasks_;
+  std::vector<Task> after_io_tasks_;
+
+  std::mutex mutex_;
+  std::vector<Task> posted_tasks_;  // Guarded by `mutex_`.
+  bool needs_wake_up_ = false;      // Guarded by `mutex_`.
+
+  absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
+  absl::flat_hash_map<TimerId, MonotonicTime> timer_deadlines_;
+  uint64_t next_timer_id_ = 1;
+  boost::asio::steady_timer wake_up_timer_{io_context_};
+  MonotonicTime wake_up_time_ = MonotonicTime::max();  // The maximum if it is not armed.
+
+  std::array<WorkerPool, 4> worker_pools_;  // By WorkQueue.
+};
+
+}  // namespace nyala::posix

@@ -1,0 +1,148 @@
+#include "runtime/posix/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+#include <filesystem>
+#include <utility>
+
+#include "absl/container/inlined_vector.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+
+namespace nyala::posix {
+namespace {
+
+absl::Status MakeError(int error_number, const char* operation, const std::string& path) {
+  return absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  ~PosixFile() override { close(descriptor_); }
+
+  absl::Status Read(uint64_t offset, std::span<char> target) override {
+    while (!target.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor_, target.data(), target.size(), static_cast<off_t>(offset)));
+      if (count < 0) {
+        const int error_number = errno;
+        const absl::Status status = MakeError(error_number, "read", path_);
+        return error_number == EIO ? absl::DataLossError(status.message()) : status;
+      }
+      if (count == 0) {
+        return absl::OutOfRangeError(
+            absl::StrFormat("%s ends before offset %d", path_, offset + 1));
+      }
+      offset += count;
+      target = target.subspan(count);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) override {
+    absl::InlinedVector<iovec, 8> vectors;
+    for (const std::string_view piece : pieces) {
+      if (!piece.empty()) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
+    }
+    for (std::span<iovec> remaining(vectors); !remaining.empty();) {
+      const int vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pwritev(descriptor_, remaining.data(), vector_count, static_cast<off_t>(offset)));
+      if (count < 0) return MakeError(errno, "write", path_);
+      offset += count;
+      for (size_t unconsumed_bytes = count; unconsumed_bytes > 0;) {
+        iovec& vector = remaining.front();
+        const size_t consumed_bytes = std::min(unconsumed_bytes, vector.iov_len);
+        vector = {static_cast<char*>(vector.iov_base) + consumed_bytes,
+                  vector.iov_len - consumed_bytes};
+        unconsumed_bytes -= consumed_bytes;
+        if (vector.iov_len == 0) remaining = remaining.subspan(1);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Sync() override {
+    return fdatasync(descriptor_) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path_);
+  }
+
+  absl::StatusOr<uint64_t> GetSize() override {
+    struct stat attributes {};
+    if (fstat(descriptor_, &attributes) != 0) return MakeError(errno, "get the size of", path_);
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+ private:
+  const int descriptor_;
+  const std::string path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  absl::StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override {
+    int flags = O_CLOEXEC | (mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR);
+    if (mode == OpenMode::kCreateNew) flags |= O_CREAT | O_EXCL;
+    const auto descriptor = static_cast<int>(TEMP_FAILURE_RETRY(open(path.c_str(), flags, 0600)));
+    if (descriptor < 0) return MakeError(errno, "open", path);
+    return std::make_unique<PosixFile>(descriptor, path);
+  }
+
+  absl::Status CreateDirectories(const std::string& path) override {
+    std::filesystem::path directory = path;
+    if (!directory.has_filename()) directory = directory.parent_path();
+    const std::string parent = directory.has_parent_path() ? directory.parent_path() : ".";
+    if (access(parent.c_str(), F_OK) != 0) NYALA_RETURN_IF_ERROR(CreateDirectories(parent));
+    const bool is_created = mkdir(path.c_str(), 0777) == 0;
+    if (!is_created && errno != EEXIST) return MakeError(errno, "create the directory", path);
+    // The process that created an existing directory may have died before it synced the parent.
+    // A parent that this process may not read belongs to the operator.
+    const absl::Status status = SyncDirectory(parent);
+    return !is_created && absl::IsPermissionDenied(status) ? absl::OkStatus() : status;
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return MakeError(error.value(), "list", path);
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
+    if (rename(old_path.c_str(), new_path.c_str()) == 0) return absl::OkStatus();
+    return MakeError(errno, "rename", old_path);
+  }
+
+  absl::Status Remove(const std::string& path) override {
+    std::error_code error;
+    const uintmax_t removed_count = std::filesystem::remove_all(path, error);
+    if (!error && removed_count > 0) return absl::OkStatus();
+    return MakeError(error ? error.value() : ENOENT, "remove", path);
+  }
+
+  absl::Status SyncDirectory(const std::string& path) override {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return MakeError(errno, "open", path);
+    absl::Status status =
+        fsync(descriptor) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path);
+    close(descriptor);
+    return status;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> CreatePosixFileSystem() { return std::make_unique<PosixFileSystem>(); }
+
+}  // namespace nyala::posix

@@ -1,0 +1,125 @@
+#include "runtime/posix/posix_runtime.h"
+
+#include <sys/random.h>
+
+#include <array>
+#include <csignal>
+#include <optional>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "base/check.h"
+#include "runtime/posix/event_loop.h"
+#include "runtime/posix/posix_file_system.h"
+#include "runtime/posix/stderr_logger.h"
+#include "runtime/posix/tcp_network.h"
+#include "runtime/posix/tls_network.h"
+
+namespace nyala::posix {
+namespace {
+
+class SystemClock final : public Clock {
+ public:
+  MonotonicTime GetMonotonicTime() const override { return std::chrono::steady_clock::now(); }
+
+  uint64_t GetWallTimeNanos() const override {
+    return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+};
+
+// IDs and checksum salts must be unpredictable, so every value comes from the kernel.
+class SystemRandom final : public Random {
+ public:
+  uint64_t GenerateUint64() override {
+    if (remaining_count_ == 0) {
+      NYALA_CHECK(getentropy(values_.data(), sizeof(values_)) == 0, "errno ", errno);
+      remaining_count_ = values_.size();
+    }
+    return values_[--remaining_count_];
+  }
+
+ private:
+  std::array<uint64_t, 32> values_{};  // getentropy() returns at most 256 bytes.
+  size_t remaining_count_ = 0;
+};
+
+class AsioRuntime final : public PosixRuntime, private Process {
+ public:
+  explicit AsioRuntime(const PosixRuntimeOptions& options)
+      : logger_(CreateStderrLogger(options.log_level)), loop_(options) {}
+
+  ~AsioRuntime() override { loop_.Shutdown(); }
+
+  absl::Status CreateNetwork(const std::string& certificate_directory) {
+    network_ = CreateTcpNetwork(loop_);
+    if (!certificate_directory.empty()) {
+      NYALA_ASSIGN_OR_RETURN(
+          network_, CreateTlsNetwork(std::move(network_), certificate_directory, metrics_));
+    }
+    runtime_.emplace(
+        Runtime{clock_, loop_, *network_, *file_system_, random_, *this, *logger_, metrics_});
+    return absl::OkStatus();
+  }
+
+  const Runtime& GetRuntime() override { return *runtime_; }
+
+  RunResult Run() override {
+    loop_.Run();
+    return result_;
+  }
+
+  void Stop() override { loop_.Stop(); }
+
+  void HandleTerminationSignals(Task on_signal) override {
+    on_signal_ = std::move(on_signal);
+    signals_.emplace(loop_.io_context(), SIGTERM, SIGINT);
+    WaitForSignal();
+  }
+
+ private:
+  void Terminate(absl::Status reason) override {
+    result_.status.Update(std::move(reason));
+    Stop();
+  }
+
+  void Restart() override {
+    result_.is_restart_requested = true;
+    Stop();
+  }
+
+  void WaitForSignal() {
+    signals_->async_wait(loop_.DeferHandler([this](boost::system::error_code error, int) {
+      if (error) return;
+      WaitForSignal();
+      on_signal_();
+    }));
+  }
+
+  SystemClock clock_;
+  SystemRandom random_;
+  Metrics metrics_;
+  const std::unique_ptr<Logger> logger_;
+  const std::unique_ptr<FileSystem> file_system_ = CreatePosixFileSystem();
+  EventLoop loop_;
+  std::unique_ptr<Network> network_;
+  std::optional<Runtime> runtime_;
+  std::optional<boost::asio::signal_set> signals_;
+  Task on_signal_;
+  RunResult result_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(
+    const PosixRuntimeOptions& options) {
+  std::unique_ptr<AsioRuntime> runtime;
+  try {
+    runtime = std::make_unique<AsioRuntime>(options);
+  } catch (const boost::system::system_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot create the event loop");
+  }
+  NYALA_RETURN_IF_ERROR(runtime->CreateNetwork(options.certificate_directory));
+  return runtime;
+}
+
+}  // namespace nyala::posix

@@ -1,0 +1,347 @@
+#include "runtime/posix/tcp_network.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <deque>
+#include <iterator>
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "runtime/posix/address.h"
+
+namespace nyala::posix {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+// After this many bytes from one socket, the other sockets and the timers get their turn.
+constexpr size_t kMaxReadBytesPerIteration = 1 * kMiB;
+constexpr size_t kMaxBuffersPerWrite = 128;
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+error_code GetLastError() { return {errno, boost::system::system_category()}; }
+
+void SetCloseOnExec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+// Shared between its stream and its pending operations. Asio only reports readiness, so that a
+// connection needs a read buffer only while it has bytes to read.
+class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
+  // The result keeps this socket alive, and does not call `handler` after Close().
+  template <typename Handler>
+  auto BindHandler(Handler handler) {
+    return loop_.DeferHandler(
+        [self = shared_from_this(), handler = std::move(handler)](auto... results) mutable {
+          if (!self->is_closed_) handler(results...);
+        });
+  }
+
+ public:
+  TcpSocket(EventLoop& loop, tcp::socket socket) : loop_(loop), socket_(std::move(socket)) {}
+
+  void Connect(const std::string& address) {
+    absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
+    if (!parsed.ok()) {
+      Fail(parsed.status());
+      return;
+    }
+    error_code error;
+    const auto ip_address = boost::asio::ip::make_address(parsed->host, error);
+    if (!error) {
+      ConnectToFirst({tcp::endpoint(ip_address, parsed->port)});
+      return;
+    }
+    // Asio resolves names on a thread of its own, which it starts at the first use.
+    auto resolver = std::make_shared<tcp::resolver>(loop_.io_context());
+    resolver->async_resolve(
+        parsed->host, std::to_string(parsed->port),
+        BindHandler([this, resolver](error_code error, const tcp::resolver::results_type& entries) {
+          if (error) {
+            Fail(absl::UnavailableError("cannot resolve the host name: " + error.message()));
+          } else {
+            ConnectToFirst({entries.begin(), entries.end()});
+          }
+        }));
+  }
+
+  void HandleConnected() {
+    has_connected_ = true;
+    error_code ignored_error;  // Only on a broken socket, which the first read reports.
+    socket_.set_option(tcp::no_delay(true), ignored_error);
+    if (handler_ != nullptr) WaitUntilReadable();
+    if (!write_queue_.empty()) ResumeWriting();
+  }
+
+  void Start(StreamHandler& handler) {
+    handler_ = &handler;
+    if (!failure_.ok()) {
+      loop_.Post([self = shared_from_this()] { self->Fail(self->failure_); });
+    } else if (has_connected_) {
+      WaitUntilReadable();
+    }
+  }
+
+  void Write(std::vector<SharedBuffer> buffers) {
+    if (!failure_.ok()) return;
+    const bool was_empty = write_queue_.empty();
+    for (SharedBuffer& buffer : buffers) {
+      queued_bytes_ += buffer.size();
+      if (!buffer.empty()) write_queue_.push_back(std::move(buffer));
+    }
+    if (was_empty && has_connected_) SendQueuedBuffers();
+  }
+
+  void Close() {
+    is_closed_ = true;
+    handler_ = nullptr;
+    ClearWriteQueue();
+    error_code ignored_error;
+    socket_.close(ignored_error);
+  }
+
+  size_t queued_bytes() const { return queued_bytes_; }
+  bool has_connected() const { return has_connected_; }
+
+ private:
+  void ConnectToFirst(std::vector<tcp::endpoint> endpoints) {
+    const tcp::endpoint endpoint = endpoints.front();
+    endpoints.erase(endpoints.begin());
+    socket_ = tcp::socket(loop_.io_context());
+    socket_.async_connect(
+        endpoint, BindHandler([this, endpoint, endpoints = std::move(endpoints)](error_code error) {
+          error_code ignored_error;
+          if (!error && socket_.local_endpoint(ignored_error) == endpoint) {
+            // Without a listener, TCP connects a socket to itself if it draws the same port. The
+            // reset frees that port at once for the server that owns it.
+            socket_.set_option(tcp::socket::linger(true, 0), ignored_error);
+            error = boost::asio::error::connection_refused;
+          }
+          if (!error) {
+            HandleConnected();
+          } else if (!endpoints.empty()) {
+            ConnectToFirst(endpoints);
+          } else if (error == boost::asio::error::connection_refused) {
+            Fail(absl::NotFoundError("connection refused"));
+          } else {
+            Fail(absl::UnavailableError("cannot connect: " + error.message()));
+          }
+        }));
+    if (socket_.is_open()) SetCloseOnExec(socket_.native_handle());
+  }
+
+  void WaitUntilReadable() {
+    socket_.async_wait(tcp::socket::wait_read, BindHandler([this](error_code) { ReadBytes(); }));
+  }
+
+  void ReadBytes() {
+    for (size_t total_bytes = 0; total_bytes < kMaxReadBytesPerIteration;) {
+      const std::span<char> buffer = handler_->GetReadBuffer();
+      const ssize_t count =
+          recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (count < 0 && (errno == EAGAIN || errno == EINTR)) break;
+      if (count <= 0) {
+        Fail(absl::UnavailableError(count == 0 ? "connection closed by the peer"
+                                               : GetLastError().message()));
+        return;
+      }
+      handler_->OnBytesRead(count);
+      if (is_closed_) return;
+      if (static_cast<size_t>(count) < buffer.size()) break;
+      total_bytes += count;
+    }
+    WaitUntilReadable();
+  }
+
+  void ResumeWriting() {
+    SendQueuedBuffers();
+    if (write_queue_.empty() && handler_ != nullptr) handler_->OnWriteQueueEmpty();
+  }
+
+  // If the queue is not empty afterwards, a wait for the socket is pending.
+  void SendQueuedBuffers() {
+    while (!write_queue_.empty()) {
+      std::array<iovec, kMaxBuffersPerWrite> vectors;
+      msghdr message{.msg_iov = vectors.data()};
+      for (const SharedBuffer& buffer : write_queue_) {
+        vectors[message.msg_iovlen++] = {const_cast<char*>(buffer.data()), buffer.size()};
+        if (message.msg_iovlen == vectors.size()) break;
+      }
+      const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+      if (count >= 0) {
+        ConsumeQueuedBytes(count);
+      } else if (errno == EAGAIN || errno == EINTR) {
+        socket_.async_wait(tcp::socket::wait_write,
+                           BindHandler([this](error_code) { ResumeWriting(); }));
+        return;
+      } else {
+        // The read side delivers what has arrived, and then reports the failure.
+        shutdown(socket_.native_handle(), SHUT_RDWR);
+        ClearWriteQueue();
+      }
+    }
+  }
+
+  void ConsumeQueuedBytes(size_t byte_count) {
+    queued_bytes_ -= byte_count;
+    while (byte_count > 0) {
+      SharedBuffer& buffer = write_queue_.front();
+      if (byte_count < buffer.size()) {
+        buffer = buffer.Slice(buffer.view().substr(byte_count));
+        return;
+      }
+      byte_count -= buffer.size();
+      write_queue_.pop_front();
+    }
+  }
+
+  void ClearWriteQueue() {
+    write_queue_.clear();
+    queued_bytes_ = 0;
+  }
+
+  // Before Start(), the failure is kept for it.
+  void Fail(absl::Status status) {
+    failure_ = status;
+    StreamHandler* handler = handler_;
+    if (handler == nullptr) return;
+    Close();
+    handler->OnClosed(std::move(status));
+  }
+
+  EventLoop& loop_;
+  tcp::socket socket_;
+  StreamHandler* handler_ = nullptr;
+  std::deque<SharedBuffer> write_queue_;
+  size_t queued_bytes_ = 0;
+  absl::Status failure_;
+  bool has_connected_ = false;
+  bool is_closed_ = false;
+};
+
+class TcpStream final : public Stream {
+ public:
+  explicit TcpStream(std::shared_ptr<TcpSocket> socket) : socket_(std::move(socket)) {}
+  ~TcpStream() override { socket_->Close(); }
+
+  void Start(StreamHandler& handler) override { socket_->Start(handler); }
+  void Write(std::vector<SharedBuffer> buffers) override { socket_->Write(std::move(buffers)); }
+  size_t GetQueuedWriteBytes() const override { return socket_->queued_bytes(); }
+  bool HasConnected() const override { return socket_->has_connected(); }
+
+ private:
+  const std::shared_ptr<TcpSocket> socket_;
+};
+
+// Shared between its listener and its pending operation.
+class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
+ public:
+  TcpAcceptor(EventLoop& loop, Network::AcceptCallback on_accept)
+      : loop_(loop), acceptor_(loop.io_context()), on_accept_(std::move(on_accept)) {}
+
+  // Replaces a zero `address.port` with the actual one.
+  error_code Listen(HostAndPort& address) {
+    error_code error;
+    const auto entries = tcp::resolver(loop_.io_context())
+                             .resolve(address.host, std::to_string(address.port), error);
+    if (error) return error;
+    const tcp::endpoint endpoint = *entries.begin();
+    if (acceptor_.open(endpoint.protocol(), error) ||
+        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
+        acceptor_.non_blocking(true, error) || acceptor_.bind(endpoint, error) ||
+        acceptor_.listen(tcp::acceptor::max_listen_connections, error)) {
+      return error;
+    }
+    SetCloseOnExec(acceptor_.native_handle());
+    address.port = acceptor_.local_endpoint(error).port();
+    WaitForConnection();
+    return error;
+  }
+
+  void Close() {
+    error_code ignored_error;
+    acceptor_.close(ignored_error);
+  }
+
+ private:
+  void WaitForConnection() {
+    acceptor_.async_wait(
+        tcp::acceptor::wait_read,
+        loop_.DeferHandler([self = shared_from_this()](error_code) { self->AcceptConnections(); }));
+  }
+
+  void AcceptConnections() {
+    while (acceptor_.is_open()) {
+      error_code error;
+      tcp::socket accepted = acceptor_.accept(error);
+      if (error == boost::asio::error::would_block) {
+        WaitForConnection();
+        return;
+      }
+      if (error == boost::asio::error::connection_aborted) continue;
+      if (error) {  // Usually out of descriptors. The connection stays in the backlog.
+        loop_.ScheduleTimer(std::chrono::steady_clock::now() + kAcceptRetryDelay,
+                            [self = shared_from_this()] { self->AcceptConnections(); });
+        return;
+      }
+      SetCloseOnExec(accepted.native_handle());
+      auto socket = std::make_shared<TcpSocket>(loop_, std::move(accepted));
+      socket->HandleConnected();
+      on_accept_(std::make_unique<TcpStream>(std::move(socket)));
+    }
+  }
+
+  EventLoop& loop_;
+  tcp::acceptor acceptor_;
+  Network::AcceptCallback on_accept_;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(std::shared_ptr<TcpAcceptor> acceptor, std::string address)
+      : acceptor_(std::move(acceptor)), address_(std::move(address)) {}
+  ~TcpListener() override { acceptor_->Close(); }
+
+  std::string GetAddress() const override { return address_; }
+
+ private:
+  const std::shared_ptr<TcpAcceptor> acceptor_;
+  const std::string address_;
+};
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}
+
+  absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                   AcceptCallback on_accept) override {
+    NYALA_ASSIGN_OR_RETURN(HostAndPort parsed, ParseAddress(address));
+    auto acceptor = std::make_shared<TcpAcceptor>(loop_, std::move(on_accept));
+    if (const error_code error = acceptor->Listen(parsed)) {
+      return absl::UnavailableError(
+          absl::StrFormat("cannot listen on %s: %s", address, error.message()));
+    }
+    return std::make_unique<TcpListener>(std::move(acceptor), parsed.ToString());
+  }
+
+  std::unique_ptr<Stream> Connect(const std::string& address) override {
+    auto socket = std::make_shared<TcpSocket>(loop_, tcp::socket(loop_.io_context()));
+    socket->Connect(address);
+    return std::make_unique<TcpStream>(std::move(socket));
+  }
+
+ private:
+  EventLoop& loop_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop) {
+  return std::make_unique<TcpNetwork>(loop);
+}
+
+}  // namespace nyala::posix

@@ -1,0 +1,14 @@
+// TCP streams on the event loop.
+#pragma once
+
+#include <memory>
+
+#include "runtime/network.h"
+#include "runtime/posix/event_loop.h"
+
+namespace nyala::posix {
+
+// Its streams call StreamHandler::OnBytesRead() directly after GetReadBuffer(), if at all.
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop);
+
+}  // namespace nyala::posix

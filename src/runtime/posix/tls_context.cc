@@ -1,0 +1,90 @@
+#include "runtime/posix/tls_context.h"
+
+#include <openssl/err.h>
+
+#include <string_view>
+#include <system_error>
+
+#include "absl/strings/str_format.h"
+
+namespace nyala::posix {
+namespace {
+
+absl::Status MakeLoadError(const std::string& path) {
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "cannot load %s: %s; `nyala cert issue` creates it", path, TakeOpenSslError()));
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_directory) {
+  TlsContextPtr context(SSL_CTX_new(TLS_method()));
+  if (!context) return absl::InternalError("cannot initialize TLS: " + TakeOpenSslError());
+  SSL_CTX* settings = context.get();
+  SSL_CTX_set_min_proto_version(settings, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(settings, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_verify(settings, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without resumption, every connection has its certificates checked.
+  SSL_CTX_set_num_tickets(settings, 0);
+  SSL_CTX_set_session_cache_mode(settings, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(settings, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+
+  const std::string authority_path = certificate_directory + "/ca.crt";
+  const std::string certificate_path = certificate_directory + "/tls.crt";
+  const std::string key_path = certificate_directory + "/tls.key";
+  if (SSL_CTX_load_verify_file(settings, authority_path.c_str()) != 1) {
+    return MakeLoadError(authority_path);
+  }
+  if (SSL_CTX_use_certificate_chain_file(settings, certificate_path.c_str()) != 1) {
+    return MakeLoadError(certificate_path);
+  }
+  if (SSL_CTX_use_PrivateKey_file(settings, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(settings) != 1) {
+    return MakeLoadError(key_path);
+  }
+  return context;
+}
+
+absl::Status ValidateNodeCertificate(SSL_CTX& context) {
+  X509* certificate = SSL_CTX_get0_certificate(&context);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, &chain);
+  const OpenSslPtr<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context), certificate, chain);
+  if (X509_verify_cert(verifier.get()) != 1) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("tls.crt is not valid under ca.crt: %s",
+                        X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+  }
+  if (const PeerRole role = GetCertificateRole(*certificate); role != PeerRole::kNode) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "tls.crt has the role %s, but a server needs the role node", GetRoleName(role)));
+  }
+  return absl::OkStatus();
+}
+
+PeerRole GetCertificateRole(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index) >= 0) {
+    return PeerRole::kNone;
+  }
+  const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  const std::string_view name(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)),
+                              ASN1_STRING_length(unit));
+  for (const PeerRole role :
+       {PeerRole::kReader, PeerRole::kWriter, PeerRole::kAdmin, PeerRole::kNode}) {
+    if (name == GetRoleName(role)) return role;
+  }
+  return PeerRole::kNone;
+}
+
+std::string TakeOpenSslError() {
+  const auto error = ERR_peek_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
+  const char* reason = ERR_reason_error_string(error);
+  return reason != nullptr ? reason : "unknown TLS error";
+}
+
+}  // namespace nyala::posix
