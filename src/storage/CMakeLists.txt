@@ -1,1 +1,3 @@
-nyala_add_library(storage nyala_base nyala_runtime)
+nyala_add_library(storage nyala_base nyala_runtime nyala_schema)
+# GCC vectorizes loops of unknown length only at this level.
+target_compile_options(nyala_storage PRIVATE $<$<CONFIG:Release>:-O3>)

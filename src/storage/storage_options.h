@@ -17,7 +17,7 @@ struct SegmentOptions {
 };
 
 struct StorageOptions {
-  // Shared by all memtables. Flushes start when half of it is in use.
+  // Shared by all memtables. Flushes start when two thirds of it are in use.
   uint64_t memtable_budget_bytes = 1 * kGiB;
   // A tablet is flushed when its memtable reaches either limit.
   uint64_t max_memtable_bytes = 64 * kMiB;
@@ -36,7 +36,7 @@ struct StorageOptions {
   uint64_t min_tier_bytes = 64 * kKiB;
   // History segments of this size are no longer merged; they only expire.
   uint64_t history_segment_bytes = 8 * kMiB;
-  // A compaction returns its worker thread to flushes after this much output.
+  // A compaction returns its worker thread to flushes after this much input.
   uint64_t compaction_step_bytes = 8 * kMiB;
   uint32_t max_concurrent_compactions = 2;
   // How often all tablets are checked for expired history, sparse files and unrecorded compactions.

@@ -1,0 +1,60 @@
+#include "storage/cache.h"
+
+#include "storage/dictionary_builder.h"
+
+namespace nyala::storage {
+namespace {
+
+// The map slot, the queue element, the control block and the allocator's headers.
+constexpr uint64_t kEntryOverheadBytes = 160;
+
+}  // namespace
+
+// The hash is the same in every process, so that evictions are deterministic.
+Cache::Shard& Cache::GetShard(CacheKey key) {
+  return shards_[(MixHashBits(MixHashBits(key.first) + key.second) >> 32) % kShardCount];
+}
+
+std::shared_ptr<const void> Cache::FindObject(CacheKey key) {
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  const auto found = shard.entries.find(key);
+  if (found == shard.entries.end()) return nullptr;
+  found->second.was_used = 1;
+  return found->second.object;
+}
+
+void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes) {
+  const uint64_t bytes = object_bytes + kEntryOverheadBytes;
+  if (bytes > shard_capacity_bytes_) return;
+  Shard& shard = GetShard(key);
+  const std::lock_guard lock(shard.mutex);
+  const auto [entry, is_new] = shard.entries.try_emplace(key);
+  if (is_new) shard.eviction_queue.push_back(key);
+  shard.used_bytes += bytes - entry->second.bytes;
+  entry->second.object.swap(object);
+  entry->second.bytes = bytes;
+
+  while (shard.used_bytes > shard_capacity_bytes_) {
+    const auto oldest = shard.entries.find(shard.eviction_queue.front());
+    shard.eviction_queue.pop_front();
+    if (oldest->second.was_used != 0) {
+      oldest->second.was_used = 0;
+      shard.eviction_queue.push_back(oldest->first);
+    } else {
+      shard.used_bytes -= oldest->second.bytes;
+      shard.entries.erase(oldest);
+    }
+  }
+}
+
+uint64_t Cache::GetUsedBytes() {
+  uint64_t used_bytes = 0;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    used_bytes += shard.used_bytes;
+  }
+  return used_bytes;
+}
+
+}  // namespace nyala::storage

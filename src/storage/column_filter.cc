@@ -1,0 +1,213 @@
+#include "storage/column_filter.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "storage/cpu_dispatch.h"
+
+namespace nyala::storage {
+namespace {
+
+using schema::PredicateKind;
+using schema::TypeKind;
+
+constexpr Ordinal kMaxOrdinal = ((Ordinal{1} << 126) - 1) * 2 + 1;
+constexpr Ordinal kMinOrdinal = -kMaxOrdinal - 1;
+
+// The ordinal of positive infinity. That of a negative number is the complement of its magnitude's.
+Ordinal GetInfinityOrdinal(TypeKind kind) {
+  return kind == TypeKind::kFloat32
+             ? std::bit_cast<int32_t>(std::numeric_limits<float>::infinity())
+             : std::bit_cast<int64_t>(std::numeric_limits<double>::infinity());
+}
+
+// Keeps the rows whose integer is in [lower, upper], or outside it if `is_negated`.
+NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, uint32_t first_row,
+                                         Ordinal lower, Ordinal upper, bool is_negated,
+                                         std::span<uint8_t> mask) {
+  vector.VisitCodes([&]<typename Code>(const Code* codes) {
+    // Only a vector that was not narrowed has 8-byte codes, and its base is zero.
+    const Ordinal lowest = sizeof(Code) == sizeof(int64_t) ? std::numeric_limits<int64_t>::min()
+                                                           : static_cast<int64_t>(vector.base);
+    lower = std::max(lower, lowest);
+    upper = std::min(upper, lowest + std::numeric_limits<Code>::max());
+    if (lower > upper) {
+      if (!is_negated) std::ranges::fill(mask, 0);
+      return;
+    }
+    const auto first_code = static_cast<Code>(static_cast<uint64_t>(lower) - vector.base);
+    const auto code_span = static_cast<Code>(upper - lower);
+    const uint8_t flip = is_negated ? 1 : 0;
+    const Code* __restrict source = codes + first_row;
+    uint8_t* __restrict target = mask.data();
+    const size_t count = mask.size();
+    for (size_t index = 0; index < count; ++index) {
+      target[index] &= (static_cast<Code>(source[index] - first_code) <= code_span ? 1 : 0) ^ flip;
+    }
+  });
+}
+
+}  // namespace
+
+ColumnFilter::ColumnFilter(const schema::Column& column, const schema::Predicate& predicate)
+    : column_(column), predicate_(predicate), lower_(kMaxOrdinal), upper_(kMinOrdinal) {
+  switch (predicate.kind) {
+    case PredicateKind::kIsNull:
+      matches_null_ = true;
+      break;
+    case PredicateKind::kIsNotNull:
+      is_negated_ = true;
+      break;
+    case PredicateKind::kIn:
+      matches_null_ = predicate.list_has_null;
+      for (const std::string& operand : predicate.operands) {
+        list_.push_back(GetCellOrdinal(column.type.kind, operand));
+      }
+      if (list_.empty()) break;
+      std::ranges::sort(list_);
+      lower_ = list_.front();
+      upper_ = list_.back();
+      is_exact_ = list_.size() == 1 && IsStoredAsInteger(column.type);
+      break;
+    default:
+      CompileComparison();
+  }
+}
+
+void ColumnFilter::CompileComparison() {
+  const TypeKind type = column_.type.kind;
+  // The cells that equal the operand are [first_equal, last_equal], among [lowest, highest].
+  Ordinal first_equal = GetCellOrdinal(type, predicate_.operands[0]);
+  is_exact_ = IsStoredAsInteger(column_.type);
+  if (is_exact_) first_equal = std::clamp(first_equal, kMinOrdinal + 1, kMaxOrdinal - 1);
+  Ordinal last_equal = first_equal;
+  Ordinal lowest = kMinOrdinal;
+  Ordinal highest = kMaxOrdinal;
+  is_negated_ = predicate_.kind == PredicateKind::kNotEqual;
+  if (schema::IsFloatingPoint(type)) {
+    highest = GetInfinityOrdinal(type);
+    lowest = ~highest;
+    if (first_equal < lowest || first_equal > highest) return;  // NaN equals nothing.
+    if (first_equal == 0 || first_equal == -1) {
+      first_equal = -1;
+      last_equal = 0;
+    }
+  }
+  // Different strings can have one ordinal, so their bounds always include it.
+  const int step = is_exact_ ? 1 : 0;
+  const auto set_bounds = [this](Ordinal lower, Ordinal upper) {
+    lower_ = lower;
+    upper_ = upper;
+  };
+  switch (predicate_.kind) {
+    case PredicateKind::kLess:
+      return set_bounds(lowest, first_equal - step);
+    case PredicateKind::kLessOrEqual:
+      return set_bounds(lowest, last_equal);
+    case PredicateKind::kGreater:
+      return set_bounds(last_equal + step, highest);
+    case PredicateKind::kGreaterOrEqual:
+      return set_bounds(first_equal, highest);
+    default:
+      if (is_exact_ || !is_negated_) set_bounds(first_equal, last_equal);
+  }
+}
+
+bool ColumnFilter::MatchesDefault() const {
+  const schema::Cell cell = column_.GetDefaultCell();
+  return cell.has_value() ? schema::MatchesCell(predicate_, column_.type.kind, cell)
+                          : matches_null_;
+}
+
+RangeMatch ColumnFilter::MatchRange(const ValueRange& range) const {
+  bool is_outside = lower_ > upper_ || range.maximum < lower_ || range.minimum > upper_;
+  const bool is_inside = !is_outside && lower_ <= range.minimum && range.maximum <= upper_;
+  if (!is_outside && !list_.empty()) {
+    is_outside = *std::ranges::lower_bound(list_, range.minimum) > range.maximum;
+  }
+  const bool no_value_matches = !range.has_value || (is_negated_ ? is_inside : is_outside);
+  const bool all_values_match =
+      !range.has_value || (is_exact_ && (is_negated_ ? is_outside : is_inside));
+  if (no_value_matches && !(range.has_null && matches_null_)) return RangeMatch::kNoRows;
+  if (all_values_match && (!range.has_null || matches_null_)) return RangeMatch::kAllRows;
+  return RangeMatch::kSomeRows;
+}
+
+void ColumnFilter::FilterRows(const ColumnVector& vector, uint32_t first_row,
+                              std::span<uint8_t> mask) const {
+  const size_t count = mask.size();
+  uint8_t* __restrict target = mask.data();
+  PodBuffer<uint8_t> matching_nulls;
+  if (!vector.nulls.empty()) {
+    const uint8_t* __restrict nulls = vector.nulls.data() + first_row;
+    if (matches_null_) {
+      uint8_t* __restrict kept = matching_nulls.Extend(count);
+      for (size_t index = 0; index < count; ++index) kept[index] = target[index] & nulls[index];
+    }
+    for (size_t index = 0; index < count; ++index) target[index] &= nulls[index] ^ 1;
+  }
+  if (is_exact_ && lower_ > upper_) {
+    if (!is_negated_) std::fill_n(target, count, 0);
+  } else if (vector.is_integer) {
+    FilterIntegers(vector, first_row, {target, count});
+  } else {
+    FilterStrings(vector, first_row, {target, count});
+  }
+  for (size_t index = 0; index < matching_nulls.size(); ++index) {
+    target[index] |= matching_nulls[index];
+  }
+}
+
+void ColumnFilter::FilterIntegers(const ColumnVector& vector, uint32_t first_row,
+                                  std::span<uint8_t> mask) const {
+  constexpr size_t kMaxVectorizedListSize = 16;
+  FilterIntegerRange(vector, first_row, lower_, upper_, is_negated_, mask);
+  if (is_exact_) return;
+  if (list_.size() <= kMaxVectorizedListSize) {
+    for (size_t index = 1; index < list_.size(); ++index) {
+      if (list_[index - 1] == list_[index]) continue;
+      FilterIntegerRange(vector, first_row, list_[index - 1] + 1, list_[index] - 1, true, mask);
+    }
+    return;
+  }
+  for (size_t index = 0; index < mask.size(); ++index) {
+    if (mask[index] == 0) continue;
+    mask[index] = std::ranges::binary_search(list_, Ordinal{vector.GetInteger(first_row + index)});
+  }
+}
+
+void ColumnFilter::FilterStrings(const ColumnVector& vector, uint32_t first_row,
+                                 std::span<uint8_t> mask) const {
+  const bool is_decimal = column_.type.kind == TypeKind::kDecimal128;
+  const auto matches_entry = [&](size_t entry) {
+    const std::string_view cell = vector.GetEntry(entry);
+    if (is_decimal) {
+      if (cell.size() != sizeof(schema::Int128)) return false;  // The entry of null rows.
+    } else if (!is_negated_) {
+      const Ordinal ordinal = GetPaddedStringOrdinal(cell);
+      if (ordinal < lower_ || ordinal > upper_) return false;
+    }
+    return schema::MatchesCell(predicate_, column_.type.kind, schema::Cell::FromBytes(cell));
+  };
+  if (!vector.has_dictionary) {
+    for (size_t index = 0; index < mask.size(); ++index) {
+      if (mask[index] != 0) mask[index] = matches_entry(first_row + index);
+    }
+    return;
+  }
+  PodBuffer<uint8_t> entry_mask(vector.GetEntryCount());
+  for (size_t entry = 0; entry < entry_mask.size(); ++entry)
+    entry_mask[entry] = matches_entry(entry);
+  if (std::ranges::count(entry_mask, 1) <= 1) {
+    const Ordinal entry = std::ranges::find(entry_mask, 1) - entry_mask.begin();
+    return FilterIntegerRange(vector, first_row, entry, entry, false, mask);
+  }
+  vector.VisitCodes([&](const auto* codes) {
+    const uint8_t* matches = entry_mask.data() + vector.base;
+    for (size_t index = 0; index < mask.size(); ++index) {
+      mask[index] &= matches[codes[first_row + index]];
+    }
+  });
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,54 @@
+// Probabilistic summaries of a set of keys.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "base/checksum.h"
+#include "storage/pod_buffer.h"
+
+namespace nyala::storage {
+
+inline uint64_t HashKey(std::string_view key) { return ComputeChecksum(key); }
+
+// A Bloom filter in which each key sets bits of a single word, so a probe is one load.
+class KeyFilter {
+ public:
+  explicit KeyFilter(std::span<const uint64_t> key_hashes);
+
+  // `bytes` is a positive multiple of 8 long.
+  explicit KeyFilter(std::string_view bytes);
+
+  bool MayContain(uint64_t key_hash) const {
+    const uint64_t bits = SelectBits(key_hash);
+    return (words_[SelectWord(key_hash)] & bits) == bits;
+  }
+
+  std::string_view GetBytes() const {
+    return {reinterpret_cast<const char*>(words_.data()), words_.size() * sizeof(uint64_t)};
+  }
+  size_t GetAllocatedBytes() const { return sizeof(*this) + words_.allocated_bytes(); }
+
+ private:
+  size_t SelectWord(uint64_t key_hash) const { return (key_hash >> 32) * words_.size() >> 32; }
+  static uint64_t SelectBits(uint64_t key_hash) {
+    uint64_t bits = 0;
+    for (int shift = 0; shift < 30; shift += 6) bits |= uint64_t{1} << ((key_hash >> shift) & 63);
+    return bits;
+  }
+
+  PodBuffer<uint64_t> words_;
+};
+
+// A HyperLogLog estimate of the number of distinct keys, with a standard error of 13%.
+struct KeySketch {
+  void AddKey(uint64_t key_hash);
+  void Include(const KeySketch& other);
+  double EstimateKeyCount() const;
+
+  std::array<uint8_t, 64> registers = {};
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,101 @@
+#include "storage/memtable_scan_source.h"
+
+#include "storage/row_transposer.h"
+
+namespace nyala::storage {
+
+MemtableScanSource::MemtableScanSource(ScanContext& context,
+                                       std::span<const MemtablePrefix> memtables,
+                                       size_t block_row_count)
+    : context_(context),
+      schema_(*memtables[0].memtable->schema()),
+      block_row_count_(block_row_count),
+      index_(memtables[0].memtable->GetSortedVersions(memtables[0].version_count)),
+      position_(index_->FindLowerBound(context.start_key)) {
+  for (const MemtablePrefix& newer : memtables.subspan(1)) {
+    newer_indexes_.push_back(newer.memtable->GetSortedVersions(newer.version_count));
+  }
+}
+
+absl::Status MemtableScanSource::ScanBlock(std::string_view end_key) {
+  const bool cuts_end = !end_key.empty() && GetLastKey() >= end_key;
+  SelectVisibleRows(position_,
+                    cuts_end ? index_->FindLowerBound(end_key, position_) : GetBlockEnd());
+  position_ = GetBlockEnd();
+  for (const ColumnFilter& filter : context_.filters) {
+    if (!rows_.empty()) RemoveUnmatchedRows(filter);
+  }
+  for (const auto& newer : newer_indexes_) RemoveSupersededRows(*newer);
+  if (!rows_.empty()) ProjectRows();
+  return absl::OkStatus();
+}
+
+void MemtableScanSource::SelectVisibleRows(size_t begin, size_t end) {
+  const Timestamp timestamp = context_.timestamp;
+  context_.examined_row_count += end - begin;
+  rows_.Resize(end - begin);
+  const SortedVersion** next = rows_.data();
+  for (const SortedVersion& row : std::span(index_->versions.data() + begin, end - begin)) {
+    *next = &row;
+    next += (row.begin <= timestamp) & (row.end > timestamp) & (row.value != nullptr);
+  }
+  rows_.Resize(next - rows_.data());
+}
+
+const ColumnVector& MemtableScanSource::TransposeSelectedRows(size_t column_index) {
+  vector_.Clear();
+  vector_.is_integer = IsStoredAsInteger(schema_.column(column_index).type);
+  TransposeColumn(schema_, column_index, rows_, vector_);
+  return vector_;
+}
+
+void MemtableScanSource::RemoveUnmatchedRows(const ColumnFilter& filter) {
+  const std::optional<size_t> column_index = schema_.FindColumnById(filter.column().id);
+  if (!column_index) {
+    if (!filter.MatchesDefault()) rows_.Clear();
+    return;
+  }
+  PodBuffer<uint8_t>& mask = context_.mask;
+  mask.Resize(rows_.size());
+  std::ranges::fill(mask, 1);
+  filter.FilterRows(TransposeSelectedRows(*column_index), 0, mask);
+  ListSelectedRows(mask, 0, context_.selected_rows);
+  size_t count = 0;
+  for (const uint32_t row : context_.selected_rows) rows_[count++] = rows_[row];
+  rows_.Resize(count);
+}
+
+void MemtableScanSource::RemoveSupersededRows(const Memtable::SortedIndex& newer) {
+  size_t position = 0;
+  size_t count = 0;
+  for (const SortedVersion* row : rows_) {
+    const std::string_view key = row->version->key();
+    position = newer.FindLowerBound(key, position);
+    const bool is_superseded = position < newer.versions.size() &&
+                               newer.versions[position].begin <= context_.timestamp &&
+                               newer.versions[position].version->key() == key;
+    if (!is_superseded) rows_[count++] = row;
+  }
+  rows_.Resize(count);
+}
+
+void MemtableScanSource::ProjectRows() {
+  const size_t column_count = context_.projection.size();
+  const RowSelection selection = context_.SelectLeadingRows(rows_.size());
+  for (size_t output_column = 0; output_column < column_count; ++output_column) {
+    if (const auto column_index = schema_.FindColumnById(context_.projection[output_column]->id)) {
+      context_.sink.AppendCells(output_column, TransposeSelectedRows(*column_index), selection);
+    } else {
+      context_.AppendDefaultCells(output_column, rows_.size());
+    }
+  }
+  if (context_.sink.NeedsKeys()) {
+    vector_.Clear();
+    vector_.is_integer = false;
+    TransposeKeys(rows_, vector_);
+    context_.sink.AppendCells(column_count, vector_, selection);
+  }
+  context_.sink.AddRows(rows_.size());
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,92 @@
+// A growable array of trivially copyable elements that are not initialized.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+namespace nyala::storage {
+
+// This many bytes after the end of an allocated PodBuffer may be read and overwritten, so that
+// short strings and bit fields are moved with fixed-size accesses.
+inline constexpr size_t kPaddingBytes = 32;
+
+template <typename T>
+class PodBuffer {
+  static_assert(std::is_trivially_copyable_v<T>);
+
+ public:
+  PodBuffer() = default;
+  explicit PodBuffer(size_t size) { Resize(size); }
+  PodBuffer(PodBuffer&& other) noexcept { *this = std::move(other); }
+  PodBuffer& operator=(PodBuffer&& other) noexcept {
+    bytes_ = std::move(other.bytes_);
+    size_ = std::exchange(other.size_, 0);
+    capacity_ = std::exchange(other.capacity_, 0);
+    return *this;
+  }
+  ~PodBuffer() = default;
+
+  T* data() { return reinterpret_cast<T*>(bytes_.get()); }
+  const T* data() const { return reinterpret_cast<const T*>(bytes_.get()); }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  size_t allocated_bytes() const { return bytes_ ? capacity_ * sizeof(T) + kPaddingBytes : 0; }
+
+  T* begin() { return data(); }
+  T* end() { return data() + size_; }
+  const T* begin() const { return data(); }
+  const T* end() const { return data() + size_; }
+  T& operator[](size_t index) { return data()[index]; }
+  const T& operator[](size_t index) const { return data()[index]; }
+
+  // Allocates even for a size of zero, so that data() is not null afterwards.
+  void Resize(size_t size) {
+    if (size > capacity_ || !bytes_) Reallocate(std::max(size, 2 * size_));
+    size_ = size;
+  }
+  void Clear() { size_ = 0; }
+
+  // Returns the `count` new elements. Invalidates earlier pointers.
+  T* Extend(size_t count) {
+    Resize(size_ + count);
+    return end() - count;
+  }
+  void Append(T element) { *Extend(1) = element; }
+  void AppendAll(std::span<const T> elements) {
+    std::ranges::copy(elements, Extend(elements.size()));
+  }
+
+ private:
+  [[gnu::noinline]] void Reallocate(size_t capacity) {
+    auto bytes = std::make_unique_for_overwrite<char[]>(capacity * sizeof(T) + kPaddingBytes);
+    if (size_ != 0) std::memcpy(bytes.get(), bytes_.get(), size_ * sizeof(T));
+    bytes_ = std::move(bytes);
+    capacity_ = capacity;
+  }
+
+  std::unique_ptr<char[]> bytes_;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
+};
+
+inline std::string_view AsStringView(const PodBuffer<char>& buffer) {
+  return {buffer.data(), buffer.size()};
+}
+
+// Both `source` and `target` are followed by kPaddingBytes of accessible memory, and the padded
+// ranges do not overlap.
+inline void CopyPadded(char* target, std::string_view source) {
+  if (source.size() <= kPaddingBytes) {
+    std::memcpy(target, source.data(), kPaddingBytes);
+  } else {
+    std::memcpy(target, source.data(), source.size());
+  }
+}
+
+}  // namespace nyala::storage

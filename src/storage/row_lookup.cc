@@ -1,0 +1,118 @@
+#include "storage/row_lookup.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "schema/row.h"
+
+namespace nyala::storage {
+namespace {
+
+struct RowLocation {
+  SegmentReader::DirectoryRef directory;  // Null if the key is not in the segment.
+  uint32_t row = 0;
+  bool is_tombstone = false;
+};
+
+absl::StatusOr<RowLocation> FindRow(SegmentReader& reader, std::string_view key,
+                                    uint64_t key_hash) {
+  NYALA_RETURN_IF_ERROR(reader.LoadIndex());
+  const std::vector<BlockEntry>& blocks = reader.index().blocks;
+  const size_t block_index = reader.index().FindBlock(key);
+  if (block_index == blocks.size() || key < blocks[block_index].first_key) return RowLocation();
+  const BlockEntry& block = blocks[block_index];
+  NYALA_ASSIGN_OR_RETURN(const auto filter, reader.GetKeyFilter(block));
+  if (!filter->MayContain(key_hash)) return RowLocation();
+
+  RowLocation location;
+  NYALA_ASSIGN_OR_RETURN(location.directory, reader.GetDirectory(block));
+  NYALA_ASSIGN_OR_RETURN(const auto keys, reader.GetSystemPage(*location.directory, kKeyColumn));
+  location.row = keys->FindLowerBound(key);
+  if (location.row == keys->row_count || keys->GetEntry(location.row) != key) return RowLocation();
+  if (block.has_tombstones) {
+    NYALA_ASSIGN_OR_RETURN(const auto flags,
+                           reader.GetSystemPage(*location.directory, kTombstoneColumn));
+    location.is_tombstone = flags->GetInteger(location.row) != 0;
+  }
+  return location;
+}
+
+// Encodes row values from the pages of their columns.
+class RowAssembler {
+ public:
+  explicit RowAssembler(const schema::Schema& schema)
+      : schema_(schema), cells_(schema.column_count()), storage_(schema.column_count()) {}
+
+  absl::StatusOr<std::string> AssembleRow(SegmentReader& reader, const RowLocation& location) {
+    for (const uint32_t column_index : schema_.value_column_indexes()) {
+      NYALA_ASSIGN_OR_RETURN(cells_[column_index], ReadCell(reader, location, column_index));
+    }
+    std::string value;
+    schema::AppendRowValue(schema_, cells_, value);
+    return value;
+  }
+
+ private:
+  struct CellStorage {
+    SegmentReader::PageRef page;
+    std::array<char, sizeof(schema::Int128)> bytes;
+  };
+
+  absl::StatusOr<schema::Cell> ReadCell(SegmentReader& reader, const RowLocation& location,
+                                        uint32_t column_index) {
+    const schema::Column& column = schema_.column(column_index);
+    NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> position, reader.FindColumn(column));
+    if (!position) return column.GetDefaultCell();
+    const std::span<const PageEntry> pages = location.directory->GetPages(*position);
+    const PageEntry& page =
+        *(std::ranges::upper_bound(pages, location.row, {}, &PageEntry::first_row) - 1);
+    CellStorage& storage = storage_[column_index];
+    NYALA_ASSIGN_OR_RETURN(storage.page, reader.GetPage(*position, page));
+    const uint32_t row = location.row - page.first_row;
+    if (storage.page->IsNull(row)) return schema::Cell::MakeNull();
+
+    const size_t width = schema::GetFixedWidth(column.type.kind);
+    if (storage.page->is_integer) {
+      ConvertIntegerToCell(column.type.kind, storage.page->GetInteger(row), storage.bytes.data());
+      return schema::Cell::FromBytes({storage.bytes.data(), width});
+    }
+    const std::string_view bytes = storage.page->GetString(row);
+    if (width != 0 && bytes.size() != width) {
+      return reader.MakeDataLossError("decimal cell of the wrong size", page.bytes.offset);
+    }
+    return schema::Cell::FromBytes(bytes);
+  }
+
+  const schema::Schema& schema_;
+  std::vector<schema::Cell> cells_;
+  std::vector<CellStorage> storage_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
+    const TabletContents& contents, std::span<const std::string> keys) {
+  const std::vector<SegmentRef>& segments = contents.segments->live;
+  std::vector<SegmentReader> newest_first;
+  newest_first.reserve(segments.size());
+  for (size_t index = segments.size(); index-- > 0;) {
+    newest_first.emplace_back(*segments[index], contents.resources->caches);
+  }
+  RowAssembler assembler(*contents.schema);
+  std::vector<std::optional<std::string>> values(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const uint64_t key_hash = HashKey(keys[index]);
+    for (SegmentReader& reader : newest_first) {
+      NYALA_ASSIGN_OR_RETURN(const RowLocation location, FindRow(reader, keys[index], key_hash));
+      if (!location.directory) continue;
+      if (!location.is_tombstone) {
+        NYALA_ASSIGN_OR_RETURN(values[index], assembler.AssembleRow(reader, location));
+      }
+      break;
+    }
+  }
+  return values;
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,76 @@
+// Where a scan puts the rows that it selects.
+#pragma once
+
+#include <vector>
+
+#include "schema/column_batch.h"
+#include "schema/schema.h"
+#include "storage/column_vector.h"
+
+namespace nyala::storage {
+
+// For each group of rows, a scan appends to every projected column, then to the key column if
+// NeedsKeys(), and then calls AddRows(). The key column's index follows the projected ones.
+class RowSink {
+ public:
+  virtual ~RowSink() = default;
+
+  virtual bool NeedsKeys() const = 0;
+  virtual void AppendCells(size_t column, const ColumnVector& source, RowSelection selection) = 0;
+  virtual void AddRows(size_t row_count) = 0;
+  virtual size_t GetByteCount() const = 0;
+};
+
+// Writes straight into Arrow buffers.
+class BatchSink final : public RowSink {
+ public:
+  explicit BatchSink(schema::ColumnBatchBuilder& output) : output_(output) {}
+
+  bool NeedsKeys() const override { return false; }
+  void AppendCells(size_t column, const ColumnVector& source, RowSelection selection) override {
+    GatherRows(source, selection, output_.column(column));
+  }
+  void AddRows(size_t row_count) override { output_.AddRows(row_count); }
+  size_t GetByteCount() const override { return output_.GetByteCount(); }
+
+ private:
+  schema::ColumnBatchBuilder& output_;
+};
+
+// Collects plain vectors, to be sorted or digested.
+class VectorSink final : public RowSink {
+ public:
+  VectorSink(std::span<const schema::Column* const> projection, bool needs_keys)
+      : needs_keys_(needs_keys) {
+    for (const schema::Column* column : projection) {
+      columns_.emplace_back(IsStoredAsInteger(column->type));
+    }
+    if (needs_keys) columns_.emplace_back(false);
+  }
+
+  bool NeedsKeys() const override { return needs_keys_; }
+  void AppendCells(size_t column, const ColumnVector& source, RowSelection selection) override {
+    columns_[column].AppendRows(source, selection);
+  }
+  void AddRows(size_t row_count) override { row_count_ += row_count; }
+  size_t GetByteCount() const override {
+    size_t byte_count = 0;
+    for (const ColumnVector& column : columns_) byte_count += column.GetByteCount();
+    return byte_count;
+  }
+
+  void Clear() {
+    for (ColumnVector& column : columns_) column.Clear();
+    row_count_ = 0;
+  }
+
+  const std::vector<ColumnVector>& columns() const { return columns_; }
+  size_t row_count() const { return row_count_; }
+
+ private:
+  const bool needs_keys_;
+  std::vector<ColumnVector> columns_;
+  size_t row_count_ = 0;
+};
+
+}  // namespace nyala::storage

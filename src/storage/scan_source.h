@@ -1,0 +1,57 @@
+// One segment or memtable, as a scan sees it.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "storage/column_filter.h"
+#include "storage/row_sink.h"
+
+namespace nyala::storage {
+
+// What the sources of one scan page share.
+struct ScanContext {
+  // Selects `row_count` rows from the first, of a vector of any length.
+  RowSelection SelectLeadingRows(size_t row_count) {
+    while (leading_rows.size() < row_count) leading_rows.Append(leading_rows.size());
+    return {.rows = {leading_rows.data(), row_count}, .is_consecutive = true};
+  }
+
+  void AppendDefaultCells(size_t output_column, size_t row_count) {
+    sink.AppendCells(output_column,
+                     ColumnVector::MakeDefault(*projection[output_column], row_count),
+                     SelectLeadingRows(row_count));
+  }
+
+  Timestamp timestamp;
+  std::span<const schema::Column* const> projection;
+  std::span<const ColumnFilter> filters;
+  std::string_view start_key;
+  RowSink& sink;
+  uint64_t examined_row_count = 0;
+
+  // Scratch space.
+  PodBuffer<uint8_t> mask;
+  PodBuffer<uint32_t> selected_rows;
+  PodBuffer<uint32_t> leading_rows;
+};
+
+// A sequence of blocks in key order, from the first that reaches the scan's start key. The rows
+// that are visible at one timestamp in all sources of a tablet have distinct keys.
+class ScanSource {
+ public:
+  virtual ~ScanSource() = default;
+
+  // The methods below require a current block.
+  virtual bool HasBlock() const = 0;
+  virtual std::string_view GetFirstKey() const = 0;
+  virtual std::string_view GetLastKey() const = 0;
+
+  // Gives the sink the block's visible, matching rows in [start key, `end_key`), and moves to the
+  // next block. An empty `end_key` is unbounded.
+  virtual absl::Status ScanBlock(std::string_view end_key) = 0;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,67 @@
+// Marks say which rows of a live segment were superseded by newer segments and memtables, and when.
+// With them a scan reads each segment by itself, without comparing keys.
+//
+// A mark is a fact about the tablet's history, not about its files, so it stays true through the
+// flushes and compactions of newer data. The first scan that needs a block's marks computes them,
+// later ones add only what was written since, and they live in the cache. Followers, and tables
+// that nobody scans, never compute any. See journal/merge-on-first-read.md.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/segment_reader.h"
+#include "storage/tablet_contents.h"
+
+namespace nyala::storage {
+
+struct BlockMarks {
+  // Clears the byte of `mask` of each row that is superseded at `timestamp`.
+  void MaskRows(Timestamp timestamp, uint8_t* mask) const;
+
+  size_t GetAllocatedBytes() const {
+    return sizeof(*this) + rows.allocated_bytes() + ends.allocated_bytes();
+  }
+
+  Timestamp complete_through = 0;  // No mark with an end at or below this is missing.
+  Timestamp max_end = 0;
+  PodBuffer<uint16_t> rows;
+  PodBuffer<Timestamp> ends;  // Of each of `rows`.
+};
+
+// Serves one scan. `live_readers` are the readers of contents.segments->live.
+class MarkFinder {
+ public:
+  MarkFinder(const TabletContents& contents, std::span<SegmentReader> live_readers)
+      : contents_(contents), live_readers_(live_readers), hashed_keys_(live_readers.size()) {}
+
+  // Returns marks that are complete through `timestamp`, which is at most
+  // contents.last_timestamp, or null if nothing is newer than the segment.
+  absl::StatusOr<std::shared_ptr<const BlockMarks>> GetMarks(size_t segment_index,
+                                                             const BlockEntry& block,
+                                                             Timestamp timestamp);
+
+ private:
+  class BlockProbe;
+
+  // The last block of a newer segment that was probed for.
+  struct HashedKeys {
+    const BlockEntry* block = nullptr;
+    SegmentReader::DirectoryRef directory;
+    SegmentReader::PageRef keys;
+    PodBuffer<uint64_t> hashes;
+  };
+
+  absl::Status ProbeSegment(size_t newer_index, BlockProbe& probe);
+  absl::Status ProbeBlock(size_t newer_index, const BlockEntry& newer_block, BlockProbe& probe);
+  static absl::Status ProbeMemtable(const MemtablePrefix& prefix, Timestamp complete_through,
+                                    BlockProbe& probe);
+
+  const TabletContents& contents_;
+  const std::span<SegmentReader> live_readers_;
+  std::vector<HashedKeys> hashed_keys_;  // By segment.
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,124 @@
+#include "storage/segment_reader.h"
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "base/checksum.h"
+#include "storage/page_encoding.h"
+
+namespace nyala::storage {
+namespace {
+
+// Reading this much costs about as much as a second system call, so such a segment is read whole.
+constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
+
+}  // namespace
+
+absl::Status SegmentReader::MakeDataLossError(const char* problem, uint64_t offset) const {
+  const ExtentLocation& location = segment_->extent->location();
+  return absl::DataLossError(absl::StrFormat("%s at offset %d of extent file %016x", problem,
+                                             location.offset + offset, location.file_id));
+}
+
+absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& range) {
+  if (range.offset < buffer_offset_ || range.GetEnd() > buffer_offset_ + buffer_.size()) {
+    uint64_t end = range.GetEnd();
+    buffer_offset_ = range.offset;
+    if (segment_->GetSize() <= kSmallSegmentBytes) {
+      buffer_offset_ = 0;
+      end = segment_->GetSize();
+    } else if (range.offset >= read_ahead_begin_ && end <= read_ahead_end_) {
+      end = read_ahead_end_;
+    }
+    buffer_.Clear();
+    buffer_.Resize(end - buffer_offset_);
+    if (absl::Status status = segment_->extent->Read(buffer_offset_, buffer_); !status.ok()) {
+      buffer_.Clear();
+      return status;
+    }
+  }
+  const std::string_view bytes(buffer_.data() + (range.offset - buffer_offset_), range.size);
+  if (ComputeChecksum(bytes) != range.checksum) {
+    return MakeDataLossError("segment checksum mismatch", range.offset);
+  }
+  return bytes;
+}
+
+absl::Status SegmentReader::LoadIndex() {
+  if (index_) return absl::OkStatus();
+  const SegmentSummary& summary = segment_->summary;
+  // No other object of the segment can start at its end.
+  const CacheKey key(segment_->cache_id, segment_->GetSize());
+  index_ = caches_->metadata.Find<SegmentIndex>(key);
+  if (index_) return absl::OkStatus();
+  const ByteRange range{segment_->GetSize() - summary.index_size, summary.index_size,
+                        summary.index_checksum};
+  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(range));
+  std::optional<SegmentIndex> index = SegmentIndex::Decode(bytes, range.offset);
+  if (!index) return MakeDataLossError("malformed segment index", range.offset);
+  index_ = caches_->metadata.Insert(key, *std::move(index));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::optional<uint32_t>> SegmentReader::FindColumn(
+    const schema::Column& column) const {
+  const std::optional<uint32_t> position = index_->FindColumn(column.id);
+  if (position && index_->columns[*position].is_integer != IsStoredAsInteger(column.type)) {
+    return MakeDataLossError("column of the wrong type in the segment", 0);
+  }
+  return position;
+}
+
+absl::StatusOr<BlockDirectory> SegmentReader::ReadDirectory(const BlockEntry& block) {
+  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.directory));
+  std::optional<BlockDirectory> directory = BlockDirectory::Decode(bytes, *index_, block);
+  if (!directory) return MakeDataLossError("malformed block directory", block.directory.offset);
+  return *std::move(directory);
+}
+
+absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
+  const CacheKey key = GetCacheKey(block.directory);
+  if (auto cached = caches_->metadata.Find<BlockDirectory>(key)) return cached;
+  NYALA_ASSIGN_OR_RETURN(BlockDirectory directory, ReadDirectory(block));
+  return caches_->metadata.Insert(key, std::move(directory));
+}
+
+absl::StatusOr<std::shared_ptr<const KeyFilter>> SegmentReader::GetKeyFilter(
+    const BlockEntry& block) {
+  if (block.filter.size == 0) return MakeDataLossError("missing key filter", block.filter.offset);
+  const CacheKey key = GetCacheKey(block.filter);
+  if (auto cached = caches_->metadata.Find<KeyFilter>(key)) return cached;
+  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.filter));
+  return caches_->metadata.Insert(key, KeyFilter(bytes));
+}
+
+absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page,
+                                       ColumnVector& output) {
+  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(page.bytes));
+  if (!AppendDecodedPage(bytes, page.row_count, output) ||
+      (column == kKeyColumn && output.has_dictionary)) {
+    return MakeDataLossError("malformed page", page.bytes.offset);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
+                                                              const PageEntry& page) {
+  const CacheKey key = GetCacheKey(page.bytes);
+  if (auto cached = caches_->pages.Find<ColumnVector>(key)) return cached;
+  ColumnVector vector(index_->columns[column].is_integer);
+  NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector));
+  vector.NarrowCodes();
+  return caches_->pages.Insert(key, std::move(vector));
+}
+
+absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t column,
+                                       ColumnVector& output) {
+  output.Clear();
+  output.is_integer = index_->columns[column].is_integer;
+  for (const PageEntry& page : directory.GetPages(column)) {
+    NYALA_RETURN_IF_ERROR(AppendPage(column, page, output));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::storage

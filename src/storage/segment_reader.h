@@ -1,0 +1,80 @@
+// Reads and verifies the parts of one segment.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "absl/status/statusor.h"
+#include "storage/cache.h"
+#include "storage/column_vector.h"
+#include "storage/key_filter.h"
+#include "storage/segment.h"
+#include "storage/segment_index.h"
+
+namespace nyala::storage {
+
+// Pages have their own cache, so that a large scan does not evict what is expensive to rebuild.
+struct SegmentCaches {
+  explicit SegmentCaches(uint64_t total_bytes)
+      : metadata(total_bytes / 4), pages(total_bytes - total_bytes / 4) {}
+
+  Cache metadata;  // Indexes, directories, key filters and marks.
+  Cache pages;
+};
+
+// Serves one operation on one thread; the methods block. Damaged bytes give DataLoss. The segment
+// and the caches must outlive it.
+class SegmentReader {
+ public:
+  using DirectoryRef = std::shared_ptr<const BlockDirectory>;
+  using PageRef = std::shared_ptr<const ColumnVector>;
+
+  SegmentReader(const Segment& segment, SegmentCaches& caches)
+      : segment_(&segment), caches_(&caches) {}
+
+  // Precedes the methods below. Repeating it costs nothing.
+  absl::Status LoadIndex();
+
+  const Segment& segment() const { return *segment_; }
+  const SegmentIndex& index() const { return *index_; }
+
+  // Returns the position of `column`, or nullopt if the segment is older than it.
+  absl::StatusOr<std::optional<uint32_t>> FindColumn(const schema::Column& column) const;
+
+  // These go through the caches. `column` is a position in index().columns.
+  absl::StatusOr<DirectoryRef> GetDirectory(const BlockEntry& block);
+  absl::StatusOr<std::shared_ptr<const KeyFilter>> GetKeyFilter(const BlockEntry& block);
+  absl::StatusOr<PageRef> GetPage(uint32_t column, const PageEntry& page);
+  absl::StatusOr<PageRef> GetSystemPage(const BlockDirectory& directory, SystemColumn column) {
+    return GetPage(column, directory.GetPages(column)[0]);
+  }
+
+  // These bypass the caches. `output` is replaced, and is not narrowed.
+  absl::StatusOr<BlockDirectory> ReadDirectory(const BlockEntry& block);
+  absl::Status ReadColumn(const BlockDirectory& directory, uint32_t column, ColumnVector& output);
+
+  // The caller will need most of [begin, end), so the first read within it reads the rest of it.
+  void SetReadAhead(uint64_t begin, uint64_t end) {
+    read_ahead_begin_ = begin;
+    read_ahead_end_ = end;
+  }
+
+  // The result is valid until the next read.
+  absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range);
+
+  absl::Status MakeDataLossError(const char* problem, uint64_t offset) const;
+
+ private:
+  absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output);
+  CacheKey GetCacheKey(const ByteRange& range) const { return {segment_->cache_id, range.offset}; }
+
+  const Segment* segment_;
+  SegmentCaches* caches_;
+  std::shared_ptr<const SegmentIndex> index_;
+  uint64_t read_ahead_begin_ = 0;
+  uint64_t read_ahead_end_ = 0;
+  uint64_t buffer_offset_ = 0;
+  PodBuffer<char> buffer_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,160 @@
+#include "storage/segment_scan_source.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "storage/cpu_dispatch.h"
+
+namespace nyala::storage {
+namespace {
+
+bool HasSelectedRow(std::span<const uint8_t> mask) {
+  return std::memchr(mask.data(), 1, mask.size()) != nullptr;
+}
+
+// Keeps the rows whose integer, as an unsigned number, is at most `limit`.
+NYALA_VECTORIZED void KeepRowsAtMost(const ColumnVector& vector, uint64_t limit,
+                                     uint8_t* __restrict mask) {
+  vector.VisitCodes([=, base = vector.base, count = size_t{vector.row_count}](const auto* codes) {
+    for (size_t row = 0; row < count; ++row) mask[row] &= base + codes[row] <= limit ? 1 : 0;
+  });
+}
+
+}  // namespace
+
+absl::Status SegmentScanSource::Open() {
+  NYALA_RETURN_IF_ERROR(reader_.LoadIndex());
+  const SegmentIndex& index = reader_.index();
+  for (const ColumnFilter& filter : context_.filters) {
+    NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> column,
+                           reader_.FindColumn(filter.column()));
+    if (!column) {
+      if (!filter.MatchesDefault()) return absl::OkStatus();
+      continue;
+    }
+    const RangeMatch match = filter.MatchRange(index.columns[*column].range);
+    if (match == RangeMatch::kNoRows) return absl::OkStatus();
+    if (match == RangeMatch::kSomeRows) filters_.push_back({&filter, *column});
+  }
+  for (const schema::Column* column : context_.projection) {
+    NYALA_ASSIGN_OR_RETURN(projected_columns_.emplace_back(), reader_.FindColumn(*column));
+  }
+  blocks_ = std::span(index.blocks).subspan(index.FindBlock(context_.start_key));
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
+  const BlockEntry& block = blocks_.front();
+  blocks_ = blocks_.subspan(1);
+  if (block.min_timestamp > context_.timestamp ||
+      (is_history() && block.max_timestamp <= context_.timestamp)) {
+    return absl::OkStatus();
+  }
+  NYALA_ASSIGN_OR_RETURN(const auto directory, reader_.GetDirectory(block));
+  absl::InlinedVector<const BoundFilter*, 4> undecided_filters;
+  for (const BoundFilter& bound : filters_) {
+    const RangeMatch match = bound.filter->MatchRange(directory->columns[bound.column].range);
+    if (match == RangeMatch::kNoRows) return absl::OkStatus();
+    if (match == RangeMatch::kSomeRows) undecided_filters.push_back(&bound);
+  }
+
+  context_.examined_row_count += block.row_count;
+  NYALA_RETURN_IF_ERROR(MaskKeyRange(block, *directory, end_key));
+  for (const BoundFilter* bound : undecided_filters) {
+    NYALA_RETURN_IF_ERROR(MaskByFilter(*directory, *bound));
+  }
+  if (!HasSelectedRow(context_.mask)) return absl::OkStatus();
+  NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
+
+  ListSelectedRows(context_.mask, 0, context_.selected_rows);
+  const size_t row_count = context_.selected_rows.size();
+  if (row_count == 0) return absl::OkStatus();
+  for (size_t output_column = 0; output_column < projected_columns_.size(); ++output_column) {
+    if (const std::optional<uint32_t> column = projected_columns_[output_column]) {
+      NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, *column, output_column));
+    } else {
+      context_.AppendDefaultCells(output_column, row_count);
+    }
+  }
+  if (context_.sink.NeedsKeys()) {
+    NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, kKeyColumn, projected_columns_.size()));
+  }
+  context_.sink.AddRows(row_count);
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::MaskKeyRange(const BlockEntry& block,
+                                             const BlockDirectory& directory,
+                                             std::string_view end_key) {
+  PodBuffer<uint8_t>& mask = context_.mask;
+  mask.Resize(block.row_count);
+  std::ranges::fill(mask, 1);
+  const bool cuts_start = block.first_key < context_.start_key;
+  const bool cuts_end = !end_key.empty() && block.last_key >= end_key;
+  if (!cuts_start && !cuts_end) return absl::OkStatus();
+  NYALA_ASSIGN_OR_RETURN(const auto keys, reader_.GetSystemPage(directory, kKeyColumn));
+  if (cuts_start) std::fill_n(mask.begin(), keys->FindLowerBound(context_.start_key), 0);
+  if (cuts_end) std::fill(mask.begin() + keys->FindLowerBound(end_key), mask.end(), 0);
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
+                                             const BoundFilter& bound) {
+  for (const PageEntry& page : directory.GetPages(bound.column)) {
+    const std::span<uint8_t> mask(context_.mask.data() + page.first_row, page.row_count);
+    if (!HasSelectedRow(mask)) continue;
+    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(bound.column, page));
+    bound.filter->FilterRows(*vector, 0, mask);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
+                                                  const BlockDirectory& directory) {
+  const Timestamp timestamp = context_.timestamp;
+  uint8_t* mask = context_.mask.data();
+  if (block.max_timestamp > timestamp) {
+    NYALA_ASSIGN_OR_RETURN(const auto begins, reader_.GetSystemPage(directory, kBeginColumn));
+    KeepRowsAtMost(*begins, timestamp, mask);
+    if (is_history()) {
+      NYALA_ASSIGN_OR_RETURN(const auto spans, reader_.GetSystemPage(directory, kSpanColumn));
+      for (size_t row = 0; row < block.row_count; ++row) {
+        const Timestamp end =
+            static_cast<Timestamp>(begins->GetInteger(row)) + spans->GetInteger(row);
+        mask[row] &= end > timestamp ? 1 : 0;
+      }
+      return absl::OkStatus();
+    }
+  }
+  if (block.has_tombstones) {
+    NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
+    KeepRowsAtMost(*flags, 0, mask);
+  }
+  NYALA_ASSIGN_OR_RETURN(const auto marks, mark_finder_.GetMarks(segment_index_, block, timestamp));
+  if (marks) marks->MaskRows(timestamp, mask);
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, uint32_t column,
+                                              size_t output_column) {
+  std::span<const uint32_t> rows = context_.selected_rows;
+  const std::span<const PageEntry> pages = directory.GetPages(column);
+  if (rows.size() >= pages.size()) {
+    reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
+  }
+  for (const PageEntry& page : pages) {
+    const uint32_t end_row = page.first_row + page.row_count;
+    const size_t count = &page == &pages.back()
+                             ? rows.size()
+                             : std::ranges::lower_bound(rows, end_row) - rows.begin();
+    if (count == 0) continue;
+    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(column, page));
+    context_.sink.AppendCells(
+        output_column, *vector,
+        {rows.first(count), page.first_row, rows[count - 1] - rows[0] == count - 1});
+    rows = rows.subspan(count);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::storage

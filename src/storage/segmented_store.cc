@@ -1,0 +1,250 @@
+#include "storage/segmented_store.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "schema/row.h"
+#include "storage/store_scheduler.h"
+
+namespace nyala::storage {
+namespace {
+
+RowPresence ReadVersion(const Version& version, const schema::Schema& source,
+                        const schema::Schema& target, std::string* value) {
+  if (version.value == nullptr) return RowPresence::kAbsent;
+  if (value == nullptr) return RowPresence::kPresent;
+  if (&source == &target) {
+    value->assign(version.value, version.value_size);
+  } else {
+    value->clear();
+    schema::RowConverter(source, target)
+        .AppendConverted({version.value, version.value_size}, *value);
+  }
+  return RowPresence::kPresent;
+}
+
+MemtablePrefix CaptureMemtable(const std::shared_ptr<Memtable>& memtable) {
+  return {memtable, memtable->version_count(), memtable->memory_bytes(),
+          memtable->last_timestamp()};
+}
+
+}  // namespace
+
+SegmentedStore::SegmentedStore(StoreScheduler& scheduler, schema::SchemaRef schema,
+                               const TabletStoreOptions& options, TabletStoreListener& listener,
+                               DurableState state)
+    : scheduler_(scheduler),
+      listener_(listener),
+      id_(scheduler.AddStore(*this)),
+      options_(options),
+      schema_(std::move(schema)),
+      snapshot_schema_(schema_),
+      segments_(std::make_shared<SegmentSet>(std::move(state.segments))),
+      last_timestamp_(state.last_timestamp),
+      min_next_timestamp_(state.last_timestamp + 1),
+      snapshot_timestamp_(state.last_timestamp),
+      history_floor_(state.history_floor) {}
+
+SegmentedStore::~SegmentedStore() {
+  if (is_cancelled_) *is_cancelled_ = true;
+  scheduler_.RemoveStore(*this);
+}
+
+void SegmentedStore::AppendVersion(Timestamp timestamp, std::string_view key,
+                                   std::optional<std::string_view> value) {
+  NYALA_CHECK(timestamp >= min_next_timestamp_, "version with timestamp ", timestamp,
+              " is below the minimum of ", min_next_timestamp_);
+  min_next_timestamp_ = last_timestamp_ = timestamp;
+  if (!memtable_) memtable_ = std::make_shared<Memtable>(schema_);
+  const uint64_t previous_bytes = memtable_->memory_bytes();
+  memtable_->Append(timestamp, key, value);
+  const uint64_t added_bytes = memtable_->memory_bytes() - previous_bytes;
+  unflushed_bytes_ += added_bytes;
+  scheduler_.AddUnflushedBytes(added_bytes);
+
+  const StorageOptions& options = scheduler_.options();
+  if (!is_memtable_full_ && (unflushed_bytes_ >= options.max_memtable_bytes ||
+                             memtable_->version_count() >= options.max_memtable_version_count)) {
+    is_memtable_full_ = true;
+    if (!is_flushing()) scheduler_.RequestCheckpointSoon(id_);
+  }
+}
+
+void SegmentedStore::FreezeMemtable() {
+  min_next_timestamp_ = last_timestamp_ + 1;
+  if (memtable_) frozen_memtables_.push_back(std::exchange(memtable_, nullptr));
+}
+
+void SegmentedStore::SetSchema(schema::SchemaRef schema) {
+  FreezeMemtable();
+  schema_ = std::move(schema);
+  // The space of a dropped column is reclaimed only after a snapshot.
+  if (!segments_->live.empty() || !frozen_memtables_.empty()) has_unrecorded_changes_ = true;
+}
+
+RowPresence SegmentedStore::LookUpInMemory(std::string_view key, std::string* value) {
+  if (const Version* version = memtable_ ? memtable_->FindLatest(key) : nullptr) {
+    return ReadVersion(*version, *schema_, *schema_, value);
+  }
+  for (size_t index = frozen_memtables_.size(); index-- > 0;) {
+    Memtable& memtable = *frozen_memtables_[index];
+    if (const Version* version = memtable.FindLatest(key)) {
+      return ReadVersion(*version, *memtable.schema(), *schema_, value);
+    }
+  }
+  return segments_->live.empty() ? RowPresence::kAbsent : RowPresence::kUnknown;
+}
+
+std::shared_ptr<TabletContents> SegmentedStore::CaptureSegments() const {
+  return std::make_shared<TabletContents>(
+      TabletContents{scheduler_.resources(), id_, schema_, segments_, {}, last_timestamp_});
+}
+
+TabletView SegmentedStore::CreateLookupView() { return {CaptureSegments(), last_timestamp_}; }
+
+absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
+  if (timestamp < history_floor_) {
+    return absl::OutOfRangeError(
+        absl::StrCat("timestamp ", timestamp, " is older than the table's history retention of ",
+                     std::chrono::duration<double>(options_.history_retention).count(),
+                     " s; scan at timestamp ", history_floor_, " or later"));
+  }
+  scheduler_.history_pins().PinTimestamp(options_.table_id, timestamp);
+  min_next_timestamp_ = last_timestamp_ + 1;
+  std::shared_ptr<TabletContents> contents = CaptureSegments();
+  for (const auto& memtable : frozen_memtables_)
+    contents->memtables.push_back(CaptureMemtable(memtable));
+  if (memtable_) contents->memtables.push_back(CaptureMemtable(memtable_));
+  // A sorted index or cached marks may know of versions that are newer than the view.
+  return TabletView(std::move(contents), std::min(timestamp, last_timestamp_));
+}
+
+void SegmentedStore::RaiseHistoryFloor() {
+  const Timestamp now = scheduler_.GetServerTimestamp();
+  const Timestamp retention = options_.history_retention.count();
+  // No version ends after last_timestamp_, so a higher floor would only refuse scans.
+  history_floor_ = std::max(history_floor_,
+                            std::min({now - std::min(now, retention), last_timestamp_,
+                                      scheduler_.history_pins().GetOldestPin(options_.table_id)}));
+}
+
+const CancellationFlag& SegmentedStore::GetCancellationFlag() {
+  if (!is_cancelled_) is_cancelled_ = std::make_shared<std::atomic<bool>>(false);
+  return is_cancelled_;
+}
+
+void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
+  NYALA_CHECK(!is_flushing(), "CreateSnapshot() was called before the previous call completed");
+  FreezeMemtable();
+  snapshot_schema_ = schema_;
+  snapshot_timestamp_ = last_timestamp_;
+  is_memtable_full_ = false;
+  if (frozen_memtables_.empty()) return DeliverSnapshot(std::move(on_done));
+
+  RaiseHistoryFloor();
+  FlushTask task{.store_id = id_,
+                 .is_cancelled = GetCancellationFlag(),
+                 .history_floor = history_floor_,
+                 .has_older_segments = !segments_->live.empty()};
+  const auto& resources = scheduler_.resources();
+  for (const auto& memtable : frozen_memtables_) {
+    memtable->ChargeMemory({resources, &resources->frozen_memtable_bytes});
+    task.memtables.push_back(memtable);
+  }
+  scheduler_.RemoveUnflushedBytes(std::exchange(unflushed_bytes_, 0));
+  flushing_count_ = frozen_memtables_.size();
+  on_snapshot_ = std::move(on_done);
+  scheduler_.SubmitFlush(std::move(task));
+}
+
+void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
+  auto segments = std::make_shared<SegmentSet>(*segments_);
+  for (const SegmentRef& output : outputs)
+    segments->GetSegments(output->summary.kind).push_back(output);
+  segments_ = std::move(segments);
+  frozen_memtables_.erase(frozen_memtables_.begin(), frozen_memtables_.begin() + flushing_count_);
+  if (is_memtable_full_) scheduler_.RequestCheckpointSoon(id_);
+  DeliverSnapshot(std::exchange(on_snapshot_, nullptr));
+}
+
+void SegmentedStore::DeliverSnapshot(SnapshotCallback on_done) {
+  has_unrecorded_changes_ = schema_ != snapshot_schema_;
+  on_done(EncodeSnapshot(snapshot_timestamp_, history_floor_, *segments_));
+}
+
+std::optional<CompactionTask> SegmentedStore::StartCompaction() {
+  if (is_compacting_ || is_corrupt_) return std::nullopt;
+  CompactionPlan plan = PlanCompaction(*segments_, *snapshot_schema_, scheduler_.options(),
+                                       scheduler_.extent_store());
+  if (plan.empty()) return std::nullopt;
+  is_compacting_ = true;
+  if (!plan.merged.empty()) RaiseHistoryFloor();
+  return CompactionTask{id_, GetCancellationFlag(), std::move(plan), snapshot_schema_,
+                        history_floor_};
+}
+
+void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
+                                        std::span<const SegmentRef> merge_outputs,
+                                        std::span<const SegmentRef> copies) {
+  // History may have expired meanwhile, but the live inputs are all still there, in their order.
+  auto segments = std::make_shared<SegmentSet>(*segments_);
+  for (size_t index = 0; index < copies.size(); ++index) {
+    std::ranges::replace(segments->GetSegments(copies[index]->summary.kind), plan.relocated[index],
+                         copies[index]);
+  }
+  for (const SegmentRef& output : merge_outputs) {
+    if (output->summary.kind == SegmentKind::kLive) {
+      std::ranges::replace(segments->live, plan.merged.front(), output);
+    } else {
+      segments->history.push_back(output);
+    }
+  }
+  for (const SegmentRef& input : plan.merged)
+    std::erase(segments->GetSegments(input->summary.kind), input);
+  segments_ = std::move(segments);
+  is_compacting_ = false;
+  has_unrecorded_changes_ = true;
+  // Otherwise a checkpoint would flush a small segment, and the next flush may come soon anyway.
+  if (unflushed_bytes_ == 0 && !is_flushing()) scheduler_.RequestCheckpointSoon(id_);
+}
+
+void SegmentedStore::DropExpiredHistory() {
+  if (segments_->history.empty()) return;
+  RaiseHistoryFloor();
+  const auto is_expired = [&](const SegmentRef& segment) {
+    return segment->summary.max_timestamp <= history_floor_;
+  };
+  if (std::ranges::none_of(segments_->history, is_expired)) return;
+  auto segments = std::make_shared<SegmentSet>(*segments_);
+  std::erase_if(segments->history, is_expired);
+  segments_ = std::move(segments);
+  has_unrecorded_changes_ = true;
+}
+
+void SegmentedStore::PerformMaintenance() {
+  DropExpiredHistory();
+  if ((has_unrecorded_changes_ || is_memtable_full_) && !is_flushing()) {
+    scheduler_.RequestCheckpointSoon(id_);
+  }
+  if (!segments_->live.empty() || !segments_->history.empty()) scheduler_.QueueForCompaction(id_);
+}
+
+void SegmentedStore::ReportCorruption(const absl::Status& cause) {
+  is_corrupt_ = true;
+  listener_.ReportCorruption(cause);
+}
+
+TabletStoreStatistics SegmentedStore::GetStatistics() const {
+  TabletStoreStatistics statistics{.memtable_bytes = unflushed_bytes_};
+  for (size_t index = 0; is_flushing() && index < flushing_count_; ++index) {
+    statistics.memtable_bytes += frozen_memtables_[index]->memory_bytes();
+  }
+  for (const auto* list : {&segments_->live, &segments_->history}) {
+    statistics.segment_count += list->size();
+    for (const SegmentRef& segment : *list) statistics.stored_bytes += segment->GetSize();
+  }
+  return statistics;
+}
+
+}  // namespace nyala::storage

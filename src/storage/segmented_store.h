@@ -1,0 +1,102 @@
+// The TabletStore of memtables and segments, and its interface to the engine's scheduler.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "storage/compaction_job.h"
+#include "storage/flush_job.h"
+#include "storage/memtable.h"
+#include "storage/segment.h"
+#include "storage/tablet_store.h"
+
+namespace nyala::storage {
+
+class StoreScheduler;
+
+class SegmentedStore final : public TabletStore {
+ public:
+  SegmentedStore(StoreScheduler& scheduler, schema::SchemaRef schema,
+                 const TabletStoreOptions& options, TabletStoreListener& listener,
+                 DurableState state);
+  ~SegmentedStore() override;
+
+  void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) override {
+    AppendVersion(timestamp, key, value);
+  }
+  void DeleteRow(Timestamp timestamp, std::string_view key) override {
+    AppendVersion(timestamp, key, std::nullopt);
+  }
+  void SetSchema(schema::SchemaRef schema) override;
+  const schema::SchemaRef& GetSchema() const override { return schema_; }
+  RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
+  TabletView CreateLookupView() override;
+  absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
+  Timestamp GetHistoryFloor() const override { return history_floor_; }
+  void CreateSnapshot(SnapshotCallback on_done) override;
+  TabletStoreStatistics GetStatistics() const override;
+
+  // The methods below are for the scheduler. Those that call the listener or a snapshot callback do
+  // so last, since that may destroy the store.
+
+  uint64_t id() const { return id_; }
+  // Of the memtables that no snapshot has captured.
+  uint64_t unflushed_bytes() const { return unflushed_bytes_; }
+  bool is_flushing() const { return static_cast<bool>(on_snapshot_); }
+
+  void RequestCheckpoint() { listener_.RequestCheckpoint(); }
+  void ReportCorruption(const absl::Status& cause);
+  bool is_corrupt() const { return is_corrupt_; }
+
+  // Installs the segments of the running flush, oldest first, and completes the snapshot.
+  void CompleteFlush(std::span<const SegmentRef> outputs);
+
+  // Returns nullopt if there is nothing to compact, or if a compaction is running.
+  std::optional<CompactionTask> StartCompaction();
+  void AbandonCompaction() { is_compacting_ = false; }
+  void CompleteCompaction(const CompactionPlan& plan, std::span<const SegmentRef> merge_outputs,
+                          std::span<const SegmentRef> copies);
+
+  // Drops expired history, and asks for a checkpoint if the last one holds obsolete data.
+  void PerformMaintenance();
+
+ private:
+  void AppendVersion(Timestamp timestamp, std::string_view key,
+                     std::optional<std::string_view> value);
+  void FreezeMemtable();
+  void RaiseHistoryFloor();
+  void DropExpiredHistory();
+  void DeliverSnapshot(SnapshotCallback on_done);
+  std::shared_ptr<TabletContents> CaptureSegments() const;
+  const CancellationFlag& GetCancellationFlag();
+
+  StoreScheduler& scheduler_;
+  TabletStoreListener& listener_;
+  const uint64_t id_;
+  const TabletStoreOptions options_;
+  schema::SchemaRef schema_;
+  // As of the latest CreateSnapshot(). Compactions write in it, so that no snapshot has a segment
+  // that lacks a column of the schema that its owner stored with it.
+  schema::SchemaRef snapshot_schema_;
+
+  std::shared_ptr<Memtable> memtable_;  // Null until the next write.
+  // Oldest first. The running flush writes the first `flushing_count_`.
+  std::vector<std::shared_ptr<Memtable>> frozen_memtables_;
+  std::shared_ptr<const SegmentSet> segments_;
+  SnapshotCallback on_snapshot_;
+  CancellationFlag is_cancelled_;
+
+  uint64_t unflushed_bytes_ = 0;
+  Timestamp last_timestamp_;
+  Timestamp min_next_timestamp_;  // Above every timestamp in a view or a snapshot.
+  Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().
+  Timestamp history_floor_;
+  uint32_t flushing_count_ = 0;
+  bool is_compacting_ = false;
+  bool is_corrupt_ = false;
+  bool is_memtable_full_ = false;
+  bool has_unrecorded_changes_ = false;  // Other than writes, since the latest snapshot.
+};
+
+}  // namespace nyala::storage

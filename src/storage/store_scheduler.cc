@@ -1,0 +1,286 @@
+#include "storage/store_scheduler.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "storage/integer_encoding.h"
+#include "storage/segmented_store.h"
+
+namespace nyala::storage {
+namespace {
+
+// The time that the host gets to start the requested snapshots, before more stores are chosen.
+constexpr Duration kMemoryCheckInterval = 10ms;
+// Bounds the work of one job's completion on the loop.
+constexpr size_t kMaxTasksPerJob = 512;
+
+}  // namespace
+
+std::unique_ptr<StorageEngine> StorageEngine::Create(
+    const Runtime& runtime, const StorageOptions& options, ExtentStore& extent_store,
+    absl::AnyInvocable<Timestamp()> get_server_timestamp) {
+  NYALA_CHECK(options.segment.block_row_count <= kMaxSequenceLength &&
+                  options.segment.block_bytes <= kMaxColumnBytes / 2,
+              "block_row_count ", options.segment.block_row_count, " or block_bytes ",
+              options.segment.block_bytes, " exceeds the limit of the segment format");
+  NYALA_CHECK(options.compaction_step_bytes > 0, "compaction_step_bytes is 0");
+  return std::make_unique<StoreScheduler>(runtime, options, extent_store,
+                                          std::move(get_server_timestamp));
+}
+
+StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& options,
+                               ExtentStore& extent_store,
+                               absl::AnyInvocable<Timestamp()> get_server_timestamp)
+    : runtime_(runtime),
+      extent_store_(extent_store),
+      get_server_timestamp_(std::move(get_server_timestamp)),
+      resources_(std::make_shared<SharedResources>(options)),
+      flush_threshold_bytes_(options.memtable_budget_bytes / 3 * 2),
+      history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
+      pressure_timer_(runtime.executor),
+      flush_retry_timer_(runtime.executor),
+      maintenance_timer_(runtime.executor) {
+  resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
+    runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
+  };
+  maintenance_timer_.Start(runtime.clock.GetMonotonicTime() + options.maintenance_interval,
+                           [this] { PerformMaintenance(); });
+}
+
+absl::StatusOr<std::unique_ptr<TabletStore>> StoreScheduler::OpenTabletStore(
+    schema::SchemaRef schema, const TabletStoreOptions& options, TabletStoreListener& listener,
+    StoreSnapshot snapshot) {
+  NYALA_ASSIGN_OR_RETURN(DurableState state, DecodeSnapshot(snapshot, next_cache_id_));
+  return std::make_unique<SegmentedStore>(*this, std::move(schema), options, listener,
+                                          std::move(state));
+}
+
+uint64_t StoreScheduler::AddStore(SegmentedStore& store) {
+  stores_[next_store_id_] = &store;
+  return next_store_id_++;
+}
+
+void StoreScheduler::RemoveStore(const SegmentedStore& store) {
+  unflushed_bytes_ -= store.unflushed_bytes();
+  stores_.erase(store.id());
+}
+
+SegmentedStore* StoreScheduler::FindStore(uint64_t store_id) const {
+  const auto found = stores_.find(store_id);
+  return found == stores_.end() ? nullptr : found->second;
+}
+
+void StoreScheduler::ReportCorruption(uint64_t store_id, const absl::Status& cause) {
+  SegmentedStore* store = FindStore(store_id);
+  if (store == nullptr || store->is_corrupt()) return;
+  runtime_.metrics.CountEvent("storage_corrupt_tablets_total");
+  store->ReportCorruption(cause);
+}
+
+void StoreScheduler::RequestCheckpointSoon(uint64_t store_id) {
+  checkpoint_requests_.push_back(store_id);
+  if (checkpoint_requests_.size() > 1) return;
+  runtime_.executor.Post([this] {
+    for (const uint64_t requested_id : std::exchange(checkpoint_requests_, {})) {
+      if (SegmentedStore* store = FindStore(requested_id)) store->RequestCheckpoint();
+    }
+  });
+}
+
+void StoreScheduler::ScheduleMemoryCheck(Duration delay) {
+  pressure_timer_.Start(runtime_.clock.GetMonotonicTime() + delay,
+                        [this] { FlushLargestStores(); });
+}
+
+// Flushing only the largest memtables lets the others grow, so that under even traffic a flushed
+// memtable has nearly twice the mean size.
+void StoreScheduler::FlushLargestStores() {
+  if (unflushed_bytes_ <= flush_threshold_bytes_) return;
+  runtime_.metrics.CountEvent("storage_memory_pressure_total");
+  std::vector<const SegmentedStore*> candidates;
+  for (const auto& [store_id, store] : stores_) {
+    if (store->unflushed_bytes() > 0 && !store->is_flushing()) candidates.push_back(store);
+  }
+  std::ranges::stable_sort(candidates, std::greater(), &SegmentedStore::unflushed_bytes);
+  uint64_t remaining_bytes = unflushed_bytes_;
+  for (const SegmentedStore* store : candidates) {
+    if (remaining_bytes <= flush_threshold_bytes_ - flush_threshold_bytes_ / 8) break;
+    remaining_bytes -= store->unflushed_bytes();
+    RequestCheckpointSoon(store->id());
+  }
+  ScheduleMemoryCheck(kMemoryCheckInterval);
+}
+
+void StoreScheduler::SubmitFlush(FlushTask task) {
+  submitted_flushes_.push_back(std::move(task));
+  if (submitted_flushes_.size() == 1) runtime_.executor.RunAfterIo([this] { StartFlushes(); });
+}
+
+void StoreScheduler::StartFlushes() {
+  std::vector<FlushTask> tasks;
+  uint64_t bytes = 0;
+  for (FlushTask& task : std::exchange(submitted_flushes_, {})) {
+    if (*task.is_cancelled) continue;
+    bytes += task.GetMemoryBytes();
+    tasks.push_back(std::move(task));
+    if (bytes >= options().packed_file_bytes || tasks.size() == kMaxTasksPerJob) {
+      RunFlush(std::exchange(tasks, {}));
+      bytes = 0;
+    }
+  }
+  if (!tasks.empty()) RunFlush(std::move(tasks));
+}
+
+void StoreScheduler::RunFlush(std::vector<FlushTask> tasks) {
+  auto job = std::make_unique<FlushJob>(options().segment, extent_store_, std::move(tasks));
+  const auto run = [running = job.get()] { return running->Run(); };
+  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
+                  [this, job = std::move(job)](const absl::Status& status) {
+                    status.ok() ? CompleteFlush(*job) : RetryFlushLater(*job, status);
+                  });
+}
+
+void StoreScheduler::CompleteFlush(FlushJob& job) {
+  if (std::exchange(is_flush_failing_, false)) runtime_.logger.LogInfo("Flushes succeed again");
+  Metrics& metrics = runtime_.metrics;
+  metrics.CountEvent("storage_flush_jobs_total");
+  metrics.GetMetric("storage_flushed_tablets_total").Add(std::ssize(job.tasks()));
+  metrics.GetMetric("storage_flush_bytes_total")
+      .Add(static_cast<int64_t>(job.file().appended_bytes()));
+  std::vector<SegmentRef> outputs;
+  for (FlushTask& task : job.tasks()) {
+    SegmentedStore* store = FindStore(task.store_id);
+    if (store == nullptr) continue;
+    outputs.clear();
+    for (const auto& pending : task.outputs) {
+      outputs.push_back(job.file().GetSegment(pending, next_cache_id_++));
+    }
+    QueueForCompaction(task.store_id);
+    store->CompleteFlush(outputs);
+  }
+  // Freeing a large memtable takes milliseconds, which the loop cannot spare.
+  runtime_.executor.RunOnWorker(
+      WorkQueue::kRead, [tasks = std::move(job.tasks())]() mutable { tasks.clear(); }, nullptr);
+  StartCompactions();
+}
+
+void StoreScheduler::RetryFlushLater(FlushJob& job, const absl::Status& cause) {
+  runtime_.metrics.CountEvent("storage_flush_failures_total");
+  if (!std::exchange(is_flush_failing_, true)) {
+    runtime_.logger.LogError("Cannot flush %d tablets; retrying until it succeeds: %s",
+                             job.tasks().size(), cause.ToString());
+  }
+  std::ranges::move(job.tasks(), std::back_inserter(failed_flushes_));
+  if (flush_retry_timer_.is_pending()) return;
+  flush_retry_timer_.Start(runtime_.clock.GetMonotonicTime() + options().flush_retry_interval,
+                           [this] {
+                             for (FlushTask& task : std::exchange(failed_flushes_, {}))
+                               SubmitFlush(std::move(task));
+                           });
+}
+
+void StoreScheduler::QueueForCompaction(uint64_t store_id) {
+  if (queued_store_ids_.insert(store_id).second) compaction_queue_.push_back(store_id);
+}
+
+void StoreScheduler::StartCompactions() {
+  while (!compaction_queue_.empty() && !is_compaction_paused_ &&
+         running_compaction_count_ < options().max_concurrent_compactions) {
+    std::vector<CompactionTask> tasks;
+    uint64_t bytes = 0;
+    do {
+      SegmentedStore* store = FindStore(compaction_queue_.front());
+      queued_store_ids_.erase(compaction_queue_.front());
+      compaction_queue_.pop_front();
+      if (auto task = store == nullptr ? std::nullopt : store->StartCompaction()) {
+        bytes += task->plan.GetInputBytes();
+        tasks.push_back(*std::move(task));
+      }
+    } while (!compaction_queue_.empty() && bytes < options().packed_file_bytes &&
+             tasks.size() < kMaxTasksPerJob);
+    if (tasks.empty()) continue;
+    ++running_compaction_count_;
+    RunCompactionStep(std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks)));
+  }
+}
+
+void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
+  const auto run = [running = job.get()] { return running->RunStep(); };
+  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
+                  [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
+                    if (is_complete.ok() && !*is_complete) return RunCompactionStep(std::move(job));
+                    CompleteCompaction(*job, is_complete.status());
+                    // The next plans must see which files the inputs leave sparse.
+                    job.reset();
+                    --running_compaction_count_;
+                    StartCompactions();
+                  });
+}
+
+void StoreScheduler::CompleteCompaction(const CompactionJob& job,
+                                        const absl::Status& write_status) {
+  Metrics& metrics = runtime_.metrics;
+  metrics.GetMetric("storage_compaction_bytes_total")
+      .Add(static_cast<int64_t>(job.GetWrittenBytes()));
+  absl::Status failure = write_status;
+  for (const CompactionTask& task : job.tasks()) {
+    SegmentedStore* store = FindStore(task.store_id);
+    if (store == nullptr) continue;
+    if (!write_status.ok() || !task.read_status.ok()) {
+      store->AbandonCompaction();
+      if (absl::IsDataLoss(task.read_status)) {
+        ReportCorruption(task.store_id, task.read_status);
+      } else {
+        failure.Update(task.read_status);
+      }
+      continue;
+    }
+    std::vector<SegmentRef> merge_outputs;
+    std::vector<SegmentRef> copies;
+    for (const auto& pending : task.merge_outputs) {
+      merge_outputs.push_back(job.GetSegment(pending, next_cache_id_++));
+    }
+    for (size_t index = 0; index < task.copies.size(); ++index) {
+      copies.push_back(job.GetSegment(task.copies[index], task.plan.relocated[index]->cache_id));
+    }
+    if (!task.plan.merged.empty()) metrics.CountEvent("storage_merges_total");
+    if (!copies.empty())
+      metrics.GetMetric("storage_relocated_segments_total").Add(std::ssize(copies));
+    store->CompleteCompaction(task.plan, merge_outputs, copies);
+    QueueForCompaction(task.store_id);
+  }
+  if (!failure.ok()) {
+    metrics.CountEvent("storage_compaction_failures_total");
+    if (!is_compaction_failing_) {
+      runtime_.logger.LogWarning("A compaction failed and will be retried: %s", failure.ToString());
+    }
+  }
+  is_compaction_failing_ = !failure.ok();
+  if (!write_status.ok()) is_compaction_paused_ = true;
+}
+
+void StoreScheduler::PerformMaintenance() {
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  history_pins_.ExpirePins(now);
+  TabletStoreStatistics total;
+  for (const auto& [store_id, store] : stores_) {
+    store->PerformMaintenance();
+    const TabletStoreStatistics statistics = store->GetStatistics();
+    total.stored_bytes += statistics.stored_bytes;
+    total.segment_count += statistics.segment_count;
+  }
+  is_compaction_paused_ = false;
+  StartCompactions();
+
+  const auto set_gauge = [this](std::string_view name, uint64_t value) {
+    runtime_.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+  };
+  SegmentCaches& caches = resources_->caches;
+  set_gauge("storage_segment_bytes", total.stored_bytes);
+  set_gauge("storage_segments", total.segment_count);
+  set_gauge("storage_memtable_bytes", GetMemtableBytes());
+  set_gauge("storage_cache_bytes", caches.metadata.GetUsedBytes() + caches.pages.GetUsedBytes());
+  maintenance_timer_.Start(now + options().maintenance_interval, [this] { PerformMaintenance(); });
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,47 @@
+// What a TabletView reads.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "schema/schema.h"
+#include "storage/memtable.h"
+#include "storage/segment.h"
+#include "storage/segment_reader.h"
+#include "storage/storage_options.h"
+
+namespace nyala::storage {
+
+// The part of the engine that worker threads use. Views and jobs share ownership, because the
+// executor may destroy them after the engine.
+struct SharedResources {
+  explicit SharedResources(const StorageOptions& storage_options)
+      : options(storage_options), caches(storage_options.cache_bytes) {}
+
+  const StorageOptions options;
+  SegmentCaches caches;
+  std::atomic<uint64_t> frozen_memtable_bytes = 0;
+  std::function<void(uint64_t store_id, const absl::Status& cause)> report_corruption;
+};
+
+// The first `version_count` versions of a memtable.
+struct MemtablePrefix {
+  std::shared_ptr<const Memtable> memtable;
+  uint32_t version_count = 0;
+  uint64_t memory_bytes = 0;
+  Timestamp last_timestamp = 0;
+};
+
+struct TabletContents {
+  std::shared_ptr<SharedResources> resources;
+  uint64_t store_id = 0;
+  schema::SchemaRef schema;
+  std::shared_ptr<const SegmentSet> segments;
+  std::vector<MemtablePrefix> memtables;  // Oldest first, and newer than all segments.
+  Timestamp last_timestamp = 0;           // Every later version has a higher timestamp.
+};
+
+}  // namespace nyala::storage

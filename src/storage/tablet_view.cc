@@ -1,0 +1,123 @@
+#include "storage/tablet_view.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "storage/row_lookup.h"
+#include "storage/scanner.h"
+#include "storage/tablet_contents.h"
+
+namespace nyala::storage {
+namespace {
+
+// Keeps every string column of a page far below the 2 GiB that its offsets can address.
+constexpr uint64_t kMaxScanPageBytes = 256 * kMiB;
+constexpr uint64_t kChecksumPageBytes = 4 * kMiB;
+
+template <typename T>
+absl::StatusOr<T> ReportIfDataLoss(const TabletContents& contents, absl::StatusOr<T> result) {
+  if (absl::IsDataLoss(result.status())) {
+    contents.resources->report_corruption(contents.store_id, result.status());
+  }
+  return result;
+}
+
+// The last column of `sink` holds the keys.
+void GatherInKeyOrder(const VectorSink& sink, schema::ColumnBatchBuilder& output) {
+  const ColumnVector& keys = sink.columns().back();
+  std::vector<uint32_t> order(sink.row_count());
+  std::iota(order.begin(), order.end(), 0);
+  const auto get_key = [&](uint32_t row) { return keys.GetEntry(row); };
+  const bool is_sorted = std::ranges::is_sorted(order, {}, get_key);
+  // A merge sort is the faster one on the sorted runs that blocks produce.
+  if (!is_sorted) std::ranges::stable_sort(order, {}, get_key);
+  for (size_t column = 0; column < output.column_count(); ++column) {
+    GatherRows(sink.columns()[column], {.rows = order, .is_consecutive = is_sorted},
+               output.column(column));
+  }
+  output.AddRows(order.size());
+}
+
+// Returns the sum of the rows' hashes, each of which is chained through the row's cells.
+uint64_t SumRowHashes(const VectorSink& sink) {
+  std::vector<uint64_t> hashes(sink.row_count());
+  for (const ColumnVector& column : sink.columns()) {
+    for (size_t row = 0; row < hashes.size(); ++row) {
+      if (column.IsNull(row)) {
+        hashes[row] = ComputeChecksum({}, ~hashes[row]);
+      } else if (column.is_integer) {
+        const char* bytes = column.codes.data() + row * sizeof(int64_t);
+        hashes[row] = ComputeChecksum({bytes, sizeof(int64_t)}, hashes[row]);
+      } else {
+        hashes[row] = ComputeChecksum(column.GetEntry(row), hashes[row]);
+      }
+    }
+  }
+  return std::reduce(hashes.begin(), hashes.end());
+}
+
+}  // namespace
+
+const schema::SchemaRef& TabletView::schema() const { return contents_->schema; }
+
+absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
+    std::span<const std::string> keys) const {
+  return ReportIfDataLoss(*contents_, LookUpInSegments(*contents_, keys));
+}
+
+absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
+    const ScanPageRequest& request, schema::ColumnBatchBuilder& output) const {
+  const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
+    const std::optional<size_t> column_index = request.schema.FindColumnById(id);
+    NYALA_CHECK(column_index.has_value(), "scan of column ID ", id, ", which is not in its schema");
+    return request.schema.column(*column_index);
+  };
+  std::vector<const schema::Column*> projection;
+  projection.reserve(request.spec.projection.size());
+  for (const schema::ColumnId id : request.spec.projection) projection.push_back(&get_column(id));
+  std::vector<ColumnFilter> filters;
+  filters.reserve(request.spec.predicates.size());
+  // Integer predicates are the cheaper ones, so they run first.
+  for (const bool is_integer : {true, false}) {
+    for (const schema::Predicate& predicate : request.spec.predicates) {
+      const schema::Column& column = get_column(predicate.column_id);
+      if (IsStoredAsInteger(column.type) == is_integer) filters.emplace_back(column, predicate);
+    }
+  }
+  const schema::KeyRange range = request.spec.DerivePrimaryKeyRange(request.schema);
+
+  const auto scan_into = [&](RowSink& sink) {
+    ScanContext context{timestamp_, projection, filters,
+                        std::max<std::string_view>(request.start_key, range.lower), sink};
+    const uint64_t max_bytes = std::clamp<uint64_t>(request.max_bytes, 1, kMaxScanPageBytes);
+    return ReportIfDataLoss(*contents_, ScanKeyRange(*contents_, context, range.upper, max_bytes));
+  };
+  if (!request.is_ordered) {
+    BatchSink sink(output);
+    return scan_into(sink);
+  }
+  VectorSink sink(projection, true);
+  absl::StatusOr<std::optional<std::string>> resume_key = scan_into(sink);
+  if (resume_key.ok()) GatherInKeyOrder(sink, output);
+  return resume_key;
+}
+
+absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema& schema) const {
+  std::vector<const schema::Column*> projection;
+  for (const schema::Column& column : schema.columns()) projection.push_back(&column);
+  VectorSink sink(projection, false);
+  RowChecksum result;
+  for (std::optional<std::string> start_key = ""; start_key; sink.Clear()) {
+    ScanContext context{timestamp_, projection, {}, *start_key, sink};
+    NYALA_ASSIGN_OR_RETURN(
+        start_key,
+        ReportIfDataLoss(*contents_, ScanKeyRange(*contents_, context, {}, kChecksumPageBytes)));
+    result.row_count += sink.row_count();
+    result.checksum += SumRowHashes(sink);
+  }
+  return result;
+}
+
+}  // namespace nyala::storage
