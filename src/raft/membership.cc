@@ -89,9 +89,13 @@ void Group::ApplyNextConfiguration() {
       std::exchange(applied_configuration_, std::move(unapplied_configurations_.front()));
   unapplied_configurations_.erase(unapplied_configurations_.begin());
   unapplied_configurations_.shrink_to_fit();
-  const bool is_self_removed = applied_configuration_.Excludes(self_);
-  is_removed_ |= is_self_removed;
-  if (!is_leader()) return;
+  is_removed_ |= applied_configuration_.Excludes(self_);
+  if (!is_leader()) {
+    // A leader that has removed itself is gone, and its last messages are ignored.
+    const Member* leader = previous.FindMember(leader_id_);
+    if (leader != nullptr && applied_configuration_.Excludes(leader->id)) OnLeaderLost();
+    return;
+  }
 
   for (const Member& member : previous.members) {
     if (member.id != self_ && applied_configuration_.Excludes(member.id)) {
@@ -103,7 +107,7 @@ void Group::ApplyNextConfiguration() {
     AnnounceCommit(progress);
     if (progress.copy_round != 0) leader_->is_round_requested = true;
   }
-  if (is_self_removed && !HandOverLeadership()) StepDown();
+  if (is_removed_) StepDown();
 }
 
 void Group::AdvanceMembership() {
