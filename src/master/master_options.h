@@ -16,34 +16,34 @@ struct MasterOptions {
   // Where a master with an empty disk looks for its cluster. May include its own address.
   std::vector<std::string> master_addresses;
 
-  // Silence after which a tablet server's replicas are replaced.
+  // Silence after which a tablet server's replicas are replaced; at least `liveness_timeout`.
   Duration repair_delay = 30s;
   // Silence after which a tablet server gets no new replica and is reported as not live.
-  Duration liveness_timeout = 3s;
+  Duration liveness_timeout = 2s;
   // The period of the background work. Reports and commits also start it at once.
   Duration tick_interval = 100ms;
   // The time after which a command to a tablet server is sent again if no report shows its effect.
   Duration command_retry_interval = 1s;
   Duration rpc_timeout = 5s;
-  // The time for which a new tablet may have no leader before it is placed on other servers.
-  Duration creation_timeout = 5s;
 
   // Placement prefers servers that already share tablets once a server has this many peers.
   // 0 places replicas without that bound; see journal/placement.md.
   uint32_t max_peer_count = 32;
 
-  // Balancing starts when no server has joined, returned or gone silent for this long.
+  // A server is given leaderships once it has been live for this long.
   Duration leader_balance_delay = 3s;
+  // Replicas are rebalanced once no server has joined, returned or gone silent for this long.
   Duration replica_balance_delay = 10s;
-  Duration balance_interval = 1s;
   // The number of replicas that rebalancing or a drain moves to or from one server at a time.
-  uint32_t max_moves_per_server = 64;
+  uint32_t max_moves_per_server = 16;
 
   uint64_t max_tablet_count = 2'000'000;
   // The number of tablets in one command, catalog write, response or step of background work.
   uint32_t batch_tablet_count = 4096;
-  // The number of finished DDL requests whose outcome is kept for retries.
-  uint32_t max_request_record_count = 10'000;
+  // The number of DDL calls that may wait for their outcome.
+  uint32_t max_waiting_request_count = 1024;
+  // The size of the applied commands after which the catalog is checkpointed.
+  uint64_t checkpoint_interval_bytes = 16 * kMiB;
 };
 
 }  // namespace nyala::master

@@ -1,0 +1,3 @@
+nyala_add_library(master nyala_replication nyala_schema)
+# GCC 12 reports the unused storage of absl::InlinedVector and absl::StatusOr as uninitialized.
+target_compile_options(nyala_master PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)

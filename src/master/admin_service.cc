@@ -1,0 +1,133 @@
+#include "master/admin_service.h"
+
+#include "absl/strings/str_format.h"
+
+namespace nyala::master {
+
+bool IsServerListed(const Catalog& catalog, const ServerView& server) {
+  return server.state != ServerState::kReplaced ||
+         catalog.load().GetServerLoad(server.id).member_count != 0;
+}
+
+template <typename Response, typename Answer>
+replication::Replica::IndexCallback AdminService::AnswerOnSuccess(rpc::ServerCallPtr call,
+                                                                  Answer answer) {
+  return guard_.Wrap([this, call = std::move(call),
+                      answer = std::move(answer)](const absl::StatusOr<LogIndex>& index) mutable {
+    if (index.ok()) {
+      answer(std::move(call));
+    } else {
+      context_.RedirectCall<Response>(*call);
+    }
+  });
+}
+
+void AdminService::HandleGetClusterStatus(rpc::ServerCallPtr call) {
+  context_.FindCatalogReplica()->ConfirmRead(AnswerOnSuccess<proto::GetClusterStatusResponse>(
+      std::move(call),
+      [this](const rpc::ServerCallPtr& confirmed) { confirmed->Respond(DescribeCluster()); }));
+}
+
+proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
+  proto::GetClusterStatusResponse response;
+  response.set_cluster_id(context_.host.GetClusterId().value());
+  response.set_leader_master_id(context_.host.GetServerId().value());
+  for (proto::ServerAddress& master : context_.ListMasters()) {
+    *response.add_masters() = std::move(master);
+  }
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (!IsServerListed(context_.catalog, server)) continue;
+    const ServerLoad& load = context_.catalog.load().GetServerLoad(server_id);
+    proto::GetClusterStatusResponse::TabletServer& output = *response.add_tservers();
+    *output.mutable_server() = context_.GetTabletServerAddress(server_id);
+    output.set_location(server.location);
+    output.set_http_address(server.http_address);
+    output.set_is_live(server.IsLive());
+    output.set_replica_count(load.member_count);
+    output.set_leader_count(server.IsLive() ? server.leader_count : 0);
+    output.set_mode(server.mode);
+    output.set_peer_count(static_cast<uint32_t>(load.shared_tablet_counts.size()));
+  }
+  response.set_repair_blocked_reason(repair_planner_.DescribeBlockedRepair());
+  response.set_tablet_count(context_.catalog.tablets().size());
+  response.set_under_replicated_count(repair_planner_.under_replicated_count());
+  response.set_unavailable_count(repair_planner_.CountUnavailableTablets());
+  response.set_pending_change_count(repair_planner_.CountChangingTablets());
+  return response;
+}
+
+void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& request,
+                                       rpc::ServerCallPtr call) {
+  using Response = proto::SetServerModeResponse;
+  const auto change_mode = [this, request](rpc::ServerCallPtr confirmed) {
+    const absl::StatusOr<const ServerView*> server = ValidateModeChange(request);
+    if (!server.ok()) {
+      confirmed->RespondWithError(server.status());
+      return;
+    }
+    const ServerId server_id = (*server)->id;
+    if ((*server)->mode == request.mode()) {
+      confirmed->Respond(DescribeProgress(server_id));
+      return;
+    }
+    const LogIndex index = catalog_writer_.WriteServerMode(**server, request.mode());
+    if (index == 0) {
+      context_.RedirectCall<Response>(*confirmed);
+      return;
+    }
+    context_.runtime.logger.LogInfo("tablet server %s changes to mode %s", request.address(),
+                                    proto::ServerMode_Name(request.mode()));
+    context_.FindCatalogReplica()->WaitUntilApplied(
+        index, AnswerOnSuccess<Response>(std::move(confirmed),
+                                         [this, server_id](const rpc::ServerCallPtr& applied) {
+                                           applied->Respond(DescribeProgress(server_id));
+                                         }));
+  };
+  context_.FindCatalogReplica()->ConfirmRead(
+      AnswerOnSuccess<Response>(std::move(call), change_mode));
+}
+
+proto::SetServerModeResponse AdminService::DescribeProgress(ServerId server_id) const {
+  proto::SetServerModeResponse response;
+  response.set_replica_count(context_.catalog.load().GetServerLoad(server_id).member_count);
+  if (const ServerView* server = context_.view.FindServer(server_id);
+      server != nullptr && server->IsLive()) {
+    response.set_leader_count(server->leader_count);
+  }
+  return response;
+}
+
+absl::StatusOr<const ServerView*> AdminService::ValidateModeChange(
+    const proto::SetServerModeRequest& request) const {
+  if (!proto::ServerMode_IsValid(request.mode())) {
+    return absl::InvalidArgumentError(absl::StrFormat("mode %d is unknown", request.mode()));
+  }
+  if (context_.view.HasUnknownServer()) {
+    return absl::UnavailableError("some tablet servers have not reported yet");
+  }
+  const ServerView* server = context_.view.FindServerByAddress(request.address());
+  if (server == nullptr) {
+    return absl::NotFoundError(absl::StrFormat(
+        "no tablet server has the address '%s'; 'nyala cluster check' lists the addresses",
+        request.address()));
+  }
+  if (request.mode() != proto::SERVER_MODE_DRAINING || server->mode == request.mode()) {
+    return server;
+  }
+  const size_t other_count =
+      context_.view.CountServersAcceptingReplicas() - (server->AcceptsReplicas() ? 1 : 0);
+  for (const auto& [table_id, table] : context_.catalog.tables()) {
+    const ReplicaLoad::TableLoad& load = context_.catalog.load().GetTableLoad(table_id);
+    const auto counts = load.find(server->id);
+    if (counts != load.end() && counts->second.replica_count != 0 &&
+        table.GetReplicationFactor() > other_count) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "cannot drain %s: table '%s' has replication factor %d, but only %d other live tablet "
+          "servers accept replicas; start another tablet server first",
+          request.address(), table.info.name(), table.GetReplicationFactor(), other_count));
+    }
+  }
+  return server;
+}
+
+}  // namespace nyala::master

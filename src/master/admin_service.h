@@ -1,0 +1,39 @@
+// Serves GetClusterStatus and SetServerMode on the leader.
+#pragma once
+
+#include "master/catalog_writer.h"
+#include "master/master_context.h"
+#include "master/repair_planner.h"
+#include "rpc/rpc_server.h"
+
+namespace nyala::master {
+
+class AdminService {
+ public:
+  AdminService(MasterContext& context, CatalogWriter& catalog_writer,
+               const RepairPlanner& repair_planner)
+      : context_(context), catalog_writer_(catalog_writer), repair_planner_(repair_planner) {}
+
+  void HandleGetClusterStatus(rpc::ServerCallPtr call);
+  void HandleSetServerMode(const proto::SetServerModeRequest& request, rpc::ServerCallPtr call);
+
+ private:
+  // Returns a callback for the catalog replica that calls `answer` with `call` on success.
+  template <typename Response, typename Answer>
+  replication::Replica::IndexCallback AnswerOnSuccess(rpc::ServerCallPtr call, Answer answer);
+
+  proto::GetClusterStatusResponse DescribeCluster() const;
+  proto::SetServerModeResponse DescribeProgress(ServerId server_id) const;
+  absl::StatusOr<const ServerView*> ValidateModeChange(
+      const proto::SetServerModeRequest& request) const;
+
+  MasterContext& context_;
+  CatalogWriter& catalog_writer_;
+  const RepairPlanner& repair_planner_;
+  CallbackGuard guard_;
+};
+
+// False for a server that was replaced at its address and is a member of no tablet.
+bool IsServerListed(const Catalog& catalog, const ServerView& server);
+
+}  // namespace nyala::master

@@ -1,0 +1,127 @@
+// The state that the masters replicate: tables, tablets, servers and DDL operations.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+#include "master/configuration.h"
+#include "master/replica_load.h"
+#include "master/tablet_map.h"
+#include "proto/catalog.pb.h"
+
+namespace nyala::master {
+
+inline constexpr uint32_t kCatalogFormatVersion = 1;
+
+// The number of finished DDL requests whose outcome is kept. All masters must agree on it.
+inline constexpr size_t kMaxRequestRecordCount = 10'000;
+
+struct Tablet {
+  TableId table_id;
+  Configuration configuration;  // Committed in the tablet's log, and possibly outdated.
+};
+
+struct Table {
+  bool IsVisible() const { return info.version() != 0; }
+  uint32_t GetReplicationFactor() const;
+
+  // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
+  bool IsCreatingTablet(TabletId tablet_id) const;
+
+  // The tablets that `operation` drops, and those that it keeps.
+  std::vector<TabletId> ListDroppedTablets() const;
+  std::vector<TabletId> ListKeptTablets() const;
+
+  proto::TableInfo info;  // Empty until the table's creation has finished.
+  uint32_t bucket_count = 1;
+  std::vector<TabletId> tablet_ids;  // For each range of `info`, one per bucket.
+  std::optional<proto::TableOperation> operation;
+};
+
+// Called while a command is applied or a snapshot is restored.
+class CatalogObserver {
+ public:
+  virtual ~CatalogObserver() = default;
+
+  // `new_configuration` is null if the tablet is removed.
+  virtual void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
+                               const Configuration* new_configuration) = 0;
+  virtual void OnServerRecordChanged(ServerId server_id) = 0;
+  virtual void OnOperationAdvanced() = 0;
+  virtual void OnCatalogRestored() = 0;
+};
+
+// Deterministic and without I/O. The leader validates a command against the applied state before it
+// proposes it; a command whose precondition no longer holds has no effect.
+class Catalog {
+ public:
+  void SetObserver(CatalogObserver& observer) { observer_ = &observer; }
+
+  // Fails only if the command is malformed or has an unknown format version.
+  absl::Status ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp);
+
+  std::string EncodeSnapshot() const;
+  // Replaces the whole state, or nothing on failure.
+  absl::Status RestoreSnapshot(std::string_view bytes);
+
+  const std::map<TableId, Table>& tables() const { return tables_; }
+  const TabletMap<Tablet>& tablets() const { return tablets_; }
+  const std::map<ServerId, proto::ServerRecord>& servers() const { return servers_; }
+  const ReplicaLoad& load() const { return load_; }
+  const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
+
+  const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
+  const Table* FindVisibleTable(TableId table_id) const;
+  const Table* FindVisibleTable(std::string_view name) const;
+
+  // Whether an unfinished operation creates, changes or renames to a table called `name`.
+  bool IsNameLocked(std::string_view name) const;
+
+  // Includes the tablets that unfinished operations have yet to place.
+  uint64_t CountPlannedTablets() const;
+
+  // A tablet leaves the catalog only after it was sealed, or without ever having been visible, so
+  // this is proof that its replicas may be deleted. An ID that was never assigned proves nothing.
+  bool IsTabletDropped(TabletId tablet_id) const;
+
+  bool IsRequestRunning(uint64_t request_id) const;
+  const proto::RequestRecord* FindFinishedRequest(uint64_t request_id) const;
+  // The table's current description, or its last one while the record of its drop is kept.
+  const proto::TableInfo* FindLastTableInfo(TableId table_id) const;
+
+ private:
+  void BeginOperation(const proto::CatalogCommand::BeginOperation& command);
+  void PlaceTablets(const proto::CatalogCommand::PlaceTablets& command);
+  void AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
+                        Timestamp timestamp);
+  void PublishTarget(Table& table, Timestamp timestamp);
+  void FinishOperation(TableId table_id);
+  absl::Status UpdateConfigurations(std::string_view bytes);
+  void AddTablet(TabletId tablet_id, Tablet tablet);
+  void RemoveTablet(TabletId tablet_id);
+  void RecordRequest(proto::RequestRecord record);
+  Table* FindTableInStage(uint64_t table_id, proto::TableOperation::Stage stage);
+
+  CatalogObserver* observer_ = nullptr;
+  uint64_t next_table_id_ = 1;
+  uint64_t next_tablet_id_ = kCatalogTabletId.value() + 1;
+  std::map<TableId, Table> tables_;
+  TabletMap<Tablet> tablets_;
+  std::map<ServerId, proto::ServerRecord> servers_;
+  std::deque<uint64_t> finished_request_ids_;  // Oldest first.
+  absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
+
+  // Derived from the members above.
+  absl::flat_hash_map<std::string, TableId> table_ids_by_name_;  // Visible tables only.
+  absl::btree_set<TableId> changing_table_ids_;                  // Those with an operation.
+  ReplicaLoad load_;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,31 @@
+#include "master/catalog_state_machine.h"
+
+namespace nyala::master {
+
+void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
+  proto::CatalogCommand message;
+  const absl::Status status =
+      message.ParseFromArray(command.payload.data(), static_cast<int>(command.payload.size()))
+          ? catalog_.ApplyCommand(message, command.timestamp)
+          : absl::DataLossError("catalog command is malformed");
+  if (!status.ok()) {
+    // Skipping the command would make this master's catalog differ from the others'.
+    context_.runtime.process.Terminate(status);
+    return;
+  }
+  context_.applied_index = command.index;
+  context_.request_step();
+
+  bytes_since_checkpoint_ += command.payload.size();
+  if (bytes_since_checkpoint_ >= context_.options.checkpoint_interval_bytes) {
+    bytes_since_checkpoint_ = 0;
+    replica_.RequestCheckpoint();
+  }
+}
+
+void CatalogStateMachine::CreateSnapshot(SnapshotCallback on_done) {
+  bytes_since_checkpoint_ = 0;
+  on_done({catalog_.EncodeSnapshot(), {}});
+}
+
+}  // namespace nyala::master

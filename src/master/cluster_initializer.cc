@@ -1,0 +1,110 @@
+#include "master/cluster_initializer.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace nyala::master {
+namespace {
+
+// Before the catalog has had a leader, nobody could copy it to this master: the initialization may
+// still need this master's vote.
+bool HasRunningCatalog(const proto::GetServerStatusResponse& status) {
+  return status.is_master() && status.cluster_id() != 0 && !status.replicas().empty() &&
+         status.replicas(0).applied_index() != 0;
+}
+
+}  // namespace
+
+ClusterInitializer::ClusterInitializer(MasterContext& context, rpc::RpcServer& rpc_server)
+    : context_(context) {
+  rpc_server.RegisterMethod<proto::InitializeClusterRequest>(
+      proto::METHOD_INITIALIZE_CLUSTER,
+      [this](proto::InitializeClusterRequest request, rpc::ServerCallPtr call) {
+        if (const absl::Status status = InitializeCluster(std::move(request)); !status.ok()) {
+          call->RespondWithError(status);
+          return;
+        }
+        context_.host.RunAfterSync([this, call = std::move(call)] {
+          proto::InitializeClusterResponse response;
+          response.set_cluster_id(context_.host.GetClusterId().value());
+          call->Respond(response);
+        });
+      });
+}
+
+absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterRequest request) {
+  auto& masters = *request.mutable_masters();
+  if (masters.empty() || masters.size() > int{kMaxReplicationFactor}) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("a cluster needs 1 to %d masters, but %d are listed", kMaxReplicationFactor,
+                        masters.size()));
+  }
+  std::sort(masters.begin(), masters.end(), [](const auto& left, const auto& right) {
+    return left.server_id() < right.server_id();
+  });
+  Configuration configuration;
+  std::string encoded_ids;
+  for (const proto::ServerAddress& master : masters) {
+    const ServerId server_id(master.server_id());
+    if (!server_id || master.address().empty() || configuration.FindMember(server_id) != nullptr) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "master '%s' is listed twice, or without an ID or address", master.address()));
+    }
+    configuration.members.push_back({server_id});
+    AppendFixed(encoded_ids, server_id.value());
+  }
+
+  replication::Host& host = context_.host;
+  const std::string& own_address = context_.options.host.advertised_address;
+  if (configuration.FindMember(host.GetServerId()) == nullptr) {
+    return absl::FailedPreconditionError(absl::StrFormat("master %s has ID %s, which is not listed",
+                                                         own_address,
+                                                         FormatServerId(host.GetServerId())));
+  }
+  const ClusterId cluster_id(ComputeChecksum(encoded_ids) | 1);
+  if (host.GetClusterId() && host.GetClusterId() != cluster_id) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "master %s already belongs to cluster %016x, which was initialized with other masters",
+        own_address, host.GetClusterId().value()));
+  }
+  // A master that was removed from the group has the cluster ID and no replica. It must not create
+  // the first replica again, so the cluster ID is logged after the replica.
+  if (host.GetClusterId()) return absl::OkStatus();
+  if (const replication::Replica* replica = context_.FindCatalogReplica();
+      replica != nullptr &&
+      Configuration::FromProto(replica->GetStatus().committed_configuration()) != configuration) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "master %s was interrupted while it was initialized with other masters", own_address));
+  }
+  for (const proto::ServerAddress& master : masters) {
+    if (ServerId(master.server_id()) == host.GetServerId()) continue;
+    host.SetServerAddress(ServerId(master.server_id()), master.address());
+  }
+  NYALA_RETURN_IF_ERROR(
+      host.CreateReplica(kCatalogTabletId, configuration.ToProto(), Catalog().EncodeSnapshot()));
+  host.JoinCluster(cluster_id);
+  context_.runtime.logger.LogInfo("initialized cluster %016x with %d masters", cluster_id.value(),
+                                  masters.size());
+  return absl::OkStatus();
+}
+
+void ClusterInitializer::SearchForCluster() {
+  if (context_.host.GetClusterId() || open_call_count_ != 0) return;
+  for (const std::string& address : context_.options.master_addresses) {
+    if (address == context_.options.host.advertised_address) continue;
+    ++open_call_count_;
+    context_.IdentifyServer(address, [this, address](auto reply) {
+      --open_call_count_;
+      if (!reply.ok() || !HasRunningCatalog(reply->message) || context_.host.GetClusterId()) return;
+      context_.host.JoinCluster(ClusterId(reply->message.cluster_id()));
+      context_.runtime.metrics.CountEvent("master_cluster_adoptions_total");
+      context_.runtime.logger.LogInfo("joined cluster %016x of master %s; waiting for its catalog",
+                                      reply->message.cluster_id(), address);
+    });
+  }
+}
+
+}  // namespace nyala::master

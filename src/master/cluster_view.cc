@@ -1,0 +1,280 @@
+#include "master/cluster_view.h"
+
+#include <algorithm>
+
+namespace nyala::master {
+
+const char* DescribeServerState(ServerState state) {
+  switch (state) {
+    case ServerState::kUnknown:
+      return "unknown";
+    case ServerState::kLive:
+      return "live";
+    case ServerState::kSilent:
+      return "silent";
+    case ServerState::kDead:
+      return "dead";
+    case ServerState::kReplaced:
+      return "replaced";
+  }
+  return "";
+}
+
+void ClusterView::AdvanceTime(Duration elapsed) {
+  running_time_ += std::min(elapsed, 2 * options_.tick_interval);
+  for (auto& [server_id, server] : servers_) UpdateState(server);
+}
+
+bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
+  ServerView& server = FindOrAddServer(ServerId(request.server().server_id()));
+  const BootId boot_id(request.boot_history().positions().rbegin()->boot_id());
+  const bool is_same_boot = boot_id == server.boot_id;
+  if (is_same_boot && request.sequence_number() <= server.sequence_number) return false;
+  UpdateAddress(server, request);
+
+  if (!request.is_full_report() &&
+      !(is_same_boot && request.sequence_number() == server.sequence_number + 1)) {
+    // A server is live only with a known boot ID and inventory.
+    if (is_same_boot && server.is_active) server.silence_start_time = running_time_;
+    return false;
+  }
+  server.boot_id = boot_id;
+  server.sequence_number = request.sequence_number();
+  server.is_active = request.is_active();
+  if (server.is_active) server.silence_start_time = running_time_;
+  UpdateState(server);
+
+  if (request.is_full_report()) RemoveMissingReplicas(server, request);
+  for (const uint64_t tablet_id : request.deleted_tablet_ids()) {
+    ClearLeader(server, TabletId(tablet_id));
+    server.inventory.erase(TabletId(tablet_id));
+  }
+  for (const proto::ReplicaStatus& status : request.replicas()) ApplyReplicaStatus(server, status);
+  return true;
+}
+
+void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request) {
+  const std::string& address = request.server().address();
+  if (server.directory_counter == 0 || server.address != address) {
+    directory_.erase(server.directory_counter);
+    server.directory_counter = ++directory_counter_;
+    directory_[server.directory_counter] = server.id;
+    server.address = address;
+    changes_.has_server_changed = true;
+  }
+  if (server.location != request.location()) {
+    server.location = request.location();
+    changes_.has_server_changed = true;
+  }
+  server.http_address = request.http_address();
+  address_holders_[address] = server.id;
+}
+
+ServerState ClusterView::ComputeState(const ServerView& server) const {
+  const auto holder = address_holders_.find(server.address);
+  if (holder != address_holders_.end() && holder->second != server.id) {
+    return ServerState::kReplaced;
+  }
+  const Duration silence = running_time_ - server.silence_start_time;
+  if (silence < options_.liveness_timeout) {
+    if (server.is_active) return ServerState::kLive;
+    return server.state == ServerState::kUnknown ? ServerState::kUnknown : ServerState::kSilent;
+  }
+  return silence < options_.repair_delay ? ServerState::kSilent : ServerState::kDead;
+}
+
+void ClusterView::UpdateState(ServerView& server) {
+  const ServerState state = ComputeState(server);
+  if (state == server.state) return;
+  server.state = state;
+  server.state_start_time = running_time_;
+  changes_.has_server_changed = true;
+  changes_.inventory_server_ids.insert(server.id);
+}
+
+void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status) {
+  const TabletId tablet_id(status.tablet_id());
+  const auto [entry, is_new] = server.inventory.try_emplace(tablet_id, status.added_index());
+  if (is_new || entry->second != status.added_index()) {
+    entry->second = status.added_index();
+    changes_.inventory_server_ids.insert(server.id);
+  }
+  const Tablet* tablet = catalog_.tablets().Find(tablet_id);
+  if (tablet == nullptr && catalog_.IsTabletDropped(tablet_id)) return;
+
+  if (!status.is_leader()) {
+    ClearLeader(server, tablet_id);
+  } else if (TabletLeader& leader = leaders_.FindOrInsert(tablet_id);
+             Term(status.term()) >= leader.term) {
+    leader.term = Term(status.term());
+    SetLeader(tablet_id, leader, server.id);
+  }
+
+  const proto::Configuration& reported = status.committed_configuration();
+  if (reported.index() <= (tablet == nullptr ? 0 : tablet->configuration.index) ||
+      reported.members().empty() || reported.members_size() > int{kMaxReplicationFactor} + 1) {
+    return;
+  }
+  Configuration& newest = newer_configurations_[tablet_id];
+  if (reported.index() > newest.index) {
+    newest = Configuration::FromProto(reported);
+    changes_.tablet_ids.push_back(tablet_id);
+  }
+}
+
+void ClusterView::RemoveMissingReplicas(ServerView& server,
+                                        const proto::HeartbeatRequest& full_report) {
+  std::vector<TabletId> reported_ids;
+  reported_ids.reserve(full_report.replicas_size());
+  for (const auto& status : full_report.replicas()) reported_ids.emplace_back(status.tablet_id());
+  std::ranges::sort(reported_ids);
+  for (auto entry = server.inventory.begin(); entry != server.inventory.end();) {
+    if (std::ranges::binary_search(reported_ids, entry->first)) {
+      ++entry;
+    } else {
+      ClearLeader(server, entry->first);
+      entry = server.inventory.erase(entry);
+    }
+  }
+}
+
+void ClusterView::ClearLeader(ServerView& server, TabletId tablet_id) {
+  TabletLeader* leader = leaders_.Find(tablet_id);
+  if (leader != nullptr && leader->server_id == server.id) SetLeader(tablet_id, *leader, {});
+}
+
+void ClusterView::SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id) {
+  if (leader.server_id == server_id) return;
+  if (leader.server_id) --server_index_.at(leader.server_id)->leader_count;
+  if (server_id) ++server_index_.at(server_id)->leader_count;
+  leader.server_id = server_id;
+  changes_.tablet_ids.push_back(tablet_id);
+}
+
+void ClusterView::ForgetTablet(TabletId tablet_id) {
+  if (TabletLeader* leader = leaders_.Find(tablet_id)) {
+    if (leader->server_id) --server_index_.at(leader->server_id)->leader_count;
+    leaders_.Erase(tablet_id);
+  }
+  newer_configurations_.erase(tablet_id);
+}
+
+ServerView& ClusterView::FindOrAddServer(ServerId server_id) {
+  ServerView*& server = server_index_[server_id];
+  if (server == nullptr) {
+    server = &servers_[server_id];
+    server->id = server_id;
+    server->state_start_time = server->silence_start_time = running_time_;
+    changes_.has_server_changed = true;
+  }
+  return *server;
+}
+
+void ClusterView::RemoveServer(ServerId server_id) {
+  ServerView& server = FindOrAddServer(server_id);
+  for (const auto& [tablet_id, added_index] : server.inventory) ClearLeader(server, tablet_id);
+  directory_.erase(server.directory_counter);
+  server_index_.erase(server_id);
+  servers_.erase(server_id);
+}
+
+const ServerView* ClusterView::FindServer(ServerId server_id) const {
+  const auto entry = server_index_.find(server_id);
+  return entry == server_index_.end() ? nullptr : entry->second;
+}
+
+const ServerView* ClusterView::FindServerByAddress(const std::string& address) const {
+  for (const auto& [server_id, server] : servers_) {
+    if (server.address == address && ComputeState(server) != ServerState::kReplaced) return &server;
+  }
+  return nullptr;
+}
+
+bool ClusterView::IsServerLive(ServerId server_id) const {
+  const ServerView* server = FindServer(server_id);
+  return server != nullptr && server->IsLive();
+}
+
+bool ClusterView::HasUnknownServer() const {
+  return std::ranges::any_of(
+      servers_, [](const auto& entry) { return entry.second.state == ServerState::kUnknown; });
+}
+
+size_t ClusterView::CountServersAcceptingReplicas() const {
+  return std::ranges::count_if(servers_,
+                               [](const auto& entry) { return entry.second.AcceptsReplicas(); });
+}
+
+TabletLeader ClusterView::GetLeader(TabletId tablet_id) const {
+  const TabletLeader* leader = leaders_.Find(tablet_id);
+  return leader == nullptr ? TabletLeader() : *leader;
+}
+
+ServerId ClusterView::FindLiveLeader(TabletId tablet_id) const {
+  const ServerId server_id = GetLeader(tablet_id).server_id;
+  return IsServerLive(server_id) ? server_id : ServerId();
+}
+
+bool ClusterView::IsTabletStable(TabletId tablet_id, const Configuration& configuration) const {
+  return !configuration.HasPendingChange() && FindLiveLeader(tablet_id) &&
+         !newer_configurations_.contains(tablet_id) &&
+         std::ranges::all_of(configuration.members,
+                             [&](const Member& member) { return IsServerLive(member.server_id); });
+}
+
+void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
+                                  const Configuration* new_configuration) {
+  for (const Member& member : old_configuration.members) {
+    const Member* new_member =
+        new_configuration == nullptr ? nullptr : new_configuration->FindMember(member.server_id);
+    if (new_member == nullptr || new_member->added_index != member.added_index) {
+      changes_.inventory_server_ids.insert(member.server_id);
+    }
+  }
+  changes_.tablet_ids.push_back(tablet_id);
+  if (new_configuration == nullptr) {
+    ForgetTablet(tablet_id);
+    return;
+  }
+  // A member that was never heard from must still be able to count as silent.
+  for (const Member& member : new_configuration->members) FindOrAddServer(member.server_id);
+  const auto newer = newer_configurations_.find(tablet_id);
+  if (newer != newer_configurations_.end() && newer->second.index <= new_configuration->index) {
+    newer_configurations_.erase(newer);
+  }
+}
+
+void ClusterView::OnServerRecordChanged(ServerId server_id) {
+  changes_.has_server_changed = true;
+  const auto record = catalog_.servers().find(server_id);
+  if (record == catalog_.servers().end()) {
+    RemoveServer(server_id);
+    return;
+  }
+  ServerView& server = FindOrAddServer(server_id);
+  server.mode = record->second.mode();
+  if (server.directory_counter == 0) {
+    server.address = record->second.address();
+    server.location = record->second.location();
+  }
+}
+
+void ClusterView::OnCatalogRestored() {
+  for (const auto& [server_id, record] : catalog_.servers()) OnServerRecordChanged(server_id);
+  catalog_.tablets().VisitAll([&](TabletId, const Tablet& tablet) {
+    for (const Member& member : tablet.configuration.members) FindOrAddServer(member.server_id);
+  });
+
+  std::vector<TabletId> dropped_ids;
+  leaders_.VisitAll([&](TabletId tablet_id, const TabletLeader&) {
+    if (catalog_.IsTabletDropped(tablet_id)) dropped_ids.push_back(tablet_id);
+  });
+  for (const TabletId tablet_id : dropped_ids) ForgetTablet(tablet_id);
+  absl::erase_if(newer_configurations_, [&](const auto& entry) {
+    const Tablet* tablet = catalog_.tablets().Find(entry.first);
+    return tablet == nullptr ? catalog_.IsTabletDropped(entry.first)
+                             : entry.second.index <= tablet->configuration.index;
+  });
+}
+
+}  // namespace nyala::master

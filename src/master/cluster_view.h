@@ -1,0 +1,139 @@
+// What one master has learned from heartbeats: liveness, inventories and leaders. Every master
+// keeps it, so a new leader starts with a warm view. Nothing here is durable or needed for safety.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "master/catalog.h"
+#include "master/master_options.h"
+#include "proto/master.pb.h"
+
+namespace nyala::master {
+
+enum class ServerState {
+  kUnknown,   // Not yet heard from, and this master has not waited for the liveness timeout.
+  kLive,      // Active, and heard from within the liveness timeout.
+  kSilent,    // Not live, for less than the repair delay.
+  kDead,      // Not live for the repair delay.
+  kReplaced,  // Another server ID has appeared at its address.
+};
+
+const char* DescribeServerState(ServerState state);
+
+struct ServerView {
+  bool IsLive() const { return state == ServerState::kLive; }
+  bool AcceptsReplicas() const { return IsLive() && mode == proto::SERVER_MODE_NORMAL; }
+
+  ServerId id;
+  std::string address;
+  std::string location;
+  std::string http_address;
+  proto::ServerMode mode = proto::SERVER_MODE_NORMAL;
+
+  ServerState state = ServerState::kUnknown;
+  Duration state_start_time{};
+  Duration silence_start_time{};
+  bool is_active = false;
+
+  BootId boot_id;  // Zero until the first full report.
+  uint64_t sequence_number = 0;
+  absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
+  uint32_t leader_count = 0;
+  uint64_t directory_counter = 0;
+};
+
+struct TabletLeader {
+  Term term;           // The highest in which a leader has reported.
+  ServerId server_id;  // Zero once that server has reported that it no longer leads.
+};
+
+struct ClusterChanges {
+  bool empty() const {
+    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed &&
+           !has_operation_advanced;
+  }
+
+  std::vector<TabletId> tablet_ids;  // Whose leader or configuration changed; may repeat.
+  absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
+  bool has_server_changed = false;                 // A state, mode, address or location.
+  bool has_operation_advanced = false;
+};
+
+// Times are measured in the master's running time, which does not advance while its process is
+// paused, so that a resumed master does not find every server silent.
+class ClusterView final : public CatalogObserver {
+ public:
+  ClusterView(const Catalog& catalog, const MasterOptions& options)
+      : catalog_(catalog), options_(options) {}
+
+  Duration running_time() const { return running_time_; }
+
+  // Updates the servers' states. An `elapsed` time of many ticks counts as a pause.
+  void AdvanceTime(Duration elapsed);
+
+  // Returns false if the report is incremental and does not follow the previous one.
+  bool ApplyHeartbeat(const proto::HeartbeatRequest& request);
+
+  const std::map<ServerId, ServerView>& servers() const { return servers_; }
+  const ServerView* FindServer(ServerId server_id) const;
+  const ServerView* FindServerByAddress(const std::string& address) const;
+  bool IsServerLive(ServerId server_id) const;
+  bool HasUnknownServer() const;
+  size_t CountServersAcceptingReplicas() const;
+
+  TabletLeader GetLeader(TabletId tablet_id) const;
+  ServerId FindLiveLeader(TabletId tablet_id) const;  // Zero if there is none.
+
+  // Whether the tablet has a live leader, only live members, and no change that is pending or that
+  // the catalog has yet to show.
+  bool IsTabletStable(TabletId tablet_id, const Configuration& configuration) const;
+
+  // The reported configurations that are newer than the catalog's.
+  const absl::btree_map<TabletId, Configuration>& newer_configurations() const {
+    return newer_configurations_;
+  }
+
+  // The servers whose address this master has heard, keyed by a counter that rises with each
+  // change.
+  const absl::btree_map<uint64_t, ServerId>& directory() const { return directory_; }
+
+  bool has_changes() const { return !changes_.empty(); }
+  ClusterChanges TakeChanges() { return std::exchange(changes_, {}); }
+
+  void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
+                       const Configuration* new_configuration) override;
+  void OnServerRecordChanged(ServerId server_id) override;
+  void OnOperationAdvanced() override { changes_.has_operation_advanced = true; }
+  void OnCatalogRestored() override;
+
+ private:
+  ServerView& FindOrAddServer(ServerId server_id);
+  void RemoveServer(ServerId server_id);
+  void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
+  ServerState ComputeState(const ServerView& server) const;
+  void UpdateState(ServerView& server);
+  void ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status);
+  void RemoveMissingReplicas(ServerView& server, const proto::HeartbeatRequest& full_report);
+  void ClearLeader(ServerView& server, TabletId tablet_id);
+  void SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id);
+  void ForgetTablet(TabletId tablet_id);
+
+  const Catalog& catalog_;
+  const MasterOptions& options_;
+  Duration running_time_{};
+  std::map<ServerId, ServerView> servers_;
+  absl::flat_hash_map<ServerId, ServerView*> server_index_;
+  absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
+  absl::btree_map<uint64_t, ServerId> directory_;
+  uint64_t directory_counter_ = 0;
+  TabletMap<TabletLeader> leaders_;
+  absl::btree_map<TabletId, Configuration> newer_configurations_;
+  ClusterChanges changes_;
+};
+
+}  // namespace nyala::master

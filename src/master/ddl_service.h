@@ -1,0 +1,44 @@
+// Holds DDL calls on the leader until the catalog has their outcome.
+#pragma once
+
+#include <list>
+#include <variant>
+
+#include "master/master_context.h"
+#include "rpc/rpc_server.h"
+
+namespace nyala::master {
+
+using DdlRequest =
+    std::variant<proto::CreateTableRequest, proto::AlterTableRequest, proto::DropTableRequest>;
+
+// Every outcome, a refusal included, is committed under the request's ID before it is returned. A
+// delayed attempt of a request that was refused therefore never succeeds later, and a deposed
+// leader refuses nothing. One decision is in flight at a time, so each sees the effect of the
+// previous.
+class DdlService {
+ public:
+  explicit DdlService(MasterContext& context) : context_(context) {}
+
+  void AddCall(DdlRequest request, rpc::ServerCallPtr call);
+  void RunStep();
+
+  // Answers every waiting call with NOT_LEADER.
+  void RedirectCalls();
+
+ private:
+  struct WaitingCall {
+    uint64_t request_id = 0;
+    DdlRequest request;
+    rpc::ServerCallPtr call;
+  };
+
+  void DecideRequest(const WaitingCall& waiting);
+  void RespondWithOutcome(const WaitingCall& waiting, const proto::RequestRecord& record) const;
+
+  MasterContext& context_;
+  std::list<WaitingCall> waiting_calls_;
+  LogIndex decision_index_ = 0;
+};
+
+}  // namespace nyala::master

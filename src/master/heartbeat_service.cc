@@ -1,0 +1,74 @@
+#include "master/heartbeat_service.h"
+
+#include "absl/strings/str_format.h"
+
+namespace nyala::master {
+
+HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
+    : context_(context) {
+  rpc_server.RegisterMethod<proto::HeartbeatRequest>(
+      proto::METHOD_HEARTBEAT,
+      [this](const proto::HeartbeatRequest& request, const rpc::ServerCallPtr& call) {
+        const absl::StatusOr<proto::HeartbeatResponse> response = HandleHeartbeat(request);
+        if (response.ok()) {
+          call->Respond(*response);
+        } else {
+          call->RespondWithError(response.status());
+        }
+      });
+}
+
+absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
+    const proto::HeartbeatRequest& request) {
+  const ServerId server_id(request.server().server_id());
+  const auto& positions = request.boot_history().positions();
+  if (!server_id || request.server().address().empty() || positions.empty() ||
+      positions.rbegin()->boot_id() == 0) {
+    return absl::InvalidArgumentError("heartbeat lacks a server ID, an address or a boot ID");
+  }
+  proto::HeartbeatResponse response;
+  const ClusterId cluster_id = context_.host.GetClusterId();
+  if (!cluster_id) return response;
+  if (request.cluster_id() != 0 && request.cluster_id() != cluster_id.value()) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "tablet server %s belongs to cluster %016x, but master %s belongs to cluster %016x",
+        request.server().address(), request.cluster_id(), context_.options.host.advertised_address,
+        cluster_id.value()));
+  }
+  response.set_cluster_id(cluster_id.value());
+
+  if (!context_.host.WitnessServer(server_id, request.boot_history())) {
+    context_.runtime.metrics.CountEvent("master_rolled_back_heartbeats_total");
+    response.set_is_rolled_back(true);
+    return response;
+  }
+  replication::HybridClock& clock = context_.host.GetHybridClock();
+  clock.ObserveTimestamp(request.timestamp());
+  response.set_timestamp(clock.GetLatestTimestamp());
+
+  if (request.is_full_report()) context_.runtime.metrics.CountEvent("master_full_reports_total");
+  response.set_needs_full_report(!context_.view.ApplyHeartbeat(request));
+  if (context_.view.has_changes()) context_.request_step();
+
+  for (proto::ServerAddress& master : context_.ListMasters()) {
+    *response.add_masters() = std::move(master);
+  }
+  AddDirectoryChanges(request.directory_version(), response);
+  return response;
+}
+
+void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,
+                                           proto::HeartbeatResponse& response) const {
+  proto::DirectoryVersion& version = *response.mutable_directory_version();
+  version.set_master_boot_id(context_.host.GetBootId().value());
+  if (known_version.master_boot_id() == version.master_boot_id()) {
+    version.set_counter(known_version.counter());
+  }
+  const auto& directory = context_.view.directory();
+  for (auto entry = directory.upper_bound(version.counter()); entry != directory.end(); ++entry) {
+    *response.add_changed_servers() = context_.GetTabletServerAddress(entry->second);
+    version.set_counter(entry->first);
+  }
+}
+
+}  // namespace nyala::master

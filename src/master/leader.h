@@ -1,0 +1,51 @@
+// The components that run only while this master leads.
+#pragma once
+
+#include "master/admin_service.h"
+#include "master/catalog_writer.h"
+#include "master/ddl_service.h"
+#include "master/garbage_collector.h"
+#include "master/master_membership.h"
+#include "master/operation_driver.h"
+#include "master/replica_manager.h"
+
+namespace nyala::master {
+
+// Created once the master has applied an entry of its own term, and destroyed when it stops
+// leading. It starts from the catalog and the view, and has nothing to recover.
+struct Leader {
+  Leader(MasterContext& context, Term leader_term)
+      : term(leader_term),
+        catalog_writer(context),
+        ddl_service(context),
+        operation_driver(context),
+        replica_manager(context),
+        garbage_collector(context),
+        master_membership(context),
+        admin_service(context, catalog_writer, replica_manager.repair_planner()) {}
+
+  // Each component does a bounded amount of work, and requests another step if it has more.
+  void RunStep(const ClusterChanges& changes) {
+    catalog_writer.NoteChanges(changes);
+    replica_manager.NoteChanges(changes);
+    garbage_collector.NoteChanges(changes);
+
+    catalog_writer.RunStep();
+    ddl_service.RunStep();
+    operation_driver.RunStep();
+    replica_manager.RunStep();
+    garbage_collector.RunStep();
+    master_membership.RunStep();
+  }
+
+  Term term;
+  CatalogWriter catalog_writer;
+  DdlService ddl_service;
+  OperationDriver operation_driver;
+  ReplicaManager replica_manager;
+  GarbageCollector garbage_collector;
+  MasterMembership master_membership;
+  AdminService admin_service;
+};
+
+}  // namespace nyala::master

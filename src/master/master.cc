@@ -1,0 +1,231 @@
+#include "master/master.h"
+
+#include <optional>
+
+#include "base/check.h"
+#include "master/catalog_state_machine.h"
+#include "master/cluster_initializer.h"
+#include "master/heartbeat_service.h"
+#include "master/leader.h"
+#include "master/metadata_service.h"
+#include "master/status_page.h"
+
+namespace nyala::master {
+namespace {
+
+// The loop serves its sockets for at least this long between two steps.
+constexpr Duration kStepGap = 1ms;
+
+class MasterServer final : public Master, public replication::HostDelegate {
+ public:
+  MasterServer(const Runtime& runtime, MasterOptions options,
+               std::unique_ptr<rpc::RpcServer> rpc_server,
+               std::unique_ptr<rpc::RpcClient> rpc_client, std::unique_ptr<replication::Host> host)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        rpc_server_(std::move(rpc_server)),
+        rpc_client_(std::move(rpc_client)),
+        view_(catalog_, options_),
+        context_{
+            runtime_, options_, *host, *rpc_client_, catalog_, view_, [this] { RequestStep(); }},
+        cluster_initializer_(context_, *rpc_server_),
+        heartbeat_service_(context_, *rpc_server_),
+        metadata_service_(context_, *rpc_server_),
+        tick_timer_(runtime.executor),
+        step_timer_(runtime.executor),
+        host_(std::move(host)) {
+    catalog_.SetObserver(view_);
+    RegisterLeaderMethods();
+  }
+
+  absl::Status StartHost() {
+    NYALA_RETURN_IF_ERROR(host_->Start(*this));
+    host_->AllowActivation();
+    last_tick_time_ = runtime_.clock.GetMonotonicTime();
+    tick_timer_.Start(last_tick_time_, [this] { RunTick(); });
+    return absl::OkStatus();
+  }
+
+  std::string GetAddress() const override { return rpc_server_->GetAddress(); }
+  replication::Host& GetHost() override { return *host_; }
+
+  std::string RenderStatusPage() override {
+    return master::RenderStatusPage(context_, leader_ ? &leader_->replica_manager : nullptr);
+  }
+
+  absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(
+      replication::Replica& replica, replication::Snapshot snapshot) override {
+    leader_.reset();
+    NYALA_RETURN_IF_ERROR(catalog_.RestoreSnapshot(snapshot.state));
+    return std::make_unique<CatalogStateMachine>(context_, catalog_, replica,
+                                                 [this] { UpdateLeader(); });
+  }
+
+  void OnReplicaChanged(TabletId /*tablet_id*/) override { UpdateLeader(); }
+
+ private:
+  // Registers `handler` to be called as handler(leader, request, call) while this master leads.
+  template <typename Request, typename Response, typename Handler>
+  void RegisterLeaderMethod(proto::Method method, Handler handler) {
+    rpc_server_->RegisterMethod<Request>(method,
+                                         [this, handler](Request request, rpc::ServerCallPtr call) {
+                                           UpdateLeader();
+                                           if (leader_) {
+                                             handler(*leader_, std::move(request), std::move(call));
+                                           } else {
+                                             context_.RedirectCall<Response>(*call);
+                                           }
+                                         });
+  }
+
+  void RegisterLeaderMethods() {
+    const auto add_ddl_call = [](Leader& leader, DdlRequest request, rpc::ServerCallPtr call) {
+      leader.ddl_service.AddCall(std::move(request), std::move(call));
+    };
+    RegisterLeaderMethod<proto::CreateTableRequest, proto::CreateTableResponse>(
+        proto::METHOD_CREATE_TABLE, add_ddl_call);
+    RegisterLeaderMethod<proto::AlterTableRequest, proto::AlterTableResponse>(
+        proto::METHOD_ALTER_TABLE, add_ddl_call);
+    RegisterLeaderMethod<proto::DropTableRequest, proto::DropTableResponse>(
+        proto::METHOD_DROP_TABLE, add_ddl_call);
+    RegisterLeaderMethod<proto::GetClusterStatusRequest, proto::GetClusterStatusResponse>(
+        proto::METHOD_GET_CLUSTER_STATUS, [](Leader& leader, const auto&, rpc::ServerCallPtr call) {
+          leader.admin_service.HandleGetClusterStatus(std::move(call));
+        });
+    RegisterLeaderMethod<proto::SetServerModeRequest, proto::SetServerModeResponse>(
+        proto::METHOD_SET_SERVER_MODE,
+        [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
+          leader.admin_service.HandleSetServerMode(request, std::move(call));
+        });
+    RegisterLeaderMethod<proto::ChangeMastersRequest, proto::ChangeMastersResponse>(
+        proto::METHOD_CHANGE_MASTERS,
+        [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
+          leader.master_membership.HandleChangeMasters(request, std::move(call));
+        });
+  }
+
+  void UpdateLeader() {
+    const replication::Replica* replica = context_.FindCatalogReplica();
+    const Term term = replica != nullptr && replica->IsReadyLeader() ? replica->GetTerm() : Term();
+    if (leader_ && leader_->term != term) {
+      runtime_.logger.LogInfo("stopped leading the masters");
+      leader_->ddl_service.RedirectCalls();
+      leader_.reset();
+    }
+    if (!leader_ && term) {
+      runtime_.logger.LogInfo("leading the masters in term %d, with %d tablets", term.value(),
+                              catalog_.tablets().size());
+      if (!catalog_.changing_table_ids().empty()) {
+        runtime_.metrics.CountEvent("master_resumed_operations_total");
+      }
+      leader_.emplace(context_, term);
+      RequestStep();
+    }
+  }
+
+  void RequestStep() {
+    if (!leader_ || step_timer_.is_pending()) return;
+    if (is_in_step_) {
+      needs_step_ = true;
+      return;
+    }
+    step_timer_.Start(next_step_time_, [this] { RunStep(); });
+  }
+
+  void RunStep() {
+    UpdateLeader();
+    step_timer_.Cancel();
+    const ClusterChanges changes = view_.TakeChanges();
+    if (!leader_) return;
+    if (changes.has_server_changed) LogServerStates();
+    is_in_step_ = true;
+    leader_->RunStep(changes);
+    is_in_step_ = false;
+    next_step_time_ = runtime_.clock.GetMonotonicTime() + kStepGap;
+    if (std::exchange(needs_step_, false)) RequestStep();
+  }
+
+  void RunTick() {
+    const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+    view_.AdvanceTime(now - std::exchange(last_tick_time_, now));
+    cluster_initializer_.SearchForCluster();
+    RunStep();
+    UpdateGauges();
+    tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
+  }
+
+  void LogServerStates() {
+    for (const auto& [server_id, server] : view_.servers()) {
+      ServerState& logged_state = logged_states_[server_id];
+      if (server.state == std::exchange(logged_state, server.state)) continue;
+      runtime_.logger.LogInfo("tablet server %s (%s) is %s, and is a member of %d tablets",
+                              server.address, FormatServerId(server_id),
+                              DescribeServerState(server.state),
+                              catalog_.load().GetServerLoad(server_id).member_count);
+    }
+    std::erase_if(logged_states_,
+                  [&](const auto& entry) { return view_.FindServer(entry.first) == nullptr; });
+  }
+
+  // Only the leader reports the health of tablets, so that a sum over the masters is right.
+  void UpdateGauges() {
+    const auto set_gauge = [&](std::string_view name, size_t value) {
+      runtime_.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+    };
+    const RepairPlanner* planner = leader_ ? &leader_->replica_manager.repair_planner() : nullptr;
+    set_gauge("master_is_leader", leader_ ? 1 : 0);
+    set_gauge("master_tablets", catalog_.tablets().size());
+    set_gauge("master_running_operations", catalog_.changing_table_ids().size());
+    set_gauge("master_live_tservers", std::ranges::count_if(view_.servers(), [](const auto& entry) {
+                return entry.second.IsLive();
+              }));
+    set_gauge("master_under_replicated_tablets", leader_ ? planner->under_replicated_count() : 0);
+    set_gauge("master_unavailable_tablets", leader_ ? planner->CountUnavailableTablets() : 0);
+    set_gauge("master_changing_tablets", leader_ ? planner->CountChangingTablets() : 0);
+    set_gauge("master_blocked_tablets",
+              leader_ ? planner->CountTablets(TabletCondition::kNoTarget) : 0);
+  }
+
+  Runtime runtime_;
+  MasterOptions options_;
+  std::unique_ptr<rpc::RpcServer> rpc_server_;
+  std::unique_ptr<rpc::RpcClient> rpc_client_;
+  Catalog catalog_;
+  ClusterView view_;
+  MasterContext context_;
+  ClusterInitializer cluster_initializer_;
+  HeartbeatService heartbeat_service_;
+  MetadataService metadata_service_;
+  std::optional<Leader> leader_;
+  std::map<ServerId, ServerState> logged_states_;
+
+  Timer tick_timer_;
+  Timer step_timer_;
+  MonotonicTime last_tick_time_;
+  MonotonicTime next_step_time_;
+  bool is_in_step_ = false;
+  bool needs_step_ = false;
+
+  std::unique_ptr<replication::Host> host_;  // Last, so that it is destroyed first.
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Master>> Master::Start(const Runtime& runtime,
+                                                      MasterOptions options) {
+  NYALA_ASSIGN_OR_RETURN(std::unique_ptr<rpc::RpcServer> rpc_server,
+                         rpc::RpcServer::Listen(runtime, options.listen_address));
+  options.host.is_master = true;
+  if (options.host.advertised_address.empty()) {
+    options.host.advertised_address = rpc_server->GetAddress();
+  }
+  std::unique_ptr<rpc::RpcClient> rpc_client = rpc::RpcClient::Create(runtime);
+  NYALA_ASSIGN_OR_RETURN(std::unique_ptr<replication::Host> host,
+                         replication::Host::Open(runtime, options.host, *rpc_server, *rpc_client));
+  auto master = std::make_unique<MasterServer>(runtime, std::move(options), std::move(rpc_server),
+                                               std::move(rpc_client), std::move(host));
+  NYALA_RETURN_IF_ERROR(master->StartHost());
+  return master;
+}
+
+}  // namespace nyala::master

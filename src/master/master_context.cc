@@ -1,0 +1,47 @@
+#include "master/master_context.h"
+
+namespace nyala::master {
+
+proto::TabletError MasterContext::MakeNotLeaderError() const {
+  if (const replication::Replica* replica = FindCatalogReplica()) {
+    return replica->MakeNotLeaderError();
+  }
+  proto::TabletError error;
+  error.set_code(proto::TabletError::NOT_LEADER);
+  error.set_message(host.GetClusterId()
+                        ? "this master has not received the catalog yet"
+                        : "this master belongs to no cluster; run 'nyala cluster init' once");
+  return error;
+}
+
+std::vector<proto::ServerAddress> MasterContext::ListMasters() const {
+  std::vector<proto::ServerAddress> masters;
+  const replication::Replica* replica = FindCatalogReplica();
+  if (replica == nullptr) return masters;
+  const proto::ReplicaStatus status = replica->GetStatus();
+  for (const proto::Member& member : status.committed_configuration().members()) {
+    const ServerId server_id(member.server_id());
+    proto::ServerAddress& master = masters.emplace_back();
+    master.set_server_id(server_id.value());
+    master.set_address(host.GetServerAddress(server_id));
+  }
+  return masters;
+}
+
+proto::ServerAddress MasterContext::GetTabletServerAddress(ServerId server_id) const {
+  proto::ServerAddress address;
+  address.set_server_id(server_id.value());
+  if (const ServerView* server = view.FindServer(server_id)) address.set_address(server->address);
+  return address;
+}
+
+LogIndex MasterContext::ProposeCommand(proto::CatalogCommand command) const {
+  replication::Replica* replica = FindCatalogReplica();
+  if (replica == nullptr) return 0;
+  command.set_format_version(kCatalogFormatVersion);
+  const absl::StatusOr<replication::Proposal> proposal =
+      replica->Propose(SharedBuffer(command.SerializeAsString()));
+  return proposal.ok() ? proposal->index : 0;
+}
+
+}  // namespace nyala::master

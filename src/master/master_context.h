@@ -1,0 +1,86 @@
+// What the components of one master share.
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "master/catalog.h"
+#include "master/cluster_view.h"
+#include "master/master_options.h"
+#include "replication/host.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+
+namespace nyala::master {
+
+struct MasterContext {
+  // Null until the cluster is initialized or the catalog has been copied to this master.
+  replication::Replica* FindCatalogReplica() const { return host.FindReplica(kCatalogTabletId); }
+
+  proto::TabletError MakeNotLeaderError() const;
+
+  // The members of the catalog's committed configuration.
+  std::vector<proto::ServerAddress> ListMasters() const;
+
+  proto::ServerAddress GetTabletServerAddress(ServerId server_id) const;
+
+  // Returns the command's index, or 0 if leadership is lost. A caller needs no callback: it
+  // compares the index with `applied_index` in its next step, and reads the outcome from `catalog`.
+  LogIndex ProposeCommand(proto::CatalogCommand command) const;
+
+  // `on_reply` is as in RpcClient::Call().
+  template <typename Response, typename OnReply>
+  void CallTabletServer(ServerId server_id, proto::Method method,
+                        const google::protobuf::MessageLite& request, OnReply on_reply) const {
+    const rpc::CallOptions call_options{GetTabletServerAddress(server_id).address(),
+                                        host.GetClusterId(), server_id, options.rpc_timeout};
+    rpc_client.Call<Response>(call_options, method, request, {}, std::move(on_reply));
+  }
+
+  // Asks whichever server listens at `address` for its status. `on_done` takes an
+  // absl::StatusOr<rpc::Reply<proto::GetServerStatusResponse>>.
+  template <typename OnDone>
+  void IdentifyServer(const std::string& address, OnDone on_done) const {
+    proto::GetServerStatusRequest request;
+    request.set_include_replicas(true);
+    rpc_client.Call<proto::GetServerStatusResponse>(
+        {.address = address, .timeout = options.rpc_timeout}, proto::METHOD_GET_SERVER_STATUS,
+        request, {}, std::move(on_done));
+  }
+
+  // Answers `call` with NOT_LEADER.
+  template <typename Response>
+  void RedirectCall(rpc::ServerCall& call) const {
+    Response response;
+    *response.mutable_error() = MakeNotLeaderError();
+    call.Respond(response);
+  }
+
+  const Runtime& runtime;
+  const MasterOptions& options;
+  replication::Host& host;
+  rpc::RpcClient& rpc_client;
+  const Catalog& catalog;
+  ClusterView& view;
+  Task request_step;           // Makes the leader's components run soon.
+  LogIndex applied_index = 0;  // Of the last command that this process applied.
+};
+
+// Lets a component that is destroyed with the loss of leadership pass `this` to callbacks.
+class CallbackGuard {
+ public:
+  // Returns a callback that does nothing once this guard has been destroyed.
+  template <typename Callback>
+  auto Wrap(Callback callback) const {
+    return [token = std::weak_ptr(token_),
+            callback = std::move(callback)](const auto& result) mutable {
+      if (!token.expired()) callback(result);
+    };
+  }
+
+ private:
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,34 @@
+// Changes the members of the master group, on the leader.
+#pragma once
+
+#include "master/master_context.h"
+#include "rpc/rpc_server.h"
+
+namespace nyala::master {
+
+class MasterMembership {
+ public:
+  explicit MasterMembership(MasterContext& context) : context_(context) {}
+
+  // Replaces a member at whose address a master with a new ID has joined the cluster.
+  void RunStep();
+
+  void HandleChangeMasters(const proto::ChangeMastersRequest& request, rpc::ServerCallPtr call);
+
+ private:
+  // Each returns whether the change is complete.
+  absl::StatusOr<bool> AddMaster(const std::string& address,
+                                 const proto::GetServerStatusResponse& identity);
+  absl::StatusOr<bool> RemoveMaster(const std::string& address);
+
+  // Starts a change unless one is pending. Either ID may be zero.
+  absl::Status ReplaceMember(ServerId old_id, ServerId new_id, const std::string& new_address);
+  Configuration GetConfiguration() const;
+
+  MasterContext& context_;
+  Duration next_poll_time_{};
+  absl::btree_set<ServerId> polled_ids_;
+  CallbackGuard guard_;
+};
+
+}  // namespace nyala::master

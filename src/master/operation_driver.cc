@@ -1,0 +1,47 @@
+#include "master/operation_driver.h"
+
+#include "master/tablet_alterer.h"
+#include "master/tablet_creator.h"
+
+namespace nyala::master {
+
+void OperationDriver::RunStep() {
+  const Catalog& catalog = context_.catalog;
+  std::erase_if(stages_, [&](const auto& entry) {
+    const auto& [table_id, running] = entry;
+    if (!catalog.changing_table_ids().contains(table_id)) return true;
+    const proto::TableOperation& operation = *catalog.GetTable(table_id).operation;
+    return operation.request_id() != running.request_id || operation.stage() != running.stage ||
+           (!running.task && running.advance_index <= context_.applied_index);
+  });
+
+  for (const TableId table_id : catalog.changing_table_ids()) {
+    const Table& table = catalog.GetTable(table_id);
+    const auto [entry, is_new] = stages_.try_emplace(table_id);
+    RunningStage& running = entry->second;
+    if (is_new) {
+      running = {table.operation->request_id(), table.operation->stage(), CreateTask(table)};
+    }
+    if (!running.task || !running.task->RunStep(table)) continue;
+    proto::CatalogCommand command;
+    command.mutable_advance_operation()->set_table_id(table_id.value());
+    command.mutable_advance_operation()->set_stage(running.stage);
+    running.advance_index = context_.ProposeCommand(std::move(command));
+    running.task.reset();
+  }
+}
+
+std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
+  if (table.operation->stage() == proto::TableOperation::CREATING) {
+    return std::make_unique<TabletCreator>(context_, table);
+  }
+  proto::AlterTabletsRequest change;
+  if (table.operation->stage() == proto::TableOperation::SEALING) {
+    change.set_seal(true);
+    return std::make_unique<TabletAlterer>(context_, table.ListDroppedTablets(), std::move(change));
+  }
+  change.set_schema(table.info.schema());
+  return std::make_unique<TabletAlterer>(context_, table.ListKeptTablets(), std::move(change));
+}
+
+}  // namespace nyala::master

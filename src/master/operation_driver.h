@@ -1,0 +1,40 @@
+// Rolls the catalog's unfinished DDL operations forward, on the leader.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "master/master_context.h"
+
+namespace nyala::master {
+
+// The work of one stage of one operation. It is idempotent, and starts from the catalog alone.
+class StageTask {
+ public:
+  virtual ~StageTask() = default;
+
+  // Does a bounded amount of work, and returns whether the stage is complete.
+  virtual bool RunStep(const Table& table) = 0;
+};
+
+class OperationDriver {
+ public:
+  explicit OperationDriver(MasterContext& context) : context_(context) {}
+
+  void RunStep();
+
+ private:
+  struct RunningStage {
+    uint64_t request_id = 0;
+    proto::TableOperation::Stage stage = proto::TableOperation::CREATING;
+    std::unique_ptr<StageTask> task;  // Null once the stage's end has been proposed.
+    LogIndex advance_index = 0;
+  };
+
+  std::unique_ptr<StageTask> CreateTask(const Table& table);
+
+  MasterContext& context_;
+  std::map<TableId, RunningStage> stages_;
+};
+
+}  // namespace nyala::master

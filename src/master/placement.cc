@@ -1,0 +1,315 @@
+#include "master/placement.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace nyala::master {
+namespace {
+
+// The imbalance that a new table may have before a server takes a peer beyond the bound. It is
+// below the imbalance that rebalancing tolerates, so that a new table causes no move.
+constexpr int32_t kCreationSlackPercent = 3;
+constexpr int32_t kBalanceTolerancePercent = 8;
+constexpr int32_t kMinTableSlack = 2;
+
+// A repair accepts a target with this many more queued copies in order to avoid one excess peer.
+constexpr uint64_t kCopiesPerExcessPeer = 32;
+
+// Packs three counts below 2^21 so that they compare lexicographically.
+uint64_t PackCounts(uint64_t first, uint64_t second, uint64_t third) {
+  return (first << 42) + (second << 21) + third;
+}
+
+int32_t GetTolerance(int32_t mean_count, int32_t minimum) {
+  return std::max(minimum, mean_count * kBalanceTolerancePercent / 100);
+}
+
+}  // namespace
+
+size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options) {
+  constexpr size_t kMaxServerVisitCount = 1'250'000;
+  return std::min<size_t>(options.batch_tablet_count,
+                          kMaxServerVisitCount / (view.servers().size() + 1) + 1);
+}
+
+Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
+               const MasterOptions& options, Random& random)
+    : catalog_(catalog), options_(options), random_(random) {
+  absl::flat_hash_map<std::string_view, uint32_t> location_indexes;
+  nodes_.reserve(view.servers().size());
+  for (const auto& [server_id, server] : view.servers()) {
+    const auto node_index = static_cast<uint32_t>(nodes_.size());
+    node_indexes_[server_id] = node_index;
+    const ServerLoad& load = catalog.load().GetServerLoad(server_id);
+    // A server without a location is its own failure domain.
+    const uint32_t location_index =
+        server.location.empty()
+            ? node_index
+            : location_indexes.try_emplace(server.location, node_index).first->second;
+    nodes_.push_back({&server, server.AcceptsReplicas(), location_index, load.counts,
+                      load.incoming_count, load.outgoing_count});
+    if (server.AcceptsReplicas()) ++accepting_node_count_;
+  }
+  kept_counts_by_location_.resize(nodes_.size());
+  for (Node& node : nodes_) {
+    const ServerLoad& load = catalog.load().GetServerLoad(node.server->id);
+    for (const auto& [peer_id, tablet_count] : load.shared_tablet_counts) {
+      const auto peer = node_indexes_.find(peer_id);
+      if (peer != node_indexes_.end() && nodes_[peer->second].server->IsLive()) {
+        node.live_peers.push_back(peer->second);
+      }
+    }
+  }
+  for (const auto& [tablet_id, replacement] : pending) CountReplacement(replacement);
+  for (const Node& node : nodes_) all_tables_.counts.push_back(node.counts);
+  SummarizeCounts(all_tables_);
+}
+
+ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count) {
+  if (accepting_node_count_ < GetMajority(replication_factor)) return {};
+  TableCounts& table = GetTableCounts(table_id);
+  const uint64_t slack =
+      std::max<uint64_t>(kMinTableSlack, tablet_count * replication_factor * kCreationSlackPercent /
+                                             100 / accepting_node_count_);
+  const auto get_leader_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
+    const Node& node = nodes_[candidate.node_index];
+    if (!node.accepts_replicas) return std::nullopt;
+    const ReplicaCounts& counts = table.counts[candidate.node_index];
+    return Cost(PackCounts(0, counts.first_member_count, counts.replica_count),
+                PackCounts(0, node.counts.first_member_count, node.counts.replica_count));
+  };
+  const auto get_follower_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
+    const Node& node = nodes_[candidate.node_index];
+    if (!node.accepts_replicas && (node.server->mode == proto::SERVER_MODE_DRAINING ||
+                                   node.server->state == ServerState::kReplaced)) {
+      return std::nullopt;
+    }
+    // On a tie, a server that has yet to get its share of the leaders keeps the room for them.
+    const ReplicaCounts& counts = table.counts[candidate.node_index];
+    return Cost(
+        PackCounts(node.accepts_replicas ? 0 : 1, candidate.location_conflict_count,
+                   counts.replica_count + candidate.excess_peer_count * slack),
+        PackCounts(candidate.excess_peer_count, counts.replica_count - counts.first_member_count,
+                   node.counts.replica_count));
+  };
+
+  NodeIndexes members = {FindCheapestNode({}, {}, get_leader_cost)->node_index};
+  while (members.size() < replication_factor) {
+    const std::optional<Candidate> follower = FindCheapestNode({}, members, get_follower_cost);
+    if (!follower) return {};
+    members.push_back(follower->node_index);
+  }
+  // The second member takes over from a lost leader.
+  if (members.size() > 2) {
+    std::swap(members[1], members[1 + random_.GenerateBelow(members.size() - 1)]);
+  }
+
+  ++table.counts[members[0]].first_member_count;
+  ++nodes_[members[0]].counts.first_member_count;
+  ServerIds server_ids;
+  NodeIndexes added;
+  for (const uint32_t node_index : members) {
+    AddReplica(table, added, node_index);
+    added.push_back(node_index);
+    server_ids.push_back(nodes_[node_index].server->id);
+  }
+  return server_ids;
+}
+
+ServerId Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id,
+                                         ServerId avoided_id) {
+  const Tablet& tablet = *catalog_.tablets().Find(tablet_id);
+  const TableCounts& table = GetTableCounts(tablet.table_id);
+  const auto get_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
+    const Node& node = nodes_[candidate.node_index];
+    if (!node.accepts_replicas || node.server->id == old_server_id) return std::nullopt;
+    return Cost(
+        PackCounts(node.server->id == avoided_id ? 1 : 0, candidate.location_conflict_count,
+                   node.incoming_count + candidate.excess_peer_count * kCopiesPerExcessPeer),
+        PackCounts(0, table.counts[candidate.node_index].replica_count, node.counts.replica_count));
+  };
+  const std::optional<Candidate> target =
+      FindCheapestNode(tablet_id, ListNodes(tablet.configuration, old_server_id), get_cost);
+  return target ? nodes_[target->node_index].server->id : ServerId();
+}
+
+std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
+  const Tablet& tablet = *catalog_.tablets().Find(tablet_id);
+  const TableCounts& table = GetTableCounts(tablet.table_id);
+  const int32_t table_tolerance = GetTolerance(table.mean_replica_count, kMinTableSlack);
+  const int32_t total_tolerance = GetTolerance(all_tables_.mean_replica_count, 1);
+  const auto move_limit = static_cast<int32_t>(options_.max_moves_per_server);
+
+  const NodeIndexes members = ListNodes(tablet.configuration, {});
+  std::optional<BalancingMove> best_move;
+  std::pair<bool, int32_t> best_rank;
+  for (const uint32_t source_index : members) {
+    const Node& source = nodes_[source_index];
+    const auto is_improvement = [&](int32_t target_table_count, int32_t target_total_count) {
+      const int32_t table_difference =
+          table.counts[source_index].replica_count - target_table_count;
+      return table_difference > table_tolerance ||
+             (table_difference > 0 &&
+              source.counts.replica_count - target_total_count > total_tolerance);
+    };
+    const uint64_t source_conflict_count = std::ranges::count_if(members, [&](uint32_t index) {
+      return index != source_index && nodes_[index].location_index == source.location_index;
+    });
+    if (source.outgoing_count >= move_limit ||
+        (source_conflict_count == 0 &&
+         !is_improvement(table.min_replica_count, all_tables_.min_replica_count))) {
+      continue;
+    }
+
+    const auto get_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
+      const Node& node = nodes_[candidate.node_index];
+      const int32_t table_count = table.counts[candidate.node_index].replica_count;
+      if (!node.accepts_replicas || candidate.node_index == source_index ||
+          node.incoming_count >= move_limit ||
+          candidate.location_conflict_count > source_conflict_count ||
+          (candidate.location_conflict_count == source_conflict_count &&
+           !is_improvement(table_count, node.counts.replica_count))) {
+        return std::nullopt;
+      }
+      return Cost(
+          PackCounts(candidate.location_conflict_count, candidate.excess_peer_count, table_count),
+          node.counts.replica_count);
+    };
+    const std::optional<Candidate> target =
+        FindCheapestNode(tablet_id, ListNodes(tablet.configuration, source.server->id), get_cost);
+    if (!target) continue;
+    const bool exceeds_peer_bound = target->excess_peer_count != 0;
+    const std::pair rank(exceeds_peer_bound, -table.counts[source_index].replica_count);
+    if (!best_move || rank < best_rank) {
+      best_move = {source.server->id, nodes_[target->node_index].server->id, exceeds_peer_bound};
+      best_rank = rank;
+    }
+  }
+  return best_move;
+}
+
+void Placer::CountReplacement(const Replacement& replacement) {
+  const Tablet* tablet = catalog_.tablets().Find(replacement.tablet_id);
+  const auto target = node_indexes_.find(replacement.new_server_id);
+  if (tablet == nullptr || target == node_indexes_.end() ||
+      tablet->configuration.index != replacement.expected_configuration_index) {
+    return;
+  }
+  TableCounts& table = GetTableCounts(tablet->table_id);
+  AddReplica(table, ListNodes(tablet->configuration, replacement.old_server_id), target->second);
+  ++nodes_[target->second].incoming_count;
+  if (const auto source = node_indexes_.find(replacement.old_server_id);
+      source != node_indexes_.end()) {
+    --table.counts[source->second].replica_count;
+    --nodes_[source->second].counts.replica_count;
+    ++nodes_[source->second].outgoing_count;
+  }
+}
+
+template <typename GetCost>
+std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
+                                                          const NodeIndexes& kept,
+                                                          GetCost get_cost) {
+  size_t saturated_kept_count = 0;
+  for (const uint32_t kept_index : kept) {
+    Node& node = nodes_[kept_index];
+    node.is_kept = true;
+    ++kept_counts_by_location_[node.location_index];
+    const bool is_saturated = IsSaturated(node);
+    if (is_saturated) ++saturated_kept_count;
+    for (const uint32_t peer_index : node.live_peers) {
+      ++nodes_[peer_index].kept_peer_count;
+      if (is_saturated) ++nodes_[peer_index].saturated_kept_peer_count;
+    }
+  }
+
+  std::optional<Candidate> best;
+  Cost best_cost(std::numeric_limits<uint64_t>::max(), 0);
+  const auto node_count = static_cast<uint32_t>(nodes_.size());
+  auto node_index = static_cast<uint32_t>(random_.GenerateBelow(node_count));  // Breaks ties.
+  for (uint32_t step = 0; step < node_count; ++step) {
+    if (++node_index == node_count) node_index = 0;
+    const Node& node = nodes_[node_index];
+    if (node.is_kept) continue;
+    const Candidate candidate{node_index, kept_counts_by_location_[node.location_index],
+                              IsSaturated(node)
+                                  ? kept.size() - node.kept_peer_count
+                                  : saturated_kept_count - node.saturated_kept_peer_count};
+    const std::optional<Cost> cost = get_cost(candidate);
+    if (cost && *cost < best_cost && !(tablet_id && node.server->inventory.contains(tablet_id))) {
+      best = candidate;
+      best_cost = *cost;
+    }
+  }
+
+  for (const uint32_t kept_index : kept) {
+    Node& node = nodes_[kept_index];
+    node.is_kept = false;
+    kept_counts_by_location_[node.location_index] = 0;
+    for (const uint32_t peer_index : node.live_peers) {
+      nodes_[peer_index].kept_peer_count = nodes_[peer_index].saturated_kept_peer_count = 0;
+    }
+  }
+  return best;
+}
+
+Placer::TableCounts& Placer::GetTableCounts(TableId table_id) {
+  const auto [entry, is_new] = tables_.try_emplace(table_id);
+  TableCounts& table = entry->second;
+  if (is_new) {
+    table.counts.resize(nodes_.size());
+    for (const auto& [server_id, counts] : catalog_.load().GetTableLoad(table_id)) {
+      const auto node = node_indexes_.find(server_id);
+      if (node != node_indexes_.end()) table.counts[node->second] = counts;
+    }
+    SummarizeCounts(table);
+  }
+  return table;
+}
+
+void Placer::SummarizeCounts(TableCounts& table) const {
+  if (accepting_node_count_ == 0) return;
+  size_t sum = 0;
+  table.min_replica_count = std::numeric_limits<int32_t>::max();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (!nodes_[index].accepts_replicas) continue;
+    sum += table.counts[index].replica_count;
+    table.min_replica_count = std::min(table.min_replica_count, table.counts[index].replica_count);
+  }
+  table.mean_replica_count = static_cast<int32_t>(sum / accepting_node_count_);
+}
+
+Placer::NodeIndexes Placer::ListNodes(const Configuration& configuration,
+                                      ServerId excluded_id) const {
+  NodeIndexes indexes;
+  for (const Member& member : configuration.members) {
+    const auto node = node_indexes_.find(member.server_id);
+    if (member.server_id != excluded_id && node != node_indexes_.end()) {
+      indexes.push_back(node->second);
+    }
+  }
+  return indexes;
+}
+
+bool Placer::IsSaturated(const Node& node) const {
+  return options_.max_peer_count != 0 && node.live_peers.size() >= options_.max_peer_count;
+}
+
+void Placer::AddReplica(TableCounts& table, const NodeIndexes& kept, uint32_t node_index) {
+  ++table.counts[node_index].replica_count;
+  ++nodes_[node_index].counts.replica_count;
+  if (options_.max_peer_count == 0) return;
+  const auto add_peer = [&](uint32_t index, uint32_t peer_index) {
+    std::vector<uint32_t>& peers = nodes_[index].live_peers;
+    if (nodes_[peer_index].server->IsLive() &&
+        std::ranges::find(peers, peer_index) == peers.end()) {
+      peers.push_back(peer_index);
+    }
+  };
+  for (const uint32_t kept_index : kept) {
+    add_peer(kept_index, node_index);
+    add_peer(node_index, kept_index);
+  }
+}
+
+}  // namespace nyala::master

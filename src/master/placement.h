@@ -1,0 +1,108 @@
+// Chooses the servers of new replicas; see journal/placement.md.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/node_hash_map.h"
+#include "master/cluster_view.h"
+#include "master/pending_replacements.h"
+#include "runtime/runtime.h"
+
+namespace nyala::master {
+
+// The number of tablets to place in one step, so that the step stays short with many servers.
+size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options);
+
+// A move that improves the balance.
+struct BalancingMove {
+  ServerId source_id;
+  ServerId target_id;
+  bool exceeds_peer_bound = false;
+};
+
+// A working copy of the servers' load, for one batch of decisions. In order of precedence, a choice
+// keeps a tablet's replicas in different locations, keeps each server's number of peers near the
+// bound, and evens out the replicas of the table and then of all tables. Each takes O(servers).
+class Placer {
+ public:
+  Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
+         const MasterOptions& options, Random& random);
+
+  // Returns a new tablet's members in election order, and counts them. Includes silent servers only
+  // if too few are live, and returns nothing if a majority could not be live. `tablet_count` is the
+  // final size of the table.
+  ServerIds PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count);
+
+  // Returns the server that should replace `old_server_id` (which may be zero), or zero. It spreads
+  // concurrent copies over many targets, and returns `avoided_id` only if there is no other choice.
+  ServerId ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id, ServerId avoided_id);
+
+  // Every move that this returns lowers (location conflicts, sum of squared per-table counts, sum
+  // of squared totals) lexicographically, so a sequence of moves ends.
+  std::optional<BalancingMove> FindBalancingMove(TabletId tablet_id);
+
+  void CountReplacement(const Replacement& replacement);
+
+  int32_t GetIncomingCount(ServerId server_id) const {
+    return nodes_[node_indexes_.at(server_id)].incoming_count;
+  }
+
+ private:
+  using NodeIndexes = absl::InlinedVector<uint32_t, kMaxReplicationFactor + 1>;
+  using Cost = std::pair<uint64_t, uint64_t>;
+
+  struct Node {
+    const ServerView* server = nullptr;
+    bool accepts_replicas = false;
+    uint32_t location_index = 0;
+    ReplicaCounts counts;
+    int32_t incoming_count = 0;
+    int32_t outgoing_count = 0;
+    // Scratch space of FindCheapestNode().
+    bool is_kept = false;
+    uint8_t kept_peer_count = 0;
+    uint8_t saturated_kept_peer_count = 0;
+    std::vector<uint32_t> live_peers;
+  };
+
+  struct TableCounts {
+    std::vector<ReplicaCounts> counts;  // By node index.
+    // Among the nodes that accept replicas, when the counts were loaded.
+    int32_t min_replica_count = 0;
+    int32_t mean_replica_count = 0;
+  };
+
+  // What a node would cost as the next member of a tablet.
+  struct Candidate {
+    uint32_t node_index = 0;
+    uint64_t location_conflict_count = 0;
+    uint64_t excess_peer_count = 0;  // New peers of servers that are already at the bound.
+  };
+
+  // `get_cost` maps a Candidate to a std::optional<Cost>. A node that still holds an old replica of
+  // `tablet_id` is skipped.
+  template <typename GetCost>
+  std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
+                                            GetCost get_cost);
+
+  TableCounts& GetTableCounts(TableId table_id);
+  void SummarizeCounts(TableCounts& table) const;
+  NodeIndexes ListNodes(const Configuration& configuration, ServerId excluded_id) const;
+  bool IsSaturated(const Node& node) const;
+  void AddReplica(TableCounts& table, const NodeIndexes& kept, uint32_t node_index);
+
+  const Catalog& catalog_;
+  const MasterOptions& options_;
+  Random& random_;
+  std::vector<Node> nodes_;
+  absl::flat_hash_map<ServerId, uint32_t> node_indexes_;
+  std::vector<uint8_t> kept_counts_by_location_;
+  size_t accepting_node_count_ = 0;
+  TableCounts all_tables_;
+  absl::node_hash_map<TableId, TableCounts> tables_;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,34 @@
+// The SEALING and ALTERING stages: commits one change in the log of each of a set of tablets.
+#pragma once
+
+#include <vector>
+
+#include "master/operation_driver.h"
+#include "proto/tserver.pb.h"
+
+namespace nyala::master {
+
+// Retries until each tablet's leader has confirmed the change. The master's hybrid clock passes the
+// timestamps of the confirmations, so the end of the stage is stamped above all of them.
+class TabletAlterer final : public StageTask {
+ public:
+  // `change` has no tablet IDs.
+  TabletAlterer(MasterContext& context, std::vector<TabletId> tablet_ids,
+                proto::AlterTabletsRequest change)
+      : context_(context), change_(std::move(change)), ready_ids_(std::move(tablet_ids)) {}
+
+  bool RunStep(const Table& table) override;
+
+ private:
+  void SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids);
+
+  MasterContext& context_;
+  proto::AlterTabletsRequest change_;
+  std::vector<TabletId> ready_ids_;
+  std::vector<TabletId> deferred_ids_;  // Failed, or without a known leader.
+  Duration next_retry_time_{};
+  size_t open_call_count_ = 0;
+  CallbackGuard guard_;
+};
+
+}  // namespace nyala::master

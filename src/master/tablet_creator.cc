@@ -1,0 +1,180 @@
+#include "master/tablet_creator.h"
+
+#include <algorithm>
+
+#include "master/locations.h"
+#include "master/placement.h"
+#include "proto/tserver.pb.h"
+
+namespace nyala::master {
+namespace {
+
+// Bounds the tablets that are placed but have no leader yet, in units of the batch size.
+constexpr size_t kWindowBatchCount = 8;
+
+TabletId GetSlotTablet(const Table& table, uint32_t slot) {
+  return TabletId(table.operation->tablet_ids(static_cast<int>(slot)));
+}
+
+}  // namespace
+
+TabletCreator::TabletCreator(MasterContext& context, const Table& table)
+    : context_(context),
+      table_id_(table.operation->target().table_id()),
+      request_id_(table.operation->request_id()) {
+  for (Slot slot = 0; std::cmp_less(slot, table.operation->tablet_ids_size()); ++slot) {
+    const TabletId tablet_id = GetSlotTablet(table, slot);
+    if (!tablet_id) {
+      unplaced_slots_.push_back(slot);
+    } else if (table.IsCreatingTablet(tablet_id) && !context.view.FindLiveLeader(tablet_id)) {
+      if (batches_.empty() || batches_.back().slots.size() >= context.options.batch_tablet_count) {
+        batches_.emplace_back();
+      }
+      batches_.back().slots.push_back(slot);
+    }
+  }
+}
+
+bool TabletCreator::RunStep(const Table& table) {
+  if (!proposed_slots_.empty() && proposal_index_ <= context_.applied_index) {
+    batches_.push_back({std::exchange(proposed_slots_, {})});
+  }
+  batches_.remove_if([&](Batch& batch) { return AdvanceBatch(table, batch); });
+  if (proposed_slots_.empty() && !unplaced_slots_.empty()) PlaceNextBatch(table);
+  return unplaced_slots_.empty() && proposed_slots_.empty() && batches_.empty();
+}
+
+void TabletCreator::PlaceNextBatch(const Table& table) {
+  size_t waiting_count = 0;
+  for (const Batch& batch : batches_) waiting_count += batch.slots.size();
+  if (waiting_count >= kWindowBatchCount * context_.options.batch_tablet_count ||
+      context_.view.HasUnknownServer()) {
+    return;
+  }
+
+  Placer placer(context_.catalog, context_.view, {}, context_.options, context_.runtime.random);
+  proto::CatalogCommand command;
+  proto::CatalogCommand::PlaceTablets& placements = *command.mutable_place_tablets();
+  placements.set_table_id(table_id_.value());
+  const size_t count =
+      std::min(unplaced_slots_.size(), GetPlacementBatchSize(context_.view, context_.options));
+  for (size_t index = 0; index < count; ++index) {
+    const ServerIds members = placer.PlaceTablet(table_id_, table.GetReplicationFactor(),
+                                                 table.operation->tablet_ids_size());
+    if (members.empty()) return;
+    placements.add_slots(unplaced_slots_[index]);
+    for (const ServerId server_id : members) placements.add_server_ids(server_id.value());
+  }
+  proposal_index_ = context_.ProposeCommand(std::move(command));
+  if (proposal_index_ == 0) return;
+  const auto end = unplaced_slots_.begin() + static_cast<ptrdiff_t>(count);
+  proposed_slots_.assign(unplaced_slots_.begin(), end);
+  unplaced_slots_.erase(unplaced_slots_.begin(), end);
+}
+
+bool TabletCreator::AdvanceBatch(const Table& table, Batch& batch) {
+  if (batch.open_call_count != 0) return false;
+  const auto has_leader = [&](Slot slot) {
+    return static_cast<bool>(context_.view.FindLiveLeader(GetSlotTablet(table, slot)));
+  };
+  while (!batch.slots.empty() && has_leader(batch.slots.back())) batch.slots.pop_back();
+  if (batch.slots.empty() || context_.view.running_time() < batch.next_send_time) {
+    return batch.slots.empty();
+  }
+
+  std::erase_if(batch.slots, [&](Slot slot) {
+    if (has_leader(slot)) return true;
+    if (!batch.was_sent || HasLiveMajority(GetSlotTablet(table, slot))) return false;
+    context_.runtime.metrics.CountEvent("master_abandoned_tablets_total");
+    unplaced_slots_.push_back(slot);
+    return true;
+  });
+  if (batch.slots.empty()) return true;
+  ConfirmAndSend(batch);
+  return false;
+}
+
+bool TabletCreator::HasLiveMajority(TabletId tablet_id) const {
+  const auto& members = context_.catalog.tablets().Find(tablet_id)->configuration.members;
+  const size_t live_count = std::ranges::count_if(members, [&](const Member& member) {
+    const ServerView* server = context_.view.FindServer(member.server_id);
+    return server != nullptr && (server->IsLive() || server->state == ServerState::kUnknown);
+  });
+  return live_count >= GetMajority(members.size());
+}
+
+// A replica is deleted only after its tablet's creation is over in the catalog, and its tombstone
+// lasts until the server's next boot. A request that names a boot ID which was known before the
+// confirmation therefore cannot revive it.
+void TabletCreator::ConfirmAndSend(Batch& batch) {
+  replication::Replica* replica = context_.FindCatalogReplica();
+  std::map<ServerId, BootId> boot_ids;
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (server.IsLive()) boot_ids.emplace_hint(boot_ids.end(), server_id, server.boot_id);
+  }
+  batch.was_sent = true;
+  batch.next_send_time = context_.view.running_time() + context_.options.command_retry_interval;
+  ++batch.open_call_count;
+  replica->ConfirmRead(guard_.Wrap(
+      [this, &batch, boot_ids = std::move(boot_ids)](const absl::StatusOr<LogIndex>& index) {
+        --batch.open_call_count;
+        if (!index.ok() || !context_.catalog.changing_table_ids().contains(table_id_)) return;
+        const Table& table = context_.catalog.GetTable(table_id_);
+        if (table.operation->request_id() == request_id_ &&
+            table.operation->stage() == proto::TableOperation::CREATING) {
+          SendCreateReplicas(table, batch, boot_ids);
+        }
+      }));
+}
+
+void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
+                                       const std::map<ServerId, BootId>& boot_ids) {
+  struct Recipient {
+    proto::CreateReplicasRequest request;
+    absl::btree_set<ServerId> member_ids;
+  };
+  const proto::TableInfo& target = table.operation->target();
+  std::map<ServerId, Recipient> recipients;
+  for (const Slot slot : batch.slots) {
+    const TabletId tablet_id = GetSlotTablet(table, slot);
+    const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
+    const schema::KeyRange partition = GetSlotPartition(target, table.bucket_count, slot);
+    proto::CreateReplicasRequest::Tablet tablet;
+    tablet.set_tablet_id(tablet_id.value());
+    *tablet.mutable_configuration() = configuration.ToProto();
+    tablet.set_partition_start(partition.lower);
+    tablet.set_partition_end(partition.upper);
+    for (const Member& member : configuration.members) {
+      const ServerView* server = context_.view.FindServer(member.server_id);
+      if (server == nullptr || !boot_ids.contains(server->id) ||
+          server->inventory.contains(tablet_id)) {
+        continue;
+      }
+      Recipient& recipient = recipients[server->id];
+      *recipient.request.add_tablets() = tablet;
+      for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
+    }
+  }
+
+  for (auto& [server_id, recipient] : recipients) {
+    proto::CreateReplicasRequest& request = recipient.request;
+    request.set_boot_id(boot_ids.at(server_id).value());
+    request.set_table_id(table_id_.value());
+    request.set_schema(target.schema());
+    request.set_partition_schema(target.partition_schema());
+    request.set_history_retention_ms(target.history_retention_ms());
+    for (const ServerId member_id : recipient.member_ids) {
+      *request.add_servers() = context_.GetTabletServerAddress(member_id);
+    }
+    ++batch.open_call_count;
+    context_.CallTabletServer<proto::CreateReplicasResponse>(
+        server_id, proto::METHOD_CREATE_REPLICAS, request,
+        guard_.Wrap([this, &batch](const auto& reply) {
+          if (reply.ok() && !reply->is_last) return;
+          if (!reply.ok()) context_.runtime.metrics.CountEvent("master_failed_creations_total");
+          if (--batch.open_call_count == 0) context_.request_step();
+        }));
+  }
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,50 @@
+// The CREATING stage: places an operation's new tablets and creates their first replicas.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <vector>
+
+#include "master/operation_driver.h"
+
+namespace nyala::master {
+
+// The stage is complete when every new tablet has a live leader. A tablet without a live majority
+// is abandoned, and its slot gets a new tablet ID on other servers; no client knows the old one.
+// Placements are committed before any replica is created.
+class TabletCreator final : public StageTask {
+ public:
+  TabletCreator(MasterContext& context, const Table& table);
+
+  bool RunStep(const Table& table) override;
+
+ private:
+  using Slot = uint32_t;  // An index into TableOperation::tablet_ids.
+
+  struct Batch {
+    std::vector<Slot> slots;     // Those not yet known to have a leader.
+    size_t open_call_count = 0;  // Includes the confirmation of leadership.
+    bool was_sent = false;
+    Duration next_send_time{};
+  };
+
+  void PlaceNextBatch(const Table& table);
+  // Returns whether the batch is finished.
+  bool AdvanceBatch(const Table& table, Batch& batch);
+  bool HasLiveMajority(TabletId tablet_id) const;
+  void ConfirmAndSend(Batch& batch);
+  void SendCreateReplicas(const Table& table, Batch& batch,
+                          const std::map<ServerId, BootId>& boot_ids);
+
+  MasterContext& context_;
+  TableId table_id_;
+  uint64_t request_id_;
+  std::deque<Slot> unplaced_slots_;
+  std::vector<Slot> proposed_slots_;
+  LogIndex proposal_index_ = 0;
+  std::list<Batch> batches_;  // A batch with an open call stays at its address.
+  CallbackGuard guard_;
+};
+
+}  // namespace nyala::master
