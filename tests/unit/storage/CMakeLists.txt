@@ -1,0 +1,1 @@
+nyala_add_test(storage nyala_storage nyala_simulated_runtime)

@@ -1,0 +1,266 @@
+// Runs random operations on tablet stores and on a model, and compares every answer.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <deque>
+
+#include "unit/storage/test_server.h"
+
+namespace nyala::storage {
+namespace {
+
+StorageOptions GenerateOptions(SeededRandom& random) {
+  StorageOptions options;
+  options.memtable_budget_bytes = random.GenerateLogUniform(4 * kKiB, 1 * kMiB);
+  options.max_memtable_version_count = random.GenerateLogUniform(8, 2048);
+  options.cache_bytes = random.GenerateLogUniform(1 * kKiB, 64 * kMiB);
+  options.segment.block_row_count = random.GenerateLogUniform(1, 512);
+  options.segment.block_bytes = random.GenerateLogUniform(512, 1 * kMiB);
+  options.segment.string_page_bytes = random.GenerateLogUniform(16, 16 * kKiB);
+  options.packed_file_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
+  options.flush_retry_interval = 20ms;
+  options.compaction_fan_in = random.GenerateInRange(2, 8);
+  options.min_tier_bytes = random.GenerateLogUniform(64, 64 * kKiB);
+  options.history_segment_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
+  options.compaction_step_bytes = random.GenerateLogUniform(1, 1 * kMiB);
+  options.maintenance_interval = random.GenerateDuration(20ms, 2s);
+  options.scan_pin_duration = random.GenerateDuration(1ms, 200ms);
+  options.max_scan_page_row_count = random.GenerateLogUniform(8, 8192);
+  return options;
+}
+
+class ModelRun {
+ public:
+  explicit ModelRun(uint64_t seed) : random_(seed), server_(GenerateOptions(random_), seed) {
+    for (size_t count = random_.GenerateInRange(1, 3); count > 0; --count) {
+      server_.AddTablet(GenerateSchema(random_), random_.GenerateDuration(1ms, 20s));
+    }
+  }
+
+  void RunOperations(int count) {
+    for (int index = 0; index < count && !testing::Test::HasFailure(); ++index) RunOperation();
+    server_.node().disk().SetFull(false);
+    server_.node().disk().SetSyncFailing(false);
+    while (!scans_.empty() && !testing::Test::HasFailure()) ContinueScan();
+    for (const auto& tablet : server_.tablets()) EXPECT_EQ(tablet->corruption_count, 0);
+  }
+
+  // Inverts a bit of a file. Afterwards every answer must be right or DataLoss.
+  void CorruptAndRead() {
+    server_.CheckpointAll();
+    const auto files = server_.ListFiles();
+    if (files.empty()) return;
+    for (int count = 0; count < 3; ++count) {
+      const auto& [path, size] = random_.ChooseElement(files);
+      if (size > 0) server_.node().disk().FlipBit(path, random_.GenerateBelow(size * 8));
+    }
+    server_.Restart(simulation::CrashKind::kKill);
+    is_corrupted_ = true;
+    for (int count = 0; count < 60 && !testing::Test::HasFailure(); ++count) RunOperation();
+  }
+
+  // Destroys the stores, whatever they are doing. No file or memory may remain.
+  void CheckSpaceIsReleased() {
+    for (const auto& tablet : server_.tablets()) {
+      tablet->store.reset();
+      tablet->checkpoint = {};
+    }
+    server_.world().RunFor(30s);
+    EXPECT_EQ(server_.ListFiles().size(), 0);
+    EXPECT_EQ(server_.engine().GetMemtableBytes(), 0);
+  }
+
+  TestServer& server() { return server_; }
+  int data_loss_count() const { return data_loss_count_; }
+
+ private:
+  // Its pages are read between other operations, from one view.
+  struct OpenScan {
+    TabletView view;
+    schema::ScanSpec spec;
+    std::map<std::string, ResultRow> expected_rows;
+    std::string start_key;
+  };
+
+  void RunOperation() {
+    TestTablet& tablet = *random_.ChooseElement(server_.tablets());
+    const uint64_t choice = random_.GenerateBelow(200);
+    if (choice < 60) return WriteRows(tablet);
+    if (choice < 85) return LookUpRows(tablet);
+    if (choice < 105) return StartScan(tablet);
+    if (choice < 135) return ContinueScan();
+    if (choice < 139) return CompareChecksums(tablet);
+    if (choice < 165) return server_.world().RunFor(random_.GenerateDuration(1us, 300ms));
+    if (choice < 190) return tablet.RequestCheckpoint();
+    if (choice < 193)
+      return tablet.store->SetSchema(GenerateNextSchema(random_, *tablet.store->GetSchema()));
+    if (choice < 195) return server_.ReopenTablet(tablet);
+    SetDiskFaults(choice < 199);
+    if (choice == 199) {
+      scans_.clear();
+      server_.Restart(simulation::CrashKind::kPowerLoss);
+    }
+  }
+
+  void SetDiskFaults(bool is_enabled) {
+    server_.node().disk().SetFull(is_enabled && random_.GenerateBool(10));
+    server_.node().disk().SetSyncFailing(is_enabled && random_.GenerateBool(10));
+  }
+
+  ModelRow GenerateRow(const schema::Schema& schema) {
+    SeededRandom key_random(random_.GenerateLogUniform(1, key_count_));
+    ModelRow row;
+    for (const uint32_t index : schema.key_column_indexes()) {
+      row[schema.column(index).id] = GenerateCellBytes(key_random, schema.column(index).type);
+    }
+    for (const uint32_t index : schema.value_column_indexes()) {
+      row[schema.column(index).id] = GenerateCell(random_, schema.column(index), ++cell_count_ / 8);
+    }
+    return row;
+  }
+
+  void WriteRows(TestTablet& tablet) {
+    Timestamp timestamp = server_.IssueTimestamp();
+    const uint64_t delete_percent = random_.GenerateLogUniform(1, 100);
+    for (size_t count = random_.GenerateLogUniform(1, 256); count > 0; --count) {
+      if (random_.GenerateBool(20)) timestamp = server_.IssueTimestamp();
+      tablet.WriteRow(timestamp, GenerateRow(*tablet.store->GetSchema()),
+                      random_.GenerateBool(delete_percent));
+      timestamps_.push_back(timestamp);
+    }
+  }
+
+  // Returns whether `status` is OK. Only corruption excuses an error.
+  bool CheckReadStatus(const absl::Status& status) {
+    if (status.ok()) return true;
+    EXPECT_TRUE(is_corrupted_ && absl::IsDataLoss(status)) << status;
+    ++data_loss_count_;
+    return false;
+  }
+
+  void LookUpRows(TestTablet& tablet) {
+    const schema::Schema& schema = *tablet.store->GetSchema();
+    for (int count = 0; count < 10; ++count) {
+      const std::string key = tablet.EncodeKey(GenerateRow(schema));
+      const auto value = tablet.LookUpRow(key);
+      if (!CheckReadStatus(value.status())) continue;
+      const ModelRow* row = tablet.model.FindRow(key, tablet.last_timestamp);
+      ASSERT_EQ(*value,
+                row == nullptr ? std::nullopt : std::optional(EncodeRowValue(*row, schema)));
+    }
+  }
+
+  Timestamp ChooseTimestamp(const TestTablet& tablet) {
+    if (timestamps_.empty() || random_.GenerateBool(30))
+      return server_.IssueTimestamp() + 1'000'000;
+    if (random_.GenerateBool(15)) return tablet.store->GetHistoryFloor();
+    const size_t age = random_.GenerateLogUniform(1, timestamps_.size());
+    return timestamps_[timestamps_.size() - age] - random_.GenerateBelow(2);
+  }
+
+  void StartScan(TestTablet& tablet) {
+    const Timestamp timestamp = ChooseTimestamp(tablet);
+    const Timestamp floor = tablet.store->GetHistoryFloor();
+    ASSERT_LE(floor, server_.IssueTimestamp() - tablet.options.history_retention.count());
+    absl::StatusOr<TabletView> view = tablet.store->CreateScanView(timestamp);
+    ASSERT_EQ(view.status().code(),
+              timestamp < floor ? absl::StatusCode::kOutOfRange : absl::StatusCode::kOk);
+    if (!view.ok()) return;
+    schema::ScanSpec spec = GenerateScanSpec(random_, *view->schema());
+    auto expected_rows = tablet.model.Scan(*view->schema(), spec, timestamp);
+    scans_.push_back({*std::move(view), std::move(spec), std::move(expected_rows), ""});
+  }
+
+  void ContinueScan() {
+    if (scans_.empty()) return;
+    OpenScan scan = std::move(scans_.front());
+    scans_.pop_front();
+    const bool is_ordered = random_.GenerateBool(30);
+    auto page = ReadPage(scan.view, {*scan.view.schema(), scan.spec, scan.start_key,
+                                     random_.GenerateLogUniform(1, 4 * kMiB) - 1, is_ordered});
+    if (!CheckReadStatus(page.status())) return;
+    std::vector<ResultRow> expected_rows;
+    for (const auto& [key, row] : scan.expected_rows) {
+      if (key >= scan.start_key && (!page->resume_key || key < *page->resume_key))
+        expected_rows.push_back(row);
+    }
+    if (!is_ordered) {
+      std::ranges::sort(expected_rows);
+      std::ranges::sort(page->rows);
+    }
+    ASSERT_EQ(page->rows, expected_rows);
+    if (!page->resume_key) return;
+    ASSERT_GT(*page->resume_key, scan.start_key);
+    scan.start_key = *page->resume_key;
+    scans_.push_back(std::move(scan));
+  }
+
+  // A new store with the same rows in one memtable has the same checksum.
+  void CompareChecksums(TestTablet& tablet) {
+    const Timestamp timestamp = std::max(ChooseTimestamp(tablet), tablet.store->GetHistoryFloor());
+    const schema::SchemaRef schema = tablet.store->GetSchema();
+    const auto checksum = tablet.store->CreateScanView(timestamp)->ComputeRowChecksum(*schema);
+    if (!CheckReadStatus(checksum.status())) return;
+    TestTablet listener;
+    const auto copy = server_.engine().OpenTabletStore(schema, {}, listener, {}).value();
+    const auto rows = tablet.model.Scan(*schema, {}, timestamp);
+    for (const auto& [key, cells] : rows) {
+      copy->PutRow(1, key, EncodeRowValue(*tablet.model.FindRow(key, timestamp), *schema));
+    }
+    EXPECT_EQ(checksum->row_count, rows.size());
+    EXPECT_EQ(*checksum, copy->CreateScanView(1)->ComputeRowChecksum(*schema).value());
+  }
+
+  SeededRandom random_;
+  TestServer server_;
+  const uint64_t key_count_ = random_.GenerateLogUniform(4, 100'000);
+  uint64_t cell_count_ = 0;
+  std::vector<Timestamp> timestamps_;
+  std::deque<OpenScan> scans_;
+  bool is_corrupted_ = false;
+  int data_loss_count_ = 0;
+};
+
+// NYALA_FIRST_SEED and NYALA_SEED_COUNT select other seeds for a longer run.
+uint64_t GetSetting(const char* name, uint64_t default_value) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? default_value : std::stoull(value);
+}
+
+TEST(StorageModelTest, RandomOperationsMatchTheModel) {
+  const uint64_t first_seed = GetSetting("NYALA_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + GetSetting("NYALA_SEED_COUNT", 100);
+  std::map<std::string, int64_t> totals;
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelRun run(seed);
+    run.RunOperations(400);
+    run.CheckSpaceIsReleased();
+    for (const auto& [name, value] : run.server().node().metrics().GetValues())
+      totals[name] += value;
+  }
+  if (end_seed - first_seed < 100) return;
+  for (const char* name :
+       {"storage_merges_total", "storage_relocated_segments_total", "storage_memory_pressure_total",
+        "storage_flush_failures_total", "storage_compaction_failures_total"}) {
+    EXPECT_GT(totals[name], 0) << name;
+  }
+}
+
+TEST(StorageModelTest, CorruptedBytesGiveDataLossAndNeverAWrongRow) {
+  const uint64_t first_seed = GetSetting("NYALA_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + GetSetting("NYALA_SEED_COUNT", 100);
+  int data_loss_count = 0;
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelRun run(seed);
+    run.RunOperations(100);
+    run.CorruptAndRead();
+    data_loss_count += run.data_loss_count();
+  }
+  EXPECT_TRUE(data_loss_count > 0 || end_seed - first_seed < 100);
+}
+
+}  // namespace
+}  // namespace nyala::storage
