@@ -21,9 +21,14 @@ namespace nyala {
 class ClientLoop;
 std::shared_ptr<ClientLoop> StartClientLoop();
 
+// `certificate_directory` is as in ClientOptions, and applies to every client on the loop.
+absl::StatusOr<std::shared_ptr<ClientLoop>> StartTlsClientLoop(std::string certificate_directory);
+
 struct ClientOptions {
   std::string masters;               // HOST:PORT,HOST:PORT,...
   std::shared_ptr<ClientLoop> loop;  // Null starts a loop for this client alone.
+  // Holds ca.crt, tls.crt and tls.key for mutual TLS. Empty connects without TLS. Not with `loop`.
+  std::string certificate_directory;
   // The tablet locations that one master lookup fetches. Opening a table makes the first lookup.
   uint32_t lookup_tablet_count = 10'000;
 };

@@ -54,6 +54,10 @@ class RowBatchBuilder {
   explicit RowBatchBuilder(std::vector<std::string> column_names)
       : column_names_(std::move(column_names)) {}
 
+  // The values have the types of `columns`, and are converted like Arrow values if the table's
+  // types differ. Only the names and types are read.
+  static RowBatchBuilder CreateTyped(const std::vector<Column>& columns);
+
   // One element per column name. An empty optional leaves the column out of this row, which differs
   // from null. A row of another length becomes a row error.
   RowBatchBuilder& AddRow(std::vector<std::optional<Value>> values);
@@ -70,6 +74,7 @@ class RowBatchBuilder {
 
  private:
   std::vector<std::string> column_names_;
+  std::vector<DataType> column_types_;  // Empty if the values take the table's types.
   std::vector<BuiltRow> rows_;
 };
 
