@@ -8,6 +8,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "client/core_context.h"
 #include "client/core_options.h"
 #include "client/scan_stream.h"
 #include "client/table_handle.h"
@@ -17,17 +18,13 @@
 
 namespace nyala::client {
 
-template <typename T>
-using ResultCallback = absl::AnyInvocable<void(absl::StatusOr<T>)>;
-using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
-using WriteCallback = absl::AnyInvocable<void(WriteResult)>;
-
 // Encodes `rows` for the table's cached schema. May be called on any thread.
 std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, Operation operation,
                                              RowBatch rows);
 
 // Used on the loop only. A callback runs exactly once, in a task of its own, and may start other
-// operations. The destructor drops the callbacks of operations in progress.
+// operations. The destructor drops the callbacks of operations in progress. A TableHandle argument
+// must come from this core.
 class ClientCore {
  public:
   ClientCore(const Runtime& runtime, CoreOptions options);

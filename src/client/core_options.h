@@ -28,6 +28,9 @@ struct CoreOptions {
 
   uint64_t max_batch_bytes = 2 * kMiB;    // Of the rows in one batch for one tablet.
   uint64_t max_request_bytes = 4 * kMiB;  // Of the batches or keys in one request.
+  uint64_t max_server_bytes = 32 * kMiB;  // Of the requests of one method in flight to one server.
+  uint32_t request_tablet_count = 4096;
+  uint32_t max_read_key_count = 256;  // Of one call to one tablet.
   // An older server timestamp is renewed before it becomes a write's issue timestamp. Well below
   // the servers' retention of retry records.
   Duration max_issue_timestamp_age = 20s;

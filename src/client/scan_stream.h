@@ -20,7 +20,7 @@ class ScanStream {
   virtual Timestamp GetTimestamp() const = 0;
   virtual const std::vector<Column>& GetColumns() const = 0;
 
-  // `on_done` may run inside this call. One read at a time.
+  // One read at a time, and none after the core has been destroyed.
   virtual void ReadBatch(ReadCallback on_done) = 0;
 };
 

@@ -10,7 +10,7 @@
 namespace nyala::client {
 
 // Thread-safe. A core has one handle per table, and keeps its description up to date.
-class TableHandle {
+class TableHandle : public std::enable_shared_from_this<TableHandle> {
  public:
   explicit TableHandle(TableDescriptionRef description)
       : id_(description->id), description_(std::move(description)) {}

@@ -1,0 +1,225 @@
+#include "client/client_core.h"
+
+#include <map>
+
+#include "client/catalog_client.h"
+#include "client/cluster_checker.h"
+#include "client/cluster_initializer.h"
+#include "client/row_reader.h"
+#include "client/scan_planner.h"
+#include "client/table_scan.h"
+#include "client/table_writer.h"
+
+namespace nyala::client {
+namespace {
+
+absl::Status MakeForeignTableError() {
+  return absl::InvalidArgumentError("the table or the write belongs to another client");
+}
+
+ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, ScanPlan plan) {
+  ScanToken token{.cluster_id = cluster_id,
+                  .table_id = plan.table->id,
+                  .timestamp = plan.timestamp,
+                  .schema_version = plan.table->schema->version(),
+                  .spec = std::move(plan.spec),
+                  .limit = options.limit,
+                  .is_ordered = options.is_ordered};
+  ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
+  for (const TabletRef& tablet : plan.tablets) {
+    token.partition = tablet->partition;
+    result.tokens.push_back(token.Encode());
+  }
+  return result;
+}
+
+}  // namespace
+
+// No destructor of a component, or of anything that a pending task holds, uses another component.
+struct ClientCore::Components {
+  Components(const Runtime& runtime, CoreOptions options) : context(runtime, std::move(options)) {}
+
+  MonotonicTime ComputeDeadline(Duration timeout) {
+    return context.scheduler().ComputeDeadline(timeout);
+  }
+
+  // Makes `callback` run in a task of its own, so that no component is entered again by it.
+  template <typename Result>
+  absl::AnyInvocable<void(Result)> Defer(absl::AnyInvocable<void(Result)> callback) {
+    return [this, callback = std::move(callback)](Result result) mutable {
+      context.scheduler().Post(
+          [callback = std::move(callback), result = std::move(result)]() mutable {
+            callback(std::move(result));
+          });
+    };
+  }
+
+  CachedTable& GetTable(const TableHandle& handle) const { return *catalog.FindTable(handle.id()); }
+
+  CoreContext context;
+  MasterClient masters{context};
+  ServerDirectory servers{context};
+  CatalogClient catalog{context, masters, servers};
+  TimestampDispatcher timestamps{context, servers};
+  ReadDispatcher reads{context, servers};
+  ScanDispatcher pages{context, servers};
+  WriteDispatcher batches{context, servers};
+  WriteTracker tracker{context};
+  const ScanServices scan_services{context, timestamps, pages};
+  const WriteServices write_services{context, batches, timestamps, tracker};
+  std::map<TableId, TableWriter> writers;
+};
+
+std::shared_ptr<WriteOperation> PrepareWrite(const TableHandle& table, Operation operation,
+                                             RowBatch rows) {
+  return std::make_shared<WriteOperation>(table, operation, std::move(rows));
+}
+
+ClientCore::ClientCore(const Runtime& runtime, CoreOptions options)
+    : components_(std::make_unique<Components>(runtime, std::move(options))) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::CreateTable(const TableDefinition& definition, Duration timeout,
+                             ResultCallback<TableHandleRef> on_done) {
+  Components& core = *components_;
+  core.catalog.CreateTable(definition, core.ComputeDeadline(timeout),
+                           core.Defer(std::move(on_done)));
+}
+
+void ClientCore::OpenTable(const std::string& name, Duration timeout,
+                           ResultCallback<TableHandleRef> on_done) {
+  Components& core = *components_;
+  proto::GetTableRequest request;
+  request.set_name(name);
+  core.catalog.OpenTable(std::move(request), core.ComputeDeadline(timeout),
+                         core.Defer(std::move(on_done)));
+}
+
+void ClientCore::AlterTable(const TableHandle& table, const TableAlteration& alteration,
+                            Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  core.catalog.AlterTable(core.GetTable(table), alteration, core.ComputeDeadline(timeout),
+                          core.Defer(std::move(on_done)));
+}
+
+void ClientCore::DropTable(const std::string& name, Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  core.catalog.DropTable(name, core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
+}
+
+void ClientCore::ListTables(Duration timeout,
+                            ResultCallback<std::vector<TableDescriptionRef>> on_done) {
+  Components& core = *components_;
+  core.catalog.ListTables(core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
+}
+
+void ClientCore::RefreshTable(const TableHandle& table, Duration timeout,
+                              ResultCallback<TableDescriptionRef> on_done) {
+  Components& core = *components_;
+  CachedTable& cached = core.GetTable(table);
+  cached.FenceDescription(
+      0, core.ComputeDeadline(timeout),
+      [&cached, on_done = core.Defer(std::move(on_done))](const absl::Status& status) mutable {
+        status.ok() ? on_done(cached.description()) : on_done(status);
+      });
+}
+
+void ClientCore::ListTablets(const TableHandle& table, Duration timeout,
+                             ResultCallback<std::vector<TabletLocation>> on_done) {
+  Components& core = *components_;
+  core.catalog.ListLocations(table.id(), core.ComputeDeadline(timeout),
+                             core.Defer(std::move(on_done)));
+}
+
+void ClientCore::Write(std::shared_ptr<WriteOperation> operation, Duration timeout,
+                       WriteCallback on_done) {
+  Components& core = *components_;
+  CachedTable* table = operation ? core.catalog.FindTable(operation->table_id()) : nullptr;
+  if (table == nullptr || table->handle() != operation->table_handle()) {
+    return core.Defer(std::move(on_done))({WriteOutcome::kUnknown, MakeForeignTableError()});
+  }
+  core.writers.try_emplace(operation->table_id(), core.write_services, *table)
+      .first->second.Write(operation, timeout, std::move(on_done));
+}
+
+void ClientCore::GetRows(const TableHandle& table, const std::vector<PrimaryKey>& keys,
+                         Duration timeout, ResultCallback<GetResult> on_done) {
+  Components& core = *components_;
+  ReadRows(core.context, core.reads, core.GetTable(table), keys, timeout,
+           core.Defer(std::move(on_done)));
+}
+
+void ClientCore::OpenScan(const TableHandle& table, ScanOptions options,
+                          ResultCallback<std::shared_ptr<ScanStream>> on_done) {
+  Components& core = *components_;
+  // Without a page, no tablet checks the schema version.
+  const bool confirms_schema =
+      options.limit == 0U && !(options.columns && options.columns->empty());
+  OpenTableScan(core.scan_services, core.GetTable(table),
+                {.options = std::move(options), .confirms_schema = confirms_schema},
+                core.Defer(std::move(on_done)));
+}
+
+void ClientCore::CreateScanTokens(const TableHandle& table, ScanOptions options,
+                                  ResultCallback<ScanTokens> on_done) {
+  Components& core = *components_;
+  PlanScan(core.context, core.timestamps, core.GetTable(table),
+           {.options = options, .confirms_schema = true}, core.ComputeDeadline(options.timeout),
+           [&core, options, on_done = core.Defer(std::move(on_done))](auto plan) mutable {
+             if (!plan.ok()) return on_done(plan.status());
+             on_done(MakeScanTokens(core.context.cluster_id(), options, *std::move(plan)));
+           });
+}
+
+void ClientCore::OpenScanToken(const std::string& token, Duration timeout,
+                               ResultCallback<std::shared_ptr<ScanStream>> on_done) {
+  Components& core = *components_;
+  on_done = core.Defer(std::move(on_done));
+  absl::StatusOr<ScanToken> decoded = ScanToken::Decode(token);
+  if (!decoded.ok()) return on_done(decoded.status());
+  ScanQuery query{.options = {.timestamp = decoded->timestamp,
+                              .limit = decoded->limit,
+                              .is_ordered = decoded->is_ordered,
+                              .timeout = timeout},
+                  .token = *decoded};
+  auto open_scan = [&core, query = std::move(query), on_done = std::move(on_done)](
+                       const absl::StatusOr<TableHandleRef>& table) mutable {
+    if (core.context.cluster_id() && core.context.cluster_id() != query.token->cluster_id) {
+      return on_done(absl::InvalidArgumentError("the scan token belongs to another cluster"));
+    }
+    if (!table.ok()) return on_done(table.status());
+    OpenTableScan(core.scan_services, core.GetTable(**table), std::move(query), std::move(on_done));
+  };
+  if (const CachedTable* table = core.catalog.FindTable(decoded->table_id)) {
+    return open_scan(table->handle());
+  }
+  proto::GetTableRequest request;
+  request.set_table_id(decoded->table_id.value());
+  core.catalog.OpenTable(std::move(request), core.ComputeDeadline(timeout), std::move(open_scan));
+}
+
+void ClientCore::InitializeCluster(Duration timeout, ResultCallback<uint64_t> on_done) {
+  Components& core = *components_;
+  client::InitializeCluster(core.context, core.masters, core.ComputeDeadline(timeout),
+                            core.Defer(std::move(on_done)));
+}
+
+void ClientCore::GetClusterStatus(Duration timeout, ResultCallback<ClusterStatus> on_done) {
+  Components& core = *components_;
+  core.masters.Call<proto::GetClusterStatusResponse>(
+      proto::METHOD_GET_CLUSTER_STATUS, proto::GetClusterStatusRequest(),
+      core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        response.ok() ? on_done(ConvertClusterStatus(*response)) : on_done(response.status());
+      });
+}
+
+void ClientCore::CheckCluster(const ClusterCheckOptions& options,
+                              absl::AnyInvocable<void(ClusterHealth)> on_done) {
+  Components& core = *components_;
+  client::CheckCluster(core.context, core.masters, core.catalog, options,
+                       core.Defer(std::move(on_done)));
+}
+
+}  // namespace nyala::client

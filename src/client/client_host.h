@@ -1,0 +1,122 @@
+// Runs a ClientCore on a loop thread, for the public API.
+#pragma once
+
+#include <memory>
+#include <thread>
+#include <type_traits>
+#include <utility>
+
+#include "client/client_core.h"
+#include "nyala/client.h"
+#include "runtime/posix/posix_runtime.h"
+
+namespace nyala {
+
+class ClientLoop {
+ public:
+  explicit ClientLoop(std::shared_ptr<posix::PosixRuntime> runtime);
+  ClientLoop(const ClientLoop&) = delete;
+  ClientLoop& operator=(const ClientLoop&) = delete;
+
+  // Runs the tasks that were posted, and then ends the thread. May be called on that thread.
+  ~ClientLoop();
+
+  const Runtime& runtime() const { return runtime_->GetRuntime(); }
+
+ private:
+  std::shared_ptr<posix::PosixRuntime> runtime_;
+  std::thread thread_;
+};
+
+namespace client {
+
+// A callback that sets a future. If it is destroyed instead, the client was closed.
+template <typename T>
+class Promise {
+ public:
+  Promise() = default;
+  Promise(Promise&&) noexcept = default;
+  Promise& operator=(Promise&&) = delete;
+  ~Promise() {
+    if (state_) state_->SetResult(MakeClosedResult());
+  }
+
+  Future<T> GetFuture() const { return Future<T>(state_); }
+  void operator()(T result) { std::exchange(state_, nullptr)->SetResult(std::move(result)); }
+
+ private:
+  static T MakeClosedResult() {
+    absl::Status status = absl::CancelledError("the client was closed");
+    if constexpr (std::is_same_v<T, WriteResult>) {
+      return {WriteOutcome::kUnknown, std::move(status)};
+    } else if constexpr (std::is_same_v<T, ClusterHealth>) {
+      return {.problems = {std::string(status.message())}};
+    } else {
+      return status;
+    }
+  }
+
+  using State = typename Future<T>::State;
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+// Thread-safe. Destroying it closes the core.
+class ClientHost {
+ public:
+  ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options);
+  ClientHost(const ClientHost&) = delete;
+  ClientHost& operator=(const ClientHost&) = delete;
+  ~ClientHost() { Close(); }
+
+  void Close();
+
+  // Runs `task(core)` on the loop. If the client is closed, only destroys `task` there.
+  template <typename CoreTask>
+  void RunOnCore(CoreTask task) {
+    loop_->runtime().executor.Post([slot = slot_, task = std::move(task)]() mutable {
+      if (slot->core) task(*slot->core);
+    });
+  }
+
+  // Runs `start(core, promise)` on the loop.
+  template <typename T, typename Start>
+  Future<T> StartOperation(Start start) {
+    Promise<T> promise;
+    Future<T> future = promise.GetFuture();
+    RunOnCore([start = std::move(start), promise = std::move(promise)](ClientCore& core) mutable {
+      start(core, std::move(promise));
+    });
+    return future;
+  }
+
+  Future<WriteResult> StartWrite(std::shared_ptr<WriteOperation> operation, Duration timeout);
+
+  const Metrics& metrics() const { return slot_->metrics; }
+
+ private:
+  struct CoreSlot {
+    Metrics metrics;
+    std::unique_ptr<ClientCore> core;  // Used on the loop only.
+  };
+
+  std::shared_ptr<ClientLoop> loop_;
+  std::shared_ptr<CoreSlot> slot_ = std::make_shared<CoreSlot>();
+};
+
+struct ScannerState {
+  ScannerState(std::shared_ptr<ClientHost> host, std::shared_ptr<ScanStream> stream)
+      : host(std::move(host)), stream(std::move(stream)) {}
+  ScannerState(const ScannerState&) = delete;
+  ScannerState& operator=(const ScannerState&) = delete;
+  ~ScannerState();
+
+  const std::shared_ptr<ClientHost> host;
+  std::shared_ptr<ScanStream> stream;  // Its timestamp and columns never change.
+};
+
+// Returns the core's callback for an operation that opens a scan.
+ResultCallback<std::shared_ptr<ScanStream>> WrapScanner(std::shared_ptr<ClientHost> host,
+                                                        Promise<absl::StatusOr<Scanner>> promise);
+
+}  // namespace client
+}  // namespace nyala

@@ -1,0 +1,74 @@
+// What all components of one client core share.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "client/core_options.h"
+#include "client/task_scheduler.h"
+#include "nyala/types.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+
+namespace nyala::client {
+
+template <typename T>
+using ResultCallback = absl::AnyInvocable<void(absl::StatusOr<T>)>;
+using StatusCallback = absl::AnyInvocable<void(absl::Status)>;
+using WriteCallback = absl::AnyInvocable<void(WriteResult)>;
+
+// Whether another attempt of a call that failed with `status` may succeed.
+inline bool IsTransient(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+class CoreContext {
+ public:
+  CoreContext(const Runtime& runtime, CoreOptions options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        scheduler_(runtime_, options_),
+        rpc_client_(rpc::RpcClient::Create(runtime_, options_.rpc)) {}
+
+  const Runtime& runtime() const { return runtime_; }
+  const CoreOptions& options() const { return options_; }
+  TaskScheduler& scheduler() { return scheduler_; }
+  rpc::RpcClient& rpc_client() { return *rpc_client_; }
+
+  ClusterId cluster_id() const { return cluster_id_; }  // Zero until a master has named it.
+  void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
+
+  // The highest timestamp from any server. Every request carries it.
+  Timestamp observed_timestamp() const { return observed_timestamp_; }
+
+  void ObserveTimestamp(Timestamp timestamp) {
+    observed_timestamp_ = std::max(observed_timestamp_, timestamp);
+  }
+
+  // `timestamp` is a tablet server's current clock.
+  void ObserveServerClock(Timestamp timestamp) {
+    if (timestamp == 0) return;
+    ObserveTimestamp(timestamp);
+    clock_observation_time_ = scheduler_.GetTime();
+  }
+
+  bool HasRecentTimestamp() const {
+    return clock_observation_time_ &&
+           scheduler_.GetTime() - *clock_observation_time_ <= options_.max_issue_timestamp_age;
+  }
+
+ private:
+  const Runtime runtime_;
+  const CoreOptions options_;
+  TaskScheduler scheduler_;
+  std::unique_ptr<rpc::RpcClient> rpc_client_;
+  ClusterId cluster_id_;
+  Timestamp observed_timestamp_ = 0;
+  std::optional<MonotonicTime> clock_observation_time_;
+};
+
+}  // namespace nyala::client

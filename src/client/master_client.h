@@ -1,0 +1,86 @@
+// Finds the leader master, and retries requests to it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "client/core_context.h"
+#include "proto/common.pb.h"
+
+namespace nyala::client {
+
+class MasterClient {
+ public:
+  explicit MasterClient(CoreContext& context);
+
+  // Sends the idempotent `request` until a master answers without a TabletError, or refuses it with
+  // a status. Gives Unavailable at `deadline`. Once every master has been tried, `fallback` (if not
+  // null) is sent instead. `on_done` never runs inside this call.
+  template <typename Response, typename Request>
+  void Call(proto::Method method, Request request, MonotonicTime deadline,
+            ResultCallback<Response> on_done,
+            std::unique_ptr<google::protobuf::MessageLite> fallback = nullptr) {
+    auto call = std::make_shared<TypedCall<Response>>();
+    call->method = method;
+    call->request = std::make_unique<Request>(std::move(request));
+    call->fallback = std::move(fallback);
+    call->deadline = deadline;
+    call->on_done = std::move(on_done);
+    context_.scheduler().Post([this, call = std::move(call)] { StartAttempt(call); });
+  }
+
+ private:
+  struct MasterCall;
+  using CallRef = std::shared_ptr<MasterCall>;
+
+  struct MasterCall {
+    virtual ~MasterCall() = default;
+    virtual void Send(MasterClient& client, const rpc::CallOptions& options, CallRef self) = 0;
+    virtual void Fail(absl::Status status) = 0;
+
+    proto::Method method = proto::METHOD_UNSPECIFIED;
+    std::unique_ptr<google::protobuf::MessageLite> request;
+    std::unique_ptr<google::protobuf::MessageLite> fallback;
+    MonotonicTime deadline;
+    size_t master_index = 0;
+    size_t uninitialized_count = 0;  // Of consecutive masters without a cluster.
+    RetryState retry;
+    std::string last_error = "no master was tried";
+  };
+
+  template <typename Response>
+  struct TypedCall : MasterCall {
+    void Send(MasterClient& client, const rpc::CallOptions& options, CallRef self) override {
+      client.context_.rpc_client().Call<Response>(
+          options, method, *request, {},
+          [this, &client, self = std::move(self)](absl::StatusOr<rpc::Reply<Response>> reply) {
+            if (!reply.ok()) {
+              client.HandleStatus(self, reply.status());
+            } else if (reply->message.has_error()) {
+              client.HandleRedirect(self, reply->message.error());
+            } else if (reply->is_last) {
+              on_done(std::move(reply->message));
+            }
+          });
+    }
+    void Fail(absl::Status status) override { on_done(std::move(status)); }
+
+    ResultCallback<Response> on_done;
+  };
+
+  void StartAttempt(const CallRef& call);
+  void DiscoverCluster(const CallRef& call, const rpc::CallOptions& options);
+  void HandleStatus(const CallRef& call, const absl::Status& status);
+  void HandleRedirect(const CallRef& call, const proto::TabletError& error);
+  void RetryOnNextMaster(const CallRef& call, absl::string_view cause);
+  void RetryCall(const CallRef& call, absl::string_view cause);
+
+  CoreContext& context_;
+  Metric& request_count_;
+  std::vector<std::string> addresses_;  // The configured masters, then those from hints.
+  size_t leader_index_ = 0;
+};
+
+}  // namespace nyala::client

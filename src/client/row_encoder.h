@@ -1,0 +1,104 @@
+// Encodes a RowBatch for one version of a table.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "nyala/types.h"
+
+namespace nyala::client {
+
+class RowEncoder;
+
+// The rows behind a RowBatch. Immutable.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  virtual size_t GetRowCount() const = 0;
+  virtual const std::vector<std::string>& GetColumnNames() const = 0;
+
+  // Checks that the type of the source's column can be converted to that of `column`.
+  virtual absl::Status CheckColumnType(size_t source_index, const Column& column) const = 0;
+
+  // Of all string contents; only an estimate.
+  virtual size_t EstimateStringBytes() const = 0;
+
+  // Passes every row to `encoder`, in order.
+  virtual void EmitRows(RowEncoder& encoder) const = 0;
+};
+
+// Immutable once built.
+class EncodedRows {
+ public:
+  // If the columns of `source` do not fit `table`, status() says why and every row is invalid.
+  static std::shared_ptr<const EncodedRows> Encode(TableDescriptionRef table, Operation operation,
+                                                   const RowSource& source);
+
+  const TableDescription& table() const { return *table_; }
+  const absl::Status& status() const { return status_; }
+  size_t byte_count() const { return bytes_.size(); }
+
+  // Empty for an invalid row.
+  std::string_view GetRow(size_t row_index) const {
+    if (!status_.ok()) return {};
+    return {bytes_.data() + offsets_[row_index].row, bytes_.data() + offsets_[row_index + 1].row};
+  }
+
+  // For a valid row.
+  std::string_view GetPartitionKey(size_t row_index) const {
+    return {partition_keys_.data() + offsets_[row_index].partition_key,
+            partition_keys_.data() + offsets_[row_index + 1].partition_key};
+  }
+  std::string FormatPrimaryKey(size_t row_index) const;
+
+  // For an invalid row.
+  std::string GetRowProblem(size_t row_index) const;
+
+ private:
+  friend class RowEncoder;
+
+  struct Offsets {
+    size_t row = 0;
+    size_t partition_key = 0;
+  };
+
+  TableDescriptionRef table_;
+  absl::Status status_;
+  std::string bytes_;
+  std::string partition_keys_;
+  std::vector<Offsets> offsets_;                          // Of each row, and of the end.
+  std::vector<std::pair<size_t, std::string>> problems_;  // By row index.
+};
+
+// Receives the rows of a RowSource.
+class RowEncoder {
+ public:
+  // Copies one of the source's columns to `cell`.
+  struct Binding {
+    size_t source_index = 0;
+    const Column* column = nullptr;
+    schema::Cell* cell = nullptr;
+  };
+
+  RowEncoder(Operation operation, EncodedRows& output);
+
+  absl::Status BindColumns(const RowSource& source);
+  std::span<const Binding> bindings() const { return bindings_; }
+
+  // Encodes the row in the bindings' cells.
+  void AddRow();
+  void AddInvalidRow(const absl::Status& problem);
+
+ private:
+  const Operation operation_;
+  const schema::Schema& schema_;
+  EncodedRows& output_;
+  std::vector<schema::Cell> cells_;
+  std::vector<Binding> bindings_;
+  std::string partition_key_;
+};
+
+}  // namespace nyala::client

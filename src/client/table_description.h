@@ -1,0 +1,17 @@
+// Converts between the client's view of a table and the master's messages.
+#pragma once
+
+#include "absl/status/statusor.h"
+#include "nyala/types.h"
+#include "proto/master.pb.h"
+
+namespace nyala::client {
+
+absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info);
+
+// Both leave the request ID unset.
+absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(const TableDefinition& definition);
+absl::StatusOr<proto::AlterTableRequest> MakeAlterTableRequest(const TableDescription& table,
+                                                               const TableAlteration& alteration);
+
+}  // namespace nyala::client
