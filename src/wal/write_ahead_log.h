@@ -29,6 +29,11 @@ struct LogOptions {
   std::string directory;
   // The size at which the log continues in the next file. A record may be larger than a file.
   uint64_t file_bytes = 16 * kMiB;
+  // Released files are kept for reuse up to this count, and removed beyond it.
+  size_t max_spare_file_count = 16;
+  // Small batches extend a new file with up to this many zeros, so that most syncs write no file
+  // system metadata. See journal/wal-design.md.
+  uint64_t max_prewrite_bytes = 256 * kKiB;
 };
 
 // Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported
@@ -43,7 +48,7 @@ class WriteAheadLog {
   // released records and end with unsynced ones. All of them are durable when Open() returns.
   // Gives DataLoss if a record that is known to have been synced is damaged or missing, and
   // FailedPrecondition for an unknown format version. `on_synced` runs whenever GetSyncedOffset()
-  // has risen.
+  // has risen. When Open() returns, GetSyncedOffset() is the end of what has survived.
   static absl::StatusOr<std::unique_ptr<WriteAheadLog>> Open(const Runtime& runtime,
                                                              LogOptions options,
                                                              RecordVisitor visit_record,
@@ -69,11 +74,12 @@ class WriteAheadLog {
   // How long the running sync has taken so far, or zero. Detects a hung disk.
   virtual Duration GetSyncDuration() const = 0;
 
-  // Reads records on a worker thread, and verifies their checksums. Waits for records that are not
+  // Reads records on a worker thread, and verifies their checksums. Syncs records that are not
   // yet synced. A later ReleaseBefore() does not affect the read.
   virtual void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) = 0;
 
-  // Allows the files that hold only records before `offset` to be recycled or removed.
+  // Allows the files that hold only records before `offset` to be recycled or removed. That
+  // happens after a sync, which this call requests, and which advances the offsets.
   virtual void ReleaseBefore(LogOffset offset) = 0;
 };
 

@@ -1,0 +1,1 @@
+nyala_add_library(wal nyala_runtime)

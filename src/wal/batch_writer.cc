@@ -1,0 +1,44 @@
+#include "wal/batch_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace nyala::wal {
+namespace {
+
+// A nearly idle log prewrites this much, and a busier one as much as its file already holds.
+constexpr uint64_t kMinPrewriteBytes = 16 * kKiB;
+// Zeros double the bytes written, which pays only if they spare this many syncs their metadata.
+constexpr uint64_t kMinBatchesPerPrewrite = 8;
+
+}  // namespace
+
+absl::Status BatchWriter::WriteBatch(Batch& batch) {
+  if (batch.file.sequence != file_sequence_) {
+    NYALA_ASSIGN_OR_RETURN(file_, directory_.OpenFile(batch.file.sequence, OpenMode::kReadWrite));
+    NYALA_ASSIGN_OR_RETURN(file_bytes_, file_->GetSize());
+    file_sequence_ = batch.file.sequence;
+  }
+  SealBatch(batch.file, batch.offset, batch.retained_sequence, batch.bytes);
+
+  const uint64_t position = batch.file.GetPosition(batch.offset);
+  const uint64_t end_position = position + batch.bytes.size();
+  std::string zeros;
+  if (end_position + kBatchHeaderBytes > file_bytes_) {
+    const uint64_t prewrite_bytes =
+        std::min(max_prewrite_bytes_, std::max(kMinPrewriteBytes, position));
+    const bool is_small = batch.bytes.size() * kMinBatchesPerPrewrite <= prewrite_bytes;
+    // The marker's space is allocated here, so that a full disk cannot refuse the marker.
+    zeros.resize(kBatchHeaderBytes + (is_small ? prewrite_bytes : 0));
+    file_bytes_ = end_position + zeros.size();
+  }
+  NYALA_RETURN_IF_ERROR(file_->Write(position, {{batch.bytes, zeros}}));
+  NYALA_RETURN_IF_ERROR(file_->Sync());
+
+  // Lets recovery tell damage to this batch from a torn write. The kernel writes it back later.
+  const std::string marker = EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size());
+  return file_->Write(end_position, {{marker}});
+}
+
+}  // namespace nyala::wal

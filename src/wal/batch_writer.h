@@ -1,0 +1,37 @@
+// Writes and syncs batches, on the log thread.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "absl/status/status.h"
+#include "wal/log_directory.h"
+#include "wal/log_format.h"
+
+namespace nyala::wal {
+
+struct Batch {
+  LogFile file;
+  LogOffset offset = 0;
+  uint64_t retained_sequence = 0;
+  std::string bytes;  // See SealBatch().
+};
+
+class BatchWriter {
+ public:
+  BatchWriter(const LogDirectory& directory, uint64_t max_prewrite_bytes)
+      : directory_(directory), max_prewrite_bytes_(max_prewrite_bytes) {}
+
+  // Seals `batch`, and returns when it is durable.
+  absl::Status WriteBatch(Batch& batch);
+
+ private:
+  const LogDirectory& directory_;
+  const uint64_t max_prewrite_bytes_;
+  std::unique_ptr<File> file_;
+  uint64_t file_sequence_ = 0;
+  uint64_t file_bytes_ = 0;
+};
+
+}  // namespace nyala::wal

@@ -1,0 +1,82 @@
+#include "wal/log_directory.h"
+
+#include <algorithm>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+
+namespace nyala::wal {
+namespace {
+
+constexpr char kUnfinishedName[] = "unfinished";
+
+std::string GetFileName(uint64_t sequence) { return absl::StrFormat("%012d.wal", sequence); }
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint64_t>> LogDirectory::RecoverFiles() const {
+  NYALA_RETURN_IF_ERROR(file_system_.CreateDirectories(path_));
+  NYALA_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.ListDirectory(path_));
+  std::vector<uint64_t> sequences;
+  for (const std::string& name : names) {
+    uint64_t sequence = 0;
+    if (absl::SimpleAtoi(name.substr(0, name.find('.')), &sequence) &&
+        name == GetFileName(sequence)) {
+      sequences.push_back(sequence);
+    } else if (name == kUnfinishedName) {
+      NYALA_RETURN_IF_ERROR(file_system_.Remove(GetUnfinishedPath()));
+    }
+  }
+  // A killed process may have left a rename unsynced.
+  if (!names.empty()) NYALA_RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  std::sort(sequences.begin(), sequences.end());
+  return sequences;
+}
+
+std::string LogDirectory::GetFilePath(uint64_t sequence) const {
+  return path_ + "/" + GetFileName(sequence);
+}
+
+absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
+                                                             OpenMode mode) const {
+  return file_system_.OpenFile(GetFilePath(sequence), mode);
+}
+
+absl::Status LogDirectory::CreateFile(const LogFile& file) const {
+  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kCreateNew, file));
+  return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
+}
+
+absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& file) const {
+  NYALA_RETURN_IF_ERROR(RenameDurably(GetFilePath(oldest_sequence), GetUnfinishedPath()));
+  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kReadWrite, file));
+  return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
+}
+
+absl::Status LogDirectory::RemoveFile(uint64_t oldest_sequence) const {
+  NYALA_RETURN_IF_ERROR(file_system_.Remove(GetFilePath(oldest_sequence)));
+  return file_system_.SyncDirectory(path_);
+}
+
+absl::Status LogDirectory::ResetFile(const LogFile& file) const {
+  return WriteHeader(GetFilePath(file.sequence), OpenMode::kReadWrite, file);
+}
+
+std::string LogDirectory::GetUnfinishedPath() const { return path_ + "/" + kUnfinishedName; }
+
+absl::Status LogDirectory::WriteHeader(const std::string& path, OpenMode mode,
+                                       const LogFile& file) const {
+  NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened, file_system_.OpenFile(path, mode));
+  const std::string header = EncodeFileHeader(file);
+  NYALA_RETURN_IF_ERROR(opened->Write(0, {{header}}));
+  return opened->Sync();
+}
+
+absl::Status LogDirectory::RenameDurably(const std::string& old_path,
+                                         const std::string& new_path) const {
+  NYALA_RETURN_IF_ERROR(file_system_.Rename(old_path, new_path));
+  return file_system_.SyncDirectory(path_);
+}
+
+}  // namespace nyala::wal

@@ -1,0 +1,84 @@
+#include "wal/record_reader.h"
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+#include <span>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+
+namespace nyala::wal {
+namespace {
+
+// Copying a gap of this size from the page cache costs about as much as another system call.
+constexpr uint64_t kMaxGapBytes = 8 * kKiB;
+constexpr uint64_t kMaxReadBytes = 256 * kKiB;
+
+LogOffset GetEndOffset(const RecordLocation& location) {
+  return location.offset + kRecordHeaderBytes + location.size;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<SharedBuffer>> ReadRecordsFromFiles(
+    const LogDirectory& directory, const std::vector<LogFile>& files,
+    const std::vector<RecordLocation>& locations) {
+  std::vector<size_t> indexes(locations.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::sort(indexes.begin(), indexes.end(), [&](size_t left, size_t right) {
+    return locations[left].offset < locations[right].offset;
+  });
+  size_t total_bytes = 0;
+  for (const RecordLocation& location : locations) total_bytes += location.size;
+  const auto output = std::make_shared_for_overwrite<char[]>(total_bytes);
+  char* output_end = output.get();
+
+  std::vector<SharedBuffer> records(locations.size());
+  std::string buffer;
+  std::unique_ptr<File> opened_file;
+  auto file = files.begin();
+  const auto is_in_later_file = [&](LogOffset offset) {
+    return file + 1 != files.end() && offset >= (file + 1)->start_offset;
+  };
+  for (std::span<const size_t> remaining(indexes); !remaining.empty();) {
+    const LogOffset begin_offset = locations[remaining.front()].offset;
+    for (; is_in_later_file(begin_offset); ++file) opened_file.reset();
+    if (!opened_file) {
+      NYALA_ASSIGN_OR_RETURN(opened_file, directory.OpenFile(file->sequence, OpenMode::kReadOnly));
+    }
+
+    LogOffset end_offset = GetEndOffset(locations[remaining.front()]);
+    size_t record_count = 1;
+    for (; record_count < remaining.size(); ++record_count) {
+      const RecordLocation& next = locations[remaining[record_count]];
+      if (is_in_later_file(next.offset) || next.offset > end_offset + kMaxGapBytes ||
+          GetEndOffset(next) > begin_offset + kMaxReadBytes) {
+        break;
+      }
+      end_offset = std::max(end_offset, GetEndOffset(next));
+    }
+    buffer.resize(std::max<size_t>(buffer.size(), end_offset - begin_offset));
+    const absl::Status status = opened_file->Read(file->GetPosition(begin_offset),
+                                                  {buffer.data(), end_offset - begin_offset});
+    if (!status.ok())
+      return absl::IsOutOfRange(status) ? absl::DataLossError(status.message()) : status;
+
+    for (const size_t index : remaining.first(record_count)) {
+      const RecordLocation& location = locations[index];
+      const std::string_view bytes = std::string_view(buffer).substr(
+          location.offset - begin_offset, kRecordHeaderBytes + location.size);
+      if (!IsRecordValid(bytes, file->salt, location.offset)) {
+        return absl::DataLossError(absl::StrFormat("%s: the record at position %d is damaged",
+                                                   directory.GetFilePath(file->sequence),
+                                                   file->GetPosition(location.offset)));
+      }
+      records[index] = SharedBuffer(output, {output_end, location.size});
+      output_end += bytes.copy(output_end, location.size, kRecordHeaderBytes);
+    }
+    remaining = remaining.subspan(record_count);
+  }
+  return records;
+}
+
+}  // namespace nyala::wal

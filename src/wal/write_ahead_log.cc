@@ -1,0 +1,325 @@
+#include "wal/write_ahead_log.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "absl/container/btree_set.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "base/coding.h"
+#include "wal/batch_writer.h"
+#include "wal/log_directory.h"
+#include "wal/log_replay.h"
+#include "wal/record_reader.h"
+
+namespace nyala::wal {
+namespace {
+
+// A batch buffer is reused if it is small, or if its last batch filled a good part of it.
+constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
+constexpr size_t kMaxBufferOversizeFactor = 8;
+
+class FileLog final : public WriteAheadLog {
+ public:
+  FileLog(const Runtime& runtime, LogOptions options, Task on_synced)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        on_synced_(std::move(on_synced)),
+        directory_(runtime.file_system, options_.directory),
+        writer_(directory_, std::min(options_.max_prewrite_bytes, options_.file_bytes)),
+        sync_count_(runtime.metrics.GetMetric("wal_syncs_total")),
+        synced_byte_count_(runtime.metrics.GetMetric("wal_synced_bytes_total")),
+        sync_microseconds_(runtime.metrics.GetMetric("wal_sync_microseconds_total")),
+        retained_bytes_(runtime.metrics.GetMetric("wal_retained_bytes")) {}
+
+  absl::Status Recover(RecordVisitor visit_record);
+
+  RecordLocation Append(std::initializer_list<std::string_view> pieces) override;
+  void RequestSync() override;
+  void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) override;
+  void ReleaseBefore(LogOffset offset) override;
+
+  LogOffset GetAppendedOffset() const override { return appended_offset_; }
+  LogOffset GetSyncedOffset() const override { return synced_offset_; }
+  LogOffset GetStartOffset() const override { return files_.front().start_offset; }
+
+  Duration GetSyncDuration() const override {
+    return sync_start_time_ ? runtime_.clock.GetMonotonicTime() - *sync_start_time_ : Duration();
+  }
+
+ private:
+  struct ReleasedFile {
+    uint64_t sequence;
+    LogOffset release_offset;  // The release is durable once this offset is synced.
+  };
+
+  struct PendingRead {
+    LogOffset last_offset;
+    std::vector<LogFile> files;
+    std::vector<RecordLocation> locations;
+    ReadCallback on_done;
+  };
+
+  // The low bit keeps the search for a salt from stopping at every prewritten zero.
+  LogFile CreateIdentity(uint64_t sequence) {
+    return {sequence, runtime_.random.GenerateUint64() | 1};
+  }
+
+  Batch& GetOpenBatch();
+  void StartSync();
+  void FinishSync(Batch last_batch);
+  void StartRead(PendingRead read);
+  void MaintainFiles();
+  void Fail(const absl::Status& status);
+
+  const Runtime runtime_;
+  const LogOptions options_;
+  Task on_synced_;
+  const LogDirectory directory_;
+  BatchWriter writer_;  // Used on the log thread only.
+
+  // The files on disk are these three runs, in this order. `files_.back()` takes the appends.
+  std::deque<ReleasedFile> released_files_;
+  std::deque<LogFile> files_;
+  std::deque<LogFile> spare_files_;
+  bool is_maintaining_files_ = false;
+
+  std::vector<Batch> unsynced_batches_;  // One per file. Without those of the running sync.
+  std::string reusable_buffer_;
+  LogOffset appended_offset_ = 0;
+  LogOffset synced_offset_ = 0;
+  std::optional<MonotonicTime> sync_start_time_;  // Stays set after a failure.
+  bool is_sync_requested_ = false;
+
+  std::vector<PendingRead> waiting_reads_;
+  absl::btree_multiset<uint64_t> pinned_sequences_;  // The oldest file of each unfinished read.
+
+  Metric& sync_count_;
+  Metric& synced_byte_count_;
+  Metric& sync_microseconds_;
+  Metric& retained_bytes_;
+};
+
+absl::Status FileLog::Recover(RecordVisitor visit_record) {
+  NYALA_ASSIGN_OR_RETURN(const ReplayedLog log, ReplayLog(directory_, visit_record));
+  if (log.has_torn_tail) {
+    runtime_.metrics.CountEvent("wal_torn_tails_total");
+    runtime_.logger.LogInfo("discarded an incomplete log write at offset %d", log.end_offset);
+  }
+  files_.assign(log.used_files.begin(), log.used_files.end());
+  spare_files_.assign(log.spare_files.begin(), log.spare_files.end());
+  appended_offset_ = synced_offset_ = log.end_offset;
+
+  // Each start continues in the next file under a new salt, so the remains of a torn batch can
+  // never combine with later writes into a valid one.
+  LogFile file = CreateIdentity(files_.empty() ? kFirstFileSequence : files_.back().sequence + 1);
+  file.start_offset = appended_offset_;
+  if (spare_files_.empty()) {
+    NYALA_RETURN_IF_ERROR(directory_.CreateFile(file));
+  } else {
+    file.sequence = spare_files_.front().sequence;
+    spare_files_.pop_front();
+    NYALA_RETURN_IF_ERROR(directory_.ResetFile(file));
+  }
+  files_.push_back(file);
+  return absl::OkStatus();
+}
+
+RecordLocation FileLog::Append(std::initializer_list<std::string_view> pieces) {
+  size_t size = 0;
+  for (const std::string_view piece : pieces) size += piece.size();
+  NYALA_CHECK(size > 0 && size <= UINT32_MAX, "log record of ", size, " bytes");
+
+  std::string& bytes = GetOpenBatch().bytes;
+  AppendFixed<uint64_t>(bytes, size);  // The size, and space for the checksum.
+  for (const std::string_view piece : pieces) bytes.append(piece);
+  const RecordLocation location{appended_offset_, static_cast<uint32_t>(size)};
+  appended_offset_ += kRecordHeaderBytes + size;
+  return location;
+}
+
+Batch& FileLog::GetOpenBatch() {
+  // Without a spare file the current one keeps growing, so a sync never waits for a new file.
+  if (appended_offset_ - files_.back().start_offset >= options_.file_bytes &&
+      !spare_files_.empty()) {
+    files_.push_back(spare_files_.front());
+    files_.back().start_offset = appended_offset_;
+    spare_files_.pop_front();
+  } else if (!unsynced_batches_.empty()) {
+    return unsynced_batches_.back();
+  }
+  Batch& batch =
+      unsynced_batches_.emplace_back(Batch{files_.back(), appended_offset_, files_.front().sequence,
+                                           std::exchange(reusable_buffer_, {})});
+  batch.bytes.assign(kBatchHeaderBytes, '\0');
+  appended_offset_ += kBatchHeaderBytes;
+  MaintainFiles();
+  return batch;
+}
+
+void FileLog::RequestSync() {
+  if (unsynced_batches_.empty()) return;
+  is_sync_requested_ = true;
+  if (!sync_start_time_) StartSync();
+}
+
+void FileLog::StartSync() {
+  is_sync_requested_ = false;
+  sync_start_time_ = runtime_.clock.GetMonotonicTime();
+  ComputeOnWorker(
+      runtime_.executor, WorkQueue::kLog,
+      [this, batches = std::exchange(unsynced_batches_, {})]() mutable -> absl::StatusOr<Batch> {
+        for (Batch& batch : batches) NYALA_RETURN_IF_ERROR(writer_.WriteBatch(batch));
+        return std::move(batches.back());
+      },
+      [this](absl::StatusOr<Batch> last_batch) {
+        if (last_batch.ok()) {
+          FinishSync(*std::move(last_batch));
+        } else {
+          Fail(last_batch.status());
+        }
+      });
+}
+
+void FileLog::FinishSync(Batch last_batch) {
+  const LogOffset end_offset = last_batch.offset + last_batch.bytes.size();
+  sync_count_.Add();
+  synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
+  sync_microseconds_.Add(GetSyncDuration() / 1us);
+  retained_bytes_.Set(static_cast<int64_t>(end_offset - std::min(end_offset, GetStartOffset())));
+  synced_offset_ = end_offset;
+  sync_start_time_.reset();
+  if (is_sync_requested_) StartSync();
+
+  if (last_batch.bytes.capacity() <=
+      std::max(kMaxIdleBufferBytes, kMaxBufferOversizeFactor * last_batch.bytes.size())) {
+    reusable_buffer_ = std::move(last_batch.bytes);
+  }
+  for (PendingRead& read : std::exchange(waiting_reads_, {})) StartRead(std::move(read));
+  MaintainFiles();
+  on_synced_();
+}
+
+void FileLog::ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) {
+  LogOffset first_offset = appended_offset_;
+  LogOffset last_offset = 0;
+  for (const RecordLocation& location : locations) {
+    if (location.offset < GetStartOffset() || location.offset >= appended_offset_) {
+      absl::Status status = absl::OutOfRangeError(
+          absl::StrFormat("log offset %d is outside the retained range [%d, %d)", location.offset,
+                          GetStartOffset(), appended_offset_));
+      runtime_.executor.Post([on_done = std::move(on_done), status]() mutable { on_done(status); });
+      return;
+    }
+    first_offset = std::min(first_offset, location.offset);
+    last_offset = std::max(last_offset, location.offset);
+  }
+  const auto find_next_file = [this](LogOffset offset) {
+    return std::partition_point(files_.begin(), files_.end(),
+                                [&](const LogFile& file) { return file.start_offset <= offset; });
+  };
+  std::vector<LogFile> files(find_next_file(first_offset) - 1,
+                             find_next_file(std::max(first_offset, last_offset)));
+  pinned_sequences_.insert(files.front().sequence);
+  StartRead({last_offset, std::move(files), std::move(locations), std::move(on_done)});
+}
+
+void FileLog::StartRead(PendingRead read) {
+  if (read.last_offset >= synced_offset_) {
+    waiting_reads_.push_back(std::move(read));
+    RequestSync();
+    return;
+  }
+  const uint64_t pinned_sequence = read.files.front().sequence;
+  ComputeOnWorker(
+      runtime_.executor, WorkQueue::kRead,
+      [this, files = std::move(read.files), locations = std::move(read.locations)] {
+        return ReadRecordsFromFiles(directory_, files, locations);
+      },
+      [this, pinned_sequence, on_done = std::move(read.on_done)](
+          absl::StatusOr<std::vector<SharedBuffer>> records) mutable {
+        pinned_sequences_.erase(pinned_sequences_.find(pinned_sequence));
+        MaintainFiles();
+        on_done(std::move(records));
+      });
+}
+
+void FileLog::ReleaseBefore(LogOffset offset) {
+  if (files_.size() < 2 || files_[1].start_offset > offset) return;
+  // Recovery learns from the last batch which files must exist, so a file stays until a batch that
+  // records its release is durable.
+  Batch& batch = GetOpenBatch();
+  for (; files_.size() > 1 && files_[1].start_offset <= offset; files_.pop_front()) {
+    released_files_.push_back({files_.front().sequence, appended_offset_});
+  }
+  batch.retained_sequence = files_.front().sequence;
+  RequestSync();
+}
+
+// Runs one step at a time: recycles or removes the oldest released file, or creates a spare file.
+// The steps use the read queue, since a flush or compaction would delay them for too long.
+void FileLog::MaintainFiles() {
+  if (is_maintaining_files_) return;
+  std::optional<uint64_t> released_sequence;
+  if (!released_files_.empty() && released_files_.front().release_offset <= synced_offset_ &&
+      (pinned_sequences_.empty() ||
+       *pinned_sequences_.begin() > released_files_.front().sequence)) {
+    released_sequence = released_files_.front().sequence;
+    released_files_.pop_front();
+  } else if (!spare_files_.empty()) {
+    return;
+  }
+  is_maintaining_files_ = true;
+  const LogFile spare = CreateIdentity(files_.back().sequence + spare_files_.size() + 1);
+  const bool has_room = spare_files_.size() < options_.max_spare_file_count;
+  ComputeOnWorker(
+      runtime_.executor, WorkQueue::kRead,
+      // Returns whether `spare` was added.
+      [this, released_sequence, spare, has_room]() -> absl::StatusOr<bool> {
+        if (!released_sequence) {
+          NYALA_RETURN_IF_ERROR(directory_.CreateFile(spare));
+          return true;
+        }
+        NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                               directory_.OpenFile(*released_sequence, OpenMode::kReadOnly));
+        NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
+        // An oversized file would keep its space for ever.
+        const bool is_recycled = has_room && file_bytes <= 4 * options_.file_bytes;
+        NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)
+                                          : directory_.RemoveFile(*released_sequence));
+        runtime_.metrics.CountEvent(is_recycled ? "wal_recycled_files_total"
+                                                : "wal_removed_files_total");
+        return is_recycled;
+      },
+      [this, spare](const absl::StatusOr<bool>& is_spare_added) {
+        if (!is_spare_added.ok()) {
+          Fail(is_spare_added.status());
+          return;
+        }
+        if (*is_spare_added) spare_files_.push_back(spare);
+        is_maintaining_files_ = false;
+        MaintainFiles();
+      });
+}
+
+void FileLog::Fail(const absl::Status& status) {
+  runtime_.metrics.CountEvent("wal_failures_total");
+  runtime_.process.Terminate(
+      {status.code(), absl::StrCat("the write-ahead log failed: ", status.message())});
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<WriteAheadLog>> WriteAheadLog::Open(const Runtime& runtime,
+                                                                   LogOptions options,
+                                                                   RecordVisitor visit_record,
+                                                                   Task on_synced) {
+  NYALA_CHECK(options.file_bytes > 0, "LogOptions::file_bytes is zero");
+  auto log = std::make_unique<FileLog>(runtime, std::move(options), std::move(on_synced));
+  NYALA_RETURN_IF_ERROR(log->Recover(visit_record));
+  return log;
+}
+
+}  // namespace nyala::wal
