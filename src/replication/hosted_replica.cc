@@ -85,7 +85,8 @@ void HostedReplica::ApplyCommittedEntries() {
 void HostedReplica::ReportLeadership() {
   const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
   if (ready_term == reported_ready_term_ && group_.leader_id() == reported_leader_id_) return;
-  if (context_.options.observer != nullptr && group_.is_leader()) {
+  if (context_.options.observer != nullptr && group_.is_leader() &&
+      reported_leader_id_ != group_.leader_id()) {
     context_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
   }
   reported_leader_id_ = group_.leader_id();
