@@ -1,0 +1,1 @@
+nyala_add_test(replication nyala_replication nyala_simulated_runtime nyala_simulation_checkers)
