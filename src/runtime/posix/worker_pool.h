@@ -4,8 +4,10 @@
 #include <condition_variable>
 #include <deque>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "runtime/executor.h"
 
@@ -45,11 +47,11 @@ class WorkerPool {
   Executor& executor_;
   const WorkerPoolOptions options_;
   std::mutex mutex_;
-  std::condition_variable job_available_;
   std::deque<Job> jobs_;
   std::list<std::thread> threads_;
   std::list<std::thread> exited_threads_;
-  size_t idle_thread_count_ = 0;
+  // A stack: light load reuses one thread, whose cache is warm, and the others time out.
+  std::vector<std::shared_ptr<std::condition_variable>> idle_threads_;
   bool is_stopped_ = false;
 };
 

@@ -1,0 +1,270 @@
+#include "daemon/daemon_options.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+#include <utility>
+#include <vector>
+
+#include <CLI/CLI.hpp>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
+#include "absl/time/time.h"
+#include "base/check.h"
+#include "runtime/posix/address.h"
+
+namespace nyala::daemon {
+namespace {
+
+constexpr uint64_t kMinMemoryLimitBytes = 8 * kMiB;
+// A peer is suspect after this many heartbeat intervals, unless the default timeout is longer.
+constexpr int kHeartbeatsPerSuspicion = 4;
+
+struct Flags {
+  std::string data_directory;
+  std::string listen_address;
+  std::string advertised_address;
+  std::string http_address;
+  std::string masters;
+  std::string certificate_directory;
+  bool is_insecure = false;
+  int core_count = 1;
+  std::string log_level = "info";
+  std::string copy_rate = "200MiB";
+  std::string heartbeat_interval = "100ms";
+  std::string repair_delay = "30s";
+  std::string location;
+  std::string memory_limit = "4GiB";
+};
+
+std::map<std::string, LogLevel> GetLogLevelsByName() {
+  return {{"debug", LogLevel::kDebug},
+          {"info", LogLevel::kInfo},
+          {"warning", LogLevel::kWarning},
+          {"error", LogLevel::kError}};
+}
+
+int GetAvailableCoreCount() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+template <typename T>
+absl::StatusOr<T> AnnotateWithFlag(const char* flag, absl::StatusOr<T> result) {
+  if (result.ok()) return result;
+  return absl::InvalidArgumentError(absl::StrCat(flag, ": ", result.status().message()));
+}
+
+void AddCommonFlags(CLI::App& command, Flags& flags) {
+  command.option_defaults()->always_capture_default();
+  command.add_option("--data-dir", flags.data_directory, "Data directory; created if missing")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--listen", flags.listen_address, "Address for clients and other servers")
+      ->type_name("HOST:PORT");
+  command.add_option("--masters", flags.masters, "Addresses of all masters")
+      ->type_name("HOST:PORT,...")
+      ->required();
+  command
+      .add_option("--advertise", flags.advertised_address,
+                  "Address at which others reach this server, if not that of --listen")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--http-listen", flags.http_address,
+                  "Address for /metrics, /healthz, /readyz and a master's status page")
+      ->type_name("HOST:PORT");
+  CLI::Option* certificates =
+      command
+          .add_option("--certs-dir", flags.certificate_directory,
+                      "Use mutual TLS with the ca.crt, tls.crt and tls.key in this directory")
+          ->type_name("DIR");
+  command.add_flag("--insecure", flags.is_insecure, "Allow non-loopback addresses without TLS")
+      ->excludes(certificates);
+  command.add_option("--threads", flags.core_count, "Number of cores that this server may use")
+      ->check(CLI::Range(1, 1024));
+  command.add_option("--copy-rate", flags.copy_rate, "Bytes per second for replica copies")
+      ->type_name("SIZE");
+  command
+      .add_option("--heartbeat-interval", flags.heartbeat_interval,
+                  "Interval of heartbeats between servers; the same on all of them")
+      ->type_name("DURATION");
+  command.add_option("--log-level", flags.log_level, "Lowest level logged to standard error")
+      ->transform(CLI::IsMember(GetLogLevelsByName(), CLI::ignore_case));
+}
+
+// Returns the scope of `address`, if this server may listen there.
+absl::StatusOr<posix::AddressScope> CheckListenAddress(const Flags& flags, const char* flag,
+                                                       const std::string& address) {
+  NYALA_ASSIGN_OR_RETURN(const posix::AddressScope scope,
+                         AnnotateWithFlag(flag, posix::GetAddressScope(address)));
+  if (scope != posix::AddressScope::kLoopback && flags.certificate_directory.empty() &&
+      !flags.is_insecure) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s %s is not a loopback address. Pass --certs-dir DIR for mutual TLS, or --insecure to "
+        "give everyone who can reach it full access",
+        flag, address));
+  }
+  return scope;
+}
+
+absl::Status CheckAddresses(const Flags& flags) {
+  NYALA_ASSIGN_OR_RETURN(const posix::AddressScope scope,
+                         CheckListenAddress(flags, "--listen", flags.listen_address));
+  if (!flags.http_address.empty()) {
+    NYALA_RETURN_IF_ERROR(CheckListenAddress(flags, "--http-listen", flags.http_address).status());
+  }
+  if (!flags.advertised_address.empty()) {
+    return AnnotateWithFlag("--advertise", posix::ParseAddress(flags.advertised_address)).status();
+  }
+  if (scope != posix::AddressScope::kAllInterfaces) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "--listen %s names no interface. Pass --advertise HOST:PORT with the address at which other "
+      "servers reach this one",
+      flags.listen_address));
+}
+
+absl::StatusOr<std::vector<std::string>> ParseAddressList(const std::string& text) {
+  std::vector<std::string> addresses = absl::StrSplit(text, ',', absl::SkipWhitespace());
+  if (addresses.empty()) return absl::InvalidArgumentError("no address is given");
+  for (std::string& address : addresses) {
+    absl::StripAsciiWhitespace(&address);
+    NYALA_RETURN_IF_ERROR(posix::ParseAddress(address).status());
+  }
+  return addresses;
+}
+
+// Sets the fields that MasterOptions and TabletServerOptions have in common.
+template <typename RoleOptions>
+absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
+  RoleOptions options;
+  options.listen_address = flags.listen_address;
+  NYALA_ASSIGN_OR_RETURN(options.master_addresses,
+                         AnnotateWithFlag("--masters", ParseAddressList(flags.masters)));
+  replication::HostOptions& host = options.host;
+  host.data_directory = flags.data_directory;
+  host.advertised_address = flags.advertised_address;
+  NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
+                         AnnotateWithFlag("--copy-rate", ParseByteSize(flags.copy_rate)));
+  NYALA_ASSIGN_OR_RETURN(
+      host.heartbeat_interval,
+      AnnotateWithFlag("--heartbeat-interval", ParseDuration(flags.heartbeat_interval)));
+  host.suspicion_timeout =
+      std::max(host.suspicion_timeout, kHeartbeatsPerSuspicion * host.heartbeat_interval);
+  host.max_suspicion_timeout = std::max(host.max_suspicion_timeout, 2 * host.suspicion_timeout);
+  return options;
+}
+
+absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
+  NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<master::MasterOptions>(flags));
+  NYALA_ASSIGN_OR_RETURN(options.repair_delay,
+                         AnnotateWithFlag("--repair-delay", ParseDuration(flags.repair_delay)));
+  return options;
+}
+
+absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flags& flags) {
+  NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
+  options.location = flags.location;
+  options.http_address = flags.http_address;
+  NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
+                         AnnotateWithFlag("--memory-limit", ParseByteSize(flags.memory_limit)));
+  if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--memory-limit: %s is below the minimum of %dMiB", flags.memory_limit,
+                        kMinMemoryLimitBytes / kMiB));
+  }
+  return options;
+}
+
+absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_master) {
+  if (flags.data_directory.empty()) return absl::InvalidArgumentError("--data-dir is empty");
+  NYALA_RETURN_IF_ERROR(CheckAddresses(flags));
+  DaemonOptions options;
+  if (is_master) {
+    NYALA_ASSIGN_OR_RETURN(options.role, BuildMasterOptions(flags));
+  } else {
+    NYALA_ASSIGN_OR_RETURN(options.role, BuildTabletServerOptions(flags));
+  }
+  options.data_directory = flags.data_directory;
+  options.http_address = flags.http_address;
+  options.core_count = flags.core_count;
+  // Reads and flushes wait for the disk, so even one core needs two threads for each.
+  options.runtime.read_thread_count = std::clamp(flags.core_count, 2, 16);
+  options.runtime.background_thread_count = std::max(flags.core_count / 2, 2);
+  options.runtime.scan_thread_count = flags.core_count;
+  options.runtime.log_level = GetLogLevelsByName().at(flags.log_level);
+  options.runtime.certificate_directory = flags.certificate_directory;
+  return options;
+}
+
+}  // namespace
+
+absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(
+    int argument_count, const char* const* arguments) {
+  CLI::App program("The server of Nyala, a replicated table store", "nyalad");
+  program.set_version_flag("--version", "nyalad " NYALA_VERSION);
+  program.require_subcommand(1);
+
+  Flags master_flags{.listen_address = "127.0.0.1:7051", .core_count = GetAvailableCoreCount()};
+  CLI::App& master_command = *program.add_subcommand("master", "Run a master");
+  AddCommonFlags(master_command, master_flags);
+  master_command
+      .add_option("--repair-delay", master_flags.repair_delay,
+                  "Silence after which a tablet server's replicas are replaced")
+      ->type_name("DURATION");
+
+  Flags tserver_flags{.listen_address = "127.0.0.1:7050", .core_count = GetAvailableCoreCount()};
+  CLI::App& tserver_command = *program.add_subcommand("tserver", "Run a tablet server");
+  AddCommonFlags(tserver_command, tserver_flags);
+  tserver_command
+      .add_option("--location", tserver_flags.location, "Failure domain, such as a rack")
+      ->type_name("NAME");
+  tserver_command
+      .add_option("--memory-limit", tserver_flags.memory_limit,
+                  "Memory for memtables, caches and requests")
+      ->type_name("SIZE");
+
+  try {
+    program.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    std::ostringstream output;
+    program.exit(request, output, output);
+    return HelpText{output.str()};
+  } catch (const CLI::ParseError& error) {
+    return absl::InvalidArgumentError(absl::StrCat(error.what(), "; see nyalad --help"));
+  }
+  const bool is_master = master_command.parsed();
+  return BuildDaemonOptions(is_master ? master_flags : tserver_flags, is_master);
+}
+
+absl::StatusOr<uint64_t> ParseByteSize(const std::string& text) {
+  const std::map<std::string, double> bytes_per_unit = {
+      {"", 1},         {"b", 1},        {"kb", 1e3},     {"mb", 1e6},    {"gb", 1e9},
+      {"tb", 1e12},    {"k", 0x1p10},   {"m", 0x1p20},   {"g", 0x1p30},  {"t", 0x1p40},
+      {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40}};
+  const size_t unit_index = std::min(text.find_first_not_of("0123456789. "), text.size());
+  const auto unit = bytes_per_unit.find(absl::AsciiStrToLower(text.substr(unit_index)));
+  double count = 0;
+  if (unit == bytes_per_unit.end() || !absl::SimpleAtod(text.substr(0, unit_index), &count) ||
+      count * unit->second < 1 || count * unit->second > 0x1p50) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "\"%s\" is not a size between 1B and 1024TiB, such as 512MiB or 4GiB", text));
+  }
+  return static_cast<uint64_t>(count * unit->second);
+}
+
+absl::StatusOr<Duration> ParseDuration(const std::string& text) {
+  absl::Duration duration;
+  if (!absl::ParseDuration(absl::AsciiStrToLower(text), &duration) ||
+      duration < absl::Milliseconds(1) || duration > absl::Hours(24 * 365)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "\"%s\" is not a duration between 1ms and 8760h, such as 100ms, 30s or 5m", text));
+  }
+  return absl::ToChronoNanoseconds(duration);
+}
+
+}  // namespace nyala::daemon

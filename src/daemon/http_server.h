@@ -1,0 +1,41 @@
+// A small HTTP server for read-only pages. It uses the runtime's network, and thereby its TLS.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/status/statusor.h"
+#include "runtime/runtime.h"
+
+namespace nyala::daemon {
+
+struct HttpResponse {
+  unsigned status_code = 200;
+  std::string body;
+  std::string content_type = "text/plain; charset=utf-8";
+};
+
+struct HttpServerOptions {
+  size_t max_connection_count = 64;  // A further connection replaces the oldest.
+  uint32_t max_header_bytes = 16 * kKiB;
+  Duration connection_timeout = 10s;  // For the request and the response together.
+};
+
+// Used on the loop only. Answers one GET or HEAD request per connection, from any role.
+class HttpServer {
+ public:
+  // `path` is without the query.
+  using Handler = absl::AnyInvocable<HttpResponse(const std::string& path)>;
+
+  static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(const Runtime& runtime,
+                                                            const std::string& address,
+                                                            Handler handler,
+                                                            HttpServerOptions options = {});
+
+  virtual ~HttpServer() = default;
+
+  virtual std::string GetAddress() const = 0;
+};
+
+}  // namespace nyala::daemon

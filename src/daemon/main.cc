@@ -1,0 +1,141 @@
+// nyalad: runs one master or tablet server.
+#include <csignal>
+#include <cstdio>
+#include <memory>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "daemon/daemon_options.h"
+#include "daemon/http_server.h"
+#include "daemon/process_resources.h"
+#include "daemon/prometheus_text.h"
+#include "master/master.h"
+#include "runtime/posix/posix_file_system.h"
+#include "runtime/posix/posix_runtime.h"
+#include "tserver/tablet_server.h"
+
+namespace nyala::daemon {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+constexpr Duration kDirectoryLockTimeout = 2s;
+
+// Exactly one member is set.
+struct Server {
+  std::unique_ptr<master::Master> master;
+  std::unique_ptr<tserver::TabletServer> tablet_server;
+
+  replication::Host& GetHost() const {
+    return master ? master->GetHost() : tablet_server->GetHost();
+  }
+  std::string GetAddress() const {
+    return master ? master->GetAddress() : tablet_server->GetAddress();
+  }
+};
+
+absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& options) {
+  Server server;
+  if (const auto* master_options = std::get_if<master::MasterOptions>(&options.role)) {
+    NYALA_ASSIGN_OR_RETURN(server.master, master::Master::Start(runtime, *master_options));
+  } else {
+    NYALA_ASSIGN_OR_RETURN(server.tablet_server,
+                           tserver::TabletServer::Start(
+                               runtime, std::get<tserver::TabletServerOptions>(options.role)));
+  }
+  return server;
+}
+
+HttpResponse ServePage(const Runtime& runtime, const Server& server, uint64_t start_wall_time_nanos,
+                       const std::string& path) {
+  if (path == "/metrics") {
+    return {200, FormatMetrics(runtime.metrics) + FormatProcessMetrics(start_wall_time_nanos),
+            "text/plain; version=0.0.4; charset=utf-8"};
+  }
+  if (path == "/healthz") return {200, "ok\n"};
+  if (path == "/readyz") {
+    if (!server.GetHost().GetClusterId()) return {503, "not yet a member of a cluster\n"};
+    if (!server.GetHost().IsActive()) return {503, "waiting for peers to confirm this disk\n"};
+    return {200, "ok\n"};
+  }
+  if (path == "/" && server.master) {
+    return {200, server.master->RenderStatusPage(), "text/html; charset=utf-8"};
+  }
+  return {404, "the pages are /metrics, /healthz, /readyz and, on a master, /\n"};
+}
+
+// Returns whether the server asked to be started again.
+absl::StatusOr<bool> RunServer(const DaemonOptions& options) {
+  NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<posix::PosixRuntime> posix_runtime,
+                         posix::PosixRuntime::Create(options.runtime));
+  const Runtime& runtime = posix_runtime->GetRuntime();
+  const uint64_t start_wall_time_nanos = runtime.clock.GetWallTimeNanos();
+  Server server;
+  bool is_stopping = false;
+  posix_runtime->HandleTerminationSignals([&] {
+    if (std::exchange(is_stopping, true)) {
+      posix_runtime->Stop();
+      return;
+    }
+    runtime.logger.LogInfo("handing over leaderships, then stopping; another signal stops at once");
+    server.GetHost().HandOverLeaderships([&] { posix_runtime->Stop(); });
+  });
+  std::unique_ptr<HttpServer> http_server;
+  if (!options.http_address.empty()) {
+    NYALA_ASSIGN_OR_RETURN(
+        http_server,
+        HttpServer::Listen(runtime, options.http_address, [&](const std::string& path) {
+          return ServePage(runtime, server, start_wall_time_nanos, path);
+        }));
+  }
+  NYALA_ASSIGN_OR_RETURN(server, StartServer(runtime, options));
+  const IdleMemoryReleaser memory_releaser(runtime);
+  runtime.logger.LogInfo("%s %016x listens on %s%s", server.master ? "master" : "tablet server",
+                         server.GetHost().GetServerId().value(), server.GetAddress(),
+                         http_server ? ", and for HTTP on " + http_server->GetAddress() : "");
+
+  const posix::RunResult result = posix_runtime->Run();
+  NYALA_RETURN_IF_ERROR(result.status);
+  return result.is_restart_requested && !is_stopping;
+}
+
+absl::Status RunDaemon(const DaemonOptions& options) {
+  // A closed log pipe or a file size limit then gives an error instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  ConfigureAllocator(options.core_count);
+  NYALA_RETURN_IF_ERROR(RaiseDescriptorLimit());
+  NYALA_RETURN_IF_ERROR(posix::CreatePosixFileSystem()->CreateDirectories(options.data_directory));
+  NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryLock> lock,
+                         DirectoryLock::Acquire(options.data_directory, kDirectoryLockTimeout));
+  for (bool should_start = true; should_start;) {
+    NYALA_ASSIGN_OR_RETURN(should_start, RunServer(options));
+  }
+  return absl::OkStatus();
+}
+
+int ReportError(const absl::Status& status, int exit_code) {
+  absl::FPrintF(stderr, "nyalad: %s\n", status.message());
+  return exit_code;
+}
+
+int RunCommandLine(int argument_count, const char* const* arguments) {
+  const auto command = ParseCommandLine(argument_count, arguments);
+  if (!command.ok()) return ReportError(command.status(), kUsageExitCode);
+  if (const auto* help = std::get_if<HelpText>(&*command)) {
+    absl::PrintF("%s", help->text);
+    return 0;
+  }
+  const absl::Status status = RunDaemon(std::get<DaemonOptions>(*command));
+  return status.ok() ? 0 : ReportError(status, kFailureExitCode);
+}
+
+}  // namespace
+}  // namespace nyala::daemon
+
+int main(int argument_count, char** arguments) {
+  return nyala::daemon::RunCommandLine(argument_count, arguments);
+}
