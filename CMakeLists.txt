@@ -31,6 +31,10 @@ foreach(directory IN ITEMS src/base src/runtime src/schema proto src/rpc src/raf
   endif()
 endforeach()
 
+if(NOT SKBUILD)
+  include(cmake/install.cmake)
+endif()
+
 if(NYALA_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -29,7 +29,7 @@ struct ClientOptions {
   std::shared_ptr<ClientLoop> loop;  // Null starts a loop for this client alone.
   // Holds ca.crt, tls.crt and tls.key for mutual TLS. Empty connects without TLS. Not with `loop`.
   std::string certificate_directory;
-  // The tablet locations that one master lookup fetches. Opening a table makes the first lookup.
+  // The most tablet locations that opening a table, or one cache miss, fetches.
   uint32_t lookup_tablet_count = 10'000;
 };
 

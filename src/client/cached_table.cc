@@ -132,6 +132,17 @@ void CachedTable::LookUpTablets(std::string partition_key, ResultCallback<Lookup
   context_.scheduler().RunAfterIo([this] { StartLookup(); });
 }
 
+void CachedTable::PrefetchTablets(std::string partition_key, Task on_done) {
+  LookUpTablets(std::move(partition_key),
+                [this, on_done = std::move(on_done)](const auto& coverage) mutable {
+                  if (!coverage.ok() || coverage->partition_keys.upper.empty() ||
+                      tablets_.size() >= context_.options().lookup_tablet_count) {
+                    return on_done();
+                  }
+                  PrefetchTablets(coverage->partition_keys.upper, std::move(on_done));
+                });
+}
+
 void CachedTable::RefreshLocation(const Tablet& tablet) {
   if (stale_location_key_) {
     // A random choice, so that one unavailable tablet does not keep the others from a refresh.
@@ -146,9 +157,7 @@ void CachedTable::RefreshLocation(const Tablet& tablet) {
       std::max(context_.scheduler().GetTime() + random.AddJitter(options.min_retry_delay),
                last_location_refresh_time_ + random.AddJitter(options.lookup_delay));
   context_.scheduler().ScheduleTimer(start_time, [this] {
-    // A small table is fetched whole.
-    const bool fits_one_page = tablets_.size() < context_.options().lookup_tablet_count;
-    LookUpTablets(fits_one_page ? "" : *stale_location_key_, [this](const auto& /*coverage*/) {
+    LookUpTablets(*stale_location_key_, [this](const auto& /*coverage*/) {
       stale_location_key_.reset();
       last_location_refresh_time_ = context_.scheduler().GetTime();
     });
@@ -158,13 +167,8 @@ void CachedTable::RefreshLocation(const Tablet& tablet) {
 void CachedTable::StartLookup() {
   is_looking_up_ = !lookup_waiters_.empty();
   if (!is_looking_up_) return;
-  // The oldest waiter is always served. Lower keys are included when the page surely reaches it.
-  std::string start_key = lookup_waiters_.front().partition_key;
-  const uint64_t tablet_count =
-      description_->ranges.size() * description_->partition_schema.bucket_count();
-  if (tablet_count < context_.options().lookup_tablet_count && !IsDescriptionOutdated()) {
-    start_key.clear();
-  }
+  // A table that fits one page is fetched whole. Otherwise the oldest waiter decides.
+  const std::string start_key = fits_one_page_ ? "" : lookup_waiters_.front().partition_key;
   proto::GetLocationsRequest request;
   request.set_table_id(description_->id.value());
   request.set_partition_start(start_key);
@@ -226,6 +230,7 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
     keys.lower = std::min(keys.lower, locations.begin()->partition_start());
     if (response.has_more()) keys.upper = locations.rbegin()->partition_end();
   }
+  if (start_key.empty()) fits_one_page_ = !response.has_more();
   location_version_ = response.table_version();
   context_.ObserveTimestamp(response.table_timestamp());
   for (const proto::ServerAddress& server : response.servers()) {

@@ -60,6 +60,10 @@ class CachedTable {
   // request that started after this call.
   void LookUpTablets(std::string partition_key, ResultCallback<LookupCoverage> on_done);
 
+  // Fetches pages from `partition_key` on, until `lookup_tablet_count` tablets are cached. Best
+  // effort.
+  void PrefetchTablets(std::string partition_key, Task on_done);
+
   // Asks for the members of a tablet that no known replica serves, after a jittered delay.
   void RefreshLocation(const Tablet& tablet);
 
@@ -99,6 +103,7 @@ class CachedTable {
   std::vector<absl::uint128> start_prefixes_;  // Of each tablet's first partition key.
   uint64_t location_version_ = 0;              // The highest table version in any lookup.
   uint64_t generation_ = 0;
+  bool fits_one_page_ = true;  // Unless a lookup has shown otherwise.
 
   std::vector<StatusCallback> refresh_waiters_;
   bool is_refreshing_ = false;

@@ -55,13 +55,13 @@ void CatalogClient::FinishOpening(const proto::TableInfo& info, MonotonicTime de
   const absl::StatusOr<CachedTable*> table = CacheTable(info);
   if (!table.ok()) return on_done(table.status());
   if ((*table)->HasCurrentLocations()) return on_done((*table)->handle());
-  // The table is open even if this lookup fails or outlasts the deadline.
+  // The table is open even if the lookups fail or outlast the deadline.
   auto finish = [handle = (*table)->handle(),
                  callback = std::make_shared<ResultCallback<TableHandleRef>>(std::move(on_done))] {
     if (*callback) std::exchange(*callback, nullptr)(handle);
   };
   const TaskScheduler::TimerKey timer = context_.scheduler().ScheduleTimer(deadline, finish);
-  (*table)->LookUpTablets("", [this, timer, finish](const auto& /*coverage*/) {
+  (*table)->PrefetchTablets("", [this, timer, finish] {
     context_.scheduler().CancelTimer(timer);
     finish();
   });

@@ -19,7 +19,7 @@ class CatalogClient {
   // Null if the table was never opened. A table stays cached, at one address, as long as the core.
   CachedTable* FindTable(TableId table_id) const;
 
-  // Both also fetch the first page of locations, so that a table of moderate size can be used
+  // Both also prefetch locations, so that a table of moderate size can be used
   // without a master from then on.
   void CreateTable(const TableDefinition& definition, MonotonicTime deadline,
                    ResultCallback<TableHandleRef> on_done);
