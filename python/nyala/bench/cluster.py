@@ -21,7 +21,7 @@ class Cluster(ABC):
     system: str
     masters: str
     # The counters that the result reports as election_count and copy_count.
-    election_counter: str
+    election_counter: str | None
     copy_counter: str
 
     def list_processes(self) -> Sequence[ServerProcess]:
@@ -60,7 +60,7 @@ class Cluster(ABC):
 class NyalaCluster(Cluster):
     system = "nyala"
     election_counter = "elections_started_total"
-    copy_counter = "copies_started_total"
+    copy_counter = "copies_installed_total"
 
     def __init__(self, masters: str, local_cluster: LocalCluster | None = None) -> None:
         self.masters = masters
@@ -104,7 +104,8 @@ class NyalaCluster(Cluster):
 
 def start_local_cluster(spec: ClusterSpec, directory: Path) -> LocalCluster:
     """The caller stops the cluster."""
-    options = spec.model_dump() | {"repair_delay": f"{round(spec.repair_delay * 1000)}ms"}
+    options = spec.model_dump()
+    options["repair_delay"] = f"{round(spec.repair_delay * 1000)}ms"
     return LocalCluster(directory).start(LocalClusterOptions(**options))
 
 

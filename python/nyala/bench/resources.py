@@ -108,10 +108,11 @@ class ResourceMonitor:
         counters: Counter[str] = Counter()
         for usage in self._usages.values():
             counters.update(usage.increases)
+        election_counter = self._cluster.election_counter
         cpu_seconds = counters.pop(CPU_SECONDS, None)
         return {
             "cpu_seconds": cpu_seconds,
-            "election_count": counters[self._cluster.election_counter],
+            "election_count": counters[election_counter] if election_counter else None,
             "copy_count": counters[self._cluster.copy_counter],
             "tserver": self._summarize_role("tserver", elapsed_seconds),
             "master": self._summarize_role("master", elapsed_seconds),

@@ -129,13 +129,13 @@ class Workload(Section):
 
     @model_validator(mode="after")
     def check_consistency(self) -> Self:
-        for name, section, kind in [
-            ("small_clients", self.small_clients, "shipments"),
-            ("analysts", self.analysts, "events"),
+        for name, count, table_name, kind in [
+            ("small_clients", self.small_clients.count, self.small_clients.table, "shipments"),
+            ("analysts", self.analysts.count, self.analysts.table, "events"),
         ]:
-            table = self.tables.get(section.table)
-            if section.count and (table is None or table.kind != kind):
-                raise ValueError(f"{name}.table {section.table!r} is not a table of kind {kind!r}")
+            table = self.tables.get(table_name)
+            if count and (table is None or table.kind != kind):
+                raise ValueError(f"{name}.table {table_name!r} is not a table of kind {kind!r}")
         if self.faults and self.faults[0].after != "warmup":
             raise ValueError("faults.0.after must be 'warmup', since no fault precedes it")
         return self
@@ -175,7 +175,8 @@ def _read_with_bases(path: Path, including_paths: tuple[Path, ...]) -> dict[str,
     for name in base_names if isinstance(base_names, list) else [base_names]:
         base = _read_with_bases(path.parent / str(name), (*including_paths, path.resolve()))
         merged = _merge_sections(merged, base)
-    return _merge_sections(merged, document)
+    merged = _merge_sections(merged, document)
+    return merged
 
 
 def _merge_sections(base: Any, changes: Any) -> Any:

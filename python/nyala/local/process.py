@@ -4,7 +4,7 @@ import contextlib
 import os
 import select
 import signal
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -43,11 +43,14 @@ class ServerProcess:
         command = [str(executable), self.role, "--data-dir", str(self.data_directory)]
         command += ["--listen", self.address, "--http-listen", self.http_address]
         command += ["--masters", masters, *self.arguments]
+        self.spawn_command(command, os.environ)
+
+    def spawn_command(self, command: list[str], environment: Mapping[str, str]) -> None:
         log_flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
         pid = os.posix_spawn(
-            executable,
+            command[0],
             command,
-            os.environ,
+            environment,
             file_actions=[
                 (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
                 (os.POSIX_SPAWN_OPEN, 1, self.log_path, log_flags, 0o644),
