@@ -33,8 +33,6 @@ struct TabletServerOptions {
   Duration election_hold_timeout = 1s;
   // The retry record of a writer that has vanished is dropped after this long.
   Duration retry_record_lifetime = 10min;
-  // History stays pinned this long after each page of a scan.
-  Duration scan_pin_lifetime = 1min;
   // Caps ScanRequest.max_bytes.
   uint64_t max_scan_response_bytes = 16 * kMiB;
 };

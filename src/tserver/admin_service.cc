@@ -1,0 +1,112 @@
+#include "tserver/admin_service.h"
+
+#include <memory>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "proto/tserver.pb.h"
+#include "tserver/tablet.h"
+#include "tserver/tablet_call.h"
+
+namespace nyala::tserver {
+namespace {
+
+absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasRequest& request) {
+  replication::Host& host = *context.host;
+  if (BootId(request.boot_id()) != host.GetBootId()) {
+    context.runtime.metrics.CountEvent("creations_for_another_boot_total");
+    return absl::UnavailableError(absl::StrCat("the request is for boot ", request.boot_id(),
+                                               ", but this is boot ", host.GetBootId().value()));
+  }
+  if (!host.GetClusterId()) return absl::UnavailableError("the server has not joined a cluster");
+  const std::string table =
+      TableMetadata::Encode(TableId(request.table_id()), request.schema(),
+                            request.partition_schema(), request.history_retention_ms());
+  // Validates the table, and keeps it decoded while its tablets are restored.
+  NYALA_ASSIGN_OR_RETURN(const auto metadata, context.tables.InternTable(table));
+  for (const proto::ServerAddress& server : request.servers()) {
+    host.SetServerAddress(ServerId(server.server_id()), server.address());
+  }
+  for (const auto& tablet : request.tablets()) {
+    const TabletId tablet_id(tablet.tablet_id());
+    if (tablet_id <= kCatalogTabletId) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("tablet ID ", tablet_id.value(), " is reserved"));
+    }
+    NYALA_RETURN_IF_ERROR(host.CreateReplica(
+        tablet_id, tablet.configuration(),
+        Tablet::EncodeInitialState(table, {tablet.partition_start(), tablet.partition_end()})));
+  }
+  return absl::OkStatus();
+}
+
+void DeleteReplicas(replication::Host& host, const proto::DeleteReplicasRequest& request) {
+  for (const auto& deletion : request.deletions()) {
+    const TabletId tablet_id(deletion.tablet_id());
+    if (deletion.has_excluding_configuration()) {
+      host.DeleteExcludedReplica(tablet_id, deletion.excluding_configuration());
+    } else {
+      host.DeleteDroppedReplica(tablet_id);
+    }
+  }
+}
+
+// Returns null for a seal.
+absl::StatusOr<schema::SchemaRef> DecodeChange(const proto::AlterTabletsRequest& request) {
+  if (request.seal()) return nullptr;
+  return schema::Schema::Decode(request.schema());
+}
+
+void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest& request,
+                        rpc::ServerCallPtr rpc_call) {
+  const absl::StatusOr<schema::SchemaRef> schema = DecodeChange(request);
+  if (!schema.ok()) return rpc_call->RespondWithError(schema.status());
+  const auto call = std::make_shared<TabletCall<proto::AlterTabletsResponse>>(
+      context.runtime.executor, context.GetHybridClock(), std::move(rpc_call),
+      request.tablet_ids_size());
+  for (const uint64_t id : request.tablet_ids()) {
+    auto add_result = [call, id](std::optional<proto::TabletError> error) {
+      auto& result = call->StartResult();
+      result.set_tablet_id(id);
+      if (error) *result.mutable_error() = *std::move(error);
+      call->FinishResult();
+    };
+    context.tablets.WaitForLeader(TabletId(id), {},
+                                  [&context, id, schema = *schema, add_result](Tablet* tablet) {
+                                    if (tablet != nullptr) {
+                                      tablet->pipeline().SubmitAlteration(schema, add_result);
+                                    } else {
+                                      add_result(context.tablets.MakeRoutingError(TabletId(id)));
+                                    }
+                                  });
+  }
+}
+
+}  // namespace
+
+void RegisterAdminService(ServerContext& context, rpc::RpcServer& rpc_server) {
+  rpc_server.RegisterMethod<proto::CreateReplicasRequest>(
+      proto::METHOD_CREATE_REPLICAS,
+      [&context](const proto::CreateReplicasRequest& request, rpc::ServerCallPtr call) {
+        if (const absl::Status status = CreateReplicas(context, request); !status.ok()) {
+          return call->RespondWithError(status);
+        }
+        context.host->RunAfterSync(
+            [call = std::move(call)] { call->Respond(proto::CreateReplicasResponse()); });
+      });
+  rpc_server.RegisterMethod<proto::DeleteReplicasRequest>(
+      proto::METHOD_DELETE_REPLICAS,
+      [&context](const proto::DeleteReplicasRequest& request, rpc::ServerCallPtr call) {
+        DeleteReplicas(*context.host, request);
+        context.host->RunAfterSync(
+            [call = std::move(call)] { call->Respond(proto::DeleteReplicasResponse()); });
+      });
+  rpc_server.RegisterMethod<proto::AlterTabletsRequest>(
+      proto::METHOD_ALTER_TABLETS,
+      [&context](const proto::AlterTabletsRequest& request, rpc::ServerCallPtr call) {
+        HandleAlterTablets(context, request, std::move(call));
+      });
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,220 @@
+#include "tserver/master_reporter.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 5s;
+// Until the server is active, heartbeats are this many times more frequent.
+constexpr int kStartupSpeedup = 5;
+
+}  // namespace
+
+MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
+                               replication::Host& host, rpc::RpcClient& rpc_client)
+    : runtime_(runtime),
+      options_(options),
+      host_(host),
+      rpc_client_(rpc_client),
+      heartbeat_timer_(runtime.executor),
+      report_timer_(runtime.executor) {
+  UpdateLinks();
+}
+
+void MasterReporter::Start() {
+  heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime(), [this] { OnHeartbeatTimer(); });
+}
+
+void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
+  for (const LinkRef& link : links_) {
+    if (!link->needs_full_report) link->changed_tablet_ids.insert(tablet_id);
+  }
+  ScheduleReport();
+}
+
+// One timer serves all masters, so an idle server wakes once per interval.
+void MasterReporter::OnHeartbeatTimer() {
+  for (const LinkRef& link : links_) link->is_heartbeat_due = true;
+  SendHeartbeats();
+  const Duration interval =
+      options_.master_heartbeat_interval / (host_.IsActive() ? 1 : kStartupSpeedup);
+  const Duration delay = interval - interval / 10 + runtime_.random.AddJitter(interval / 10);
+  heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] { OnHeartbeatTimer(); });
+}
+
+void MasterReporter::ScheduleReport() {
+  if (report_timer_.is_pending()) return;
+  report_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.report_delay,
+                      [this] { SendHeartbeats(); });
+}
+
+void MasterReporter::SendHeartbeats() {
+  for (const LinkRef& link : links_) {
+    if (!link->is_in_flight && (link->is_heartbeat_due || HasNews(*link)) && !IsAlias(*link)) {
+      SendHeartbeat(link);
+    }
+  }
+  // The host does not announce its activation, which follows within a round trip to its peers.
+  if (is_activation_allowed_ && !host_.IsActive()) ScheduleReport();
+}
+
+// A master that did not answer is tried again only at the regular interval.
+bool MasterReporter::HasNews(const Link& link) const {
+  return link.state == Link::State::kConfirmed &&
+         (link.needs_full_report || !link.changed_tablet_ids.empty() ||
+          link.has_reported_active != host_.IsActive());
+}
+
+// A master can be configured under one address and advertise another. Two links to it would break
+// each other's sequence numbers.
+bool MasterReporter::IsAlias(const Link& link) const {
+  const uint64_t boot_id = link.directory_version.master_boot_id();
+  for (const LinkRef& other : links_) {
+    if (other.get() == &link) break;
+    if (boot_id != 0 && other->state == Link::State::kConfirmed &&
+        other->directory_version.master_boot_id() == boot_id) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void MasterReporter::SendHeartbeat(const LinkRef& link) {
+  proto::HeartbeatRequest request;
+  request.set_cluster_id(host_.GetClusterId().value());
+  request.mutable_server()->set_server_id(host_.GetServerId().value());
+  request.mutable_server()->set_address(options_.host.advertised_address);
+  *request.mutable_boot_history() = host_.GetBootHistory();
+  request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
+  request.set_location(options_.location);
+  request.set_http_address(options_.http_address);
+  request.set_is_active(link->has_reported_active = host_.IsActive());
+  request.set_sequence_number(++link->sequence_number);
+  *request.mutable_directory_version() = link->directory_version;
+
+  // An unreachable master is probed without a report, and asks for a full one when it is back.
+  std::vector<TabletId> tablet_ids(link->changed_tablet_ids.begin(),
+                                   link->changed_tablet_ids.end());
+  link->changed_tablet_ids.clear();
+  if (link->state == Link::State::kFailed) {
+    request.set_sequence_number(++link->sequence_number);
+  } else if (std::exchange(link->needs_full_report, false)) {
+    runtime_.metrics.CountEvent("full_reports_sent_total");
+    request.set_is_full_report(true);
+    tablet_ids = host_.ListTablets();
+  }
+  for (const TabletId tablet_id : tablet_ids) {
+    if (const replication::Replica* replica = host_.FindReplica(tablet_id)) {
+      *request.add_replicas() = replica->GetStatus();
+    } else {
+      request.add_deleted_tablet_ids(tablet_id.value());
+    }
+  }
+
+  link->is_in_flight = true;
+  link->is_heartbeat_due = false;
+  rpc_client_.Call<proto::HeartbeatResponse>(
+      {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
+      proto::METHOD_HEARTBEAT, request, {},
+      [this, link](const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
+        link->is_in_flight = false;
+        if (reply.ok() && reply->message.is_rolled_back() &&
+            ClusterId(reply->message.cluster_id()) == host_.GetClusterId()) {
+          host_.RejoinAsNewServer(absl::StrCat(
+              "master ", link->address, " has witnessed a log position that this disk lacks"));
+          return;
+        }
+        reply.ok() ? OnResponse(*link, reply->message) : OnFailure(*link, reply.status());
+        UpdateLinks();
+        UpdateActivation();
+        if (link->is_heartbeat_due || HasNews(*link)) ScheduleReport();
+      });
+}
+
+void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& response) {
+  const ClusterId cluster_id(response.cluster_id());
+  if (!cluster_id) {
+    return OnFailure(link, absl::FailedPreconditionError(
+                               "it belongs to no cluster yet; see `nyala cluster init`"));
+  }
+  if (!host_.GetClusterId()) {
+    runtime_.logger.LogInfo("Joining cluster %016x", cluster_id.value());
+    host_.JoinCluster(cluster_id);
+  } else if (cluster_id != host_.GetClusterId()) {
+    return OnFailure(link, absl::PermissionDeniedError(absl::StrCat(
+                               "it belongs to cluster ", absl::Hex(cluster_id.value()))));
+  }
+  if (link.state == Link::State::kFailed) {
+    runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
+  }
+  host_.GetHybridClock().ObserveTimestamp(response.timestamp());
+  link.state = Link::State::kConfirmed;
+  link.needs_full_report |= response.needs_full_report();
+  link.directory_version = response.directory_version();
+  for (const proto::ServerAddress& server : response.changed_servers()) {
+    host_.SetServerAddress(ServerId(server.server_id()), server.address());
+  }
+  link.listed_addresses.clear();
+  for (const proto::ServerAddress& master : response.masters()) {
+    if (!master.address().empty()) link.listed_addresses.push_back(master.address());
+  }
+}
+
+void MasterReporter::OnFailure(Link& link, const absl::Status& status) {
+  if (link.state != Link::State::kFailed) {
+    runtime_.logger.LogWarning("Master %s does not accept heartbeats: %s", link.address,
+                               status.message());
+  }
+  link.state = Link::State::kFailed;
+  link.needs_full_report = true;
+  link.changed_tablet_ids.clear();
+}
+
+// Keeps a link to each configured address, and to each address that a reachable master lists.
+void MasterReporter::UpdateLinks() {
+  std::vector<std::string> addresses = options_.master_addresses;
+  const size_t configured_count = addresses.size();
+  for (const LinkRef& link : links_) {
+    if (link->state != Link::State::kConfirmed) continue;
+    addresses.insert(addresses.end(), link->listed_addresses.begin(), link->listed_addresses.end());
+  }
+  if (addresses.size() > configured_count) {
+    std::erase_if(links_, [&](const LinkRef& link) {
+      return std::ranges::find(addresses, link->address) == addresses.end();
+    });
+  }
+  for (const std::string& address : addresses) {
+    if (std::ranges::none_of(links_,
+                             [&](const LinkRef& link) { return link->address == address; })) {
+      links_.push_back(std::make_shared<Link>(Link{address}));
+    }
+  }
+}
+
+void MasterReporter::UpdateActivation() {
+  if (is_activation_allowed_ || !host_.GetClusterId()) return;
+  std::set<uint64_t> confirming_boot_ids;
+  size_t master_count = 0;
+  bool has_untried_link = false;
+  for (const LinkRef& link : links_) {
+    has_untried_link |= link->state == Link::State::kUntried;
+    if (link->state != Link::State::kConfirmed) continue;
+    confirming_boot_ids.insert(link->directory_version.master_boot_id());
+    master_count = std::max(master_count, link->listed_addresses.size());
+  }
+  if (master_count == 0) master_count = links_.size();
+  if (confirming_boot_ids.size() <= master_count / 2) {
+    if (has_untried_link) return;
+    runtime_.metrics.CountEvent("activations_without_master_majority_total");
+  }
+  is_activation_allowed_ = true;
+  host_.AllowActivation();
+  ScheduleReport();
+}
+
+}  // namespace nyala::tserver

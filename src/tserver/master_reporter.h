@@ -1,0 +1,70 @@
+// Sends heartbeats and replica reports to every master. Their answers make the server join the
+// cluster, and are the masters' part of the rejoin check.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/status/statusor.h"
+#include "proto/master.pb.h"
+#include "replication/host.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+#include "tserver/tablet_server_options.h"
+
+namespace nyala::tserver {
+
+// Used on the loop only.
+class MasterReporter {
+ public:
+  // The arguments outlive the reporter.
+  MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
+                 replication::Host& host, rpc::RpcClient& rpc_client);
+
+  void Start();
+
+  // Reports the replica's status, or its deletion, with the next heartbeat and brings that forward.
+  void OnReplicaChanged(TabletId tablet_id);
+
+ private:
+  // The connection to one master address.
+  struct Link {
+    enum class State : uint8_t { kUntried, kConfirmed, kFailed };
+
+    std::string address;
+    State state = State::kUntried;
+    bool is_in_flight = false;
+    bool is_heartbeat_due = true;
+    bool needs_full_report = true;
+    bool has_reported_active = false;
+    uint64_t sequence_number = 0;
+    absl::btree_set<TabletId> changed_tablet_ids;  // Unused while a full report is needed.
+    proto::DirectoryVersion directory_version;
+    std::vector<std::string> listed_addresses;  // The masters in its last response.
+  };
+  using LinkRef = std::shared_ptr<Link>;
+
+  void OnHeartbeatTimer();
+  void ScheduleReport();
+  void SendHeartbeats();
+  bool HasNews(const Link& link) const;
+  bool IsAlias(const Link& link) const;
+  void SendHeartbeat(const LinkRef& link);
+  void OnResponse(Link& link, const proto::HeartbeatResponse& response);
+  void OnFailure(Link& link, const absl::Status& status);
+  void UpdateLinks();
+  void UpdateActivation();
+
+  Runtime runtime_;
+  const TabletServerOptions& options_;
+  replication::Host& host_;
+  rpc::RpcClient& rpc_client_;
+  std::vector<LinkRef> links_;  // The configured addresses come first.
+  Timer heartbeat_timer_;
+  Timer report_timer_;
+  bool is_activation_allowed_ = false;
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,42 @@
+// Divides TabletServerOptions::memory_limit_bytes.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "tserver/tablet_server_options.h"
+
+namespace nyala::tserver {
+
+// A write's rows are held twice until they are applied: in the request and in the log entry.
+inline uint64_t GetWriteBudgetBytes(const TabletServerOptions& options) {
+  return options.memory_limit_bytes / 16;
+}
+
+inline int64_t GetRetryRecordBudgetBytes(const TabletServerOptions& options) {
+  return static_cast<int64_t>(options.memory_limit_bytes / 20);
+}
+
+// Lowers each limit in `options` to its share of the memory. About a tenth is left for replicas,
+// connections and the allocator.
+inline void FitToMemoryLimit(TabletServerOptions& options) {
+  constexpr uint64_t kBytesPerRetainedEntry = 32;
+  const uint64_t memory = options.memory_limit_bytes;
+  const auto lower_to = [](uint64_t& limit, uint64_t share) { limit = std::min(limit, share); };
+
+  storage::StorageOptions& storage = options.storage;
+  lower_to(storage.memtable_budget_bytes, memory / 100 * 35);
+  lower_to(storage.max_memtable_bytes, storage.memtable_budget_bytes / 2);
+  lower_to(storage.cache_bytes, memory / 5);
+  lower_to(options.max_scan_response_bytes, memory / 32);
+
+  replication::HostOptions& host = options.host;
+  lower_to(host.max_retained_entry_count, memory / 20 / kBytesPerRetainedEntry);
+  lower_to(host.peer_window_bytes, memory / 64);
+  lower_to(host.copy_chunk_bytes, memory / 64);
+  // The log is on disk, but a server with little memory shares its disk with many others.
+  lower_to(host.log_file_bytes, std::max(memory / 64, 64 * kKiB));
+  lower_to(host.max_log_bytes, std::max(memory, 8 * host.log_file_bytes));
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,158 @@
+#include "tserver/read_service.h"
+
+#include <memory>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "proto/tserver.pb.h"
+#include "tserver/tablet.h"
+#include "tserver/tablet_call.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+// Of the rows that one Get returns from one tablet.
+constexpr size_t kMaxResultBytes = 128 * kMiB;
+
+proto::TabletError MakeResultTooLargeError() {
+  return MakeTabletError(proto::TabletError::INVALID_REQUEST,
+                         absl::StrCat("the requested rows of one tablet exceed ", kMaxResultBytes,
+                                      " bytes; request fewer keys at a time"));
+}
+
+class GetCall : public TabletCall<proto::GetResponse> {
+ public:
+  GetCall(ServerContext& context, proto::GetRequest request, rpc::ServerCallPtr call)
+      : TabletCall(context.runtime.executor, context.GetHybridClock(), std::move(call),
+                   request.reads_size()),
+        context_(context),
+        request_(std::move(request)) {}
+
+  void Start() {
+    for (int index = 0; index < request_.reads_size(); ++index) {
+      const TabletId tablet_id(request_.reads(index).tablet_id());
+      context_.tablets.ConfirmLeader(
+          tablet_id, ServerId(request_.header().suspect_server_id()), 0,
+          [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->ReadRows(index, tablet); });
+    }
+  }
+
+ private:
+  std::shared_ptr<GetCall> GetSelf() {
+    return std::static_pointer_cast<GetCall>(shared_from_this());
+  }
+
+  void ReadRows(int read_index, Tablet* tablet) {
+    const auto& read = request_.reads(read_index);
+    std::optional<proto::TabletError> error =
+        tablet != nullptr ? tablet->CheckAccess(read.schema_version())
+                          : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()));
+    if (error) return AddError(read_index, *std::move(error));
+
+    RowReader::Values values(read.encoded_keys_size());
+    std::vector<std::string> unknown_keys;
+    std::vector<int> unknown_indexes;
+    size_t byte_count = 0;
+    for (int index = 0; index < read.encoded_keys_size(); ++index) {
+      const std::string& key = read.encoded_keys(index);
+      if (const absl::Status status = tablet->ValidateKey(key); !status.ok()) {
+        return AddError(read_index, MakeInvalidRequestError(status));
+      }
+      std::string value;
+      const storage::RowPresence presence = tablet->store().LookUpInMemory(key, &value);
+      byte_count += value.size();
+      if (byte_count > kMaxResultBytes) return AddError(read_index, MakeResultTooLargeError());
+      if (presence == storage::RowPresence::kPresent) values[index] = std::move(value);
+      if (presence == storage::RowPresence::kUnknown) {
+        unknown_keys.push_back(key);
+        unknown_indexes.push_back(index);
+      }
+    }
+    if (unknown_keys.empty()) return AddRows(read_index, std::move(values));
+    context_.row_reader.LookUpRows(
+        tablet->store().CreateLookupView(), std::move(unknown_keys),
+        [self = GetSelf(), read_index, values = std::move(values),
+         indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
+                                               absl::StatusOr<RowReader::Values> stored) mutable {
+          if (!stored.ok()) return self->AddError(read_index, MakeStorageError(stored.status()));
+          for (size_t index = 0; index < indexes.size(); ++index) {
+            values[indexes[index]] = std::move((*stored)[index]);
+          }
+          self->AddRows(read_index, std::move(values));
+        });
+  }
+
+  void AddRows(int read_index, RowReader::Values values) {
+    std::string rows;
+    for (const std::optional<std::string>& value : values) {
+      if (value) rows.append(*value);
+      if (rows.size() > kMaxResultBytes) return AddError(read_index, MakeResultTooLargeError());
+    }
+    Result& result = StartResult();
+    result.set_read_index(read_index);
+    for (const std::optional<std::string>& value : values) {
+      result.add_row_sizes(value ? static_cast<int32_t>(value->size()) : -1);
+    }
+    if (!rows.empty()) AppendAttachment(SharedBuffer(std::move(rows)));
+    FinishResult();
+  }
+
+  void AddError(int read_index, proto::TabletError error) {
+    Result& result = StartResult();
+    result.set_read_index(read_index);
+    *result.mutable_error() = std::move(error);
+    FinishResult();
+  }
+
+  ServerContext& context_;
+  proto::GetRequest request_;
+};
+
+void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest& request,
+                        rpc::ServerCallPtr rpc_call) {
+  const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
+      context.runtime.executor, context.GetHybridClock(), std::move(rpc_call),
+      request.tablet_ids_size());
+  for (int index = 0; index < request.tablet_ids_size(); ++index) {
+    const TabletId tablet_id(request.tablet_ids(index));
+    context.tablets.ConfirmLeader(
+        tablet_id, ServerId(request.header().suspect_server_id()), 0,
+        [&context, call, tablet_id, index](Tablet* tablet, LogIndex) {
+          auto& result = call->StartResult();
+          result.set_tablet_index(index);
+          if (tablet == nullptr) {
+            *result.mutable_error() = context.tablets.MakeRoutingError(tablet_id);
+          } else if (auto error = tablet->CheckAccess(tablet->schema().version())) {
+            *result.mutable_error() = *std::move(error);
+          }
+          call->FinishResult();
+        });
+  }
+}
+
+// Neither method depends on the client's timestamp, so one in the future is only not adopted.
+void ObserveHeader(ServerContext& context, const proto::RequestHeader& header) {
+  context.GetHybridClock().ObserveClientTimestamp(header.observed_timestamp()).IgnoreError();
+}
+
+}  // namespace
+
+void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
+  Metric& get_counter = context.runtime.metrics.GetMetric("get_requests_total");
+  rpc_server.RegisterMethod<proto::GetRequest>(
+      proto::METHOD_GET,
+      [&context, &get_counter](proto::GetRequest request, rpc::ServerCallPtr call) {
+        get_counter.Add();
+        ObserveHeader(context, request.header());
+        std::make_shared<GetCall>(context, std::move(request), std::move(call))->Start();
+      });
+  rpc_server.RegisterMethod<proto::GetTimestampRequest>(
+      proto::METHOD_GET_TIMESTAMP,
+      [&context](const proto::GetTimestampRequest& request, rpc::ServerCallPtr call) {
+        ObserveHeader(context, request.header());
+        HandleGetTimestamp(context, request, std::move(call));
+      });
+}
+
+}  // namespace nyala::tserver

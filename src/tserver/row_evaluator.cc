@@ -1,0 +1,129 @@
+#include "tserver/row_evaluator.h"
+
+#include <bit>
+#include <limits>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "schema/row.h"
+#include "tserver/tablet_command.h"
+
+namespace nyala::tserver {
+namespace {
+
+using schema::Cell;
+using schema::Operation;
+
+// Returns a cell that points into `sum`.
+absl::StatusOr<Cell> AddCells(const schema::Column& column, Cell existing, Cell increment,
+                              int64_t& sum) {
+  if (existing.is_null()) {
+    return schema::MakeColumnError(column, "cannot increment null; set a value first");
+  }
+  const auto left = std::get<int64_t>(schema::DecodeCell(column.type.kind, existing));
+  const auto right = std::get<int64_t>(schema::DecodeCell(column.type.kind, increment));
+  const size_t width = existing.bytes.size();
+  const int64_t maximum = std::numeric_limits<int64_t>::max() >> (64 - 8 * width);
+  if (__builtin_add_overflow(left, right, &sum) || sum > maximum || sum < -maximum - 1) {
+    return schema::MakeColumnError(column, absl::StrCat("adding ", right, " to ", left,
+                                                        " overflows ", FormatType(column.type)));
+  }
+  return Cell::FromBytes({std::bit_cast<const char*>(&sum), width});
+}
+
+void AppendValueError(EvaluatedWrite& write, uint32_t row_index, const absl::Status& status) {
+  AppendRowError(write.row_errors, row_index, proto::RowError::INVALID_VALUE,
+                 {status.message().data(), status.message().size()});
+}
+
+}  // namespace
+
+RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
+  const auto [entry, is_new] = states_.try_emplace(key);
+  return is_new ? &entry->second : nullptr;
+}
+
+EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_invalid_values) {
+  EvaluatedWrite write;
+  write.rows.reserve(batch.size());
+  schema::WriteBatchReader reader(*schema_, batch);
+  schema::WriteRow row;
+  for (uint32_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    const absl::Status status =
+        has_invalid_values ? schema::ValidateWriteValue(*schema_, row) : absl::OkStatus();
+    if (status.ok()) {
+      EvaluateRow(row, row_index, write);
+    } else {
+      AppendValueError(write, row_index, status);
+    }
+  }
+  return write;
+}
+
+void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
+                               EvaluatedWrite& write) {
+  const auto entry = states_.find(row.key);
+  if (entry == states_.end()) {
+    NYALA_CHECK(!NeedsExistingRow(row), "the key of row ", row_index, " is not tracked");
+    write.rows.append(row.encoded);
+    return;
+  }
+  RowState& state = entry->second;
+  if (row.operation == Operation::kInsert && state) {
+    AppendRowError(write.row_errors, row_index, proto::RowError::KEY_EXISTS);
+    return;
+  }
+  if (row.operation != Operation::kInsert && row.operation != Operation::kUpsert && !state) {
+    AppendRowError(write.row_errors, row_index, proto::RowError::KEY_NOT_FOUND);
+    return;
+  }
+  if (row.operation == Operation::kDelete) {
+    schema::AppendEncodedRow(Operation::kDelete, row.key, {}, {}, write.rows);
+    state.reset();
+    return;
+  }
+  std::string_view value = row.value;
+  if (!row.presence.empty() || row.operation == Operation::kIncrement) {
+    absl::Status status = MergeRow(row, state);
+    if (status.ok() && write.rows.size() + merged_value_.size() > kMaxWriteBytes) {
+      status = absl::InvalidArgumentError(
+          absl::StrCat("with the columns that were left out, the batch exceeds ", kMaxWriteBytes,
+                       " bytes in one tablet; send this row again in a smaller batch"));
+    }
+    if (!status.ok()) {
+      AppendValueError(write, row_index, status);
+      return;
+    }
+    value = merged_value_;
+  }
+  schema::AppendEncodedRow(Operation::kUpsert, row.key, {}, value, write.rows);
+  state = value;
+}
+
+absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row, const RowState& existing_value) {
+  const schema::Schema& schema = *schema_;
+  cells_.resize(schema.column_count());
+  if (row.operation == Operation::kIncrement) sums_.resize(schema.column_count());
+  const schema::RowView written(schema, row.value);
+  for (const uint32_t index : schema.value_column_indexes()) {
+    const schema::Column& column = schema.column(index);
+    Cell& cell = cells_[index];
+    cell = existing_value ? schema::RowView(schema, *existing_value).GetCell(index)
+                          : column.GetDefaultCell();
+    if (!row.IsPresent(schema.slot(index))) {
+      if (!cell.is_absent()) continue;
+      return schema::MakeColumnError(
+          column, "a new row needs a value, because the column is not nullable and has no default");
+    }
+    if (row.operation == Operation::kIncrement) {
+      NYALA_ASSIGN_OR_RETURN(cell, AddCells(column, cell, written.GetCell(index), sums_[index]));
+    } else {
+      cell = written.GetCell(index);
+    }
+  }
+  merged_value_.clear();
+  schema::AppendRowValue(schema, cells_, merged_value_);
+  return schema::CheckRowValueSize(merged_value_.size());
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,223 @@
+#include "tserver/scan_service.h"
+
+#include <algorithm>
+#include <atomic>
+#include <memory>
+#include <utility>
+
+#include "proto/tserver.pb.h"
+#include "schema/scan_spec.h"
+#include "tserver/tablet.h"
+#include "tserver/tablet_call.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+// A worker task takes tablets until it has this many, or until they store this much.
+constexpr size_t kMaxTabletsPerTask = 128;
+constexpr uint64_t kStoredBytesPerTask = 32 * kMiB;
+// One tablet may use this fraction of a request's byte budget, so that several run in parallel.
+constexpr int kBudgetShareCount = 4;
+// Each waiting task keeps its tablets' memtables and segments alive.
+constexpr int64_t kMaxQueuedTaskCount = 1024;
+
+struct ScanMetrics {
+  explicit ScanMetrics(Metrics& metrics)
+      : requests(metrics.GetMetric("scan_requests_total")),
+        rows(metrics.GetMetric("scan_rows_returned_total")),
+        bytes(metrics.GetMetric("scan_bytes_returned_total")),
+        queued_tasks(metrics.GetMetric("scan_tasks_queued")) {}
+
+  Metric& requests;
+  Metric& rows;
+  Metric& bytes;
+  Metric& queued_tasks;
+};
+
+struct Page {
+  int scan_index = 0;
+  storage::TabletView view;
+  absl::StatusOr<std::optional<std::string>> resume_key = std::nullopt;
+  schema::EncodedColumnBatch batch;
+};
+
+class ScanCall : public TabletCall<proto::ScanResponse> {
+ public:
+  ScanCall(ServerContext& context, const ScanMetrics& metrics, proto::ScanRequest request,
+           schema::ScanSpec spec, rpc::ServerCallPtr call)
+      : TabletCall(context.runtime.executor, context.GetHybridClock(), std::move(call),
+                   request.scans_size()),
+        context_(context),
+        metrics_(metrics),
+        request_(std::move(request)),
+        spec_(std::move(spec)) {
+    const uint64_t limit = context.options.max_scan_response_bytes;
+    const auto max_bytes = static_cast<int64_t>(
+        request_.max_bytes() == 0 ? limit : std::min(request_.max_bytes(), limit));
+    // The client of an ordered scan needs a page of every tablet before it can merge them.
+    const int share_count = request_.ordered() ? request_.scans_size()
+                                               : std::min(request_.scans_size(), kBudgetShareCount);
+    remaining_bytes_ = request_.ordered() ? 4 * static_cast<int64_t>(limit) : max_bytes;
+    max_page_bytes_ = 1 + max_bytes / std::max(share_count, 1);
+  }
+
+  void Start() {
+    const std::optional<proto::TabletError> refusal = CheckAdmission();
+    for (int index = 0; index < request_.scans_size(); ++index) {
+      const TabletId tablet_id(request_.scans(index).tablet_id());
+      TabletDirectory& tablets = context_.tablets;
+      if (refusal) {
+        AddError(index, tablets.FindReadyLeader(tablet_id) != nullptr
+                            ? *refusal
+                            : tablets.MakeRoutingError(tablet_id));
+        continue;
+      }
+      tablets.ConfirmLeader(
+          tablet_id, ServerId(request_.header().suspect_server_id()), request_.timestamp(),
+          [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->AddPage(index, tablet); });
+    }
+  }
+
+ private:
+  std::shared_ptr<ScanCall> GetSelf() {
+    return std::static_pointer_cast<ScanCall>(shared_from_this());
+  }
+
+  std::optional<proto::TabletError> CheckAdmission() {
+    replication::HybridClock& clock = context_.GetHybridClock();
+    clock.ObserveClientTimestamp(request_.header().observed_timestamp()).IgnoreError();
+    if (const absl::Status status = clock.ObserveClientTimestamp(request_.timestamp());
+        !status.ok()) {
+      return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
+    }
+    if (metrics_.queued_tasks.value() < kMaxQueuedTaskCount) return std::nullopt;
+    context_.runtime.metrics.CountEvent("scan_requests_overloaded_total");
+    return MakeOverloadedError("too many scans are waiting",
+                               context_.runtime.random.AddJitter(100ms));
+  }
+
+  std::optional<proto::TabletError> CheckTablet(const Tablet& tablet) {
+    if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
+    if (schema_ == tablet.table().schema()) return std::nullopt;
+    const absl::Status status = schema_
+                                    ? absl::InvalidArgumentError("a scan names two tables' tablets")
+                                    : spec_.Validate(tablet.schema());
+    if (!status.ok()) return MakeInvalidRequestError(status);
+    schema_ = tablet.table().schema();
+    return std::nullopt;
+  }
+
+  void AddPage(int scan_index, Tablet* tablet) {
+    const TabletId tablet_id(request_.scans(scan_index).tablet_id());
+    std::optional<proto::TabletError> error =
+        tablet != nullptr ? CheckTablet(*tablet) : context_.tablets.MakeRoutingError(tablet_id);
+    if (error) return AddError(scan_index, *std::move(error));
+    absl::StatusOr<storage::TabletView> view = tablet->store().CreateScanView(request_.timestamp());
+    if (!view.ok()) {
+      context_.runtime.metrics.CountEvent("scans_below_history_floor_total");
+      return AddError(scan_index, MakeTabletError(proto::TabletError::SNAPSHOT_EXPIRED,
+                                                  view.status().message()));
+    }
+    pages_.push_back({scan_index, *std::move(view)});
+    const storage::TabletStoreStatistics statistics = tablet->store().GetStatistics();
+    stored_bytes_ += statistics.stored_bytes + statistics.memtable_bytes;
+    if (pages_.size() >= kMaxTabletsPerTask || stored_bytes_ >= kStoredBytesPerTask) {
+      StartTask();
+    } else if (!std::exchange(is_task_scheduled_, true)) {
+      context_.runtime.executor.Post([self = GetSelf()] {
+        self->is_task_scheduled_ = false;
+        if (!self->pages_.empty()) self->StartTask();
+      });
+    }
+  }
+
+  void StartTask() {
+    stored_bytes_ = 0;
+    auto pages = std::make_shared<std::vector<Page>>(std::exchange(pages_, {}));
+    metrics_.queued_tasks.Add();
+    context_.runtime.executor.RunOnWorker(
+        WorkQueue::kScan, [self = GetSelf(), pages] { self->ReadPages(*pages); },
+        [self = GetSelf(), pages] {
+          self->metrics_.queued_tasks.Add(-1);
+          for (Page& page : *pages) self->AddPageResult(page);
+        });
+  }
+
+  // Runs on a worker thread.
+  void ReadPages(std::vector<Page>& pages) {
+    const bool is_abandoned = context_.runtime.clock.GetMonotonicTime() > deadline();
+    schema::ColumnBatchBuilder builder(spec_.GetProjectedTypes(*schema_));
+    for (Page& page : pages) {
+      const std::string& start_key = request_.scans(page.scan_index).start_key();
+      const int64_t max_bytes = std::min(remaining_bytes_.load(), max_page_bytes_);
+      if (max_bytes <= 0 || is_abandoned) {
+        page.resume_key = start_key;
+        continue;
+      }
+      page.resume_key = page.view.ScanPage(
+          {*schema_, spec_, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()},
+          builder);
+      if (page.resume_key.ok()) {
+        page.batch = builder.Finish();
+        remaining_bytes_ -= static_cast<int64_t>(page.batch.byte_count);
+      } else {
+        builder = schema::ColumnBatchBuilder(spec_.GetProjectedTypes(*schema_));
+      }
+    }
+  }
+
+  void AddPageResult(Page& page) {
+    if (!page.resume_key.ok()) {
+      return AddError(page.scan_index, MakeStorageError(page.resume_key.status()));
+    }
+    Result& result = StartResult();
+    result.set_scan_index(page.scan_index);
+    if (std::optional<std::string>& resume_key = *page.resume_key) {
+      result.set_has_more(true);
+      result.set_resume_key(*std::move(resume_key));
+    }
+    result.set_batch_size(static_cast<uint32_t>(page.batch.byte_count));
+    for (SharedBuffer& piece : page.batch.pieces) AppendAttachment(std::move(piece));
+    metrics_.rows.Add(static_cast<int64_t>(page.batch.row_count));
+    metrics_.bytes.Add(static_cast<int64_t>(page.batch.byte_count));
+    FinishResult();
+  }
+
+  void AddError(int scan_index, proto::TabletError error) {
+    Result& result = StartResult();
+    result.set_scan_index(scan_index);
+    *result.mutable_error() = std::move(error);
+    FinishResult();
+  }
+
+  ServerContext& context_;
+  ScanMetrics metrics_;
+  // Workers read the members up to `remaining_bytes_`, which are set before the first task starts.
+  const proto::ScanRequest request_;
+  const schema::ScanSpec spec_;
+  schema::SchemaRef schema_;
+  int64_t max_page_bytes_ = 0;
+  std::atomic<int64_t> remaining_bytes_;
+
+  std::vector<Page> pages_;  // For the next task.
+  uint64_t stored_bytes_ = 0;
+  bool is_task_scheduled_ = false;
+};
+
+}  // namespace
+
+void RegisterScanService(ServerContext& context, rpc::RpcServer& rpc_server) {
+  rpc_server.RegisterMethod<proto::ScanRequest>(
+      proto::METHOD_SCAN, [&context, metrics = ScanMetrics(context.runtime.metrics)](
+                              proto::ScanRequest request, rpc::ServerCallPtr call) {
+        metrics.requests.Add();
+        absl::StatusOr<schema::ScanSpec> spec = schema::ScanSpec::Decode(request.scan_spec());
+        if (!spec.ok()) return call->RespondWithError(spec.status());
+        std::make_shared<ScanCall>(context, metrics, std::move(request), *std::move(spec),
+                                   std::move(call))
+            ->Start();
+      });
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,42 @@
+// What the tablets and the services of one tablet server share.
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "replication/host.h"
+#include "runtime/runtime.h"
+#include "storage/storage_engine.h"
+#include "tserver/row_reader.h"
+#include "tserver/table_metadata.h"
+#include "tserver/tablet_directory.h"
+#include "tserver/tablet_server_options.h"
+#include "tserver/writer_registry.h"
+
+namespace nyala::tserver {
+
+struct ServerContext {
+  ServerContext(const Runtime& server_runtime, TabletServerOptions server_options)
+      : runtime(server_runtime),
+        options(std::move(server_options)),
+        tablets(runtime, options.election_hold_timeout),
+        row_reader(runtime),
+        applied_write_counter(runtime.metrics.GetMetric("tablet_writes_applied_total")),
+        applied_row_counter(runtime.metrics.GetMetric("rows_applied_total")) {}
+
+  replication::HybridClock& GetHybridClock() const { return host->GetHybridClock(); }
+
+  const Runtime runtime;
+  const TabletServerOptions options;
+  replication::Host* host = nullptr;
+  std::unique_ptr<storage::StorageEngine> storage;
+  TableRegistry tables;
+  WriterRegistry writers;
+  TabletDirectory tablets;
+  RowReader row_reader;
+  Metric& applied_write_counter;
+  Metric& applied_row_counter;
+  bool is_stopping = false;  // The server is being destroyed, so no call is answered.
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,92 @@
+#include "tserver/table_metadata.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "base/coding.h"
+
+namespace nyala::tserver {
+
+std::string TableMetadata::Encode(TableId table_id, std::string_view schema,
+                                  std::string_view partition_schema,
+                                  uint64_t history_retention_ms) {
+  std::string bytes;
+  AppendVarint(bytes, table_id.value(), history_retention_ms);
+  AppendLengthPrefixed(bytes, schema);
+  AppendLengthPrefixed(bytes, partition_schema);
+  return bytes;
+}
+
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableMetadata::Decode(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const TableId table_id(reader.ReadVarint());
+  const uint64_t history_retention_ms = reader.ReadVarint();
+  NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema,
+                         schema::Schema::Decode(reader.ReadLengthPrefixed()));
+  NYALA_ASSIGN_OR_RETURN(schema::PartitionSchema partition_schema,
+                         schema::PartitionSchema::Decode(*schema, reader.ReadLengthPrefixed()));
+  return std::make_shared<TableMetadata>(table_id, std::move(schema), std::move(partition_schema),
+                                         history_retention_ms);
+}
+
+TableMetadata::TableMetadata(TableId table_id, schema::SchemaRef schema,
+                             schema::PartitionSchema partition_schema,
+                             uint64_t history_retention_ms)
+    : table_id_(table_id),
+      schema_(std::move(schema)),
+      partition_schema_(std::move(partition_schema)),
+      history_retention_ms_(history_retention_ms),
+      key_decoder_(*schema_) {}
+
+Duration TableMetadata::GetHistoryRetention() const {
+  constexpr uint64_t kMaxMilliseconds = Duration::max() / 1ms;
+  return std::chrono::milliseconds(std::min(history_retention_ms_, kMaxMilliseconds));
+}
+
+std::string TableMetadata::EncodeWithSchema(std::string_view schema) const {
+  return Encode(table_id_, schema, partition_schema_.Encode(), history_retention_ms_);
+}
+
+absl::Status TableMetadata::ValidateKey(std::string_view key, const schema::KeyRange& partition) {
+  NYALA_RETURN_IF_ERROR(key_decoder_.Validate(key));
+  partition_schema_.ComputePartitionKey(key_decoder_.parts(), partition_key_);
+  if (partition.Contains(partition_key_)) return absl::OkStatus();
+  return absl::InvalidArgumentError("the primary key belongs to another tablet");
+}
+
+absl::Status TableMetadata::CheckSuccessor(const schema::Schema& later_schema) const {
+  bool is_compatible =
+      later_schema.next_column_id() >= schema_->next_column_id() &&
+      later_schema.key_column_indexes().size() == schema_->key_column_indexes().size();
+  for (size_t index = 0; index < later_schema.column_count(); ++index) {
+    schema::Column column = later_schema.column(index);
+    const schema::ColumnSlot& slot = later_schema.slot(index);
+    if (const std::optional<size_t> earlier_index = schema_->FindColumnById(column.id)) {
+      const schema::ColumnSlot& earlier_slot = schema_->slot(*earlier_index);
+      column.name = schema_->column(*earlier_index).name;
+      is_compatible &= column == schema_->column(*earlier_index) &&
+                       slot.is_key == earlier_slot.is_key &&
+                       (!slot.is_key || slot.position == earlier_slot.position);
+    } else {
+      is_compatible &=
+          column.id >= schema_->next_column_id() && !column.GetDefaultCell().is_absent();
+    }
+  }
+  if (is_compatible) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat("schema version ", later_schema.version(), " is not an alteration of version ",
+                   schema_->version(), " of table ", table_id_.value()));
+}
+
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::InternTable(std::string_view bytes) {
+  if (const auto entry = tables_.find(bytes); entry != tables_.end()) {
+    if (std::shared_ptr<TableMetadata> table = entry->second.lock()) return table;
+  }
+  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> table, TableMetadata::Decode(bytes));
+  std::erase_if(tables_, [](const auto& entry) { return entry.second.expired(); });
+  tables_.emplace(bytes, table);
+  return table;
+}
+
+}  // namespace nyala::tserver

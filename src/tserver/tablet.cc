@@ -1,0 +1,158 @@
+#include "tserver/tablet.h"
+
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "base/coding.h"
+#include "schema/row.h"
+#include "schema/write_batch.h"
+#include "tserver/server_context.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr uint8_t kSnapshotFormatVersion = 1;
+
+// A snapshot's state continues with the retry records, and ends with the store's state.
+std::string EncodeStateHeader(std::string_view table, const schema::KeyRange& partition,
+                              bool is_sealed) {
+  std::string state;
+  AppendVarint(state, kSnapshotFormatVersion, is_sealed);
+  AppendLengthPrefixed(state, table);
+  AppendLengthPrefixed(state, partition.lower);
+  AppendLengthPrefixed(state, partition.upper);
+  return state;
+}
+
+}  // namespace
+
+std::string Tablet::EncodeInitialState(std::string_view table, const schema::KeyRange& partition) {
+  std::string state = EncodeStateHeader(table, partition, /*is_sealed=*/false);
+  AppendVarint(state, 0);  // No retry records.
+  return state;
+}
+
+absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
+                                                        replication::Replica& replica,
+                                                        replication::Snapshot snapshot) {
+  std::unique_ptr<Tablet> tablet(new Tablet(context, replica));
+  ByteReader reader(snapshot.state);
+  if (reader.ReadVarint() != kSnapshotFormatVersion) reader.MarkFailed();
+  tablet->is_sealed_ = reader.ReadVarint() != 0;
+  const std::string_view table = reader.ReadLengthPrefixed();
+  tablet->partition_.lower = reader.ReadLengthPrefixed();
+  tablet->partition_.upper = reader.ReadLengthPrefixed();
+  tablet->retry_records_.ReadFrom(reader);
+  if (!reader.ok()) {
+    return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
+                                            " is malformed or has an unknown format version"));
+  }
+  NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(table));
+  const storage::TabletStoreOptions options{tablet->table_->table_id(),
+                                            tablet->table_->GetHistoryRetention()};
+  NYALA_ASSIGN_OR_RETURN(tablet->store_,
+                         context.storage->OpenTabletStore(
+                             tablet->table_->schema(), options, *tablet,
+                             {std::string(reader.remaining()), std::move(snapshot.extents)}));
+  context.tablets.AddTablet(tablet->id_, *tablet);
+  return tablet;
+}
+
+Tablet::Tablet(ServerContext& context, replication::Replica& replica)
+    : context_(context),
+      replica_(replica),
+      id_(replica.GetTabletId()),
+      retry_records_(context.writers),
+      pipeline_(*this) {}
+
+Tablet::~Tablet() {
+  context_.tablets.RemoveTablet(id_, *this);
+  if (!context_.is_stopping && !pipeline_.IsIdle()) pipeline_.Abort(MakeReplicaNotFoundError(id_));
+}
+
+void Tablet::Apply(const replication::CommittedCommand& command) {
+  const absl::StatusOr<TabletCommand> decoded = TabletCommand::Decode(command.payload.view());
+  const absl::Status status =
+      decoded.ok() ? ApplyCommand(*decoded, command.timestamp) : decoded.status();
+  if (status.ok()) {
+    pipeline_.OnApplied(command, decoded->row_errors);
+    return;
+  }
+  replica_.ReportCorruption(
+      absl::DataLossError(absl::StrCat("log entry ", command.index, ": ", status.message())));
+  pipeline_.Abort(replica_.MakeNotLeaderError());
+}
+
+absl::Status Tablet::ApplyCommand(const TabletCommand& command, Timestamp timestamp) {
+  if (command.kind == TabletCommand::Kind::kWrite) return ApplyWrite(command, timestamp);
+  if (command.kind == TabletCommand::Kind::kSeal) {
+    is_sealed_ = true;
+    return absl::OkStatus();
+  }
+  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> table,
+                         context_.tables.InternTable(table_->EncodeWithSchema(command.body)));
+  NYALA_RETURN_IF_ERROR(table_->CheckSuccessor(*table->schema()));
+  table_ = std::move(table);
+  store_->SetSchema(table_->schema());
+  return absl::OkStatus();
+}
+
+absl::Status Tablet::ApplyWrite(const TabletCommand& command, Timestamp timestamp) {
+  const schema::Schema& current_schema = schema();
+  if (command.schema_version != current_schema.version()) {
+    return absl::DataLossError(absl::StrCat("the write has schema version ", command.schema_version,
+                                            " instead of ", current_schema.version()));
+  }
+  schema::WriteBatchReader reader(current_schema, command.body);
+  int64_t row_count = 0;
+  for (schema::WriteRow row; reader.ReadRow(row); ++row_count) {
+    if (row.operation == schema::Operation::kDelete) {
+      store_->DeleteRow(timestamp, row.key);
+    } else if (!NeedsExistingRow(row) && schema::HasValidLayout(current_schema, row.value)) {
+      store_->PutRow(timestamp, row.key, row.value);
+    } else {
+      return absl::DataLossError(absl::StrCat("row ", row_count, " of the write is malformed"));
+    }
+  }
+  if (!reader.ok()) return absl::DataLossError("the write batch is malformed");
+  retry_records_.AddRecord(command.identity, timestamp, command.row_errors);
+  context_.applied_write_counter.Add();
+  context_.applied_row_counter.Add(row_count);
+  return absl::OkStatus();
+}
+
+void Tablet::OnLeadershipChanged() {
+  if (!pipeline_.IsIdle() && !replica_.IsReadyLeader()) {
+    context_.runtime.metrics.CountEvent("write_pipelines_aborted_total");
+    pipeline_.Abort(replica_.MakeNotLeaderError());
+  }
+  context_.tablets.OnLeadershipChanged(id_);
+}
+
+void Tablet::CreateSnapshot(SnapshotCallback on_done) {
+  std::string state =
+      EncodeStateHeader(table_->EncodeWithSchema(schema().encoded()), partition_, is_sealed_);
+  retry_records_.AppendTo(state);
+  store_->CreateSnapshot([state = std::move(state),
+                          on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
+    on_done({std::move(state) + snapshot.state, std::move(snapshot.extents)});
+  });
+}
+
+std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version) const {
+  if (is_sealed_) {
+    return MakeTabletError(proto::TabletError::TABLET_DROPPED,
+                           absl::StrCat("tablet ", id_.value(), " was dropped"));
+  }
+  const schema::SchemaVersion current_version = schema().version();
+  if (schema_version == current_version) return std::nullopt;
+  return MakeTabletError(schema_version < current_version
+                             ? proto::TabletError::SCHEMA_OUTDATED
+                             : proto::TabletError::SCHEMA_NOT_YET_APPLIED,
+                         absl::StrCat("the request has schema version ", schema_version,
+                                      ", and tablet ", id_.value(), " has ", current_version));
+}
+
+}  // namespace nyala::tserver

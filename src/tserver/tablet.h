@@ -1,0 +1,74 @@
+// The state machine of one tablet replica.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "replication/replica.h"
+#include "replication/state_machine.h"
+#include "storage/tablet_store.h"
+#include "tserver/retry_records.h"
+#include "tserver/table_metadata.h"
+#include "tserver/write_pipeline.h"
+
+namespace nyala::tserver {
+
+struct ServerContext;
+
+// The leader has already evaluated each write, so applying one reads nothing and decides nothing.
+class Tablet final : public replication::StateMachine, private storage::TabletStoreListener {
+ public:
+  // The snapshot state of a new tablet. `table` is from TableMetadata::Encode().
+  static std::string EncodeInitialState(std::string_view table, const schema::KeyRange& partition);
+
+  static absl::StatusOr<std::unique_ptr<Tablet>> Restore(ServerContext& context,
+                                                         replication::Replica& replica,
+                                                         replication::Snapshot snapshot);
+
+  Tablet(const Tablet&) = delete;
+  Tablet& operator=(const Tablet&) = delete;
+  ~Tablet() override;
+
+  void Apply(const replication::CommittedCommand& command) override;
+  void OnLeadershipChanged() override;
+  void CreateSnapshot(SnapshotCallback on_done) override;
+
+  // Returns the error for a read or a new write in `schema_version`, if it cannot be served.
+  std::optional<proto::TabletError> CheckAccess(schema::SchemaVersion schema_version) const;
+
+  absl::Status ValidateKey(std::string_view key) { return table_->ValidateKey(key, partition_); }
+
+  TabletId id() const { return id_; }
+  ServerContext& context() const { return context_; }
+  replication::Replica& replica() const { return replica_; }
+  const TableMetadata& table() const { return *table_; }
+  const schema::Schema& schema() const { return *table_->schema(); }
+  bool is_sealed() const { return is_sealed_; }
+  storage::TabletStore& store() { return *store_; }
+  RetryRecords& retry_records() { return retry_records_; }
+  WritePipeline& pipeline() { return pipeline_; }
+
+ private:
+  Tablet(ServerContext& context, replication::Replica& replica);
+
+  absl::Status ApplyCommand(const TabletCommand& command, Timestamp timestamp);
+  absl::Status ApplyWrite(const TabletCommand& command, Timestamp timestamp);
+
+  void RequestCheckpoint() override { replica_.RequestCheckpoint(); }
+  void ReportCorruption(const absl::Status& cause) override { replica_.ReportCorruption(cause); }
+
+  ServerContext& context_;
+  replication::Replica& replica_;
+  TabletId id_;
+  std::shared_ptr<TableMetadata> table_;
+  std::unique_ptr<storage::TabletStore> store_;
+  bool is_sealed_ = false;
+  RetryRecords retry_records_;
+  WritePipeline pipeline_;
+  schema::KeyRange partition_;
+};
+
+}  // namespace nyala::tserver

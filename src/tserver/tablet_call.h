@@ -1,0 +1,82 @@
+// A call that names many tablets, and gets one result for each.
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+#include "base/shared_buffer.h"
+#include "proto/common.pb.h"
+#include "replication/hybrid_clock.h"
+#include "rpc/rpc_server.h"
+#include "runtime/executor.h"
+
+namespace nyala::tserver {
+
+// Merges the results of one loop iteration into one response. Always owned by a shared_ptr.
+template <typename Response>
+class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
+ public:
+  using Result = typename Response::TabletResult;
+
+  TabletCall(Executor& executor, replication::HybridClock& clock, rpc::ServerCallPtr call,
+             size_t result_count)
+      : executor_(executor),
+        clock_(clock),
+        call_(std::move(call)),
+        deadline_(call_->deadline()),
+        remaining_count_(result_count) {
+    if (result_count == 0) SendResponse();
+  }
+
+  MonotonicTime deadline() const { return deadline_; }
+
+  // The caller fills the result, appends its attachment, and then calls FinishResult().
+  Result& StartResult() { return *response_.add_results(); }
+
+  void AppendAttachment(SharedBuffer piece) {
+    attachment_bytes_ += piece.size();
+    attachment_.push_back(std::move(piece));
+  }
+
+  void FinishResult() {
+    NYALA_CHECK(remaining_count_ > 0, "a call got more results than it has tablets");
+    if (--remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
+      SendResponse();
+    } else if (!std::exchange(is_send_scheduled_, true)) {
+      executor_.RunAfterIo([self = this->shared_from_this()] {
+        self->is_send_scheduled_ = false;
+        if (self->response_.results_size() > 0) self->SendResponse();
+      });
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxMergedBytes = 4 * kMiB;
+
+  void SendResponse() {
+    if constexpr (requires { response_.server_timestamp(); }) {
+      response_.set_server_timestamp(clock_.GetTimestamp());
+    }
+    if (remaining_count_ == 0) {
+      call_->Respond(response_, std::exchange(attachment_, {}));
+    } else {
+      call_->RespondPartially(response_, std::exchange(attachment_, {}));
+    }
+    response_.Clear();
+    attachment_bytes_ = 0;
+  }
+
+  Executor& executor_;
+  replication::HybridClock& clock_;
+  rpc::ServerCallPtr call_;
+  MonotonicTime deadline_;
+  size_t remaining_count_;
+  Response response_;
+  std::vector<SharedBuffer> attachment_;
+  size_t attachment_bytes_ = 0;
+  bool is_send_scheduled_ = false;
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,79 @@
+#include "tserver/tablet_command.h"
+
+#include <array>
+
+#include "base/coding.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kMaxHeaderBytes = 2 + 2 * sizeof(uint64_t) + 4 * kMaxVarintBytes;
+
+}  // namespace
+
+SharedBuffer TabletCommand::Encode() const {
+  std::array<char, kMaxHeaderBytes> header{kFormatVersion, static_cast<char>(kind)};
+  char* end = header.data() + 2;
+  if (kind == Kind::kWrite) {
+    StoreFixed(end, identity.writer_id.value());
+    StoreFixed(end + sizeof(uint64_t), identity.issue_timestamp);
+    end = StoreVarint(end + 2 * sizeof(uint64_t), identity.sequence_number);
+    end = StoreVarint(end, identity.sequence_number - identity.watermark);
+    end = StoreVarint(StoreVarint(end, schema_version), row_errors.size());
+  }
+  const size_t size = (end - header.data()) + row_errors.size() + body.size();
+  std::shared_ptr<char[]> bytes = std::make_shared_for_overwrite<char[]>(size);
+  char* target = std::copy(header.data(), end, bytes.get());
+  target += row_errors.copy(target, row_errors.size());
+  body.copy(target, body.size());
+  const std::string_view view(bytes.get(), size);
+  return {std::move(bytes), view};
+}
+
+absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
+  ByteReader reader(payload);
+  const auto format_version = reader.ReadFixed<uint8_t>();
+  TabletCommand command{reader.ReadFixed<Kind>()};
+  WriteIdentity& identity = command.identity;
+  if (command.kind == Kind::kWrite) {
+    identity.writer_id = WriterId(reader.ReadFixed<uint64_t>());
+    identity.issue_timestamp = reader.ReadFixed<uint64_t>();
+    identity.sequence_number = reader.ReadVarint();
+    identity.watermark = identity.sequence_number - reader.ReadVarint();
+    command.schema_version = static_cast<schema::SchemaVersion>(reader.ReadVarint());
+    command.row_errors = reader.ReadLengthPrefixed();
+  }
+  command.body = reader.remaining();
+  if (!reader.ok() || format_version != kFormatVersion || command.kind < Kind::kWrite ||
+      command.kind > Kind::kSeal || identity.watermark > identity.sequence_number) {
+    return absl::DataLossError("a tablet command is malformed or has an unknown format version");
+  }
+  return command;
+}
+
+void AppendRowError(std::string& row_errors, uint32_t row_index, proto::RowError::Code code,
+                    std::string_view message) {
+  AppendVarint(row_errors, row_index, code);
+  if (code == proto::RowError::INVALID_VALUE) AppendLengthPrefixed(row_errors, message);
+}
+
+void DecodeRowErrors(std::string_view row_errors, proto::WriteResponse::TabletResult& result) {
+  for (ByteReader reader(row_errors); !reader.empty();) {
+    proto::RowError& error = *result.add_row_errors();
+    error.set_row_index(static_cast<uint32_t>(reader.ReadVarint()));
+    const uint64_t code = reader.ReadVarint();
+    if (code == proto::RowError::KEY_EXISTS) {
+      error.set_code(proto::RowError::KEY_EXISTS);
+      error.set_message("a row with this primary key already exists");
+    } else if (code == proto::RowError::KEY_NOT_FOUND) {
+      error.set_code(proto::RowError::KEY_NOT_FOUND);
+      error.set_message("no row has this primary key");
+    } else {
+      error.set_code(proto::RowError::INVALID_VALUE);
+      error.set_message(std::string(reader.ReadLengthPrefixed()));
+    }
+  }
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,43 @@
+// The commands in a tablet's log. See docs/formats/tablet.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "base/shared_buffer.h"
+#include "proto/tserver.pb.h"
+#include "schema/schema.h"
+
+namespace nyala::tserver {
+
+// The same in every attempt of a write, except that the watermark can rise.
+struct WriteIdentity {
+  WriterId writer_id;
+  uint64_t sequence_number = 0;
+  uint64_t watermark = 0;  // At most `sequence_number` in a logged write.
+  Timestamp issue_timestamp = 0;
+};
+
+// A view of a log entry's payload.
+struct TabletCommand {
+  enum class Kind : uint8_t { kWrite = 1, kAlterSchema = 2, kSeal = 3 };
+
+  SharedBuffer Encode() const;
+  static absl::StatusOr<TabletCommand> Decode(std::string_view payload);
+
+  Kind kind = Kind::kWrite;
+  WriteIdentity identity;                    // kWrite only.
+  schema::SchemaVersion schema_version = 0;  // kWrite only.
+  std::string_view row_errors;               // kWrite only. From AppendRowError().
+  // For kWrite, a write batch of full upserts and deletes. For kAlterSchema, the new schema.
+  std::string_view body;
+};
+
+// Only INVALID_VALUE stores its `message`; the other codes imply theirs.
+void AppendRowError(std::string& row_errors, uint32_t row_index, proto::RowError::Code code,
+                    std::string_view message = {});
+void DecodeRowErrors(std::string_view row_errors, proto::WriteResponse::TabletResult& result);
+
+}  // namespace nyala::tserver

@@ -1,0 +1,166 @@
+#include "tserver/tablet_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "tserver/admin_service.h"
+#include "tserver/checksum_service.h"
+#include "tserver/master_reporter.h"
+#include "tserver/memory_budget.h"
+#include "tserver/read_service.h"
+#include "tserver/scan_service.h"
+#include "tserver/server_context.h"
+#include "tserver/tablet.h"
+#include "tserver/write_service.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr uint64_t kMinMemoryLimitBytes = 64 * kKiB;
+constexpr Duration kMaxMaintenanceInterval = 2s;
+// While the retry records exceed their budget, their lifetime is divided by this.
+constexpr int kLifetimeDivisorOverBudget = 20;
+
+class TabletServerImpl final : public TabletServer, private replication::HostDelegate {
+ public:
+  TabletServerImpl(const Runtime& runtime, TabletServerOptions options,
+                   std::unique_ptr<rpc::RpcServer> rpc_server)
+      : rpc_server_(std::move(rpc_server)),
+        rpc_client_(rpc::RpcClient::Create(runtime, options.rpc_client)),
+        context_(runtime, std::move(options)),
+        write_service_(context_, *rpc_server_),
+        maintenance_timer_(runtime.executor) {}
+
+  TabletServerImpl(const TabletServerImpl&) = delete;
+  TabletServerImpl& operator=(const TabletServerImpl&) = delete;
+  ~TabletServerImpl() override { context_.is_stopping = true; }
+
+  absl::Status Open() {
+    const Runtime& runtime = context_.runtime;
+    NYALA_ASSIGN_OR_RETURN(
+        host_, replication::Host::Open(runtime, context_.options.host, *rpc_server_, *rpc_client_));
+    context_.host = host_.get();
+    context_.tablets.SetServerId(host_->GetServerId());
+    context_.storage =
+        storage::StorageEngine::Create(runtime, context_.options.storage, host_->GetExtentStore(),
+                                       [this] { return host_->GetHybridClock().GetTimestamp(); });
+    reporter_ = std::make_unique<MasterReporter>(runtime, context_.options, *host_, *rpc_client_);
+    RegisterReadService(context_, *rpc_server_);
+    RegisterScanService(context_, *rpc_server_);
+    RegisterChecksumService(context_, *rpc_server_);
+    RegisterAdminService(context_, *rpc_server_);
+    NYALA_RETURN_IF_ERROR(host_->Start(*this));
+    reporter_->Start();
+    RunMaintenance();
+    return absl::OkStatus();
+  }
+
+  std::string GetAddress() const override { return rpc_server_->GetAddress(); }
+  replication::Host& GetHost() override { return *host_; }
+
+ private:
+  absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(
+      replication::Replica& replica, replication::Snapshot snapshot) override {
+    return Tablet::Restore(context_, replica, std::move(snapshot));
+  }
+
+  void OnReplicaChanged(TabletId tablet_id) override { reporter_->OnReplicaChanged(tablet_id); }
+
+  std::string EncodeSharedState() override { return context_.writers.Encode(); }
+
+  absl::Status MergeSharedState(std::string_view state) override {
+    NYALA_RETURN_IF_ERROR(context_.writers.Merge(state));
+    ObserveRetryFloor();
+    return absl::OkStatus();
+  }
+
+  bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryBudget(); }
+
+  // A write with a timestamp that this server issues from now on is above its floor.
+  void ObserveRetryFloor() {
+    host_->GetHybridClock().ObserveTimestamp(context_.writers.retry_floor());
+  }
+
+  void RunMaintenance() {
+    const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+    const Duration short_lifetime =
+        context_.options.retry_record_lifetime / kLifetimeDivisorOverBudget;
+    WriterRegistry& writers = context_.writers;
+    if (std::exchange(compacted_change_count_, writers.change_count()) != writers.change_count()) {
+      context_.tablets.VisitTablets([](Tablet& tablet) { tablet.retry_records().Compact(); });
+    }
+    const bool is_over_budget =
+        writers.GetMemoryBytes() > GetRetryRecordBudgetBytes(context_.options);
+    if (is_over_budget) context_.runtime.metrics.CountEvent("retry_budget_exceeded_total");
+    writers.ExpireWriters(now,
+                          is_over_budget ? short_lifetime : context_.options.retry_record_lifetime);
+    ObserveRetryFloor();
+    UpdateGauges();
+    maintenance_timer_.Start(now + std::min(kMaxMaintenanceInterval, short_lifetime),
+                             [this] { RunMaintenance(); });
+  }
+
+  void UpdateGauges() {
+    uint64_t replica_count = 0;
+    uint64_t leader_count = 0;
+    uint64_t record_count = 0;
+    storage::TabletStoreStatistics total;
+    context_.tablets.VisitTablets([&](Tablet& tablet) {
+      ++replica_count;
+      leader_count += tablet.replica().IsReadyLeader() ? 1 : 0;
+      record_count += tablet.retry_records().size();
+      const storage::TabletStoreStatistics statistics = tablet.store().GetStatistics();
+      total.stored_bytes += statistics.stored_bytes;
+      total.segment_count += statistics.segment_count;
+    });
+    const auto set_gauge = [&](std::string_view name, uint64_t value) {
+      context_.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+    };
+    set_gauge("tablet_replicas", replica_count);
+    set_gauge("tablet_leaders", leader_count);
+    set_gauge("tablet_stored_bytes", total.stored_bytes);
+    set_gauge("tablet_segments", total.segment_count);
+    set_gauge("tablet_memtable_bytes", context_.storage->GetMemtableBytes());
+    set_gauge("retry_records", record_count);
+    set_gauge("retry_writers", context_.writers.GetWriterCount());
+    set_gauge("write_bytes_in_flight", write_service_.GetBytesInFlight());
+  }
+
+  std::unique_ptr<rpc::RpcServer> rpc_server_;
+  std::unique_ptr<rpc::RpcClient> rpc_client_;
+  ServerContext context_;
+  WriteService write_service_;
+  std::unique_ptr<MasterReporter> reporter_;
+  Timer maintenance_timer_;
+  uint64_t compacted_change_count_ = 0;
+  std::unique_ptr<replication::Host> host_;  // Last, because its tablets use the members above.
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TabletServer>> TabletServer::Start(const Runtime& runtime,
+                                                                  TabletServerOptions options) {
+  if (options.master_addresses.empty()) {
+    return absl::InvalidArgumentError("a tablet server needs the address of at least one master");
+  }
+  if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the memory limit is ", options.memory_limit_bytes, " bytes; the minimum is ",
+                     kMinMemoryLimitBytes));
+  }
+  NYALA_ASSIGN_OR_RETURN(std::unique_ptr<rpc::RpcServer> rpc_server,
+                         rpc::RpcServer::Listen(runtime, options.listen_address));
+  options.host.is_master = false;
+  if (options.host.advertised_address.empty()) {
+    options.host.advertised_address = rpc_server->GetAddress();
+  }
+  FitToMemoryLimit(options);
+  auto server =
+      std::make_unique<TabletServerImpl>(runtime, std::move(options), std::move(rpc_server));
+  NYALA_RETURN_IF_ERROR(server->Open());
+  return server;
+}
+
+}  // namespace nyala::tserver

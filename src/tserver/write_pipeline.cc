@@ -1,0 +1,278 @@
+#include "tserver/write_pipeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "tserver/server_context.h"
+#include "tserver/tablet.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+proto::TabletError MakeExpiredError(const WriteIdentity& identity) {
+  return MakeTabletError(
+      proto::TabletError::RETRY_RECORD_EXPIRED,
+      absl::StrCat("write ", identity.sequence_number, " of writer ", identity.writer_id.value(),
+                   " is too old to be retried; an earlier attempt may have been applied"));
+}
+
+}  // namespace
+
+void WritePipeline::SubmitWrite(WriteAttempt attempt) {
+  queue_.push_back({std::move(attempt)});
+  ProcessQueue();
+}
+
+void WritePipeline::SubmitAlteration(schema::SchemaRef schema, AlterationCallback on_done) {
+  alterations_.push_back({std::move(schema), std::move(on_done)});
+  ProcessQueue();
+}
+
+void WritePipeline::ProcessQueue() {
+  while (!evaluation_ || !evaluation_->is_reading) {
+    if (evaluation_ && (queue_.empty() || !queue_.front().has_tracked_keys)) evaluation_.reset();
+    if (!evaluation_ && !alterations_.empty()) {
+      if (alterations_.front().index != 0) return;
+      ProcessAlteration();
+      continue;
+    }
+    if (queue_.empty()) return;
+    Write& write = queue_.front();
+    if (ResolveWithoutExecuting(write)) continue;
+    if (!evaluation_ && (write.needs_existing_rows || write.has_invalid_values)) {
+      StartEvaluation();
+    } else {
+      ProposeFirstWrite();
+    }
+  }
+}
+
+void WritePipeline::ProcessAlteration() {
+  Alteration& alteration = alterations_.front();
+  const schema::SchemaRef& schema = alteration.schema;
+  std::optional<proto::TabletError> error;
+  // A seal supersedes every schema.
+  if (!tablet_.is_sealed() && (!schema || schema->version() > tablet_.schema().version())) {
+    const absl::Status status = schema ? tablet_.table().CheckSuccessor(*schema) : absl::OkStatus();
+    if (status.ok()) {
+      TabletCommand command{schema ? TabletCommand::Kind::kAlterSchema
+                                   : TabletCommand::Kind::kSeal};
+      if (schema) command.body = schema->encoded();
+      if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {
+        alteration.index = proposal->index;
+        return;
+      }
+    }
+    error = status.ok() ? tablet_.replica().MakeNotLeaderError() : MakeInvalidRequestError(status);
+  }
+  alteration.on_done(std::move(error));
+  alterations_.pop_front();
+}
+
+// The duplicate check comes first, because the errors after it promise that no attempt of the write
+// was or will be applied. They can: a ready leader has applied every entry of earlier terms, and
+// the schema version and the seal that it checks are committed and never go back.
+bool WritePipeline::ResolveWithoutExecuting(Write& write) {
+  ServerContext& context = tablet_.context();
+  const WriteIdentity& identity = write.identity;
+  bool is_superseded = false;
+  for (auto proposal = proposals_.begin(); proposal != proposals_.end(); ++proposal) {
+    if (proposal->identity.writer_id != identity.writer_id) continue;
+    is_superseded |= proposal->identity.sequence_number > identity.sequence_number;
+    if (proposal->identity.sequence_number != identity.sequence_number) continue;
+    context.runtime.metrics.CountEvent("duplicate_writes_in_log_total");
+    write.index = proposal->index;
+    proposals_.splice(std::next(proposal), queue_, queue_.begin());
+    return true;
+  }
+  if (const RetryRecord* record = tablet_.retry_records().FindRecord(identity.writer_id)) {
+    is_superseded |= record->sequence_number > identity.sequence_number;
+    if (record->sequence_number == identity.sequence_number) {
+      context.runtime.metrics.CountEvent("duplicate_writes_applied_total");
+      write.call->AddOutcome(write.write_index, record->timestamp, record->GetRowErrors());
+      queue_.pop_front();
+      return true;
+    }
+  }
+  if (is_superseded || identity.sequence_number < identity.watermark ||
+      context.writers.IsExpired(identity.writer_id, identity.sequence_number,
+                                identity.issue_timestamp)) {
+    context.runtime.metrics.CountEvent("expired_writes_total");
+    RefuseFirstWrite(MakeExpiredError(identity));
+    return true;
+  }
+  if (std::optional<proto::TabletError> error = tablet_.CheckAccess(write.schema_version)) {
+    RefuseFirstWrite(*std::move(error));
+    return true;
+  }
+  ValidateRows(write);
+  if (write.batch_status.ok()) return false;
+  RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
+  return true;
+}
+
+void WritePipeline::RefuseFirstWrite(proto::TabletError error) {
+  queue_.front().call->AddRefusal(queue_.front().write_index, std::move(error));
+  queue_.pop_front();
+}
+
+void WritePipeline::ValidateRows(Write& write) {
+  if (std::exchange(write.is_validated, true)) return;
+  if (write.rows.size() > kMaxWriteBytes) {
+    write.batch_status = absl::InvalidArgumentError(
+        absl::StrCat("the write has ", write.rows.size(),
+                     " bytes for one tablet, more than the limit of ", kMaxWriteBytes));
+    return;
+  }
+  const schema::Schema& schema = tablet_.schema();
+  schema::WriteBatchReader reader(schema, write.rows);
+  schema::WriteRow row;
+  for (size_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    if (const absl::Status status = tablet_.ValidateKey(row.key); !status.ok()) {
+      write.batch_status =
+          absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
+      return;
+    }
+    write.needs_existing_rows |= NeedsExistingRow(row);
+    write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
+  }
+  if (!reader.ok()) write.batch_status = absl::InvalidArgumentError("malformed write batch");
+}
+
+// Covers the whole queue, so that writes which piled up behind one read share the next.
+void WritePipeline::StartEvaluation() {
+  evaluation_ = std::make_shared<Evaluation>(tablet_.table().schema());
+  IndexProposedRows();
+  std::vector<std::string> unknown_keys;
+  for (Write& write : queue_) {
+    write.has_tracked_keys = true;
+    if (write.schema_version != tablet_.schema().version()) continue;
+    ValidateRows(write);
+    if (write.batch_status.ok() && write.needs_existing_rows) TrackKeys(write, unknown_keys);
+  }
+  if (unknown_keys.empty()) return;
+  evaluation_->is_reading = true;
+  tablet_.context().row_reader.LookUpRows(
+      tablet_.store().CreateLookupView(), std::move(unknown_keys),
+      [this, evaluation = std::weak_ptr(evaluation_)](const std::vector<std::string>& keys,
+                                                      absl::StatusOr<RowReader::Values> values) {
+        if (!evaluation.expired()) OnRowsRead(keys, std::move(values));
+      });
+}
+
+void WritePipeline::TrackKeys(const Write& write, std::vector<std::string>& unknown_keys) {
+  evaluation_->key_owners.push_back(write.call);
+  schema::WriteBatchReader reader(tablet_.schema(), write.rows);
+  for (schema::WriteRow row; reader.ReadRow(row);) {
+    if (!NeedsExistingRow(row)) continue;
+    RowEvaluator::RowState* state = evaluation_->evaluator.TrackKey(row.key);
+    if (state == nullptr) continue;
+    if (const auto proposed = proposed_rows_.find(row.key); proposed != proposed_rows_.end()) {
+      *state = proposed->second;
+      continue;
+    }
+    const storage::RowPresence presence =
+        tablet_.store().LookUpInMemory(row.key, &state->emplace());
+    if (presence != storage::RowPresence::kPresent) state->reset();
+    if (presence == storage::RowPresence::kUnknown) unknown_keys.emplace_back(row.key);
+  }
+}
+
+void WritePipeline::OnRowsRead(const std::vector<std::string>& keys,
+                               absl::StatusOr<RowReader::Values> values) {
+  if (values.ok()) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+      evaluation_->evaluator.SetRowState(keys[index], std::move((*values)[index]));
+    }
+    evaluation_->is_reading = false;
+  } else {
+    while (!queue_.empty()) RefuseFirstWrite(MakeStorageError(values.status()));
+    evaluation_.reset();
+  }
+  ProcessQueue();
+}
+
+void WritePipeline::IndexProposedRows() {
+  // The indexed proposals are a prefix, apart from repeated attempts, which have no rows.
+  auto write = std::find_if(proposals_.rbegin(), proposals_.rend(), [](const Write& proposal) {
+                 return proposal.is_indexed;
+               }).base();
+  for (; write != proposals_.end(); ++write) {
+    write->is_indexed = true;
+    schema::WriteBatchReader reader(tablet_.schema(), write->logged_rows);
+    for (schema::WriteRow row; reader.ReadRow(row);) {
+      // Erasing first makes the entry's key point into the latest proposal, like its value.
+      proposed_rows_.erase(row.key);
+      proposed_rows_.emplace(row.key, row.operation == schema::Operation::kDelete
+                                          ? std::nullopt
+                                          : std::optional(row.value));
+    }
+  }
+}
+
+void WritePipeline::UnindexProposedRows(const Write& write) {
+  schema::WriteBatchReader reader(tablet_.schema(), write.logged_rows);
+  for (schema::WriteRow row; reader.ReadRow(row);) {
+    const auto entry = proposed_rows_.find(row.key);
+    if (entry != proposed_rows_.end() && entry->first.data() == row.key.data()) {
+      proposed_rows_.erase(entry);
+    }
+  }
+  if (proposed_rows_.empty()) proposed_rows_.rehash(0);
+}
+
+void WritePipeline::ProposeFirstWrite() {
+  Write& write = queue_.front();
+  TabletCommand command{
+      TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
+  EvaluatedWrite evaluated;
+  if (evaluation_) {
+    evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values);
+    command.row_errors = evaluated.row_errors;
+    command.body = evaluated.rows;
+  }
+  write.payload = command.Encode();
+  write.logged_rows = write.payload.view().substr(write.payload.size() - command.body.size());
+  const absl::StatusOr<replication::Proposal> proposal = tablet_.replica().Propose(write.payload);
+  if (proposal.ok()) {
+    write.index = proposal->index;
+    proposals_.splice(proposals_.end(), queue_, queue_.begin());
+    return;
+  }
+  // The evaluator now holds the effects of a write that is not in the log.
+  evaluation_.reset();
+  const proto::TabletError error = tablet_.replica().MakeNotLeaderError();
+  while (!queue_.empty()) RefuseFirstWrite(error);
+}
+
+void WritePipeline::OnApplied(const replication::CommittedCommand& command,
+                              std::string_view row_errors) {
+  while (!proposals_.empty() && proposals_.front().index == command.index) {
+    const Write& write = proposals_.front();
+    if (write.is_indexed) UnindexProposedRows(write);
+    write.call->AddOutcome(write.write_index, command.timestamp, row_errors);
+    proposals_.pop_front();
+  }
+  if (alterations_.empty() || alterations_.front().index != command.index) return;
+  alterations_.front().on_done(std::nullopt);
+  alterations_.pop_front();
+  if (IsIdle()) return;
+  ServerContext& context = tablet_.context();
+  context.runtime.executor.Post([&context, tablet_id = tablet_.id()] {
+    if (Tablet* tablet = context.tablets.FindTablet(tablet_id)) tablet->pipeline().ProcessQueue();
+  });
+}
+
+void WritePipeline::Abort(const proto::TabletError& error) {
+  evaluation_.reset();
+  proposed_rows_ = {};
+  for (const Write& write : std::exchange(proposals_, {})) {
+    write.call->AddError(write.write_index, error, /*was_not_logged=*/false);
+  }
+  while (!queue_.empty()) RefuseFirstWrite(error);
+  for (Alteration& alteration : std::exchange(alterations_, {})) alteration.on_done(error);
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,60 @@
+// The server-wide half of exactly-once writes: each writer's watermark, and the retry floor.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "tserver/tablet_command.h"
+
+namespace nyala::tserver {
+
+// Invariant: once IsExpired() is true for a write, it stays true, and no leader on this server
+// executes that write. Only then may a tablet drop the write's retry record.
+//
+// Servers need not agree on this state, because replicas apply the leader's decisions.
+class WriterRegistry {
+ public:
+  // Whether the write is below its writer's watermark or below the retry floor.
+  bool IsExpired(WriterId writer_id, uint64_t sequence_number, Timestamp issue_timestamp) const;
+
+  bool HasWriter(WriterId writer_id) const { return writers_.contains(writer_id); }
+
+  // Called for each retry record that a tablet gains.
+  void NoteWrite(const WriteIdentity& identity);
+
+  // Forgets each writer without a write for `lifetime`, and raises the retry floor above its
+  // writes. A writer's idle time counts from the first call after its last write.
+  void ExpireWriters(MonotonicTime now, Duration lifetime);
+
+  std::string Encode() const;
+  absl::Status Merge(std::string_view bytes);
+
+  Timestamp retry_floor() const { return retry_floor_; }
+
+  // Changes whenever IsExpired() may have become true for another write.
+  uint64_t change_count() const { return change_count_; }
+
+  // Of the writers, and of the retry records of all tablets.
+  int64_t GetMemoryBytes() const;
+  void AddRecordBytes(int64_t byte_count) { record_bytes_ += byte_count; }
+  size_t GetWriterCount() const { return writers_.size(); }
+
+ private:
+  struct Writer {
+    uint64_t watermark = 0;
+    // At least the issue timestamp of every record, and of every write below `watermark`.
+    Timestamp max_issue_timestamp = 0;
+    MonotonicTime idle_since = MonotonicTime::max();
+  };
+
+  absl::flat_hash_map<WriterId, Writer> writers_;
+  Timestamp retry_floor_ = 0;
+  uint64_t change_count_ = 0;
+  int64_t record_bytes_ = 0;
+};
+
+}  // namespace nyala::tserver
