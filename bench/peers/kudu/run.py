@@ -221,7 +221,9 @@ def run(
         subprocess.run(build_command, stdout=2, check=True)
         output_directory = bench_command.create_output_directory(output_directory, workload)
         cluster_directory = output_directory.resolve() / "cluster"
-        with KuduCluster(workload.cluster, cluster_directory, server_flags, attempt_timeout) as kudu:
+        with KuduCluster(
+            workload.cluster, cluster_directory, server_flags, attempt_timeout
+        ) as kudu:
             result = Runner(workload, kudu, output_directory, ConsoleObserver()).run_and_verify()
         bench_command.report_result(result, output_directory, as_json)
     except (Error, OSError, subprocess.CalledProcessError) as error:

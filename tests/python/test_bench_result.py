@@ -1,0 +1,114 @@
+import json
+
+import pytest
+
+from nyala import Error
+from nyala.bench.latency import OPERATIONS
+from nyala.bench.result import build_result
+from nyala.bench.workload import Workload
+
+WORKLOAD = Workload.model_validate(
+    {"warmup": 1, "cluster": {"repair_delay": 3}, "tables": {"events": {"kind": "events"}}}
+)
+VERIFIED = {"after_run": {"violations": {}, "error": None, "cluster_check": {"healthy": True}}}
+KILL_EVENT = {"time": 5.0, "action": "kill", "target": "tserver-0", "is_start": True}
+
+
+def make_totals(row_count=0, failure_count=0):
+    empty = {"request_count": 0, "failure_count": 0, "row_count": 0, "first_errors": []}
+    write = {"row_count": row_count, "failure_count": failure_count, "first_errors": ["timeout"]}
+    return {
+        "operations": dict.fromkeys(OPERATIONS, empty) | {"write": empty | write},
+        "violations": {},
+        "clients": {"writers": {}, "small_clients": {}, "analysts": {}},
+    }
+
+
+def make_interval(operation, time, histogram, failure_count=0):
+    return {
+        "operation": operation,
+        "interval_index": round(time / WORKLOAD.timeline_interval),
+        "histogram": histogram,
+        "failure_count": failure_count,
+        "completed_row_count": 0,
+    }
+
+
+def make_record(timeline=(), unhealthy_counts=(), **fields):
+    failure_count = sum(interval["failure_count"] for interval in timeline)
+    return {
+        "system": "nyala",
+        "workload": WORKLOAD.model_dump(),
+        "shard_index": 0,
+        "shard_count": 1,
+        "core_count": 2,
+        "setup": {},
+        "start_unix_time": 1e9,
+        "start_time": 1.0,
+        "end_time": 11.0,
+        "start_totals": make_totals(100),
+        "end_totals": make_totals(1100),
+        "generator_cpu_seconds": 1.0,
+        "processes": [make_totals(1100, failure_count) | {"timeline": list(timeline)}],
+        "servers": {"cpu_seconds": 4.0},
+        "fault_events": [],
+        "health_samples": [
+            {"time": time, "unhealthy_tablet_count": count} for time, count in unhealthy_counts
+        ],
+        "probed_tablet_count": 667,
+    } | fields
+
+
+def test_shards_are_merged_before_percentiles_are_taken():
+    fast = make_record([make_interval("write", 2, [[1000, 990]])], shard_count=2)
+    slow = make_record([make_interval("write", 2, [[9000, 10]])], shard_count=2, shard_index=1)
+    result = build_result([slow, fast], VERIFIED)
+    assert result["passed"]
+    assert result["throughput"]["rows_per_second"] == 200
+    assert result["throughput"]["rows_per_cpu_second"] == 500
+    latency = result["latency"]["all"]["write"]
+    assert (latency["p50_ms"], latency["p99_ms"], latency["p999_ms"]) == (1, 1, 9)
+    with pytest.raises(Error, match="has 2 shards"):
+        build_result([fast], VERIFIED)
+
+
+def test_failed_request_is_infinitely_slow():
+    record = make_record([make_interval("write", 2, [[1000, 98]], failure_count=2)])
+    result = json.loads(json.dumps(build_result([record], VERIFIED), allow_nan=False))
+    assert result["latency"]["all"]["write"]["p99_ms"] == "inf"
+    assert result["problems"] == ["2 write requests failed, such as: timeout"]
+    assert not result["passed"]
+
+
+def test_repair_is_timed_from_the_end_of_the_delay():
+    timeline = [make_interval("write", time, [[time * 1000, 1]]) for time in (0, 4, 6, 9, 12)]
+    timeline += [make_interval("probe_write", 1, [[900_000, 1]])]
+    timeline += [make_interval("probe_write", 5, [[150_000, 1]])]
+    counts = [(5.2, 2000), (8.5, 0), (9.0, 3), (10.0, 0), (10.2, 0)]
+    result = build_result([make_record(timeline, counts, fault_events=[KILL_EVENT])], VERIFIED)
+    fault = result["fault"]
+    assert fault["longest_write_outage_seconds"] == 0.15
+    assert (fault["recovery_seconds"], fault["repair_seconds"]) == (5, 2)
+    assert fault["catch_up_seconds"] is None
+    assert {phase: each["write"]["p50_ms"] for phase, each in result["latency"].items()} == {
+        "all": 6,
+        "before": 4,
+        "during": 6,
+        "repair": 9,
+        "after": 12,
+    }
+
+
+def test_catch_up_is_timed_from_the_return():
+    events = [KILL_EVENT, KILL_EVENT | {"time": 7.0, "action": "start", "is_start": False}]
+    record = make_record((), [(5.2, 2000), (8.5, 0)], fault_events=events)
+    fault = build_result([record], VERIFIED)["fault"]
+    assert (fault["catch_up_seconds"], fault["repair_seconds"]) == (1.5, None)
+
+
+def test_run_without_recovery_or_verification_has_not_passed():
+    record = make_record((), [(5.2, 2000), (300, 1)], fault_events=[KILL_EVENT])
+    assert build_result([record], None)["problems"] == [
+        "some tablets did not recover within recovery_timeout",
+        "the rows have not been verified",
+    ]
