@@ -7,7 +7,7 @@ if(TARGET nyalad)
 endif()
 
 add_library(nyala_installed_client STATIC)
-foreach(library IN ITEMS base runtime posix_runtime schema proto rpc client)
+foreach(library IN ITEMS base runtime posix_runtime schema proto rpc client_core client)
   target_sources(nyala_installed_client PRIVATE $<TARGET_OBJECTS:nyala_${library}>)
 endforeach()
 set_target_properties(nyala_installed_client PROPERTIES

@@ -2,13 +2,13 @@
 
 #include <map>
 
-#include "client/catalog_client.h"
-#include "client/cluster_checker.h"
-#include "client/cluster_initializer.h"
-#include "client/row_reader.h"
-#include "client/scan_planner.h"
-#include "client/table_scan.h"
-#include "client/table_writer.h"
+#include "client/admin/catalog_client.h"
+#include "client/admin/cluster_checker.h"
+#include "client/admin/cluster_initializer.h"
+#include "client/read/row_reader.h"
+#include "client/read/scan_planner.h"
+#include "client/read/table_scan.h"
+#include "client/write/table_writer.h"
 
 namespace nyala::client {
 namespace {

@@ -1,0 +1,169 @@
+#include "client/admin/catalog_client.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "client/rows/value_format.h"
+#include "client/table_description.h"
+
+namespace nyala::client {
+namespace {
+
+void AppendLocations(const proto::GetLocationsResponse& response,
+                     std::vector<TabletLocation>& tablets) {
+  absl::flat_hash_map<uint64_t, std::string> addresses;
+  for (const proto::ServerAddress& server : response.servers()) {
+    addresses[server.server_id()] = server.address();
+  }
+  for (const proto::TabletLocation& location : response.tablets()) {
+    TabletLocation& tablet = tablets.emplace_back(
+        TabletLocation{.tablet_id = location.tablet_id(),
+                       .partition = {location.partition_start(), location.partition_end()},
+                       .leader_address = addresses[location.leader_id()]});
+    for (const uint64_t voter_id : location.voter_ids()) {
+      tablet.voter_addresses.push_back(addresses[voter_id]);
+    }
+  }
+}
+
+}  // namespace
+
+struct CatalogClient::LocationListing {
+  TableId table_id;
+  MonotonicTime deadline;
+  ResultCallback<std::vector<TabletLocation>> on_done;
+  uint64_t table_version = 0;
+  std::vector<TabletLocation> tablets;
+};
+
+CachedTable* CatalogClient::FindTable(TableId table_id) const {
+  const auto entry = tables_.find(table_id);
+  return entry == tables_.end() ? nullptr : entry->second.get();
+}
+
+absl::StatusOr<CachedTable*> CatalogClient::CacheTable(const proto::TableInfo& info) {
+  NYALA_ASSIGN_OR_RETURN(const TableDescriptionRef description, DecodeTableInfo(info));
+  context_.ObserveTimestamp(info.timestamp());
+  std::unique_ptr<CachedTable>& table = tables_[description->id];
+  if (!table) table = std::make_unique<CachedTable>(context_, masters_, servers_, description);
+  table->UpdateDescription(description);
+  return table.get();
+}
+
+void CatalogClient::FinishOpening(const proto::TableInfo& info, MonotonicTime deadline,
+                                  ResultCallback<TableHandleRef> on_done) {
+  const absl::StatusOr<CachedTable*> table = CacheTable(info);
+  if (!table.ok()) return on_done(table.status());
+  if ((*table)->HasCurrentLocations()) return on_done((*table)->handle());
+  // The table is open even if the lookups fail or outlast the deadline.
+  auto finish = [handle = (*table)->handle(),
+                 callback = std::make_shared<ResultCallback<TableHandleRef>>(std::move(on_done))] {
+    if (*callback) std::exchange(*callback, nullptr)(handle);
+  };
+  const TaskScheduler::TimerKey timer = context_.scheduler().ScheduleTimer(deadline, finish);
+  (*table)->PrefetchTablets("", [this, timer, finish] {
+    context_.scheduler().CancelTimer(timer);
+    finish();
+  });
+}
+
+void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime deadline,
+                                ResultCallback<TableHandleRef> on_done) {
+  absl::StatusOr<proto::CreateTableRequest> request = MakeCreateTableRequest(definition);
+  if (!request.ok()) return on_done(AddTableName({.name = definition.name}, request.status()));
+  request->set_request_id(GenerateRequestId());
+  masters_.Call<proto::CreateTableResponse>(
+      proto::METHOD_CREATE_TABLE, *std::move(request), deadline,
+      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        FinishOpening(response->table(), deadline, std::move(on_done));
+      });
+}
+
+void CatalogClient::OpenTable(proto::GetTableRequest request, MonotonicTime deadline,
+                              ResultCallback<TableHandleRef> on_done) {
+  masters_.Call<proto::GetTableResponse>(
+      proto::METHOD_GET_TABLE, std::move(request), deadline,
+      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        FinishOpening(response->table(), deadline, std::move(on_done));
+      });
+}
+
+void CatalogClient::AlterTable(CachedTable& table, const TableAlteration& alteration,
+                               MonotonicTime deadline, StatusCallback on_done) {
+  absl::StatusOr<proto::AlterTableRequest> request =
+      MakeAlterTableRequest(*table.description(), alteration);
+  if (!request.ok()) return on_done(AddTableName(*table.description(), request.status()));
+  request->set_request_id(GenerateRequestId());
+  masters_.Call<proto::AlterTableResponse>(
+      proto::METHOD_ALTER_TABLE, *std::move(request), deadline,
+      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        FinishOpening(response->table(), deadline,
+                      [on_done = std::move(on_done)](const auto& handle) mutable {
+                        on_done(handle.status());
+                      });
+      });
+}
+
+void CatalogClient::DropTable(const std::string& name, MonotonicTime deadline,
+                              StatusCallback on_done) {
+  proto::DropTableRequest request;
+  request.set_request_id(GenerateRequestId());
+  request.set_name(name);
+  masters_.Call<proto::DropTableResponse>(
+      proto::METHOD_DROP_TABLE, std::move(request), deadline,
+      [on_done = std::move(on_done)](const auto& response) mutable { on_done(response.status()); });
+}
+
+void CatalogClient::ListTables(MonotonicTime deadline,
+                               ResultCallback<std::vector<TableDescriptionRef>> on_done) {
+  masters_.Call<proto::ListTablesResponse>(
+      proto::METHOD_LIST_TABLES, proto::ListTablesRequest(), deadline,
+      [on_done = std::move(on_done)](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        std::vector<TableDescriptionRef> tables;
+        for (const proto::TableInfo& info : response->tables()) {
+          absl::StatusOr<TableDescriptionRef> table = DecodeTableInfo(info);
+          if (!table.ok()) return on_done(table.status());
+          tables.push_back(*std::move(table));
+        }
+        std::ranges::sort(tables, {}, &TableDescription::name);
+        on_done(std::move(tables));
+      });
+}
+
+void CatalogClient::ListLocations(TableId table_id, MonotonicTime deadline,
+                                  ResultCallback<std::vector<TabletLocation>> on_done) {
+  FetchLocationPage(
+      std::make_unique<LocationListing>(LocationListing{table_id, deadline, std::move(on_done)}));
+}
+
+void CatalogClient::FetchLocationPage(std::unique_ptr<LocationListing> listing) {
+  proto::GetLocationsRequest request;
+  request.set_table_id(listing->table_id.value());
+  if (!listing->tablets.empty())
+    request.set_partition_start(listing->tablets.back().partition.upper);
+  request.set_max_tablet_count(context_.options().lookup_tablet_count);
+  const MonotonicTime deadline = listing->deadline;
+  masters_.Call<proto::GetLocationsResponse>(
+      proto::METHOD_GET_LOCATIONS, request, deadline,
+      [this, start_key = request.partition_start(),
+       listing = std::move(listing)](const auto& response) mutable {
+        if (!response.ok()) return listing->on_done(response.status());
+        if (CachedTable* table = FindTable(listing->table_id)) {
+          table->MergeLocations(start_key, *response);
+        }
+        const uint64_t version = std::exchange(listing->table_version, response->table_version());
+        if (!listing->tablets.empty() && version != listing->table_version) {
+          listing->tablets.clear();
+          return FetchLocationPage(std::move(listing));
+        }
+        AppendLocations(*response, listing->tablets);
+        if (response->has_more()) return FetchLocationPage(std::move(listing));
+        listing->on_done(std::move(listing->tablets));
+      });
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,54 @@
+// DDL and catalog reads, and the cache of open tables.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/routing/cached_table.h"
+#include "client/routing/master_client.h"
+
+namespace nyala::client {
+
+class CatalogClient {
+ public:
+  CatalogClient(CoreContext& context, MasterClient& masters, ServerDirectory& servers)
+      : context_(context), masters_(masters), servers_(servers) {}
+
+  // Null if the table was never opened. A table stays cached, at one address, as long as the core.
+  CachedTable* FindTable(TableId table_id) const;
+
+  // Both also prefetch locations, so that a table of moderate size can be used
+  // without a master from then on.
+  void CreateTable(const TableDefinition& definition, MonotonicTime deadline,
+                   ResultCallback<TableHandleRef> on_done);
+  void OpenTable(proto::GetTableRequest request, MonotonicTime deadline,
+                 ResultCallback<TableHandleRef> on_done);
+
+  void AlterTable(CachedTable& table, const TableAlteration& alteration, MonotonicTime deadline,
+                  StatusCallback on_done);
+  void DropTable(const std::string& name, MonotonicTime deadline, StatusCallback on_done);
+  void ListTables(MonotonicTime deadline, ResultCallback<std::vector<TableDescriptionRef>> on_done);
+
+  // Reads every tablet of one version of the table from the leader master, and passes each page to
+  // the table's cache, if it has one.
+  void ListLocations(TableId table_id, MonotonicTime deadline,
+                     ResultCallback<std::vector<TabletLocation>> on_done);
+
+ private:
+  struct LocationListing;
+
+  uint64_t GenerateRequestId() { return context_.runtime().random.GenerateUint64() | 1; }
+  absl::StatusOr<CachedTable*> CacheTable(const proto::TableInfo& info);
+  void FinishOpening(const proto::TableInfo& info, MonotonicTime deadline,
+                     ResultCallback<TableHandleRef> on_done);
+  void FetchLocationPage(std::unique_ptr<LocationListing> listing);
+
+  CoreContext& context_;
+  MasterClient& masters_;
+  ServerDirectory& servers_;
+  std::map<TableId, std::unique_ptr<CachedTable>> tables_;
+};
+
+}  // namespace nyala::client

@@ -1,0 +1,182 @@
+#include "client/admin/cluster_checker.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "client/admin/checksum_verifier.h"
+#include "client/admin/tablet_health.h"
+
+namespace nyala::client {
+namespace {
+
+class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
+ public:
+  ClusterChecker(CoreContext& context, CatalogClient& catalog, const ClusterCheckOptions& options,
+                 absl::AnyInvocable<void(ClusterHealth)> on_done)
+      : context_(context), catalog_(catalog), options_(options), on_done_(std::move(on_done)) {}
+
+  MonotonicTime ComputeMasterDeadline() const {
+    return context_.scheduler().ComputeDeadline(options_.master_timeout);
+  }
+
+  void HandleClusterStatus(absl::StatusOr<proto::GetClusterStatusResponse> response) {
+    if (!response.ok()) return Fail(response.status());
+    cluster_ = *std::move(response);
+    health_.status = ConvertClusterStatus(cluster_);
+    catalog_.ListTables(ComputeMasterDeadline(), [self = shared_from_this()](auto tables) {
+      if (!tables.ok()) return self->Fail(tables.status());
+      self->tables_ = *std::move(tables);
+      self->ListTablets(0);
+    });
+  }
+
+ private:
+  struct CheckedTablet {
+    TabletId id;
+    const TableDescription* table = nullptr;
+  };
+
+  void ListTablets(size_t table_index) {
+    if (table_index == tables_.size()) return SurveyServers();
+    const TableDescription* table = tables_[table_index].get();
+    catalog_.ListLocations(table->id, ComputeMasterDeadline() + context_.options().attempt_timeout,
+                           [self = shared_from_this(), table, table_index](const auto& tablets) {
+                             if (tablets.ok()) {
+                               for (const TabletLocation& tablet : *tablets) {
+                                 self->tablets_.push_back({TabletId(tablet.tablet_id), table});
+                               }
+                             } else if (!absl::IsNotFound(tablets.status())) {
+                               return self->Fail(tablets.status());
+                             }
+                             self->ListTablets(table_index + 1);
+                           });
+  }
+
+  void SurveyServers() {
+    for (const proto::ServerAddress& master : cluster_.masters()) SurveyServer(master, nullptr);
+    for (int index = 0; index < cluster_.tservers_size(); ++index) {
+      SurveyServer(cluster_.tservers(index).server(), &health_.status.tservers[index]);
+    }
+    if (pending_call_count_ == 0) AssessTablets();
+  }
+
+  // A server that does not answer keeps the master's count of its replicas.
+  void SurveyServer(const proto::ServerAddress& server, TabletServerStatus* tserver) {
+    const ServerId server_id(server.server_id());
+    survey_.AddServer(server_id, server.address());
+    proto::GetServerStatusRequest request;
+    request.set_include_replicas(true);
+    ++pending_call_count_;
+    context_.rpc_client().Call<proto::GetServerStatusResponse>(
+        {.address = server.address(), .cluster_id = context_.cluster_id(), .server_id = server_id},
+        proto::METHOD_GET_SERVER_STATUS, request, {},
+        [self = shared_from_this(), server_id, tserver](const auto& reply) {
+          if (reply.ok()) self->survey_.AddReplicas(server_id, reply->message);
+          if (tserver != nullptr) {
+            tserver->is_live = reply.ok() && reply->message.is_active();
+            tserver->leader_count = 0;
+          }
+          if (tserver != nullptr && reply.ok()) {
+            const auto& replicas = reply->message.replicas();
+            tserver->replica_count = replicas.size();
+            tserver->leader_count =
+                std::ranges::count_if(replicas, &proto::ReplicaStatus::is_leader);
+          }
+          if (--self->pending_call_count_ == 0) self->AssessTablets();
+        });
+  }
+
+  void AssessTablets() {
+    using State = TabletHealth::State;
+    const TabletHealth catalog = survey_.AssessTablet(kCatalogTabletId, cluster_.masters_size());
+    if (catalog.state != State::kHealthy) health_.problems.push_back("masters: " + catalog.reason);
+    health_.tablet_count = tablets_.size();
+    std::vector<ChecksumTarget> targets;
+    std::vector<CheckedTablet> target_tablets;
+    for (const CheckedTablet& tablet : tablets_) {
+      TabletHealth assessed = survey_.AssessTablet(tablet.id, tablet.table->replication_factor);
+      if (assessed.state == State::kUnavailable) ++health_.unavailable_count;
+      if (assessed.state == State::kUnderReplicated) ++health_.under_replicated_count;
+      if (assessed.state != State::kHealthy) {
+        AddUnhealthyTablet(tablet, std::move(assessed.reason));
+      } else if (options_.verify_checksums) {
+        targets.push_back({tablet.id, std::move(assessed.live_voters)});
+        target_tablets.push_back(tablet);
+      }
+    }
+    VerifyChecksums(context_, survey_, std::move(targets),
+                    context_.scheduler().ComputeDeadline(options_.checksum_timeout),
+                    [self = shared_from_this(),
+                     tablets = std::move(target_tablets)](std::vector<ChecksumOutcome> outcomes) {
+                      self->HandleChecksums(tablets, std::move(outcomes));
+                    });
+  }
+
+  void HandleChecksums(const std::vector<CheckedTablet>& tablets,
+                       std::vector<ChecksumOutcome> outcomes) {
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      if (outcomes[index].is_mismatch) ++health_.checksum_mismatch_count;
+      if (outcomes[index].problem.empty()) continue;
+      AddUnhealthyTablet(tablets[index], std::move(outcomes[index].problem));
+    }
+    if (!health_.unhealthy_tablets.empty() && !cluster_.repair_blocked_reason().empty()) {
+      health_.problems.push_back("repair waits: " + cluster_.repair_blocked_reason());
+    }
+    health_.is_healthy = health_.problems.empty() && health_.unhealthy_tablets.empty();
+    on_done_(std::move(health_));
+  }
+
+  void AddUnhealthyTablet(const CheckedTablet& tablet, std::string reason) {
+    health_.unhealthy_tablets.push_back({tablet.id.value(), tablet.table->name, std::move(reason)});
+  }
+
+  void Fail(const absl::Status& status) {
+    health_.problems.emplace_back(status.message());
+    on_done_(std::move(health_));
+  }
+
+  CoreContext& context_;
+  CatalogClient& catalog_;
+  const ClusterCheckOptions options_;
+  absl::AnyInvocable<void(ClusterHealth)> on_done_;
+  proto::GetClusterStatusResponse cluster_;
+  std::vector<TableDescriptionRef> tables_;
+  std::vector<CheckedTablet> tablets_;
+  ReplicaSurvey survey_;
+  size_t pending_call_count_ = 0;
+  ClusterHealth health_;
+};
+
+}  // namespace
+
+ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& response) {
+  ClusterStatus status{.cluster_id = response.cluster_id(),
+                       .repair_blocked_reason = response.repair_blocked_reason()};
+  for (const proto::ServerAddress& master : response.masters()) {
+    status.masters.push_back(master.address());
+    if (master.server_id() == response.leader_master_id()) status.leader_master = master.address();
+  }
+  for (const auto& tserver : response.tservers()) {
+    status.tservers.push_back({.server_id = tserver.server().server_id(),
+                               .address = tserver.server().address(),
+                               .http_address = tserver.http_address(),
+                               .location = tserver.location(),
+                               .is_live = tserver.is_live(),
+                               .replica_count = tserver.replica_count(),
+                               .leader_count = tserver.leader_count()});
+  }
+  return status;
+}
+
+void CheckCluster(CoreContext& context, MasterClient& masters, CatalogClient& catalog,
+                  const ClusterCheckOptions& options,
+                  absl::AnyInvocable<void(ClusterHealth)> on_done) {
+  const auto checker =
+      std::make_shared<ClusterChecker>(context, catalog, options, std::move(on_done));
+  masters.Call<proto::GetClusterStatusResponse>(
+      proto::METHOD_GET_CLUSTER_STATUS, proto::GetClusterStatusRequest(),
+      checker->ComputeMasterDeadline(),
+      [checker](auto response) { checker->HandleClusterStatus(std::move(response)); });
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,1 @@
+nyala_add_library(client nyala_client_core nyala_posix_runtime)

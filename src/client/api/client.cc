@@ -1,0 +1,125 @@
+#include "nyala/client.h"
+
+#include <algorithm>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "base/check.h"
+#include "client/api/client_host.h"
+
+namespace nyala {
+namespace {
+
+using client::ClientCore;
+using client::Promise;
+
+constexpr uint32_t kMaxPort = 65'535;
+
+absl::StatusOr<std::vector<std::string>> ParseMasterAddresses(const std::string& masters) {
+  std::vector<std::string> addresses;
+  for (const absl::string_view part : absl::StrSplit(masters, ',', absl::SkipWhitespace())) {
+    std::string address(absl::StripAsciiWhitespace(part));
+    const size_t colon = address.rfind(':');
+    uint32_t port = 0;
+    if (colon == std::string::npos || colon == 0 ||
+        !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > kMaxPort) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the master address '", address, "' is not HOST:PORT"));
+    }
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
+  }
+  if (addresses.empty()) {
+    return absl::InvalidArgumentError("no master address was given; expected HOST:PORT,...");
+  }
+  return addresses;
+}
+
+client::ResultCallback<client::TableHandleRef> WrapTable(std::shared_ptr<client::ClientHost> host,
+                                                         Promise<absl::StatusOr<Table>> promise) {
+  return [host = std::move(host),
+          promise = std::move(promise)](absl::StatusOr<client::TableHandleRef> handle) mutable {
+    if (!handle.ok()) return promise(handle.status());
+    promise(Table(std::move(host), *std::move(handle)));
+  };
+}
+
+}  // namespace
+
+absl::StatusOr<Client> Client::Connect(ClientOptions options) {
+  client::CoreOptions core_options{.lookup_tablet_count = options.lookup_tablet_count};
+  NYALA_ASSIGN_OR_RETURN(core_options.master_addresses, ParseMasterAddresses(options.masters));
+  if (options.lookup_tablet_count == 0) {
+    return absl::InvalidArgumentError("lookup_tablet_count must be positive");
+  }
+  if (!options.loop) {
+    NYALA_ASSIGN_OR_RETURN(options.loop, StartTlsClientLoop(options.certificate_directory));
+  } else if (!options.certificate_directory.empty()) {
+    return absl::InvalidArgumentError(
+        "certificate_directory cannot be combined with loop; use StartTlsClientLoop()");
+  }
+  return Client(
+      std::make_shared<client::ClientHost>(std::move(options.loop), std::move(core_options)));
+}
+
+void Client::Close() const { host_->Close(); }
+
+Future<absl::StatusOr<Table>> Client::CreateTableAsync(TableDefinition definition,
+                                                       Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<Table>>(
+      [host = host_, definition = std::move(definition), timeout](ClientCore& core,
+                                                                  auto promise) mutable {
+        core.CreateTable(definition, timeout, WrapTable(std::move(host), std::move(promise)));
+      });
+}
+
+Future<absl::Status> Client::DropTableAsync(std::string name, Duration timeout) const {
+  return host_->StartOperation<absl::Status>(
+      [name = std::move(name), timeout](ClientCore& core, auto promise) {
+        core.DropTable(name, timeout, std::move(promise));
+      });
+}
+
+Future<absl::StatusOr<Table>> Client::OpenTableAsync(std::string name, Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<Table>>(
+      [host = host_, name = std::move(name), timeout](ClientCore& core, auto promise) mutable {
+        core.OpenTable(name, timeout, WrapTable(std::move(host), std::move(promise)));
+      });
+}
+
+Future<absl::StatusOr<std::vector<TableDescriptionRef>>> Client::ListTablesAsync(
+    Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<std::vector<TableDescriptionRef>>>(
+      [timeout](ClientCore& core, auto promise) { core.ListTables(timeout, std::move(promise)); });
+}
+
+Future<absl::StatusOr<Scanner>> Client::OpenScanTokenAsync(std::string token,
+                                                           Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<Scanner>>(
+      [host = host_, token = std::move(token), timeout](ClientCore& core, auto promise) mutable {
+        core.OpenScanToken(token, timeout, WrapScanner(std::move(host), std::move(promise)));
+      });
+}
+
+Future<absl::StatusOr<uint64_t>> Client::InitializeClusterAsync(Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<uint64_t>>([timeout](ClientCore& core, auto promise) {
+    core.InitializeCluster(timeout, std::move(promise));
+  });
+}
+
+Future<absl::StatusOr<ClusterStatus>> Client::GetClusterStatusAsync(Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<ClusterStatus>>(
+      [timeout](ClientCore& core, auto promise) {
+        core.GetClusterStatus(timeout, std::move(promise));
+      });
+}
+
+Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {
+  return host_->StartOperation<ClusterHealth>([options](ClientCore& core, auto promise) {
+    core.CheckCluster(options, std::move(promise));
+  });
+}
+
+std::map<std::string, int64_t> Client::GetMetrics() const { return host_->metrics().GetValues(); }
+
+}  // namespace nyala

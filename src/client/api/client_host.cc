@@ -1,0 +1,67 @@
+#include "client/api/client_host.h"
+
+#include <pthread.h>
+
+#include "base/check.h"
+
+namespace nyala {
+
+ClientLoop::ClientLoop(std::shared_ptr<posix::PosixRuntime> runtime)
+    : runtime_(std::move(runtime)), thread_([runtime = runtime_] {
+        pthread_setname_np(pthread_self(), "nyala-client");
+        runtime->Run();
+      }) {}
+
+ClientLoop::~ClientLoop() {
+  runtime().executor.Post([&runtime = *runtime_] { runtime.Stop(); });
+  std::this_thread::get_id() == thread_.get_id() ? thread_.detach() : thread_.join();
+}
+
+absl::StatusOr<std::shared_ptr<ClientLoop>> StartTlsClientLoop(std::string certificate_directory) {
+  NYALA_ASSIGN_OR_RETURN(
+      std::unique_ptr<posix::PosixRuntime> runtime,
+      posix::PosixRuntime::Create({.certificate_directory = std::move(certificate_directory)}));
+  return std::make_shared<ClientLoop>(std::move(runtime));
+}
+
+std::shared_ptr<ClientLoop> StartClientLoop() { return StartTlsClientLoop("").value(); }
+
+namespace client {
+
+ClientHost::ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options)
+    : loop_(std::move(loop)) {
+  const Runtime& shared = loop_->runtime();
+  const Runtime runtime{shared.clock,  shared.executor, shared.network, shared.file_system,
+                        shared.random, shared.process,  shared.logger,  slot_->metrics};
+  shared.executor.Post([slot = slot_, runtime, options = std::move(options)]() mutable {
+    slot->core = std::make_unique<ClientCore>(runtime, std::move(options));
+  });
+}
+
+void ClientHost::Close() {
+  loop_->runtime().executor.Post([slot = slot_] { slot->core.reset(); });
+}
+
+Future<WriteResult> ClientHost::StartWrite(std::shared_ptr<WriteOperation> operation,
+                                           Duration timeout) {
+  return StartOperation<WriteResult>(
+      [operation = std::move(operation), timeout](ClientCore& core, auto promise) mutable {
+        core.Write(std::move(operation), timeout, std::move(promise));
+      });
+}
+
+ScannerState::~ScannerState() {
+  host->RunOnCore([released = std::move(stream)](ClientCore& /*core*/) {});
+}
+
+ResultCallback<std::shared_ptr<ScanStream>> WrapScanner(std::shared_ptr<ClientHost> host,
+                                                        Promise<absl::StatusOr<Scanner>> promise) {
+  return [host = std::move(host), promise = std::move(promise)](
+             absl::StatusOr<std::shared_ptr<ScanStream>> stream) mutable {
+    if (!stream.ok()) return promise(stream.status());
+    promise(Scanner(std::make_shared<ScannerState>(std::move(host), *std::move(stream))));
+  };
+}
+
+}  // namespace client
+}  // namespace nyala

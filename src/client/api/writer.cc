@@ -1,0 +1,95 @@
+#include "nyala/writer.h"
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <optional>
+
+#include "client/api/client_host.h"
+#include "client/write/write_operation.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint64_t kBytesPerWrite = 1 * kKiB;  // The bookkeeping of a write, however small.
+
+}  // namespace
+
+struct Writer::State {
+  // The writes between two flushes.
+  struct Group {
+    uint64_t pending_count = 0;
+    absl::Status status;
+    std::optional<client::Promise<absl::Status>> flush;
+  };
+
+  bool HasCapacity() const {
+    return pending_bytes < options.max_pending_bytes || pending_bytes == 0;
+  }
+
+  // Releases `lock` before it runs the callbacks of flushes.
+  void CompleteFlushes(std::unique_lock<std::mutex> lock) {
+    std::list<Group> finished;
+    while (groups.front().flush && groups.front().pending_count == 0) {
+      finished.splice(finished.end(), groups, groups.begin());
+    }
+    lock.unlock();
+    for (Group& group : finished) (*group.flush)(group.status);
+  }
+
+  WriterOptions options;
+  std::mutex mutex;
+  std::condition_variable has_capacity;
+  uint64_t pending_bytes = 0;
+  std::list<Group> groups = std::list<Group>(1);  // Only the last has no flush.
+};
+
+Writer::Writer(Table table, WriterOptions options)
+    : table_(std::move(table)), state_(std::make_shared<State>()) {
+  state_->options = options;
+}
+
+Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Duration timeout) {
+  client::WriteOperationRef write =
+      client::PrepareWrite(*table_.handle_, operation, std::move(rows));
+  const uint64_t byte_count = write->byte_count() + kBytesPerWrite;
+  std::unique_lock lock(state_->mutex);
+  state_->has_capacity.wait(lock, [this] { return state_->HasCapacity(); });
+  state_->pending_bytes += byte_count;
+  State::Group& group = state_->groups.back();
+  ++group.pending_count;
+  lock.unlock();
+
+  client::Promise<WriteResult> promise;
+  Future<WriteResult> future = promise.GetFuture();
+  table_.host_->StartWrite(std::move(write), timeout)
+      .OnReady([state = state_, &group, byte_count,
+                promise = std::move(promise)](WriteResult result) mutable {
+        // A flush must find the results of its writes ready, and a callback its capacity released.
+        std::unique_lock state_lock(state->mutex);
+        state->pending_bytes -= byte_count;
+        group.status.Update(result.status);
+        state_lock.unlock();
+        state->has_capacity.notify_all();
+        promise(std::move(result));
+        state_lock.lock();
+        --group.pending_count;
+        state->CompleteFlushes(std::move(state_lock));
+      });
+  return future;
+}
+
+bool Writer::WaitForCapacity(Duration timeout) const {
+  std::unique_lock lock(state_->mutex);
+  return state_->has_capacity.wait_for(lock, timeout, [this] { return state_->HasCapacity(); });
+}
+
+Future<absl::Status> Writer::FlushAsync() {
+  std::unique_lock lock(state_->mutex);
+  Future<absl::Status> future = state_->groups.back().flush.emplace().GetFuture();
+  state_->groups.emplace_back();
+  state_->CompleteFlushes(std::move(lock));
+  return future;
+}
+
+}  // namespace nyala

@@ -1,0 +1,227 @@
+#include "client/read/page_buffer.h"
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <queue>
+
+#include "base/check.h"
+#include "schema/key_encoding.h"
+
+namespace nyala::client {
+namespace {
+
+constexpr uint64_t kMinPageBytes = 8 * kKiB;
+constexpr uint64_t kPageGrowthFactor = 4;
+constexpr size_t kMaxMergedRowCount = 65'536;
+
+uint64_t DividePageBytes(uint64_t buffer_bytes, size_t page_count, uint64_t page_bytes) {
+  return std::min(std::max(buffer_bytes / std::max<size_t>(page_count, 1), kMinPageBytes),
+                  page_bytes);
+}
+
+void AppendRow(const ColumnBatch& source, size_t row_index, schema::ColumnBatchBuilder& builder) {
+  for (size_t index = 0; index < builder.column_count(); ++index) {
+    builder.column(index).AppendCell(source.columns()[index].GetCell(row_index));
+  }
+  builder.AddRows(1);
+}
+
+ColumnBatch FinishBatch(schema::ColumnBatchBuilder& builder, std::span<const TypeKind> types) {
+  const schema::EncodedColumnBatch encoded = builder.Finish();
+  schema::ByteBuffer bytes;
+  bytes.Reserve(encoded.byte_count);
+  for (const SharedBuffer& piece : encoded.pieces) {
+    piece.view().copy(bytes.Extend(piece.size()), piece.size());
+  }
+  absl::StatusOr<ColumnBatch> batch = ColumnBatch::Decode(bytes.Release(), types);
+  NYALA_CHECK(batch.ok(), batch.status().message());
+  return *std::move(batch);
+}
+
+// Starts with small pages of many tablets, so that small tablets share requests. A tablet that has
+// more gets larger pages, and goes first.
+class UnorderedPageBuffer : public PageBuffer {
+ public:
+  UnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes)
+      : tablet_count_(tablet_count),
+        buffer_bytes_(buffer_bytes),
+        page_bytes_(std::min(page_bytes, buffer_bytes)),
+        first_page_bytes_(DividePageBytes(buffer_bytes, tablet_count, page_bytes_)),
+        unfinished_tablet_count_(tablet_count) {}
+
+  std::optional<PageRequest> TakeRequest() override {
+    const bool continues_tablet = !continuations_.empty();
+    if (!continues_tablet && started_tablet_count_ == tablet_count_) return std::nullopt;
+    const PageRequest request = continues_tablet
+                                    ? continuations_.front()
+                                    : PageRequest{started_tablet_count_, first_page_bytes_};
+    if (held_bytes_ > 0 && held_bytes_ + request.byte_count > buffer_bytes_) return std::nullopt;
+    if (continues_tablet) {
+      continuations_.pop_front();
+    } else {
+      ++started_tablet_count_;
+    }
+    held_bytes_ += request.byte_count;
+    return request;
+  }
+
+  void AddPage(const PageRequest& request, ColumnBatch rows, bool has_more) override {
+    held_bytes_ -= request.byte_count;
+    if (has_more) {
+      continuations_.push_back(
+          {request.tablet_index, std::min(request.byte_count * kPageGrowthFactor, page_bytes_)});
+    } else {
+      --unfinished_tablet_count_;
+    }
+    if (rows.row_count() == 0) return;
+    held_bytes_ += rows.buffer().size();
+    pages_.push_back(std::move(rows));
+  }
+
+  std::optional<ColumnBatch> TakeBatch() override {
+    if (pages_.empty()) return std::nullopt;
+    ColumnBatch page = std::move(pages_.front());
+    pages_.pop_front();
+    held_bytes_ -= page.buffer().size();
+    return page;
+  }
+
+  bool IsExhausted() const override { return unfinished_tablet_count_ == 0 && pages_.empty(); }
+
+ private:
+  const size_t tablet_count_;
+  const uint64_t buffer_bytes_;
+  const uint64_t page_bytes_;
+  const uint64_t first_page_bytes_;
+  size_t unfinished_tablet_count_;
+  size_t started_tablet_count_ = 0;
+  uint64_t held_bytes_ = 0;
+  std::deque<PageRequest> continuations_;
+  std::deque<ColumnBatch> pages_;
+};
+
+class MergingPageBuffer : public PageBuffer {
+ public:
+  MergingPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes,
+                    std::vector<TypeKind> output_types, std::vector<size_t> key_positions)
+      : output_bytes_(page_bytes / 4),
+        request_bytes_(DividePageBytes(buffer_bytes, 2 * tablet_count, page_bytes)),
+        output_types_(std::move(output_types)),
+        key_positions_(std::move(key_positions)),
+        cursors_(tablet_count),
+        output_(output_types_),
+        waiting_cursor_count_(tablet_count) {
+    for (size_t index = 0; index < tablet_count; ++index) requests_.push_back(index);
+  }
+
+  std::optional<PageRequest> TakeRequest() override {
+    if (requests_.empty()) return std::nullopt;
+    const size_t tablet_index = requests_.front();
+    requests_.pop_front();
+    return PageRequest{tablet_index, request_bytes_};
+  }
+
+  void AddPage(const PageRequest& request, ColumnBatch rows, bool has_more) override {
+    Cursor& cursor = cursors_[request.tablet_index];
+    cursor.has_more = has_more;
+    if (rows.row_count() == 0 && has_more) return requests_.push_back(request.tablet_index);
+    cursor.next_page = std::move(rows);
+    if (cursor.page.row_count() != 0) return;
+    --waiting_cursor_count_;
+    TurnPage(cursor);
+  }
+
+  // The lowest key is known only while every unfinished tablet has a row here.
+  std::optional<ColumnBatch> TakeBatch() override {
+    while (waiting_cursor_count_ == 0 && !heap_.empty() && !IsOutputFull()) {
+      Cursor& cursor = *heap_.top();
+      heap_.pop();
+      AppendRow(cursor.page, cursor.row_index, output_);
+      ++cursor.row_index < cursor.page.row_count() ? PushCursor(cursor) : TurnPage(cursor);
+    }
+    if (output_.row_count() == 0) return std::nullopt;
+    return FinishBatch(output_, output_types_);
+  }
+
+  bool IsExhausted() const override { return waiting_cursor_count_ == 0 && heap_.empty(); }
+
+ private:
+  // While `has_more` is true, it either holds `next_page` or has a request for it.
+  struct Cursor {
+    ColumnBatch page;
+    size_t row_index = 0;
+    std::string key;
+    ColumnBatch next_page;
+    bool has_more = true;
+  };
+
+  struct HasHigherKey {
+    bool operator()(const Cursor* left, const Cursor* right) const {
+      return left->key > right->key;
+    }
+  };
+
+  bool IsOutputFull() const {
+    // Summing the columns costs as much as copying a row.
+    const size_t row_count = output_.row_count();
+    return row_count >= kMaxMergedRowCount ||
+           (row_count % 8 == 1 && output_.GetByteCount() >= output_bytes_);
+  }
+
+  void TurnPage(Cursor& cursor) {
+    cursor.page = std::exchange(cursor.next_page, {});
+    cursor.row_index = 0;
+    if (cursor.page.row_count() == 0) {
+      if (cursor.has_more) ++waiting_cursor_count_;
+      return;
+    }
+    if (cursor.has_more) requests_.push_back(&cursor - cursors_.data());
+    PushCursor(cursor);
+  }
+
+  void PushCursor(Cursor& cursor) {
+    cursor.key.clear();
+    for (const size_t position : key_positions_) {
+      const schema::ColumnData& column = cursor.page.columns()[position];
+      schema::AppendKeyPart(column.kind, column.GetCell(cursor.row_index).bytes, cursor.key);
+    }
+    heap_.push(&cursor);
+  }
+
+  const uint64_t output_bytes_;
+  const uint64_t request_bytes_;
+  const std::vector<TypeKind> output_types_;
+  const std::vector<size_t> key_positions_;
+  std::vector<Cursor> cursors_;
+  std::priority_queue<Cursor*, std::vector<Cursor*>, HasHigherKey> heap_;
+  std::deque<size_t> requests_;
+  schema::ColumnBatchBuilder output_;
+  size_t waiting_cursor_count_;
+};
+
+}  // namespace
+
+std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
+                                                      uint64_t page_bytes) {
+  return std::make_unique<UnorderedPageBuffer>(tablet_count, buffer_bytes, page_bytes);
+}
+
+std::unique_ptr<PageBuffer> CreateMergingPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
+                                                    uint64_t page_bytes,
+                                                    std::vector<TypeKind> output_types,
+                                                    std::vector<size_t> key_positions) {
+  return std::make_unique<MergingPageBuffer>(tablet_count, buffer_bytes, page_bytes,
+                                             std::move(output_types), std::move(key_positions));
+}
+
+ColumnBatch CopyFirstRows(const ColumnBatch& batch, size_t row_count) {
+  std::vector<TypeKind> types;
+  for (const schema::ColumnData& column : batch.columns()) types.push_back(column.kind);
+  schema::ColumnBatchBuilder builder(types);
+  for (size_t row_index = 0; row_index < row_count; ++row_index)
+    AppendRow(batch, row_index, builder);
+  return FinishBatch(builder, types);
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,49 @@
+// What a scan is asked to read, and the tablets and snapshot that it will read.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "client/routing/tablet.h"
+#include "nyala/types.h"
+#include "schema/scan_spec.h"
+
+namespace nyala::client {
+
+// One tablet's part of a scan.
+struct ScanToken {
+  std::string Encode() const;
+  static absl::StatusOr<ScanToken> Decode(std::string_view bytes);
+
+  ClusterId cluster_id;
+  TableId table_id;
+  Timestamp timestamp = 0;
+  schema::SchemaVersion schema_version = 0;  // In which `spec` is valid.
+  schema::ScanSpec spec;
+  schema::KeyRange partition;
+  std::optional<uint64_t> limit;
+  bool is_ordered = false;
+};
+
+struct ScanQuery {
+  ScanOptions options;
+  std::optional<ScanToken> token;  // Replaces the columns and filters of `options`.
+  bool confirms_schema = false;    // With the master, because no tablet will be asked.
+};
+
+struct ScanPlan {
+  TableDescriptionRef table;
+  Timestamp timestamp = 0;
+  schema::ScanSpec spec;
+  std::vector<Column> columns;  // Of `spec.projection`.
+  std::vector<TabletRef> tablets;
+};
+
+// Resolves the names and values of `query` in `schema`.
+absl::StatusOr<schema::ScanSpec> BindScanQuery(const ScanQuery& query,
+                                               const schema::Schema& schema);
+
+}  // namespace nyala::client

@@ -1,0 +1,207 @@
+#include "client/read/scan_planner.h"
+
+#include "absl/strings/str_cat.h"
+#include "client/rows/value_format.h"
+
+namespace nyala::client {
+namespace {
+
+using schema::KeyRange;
+using schema::PartitionSchema;
+
+bool RangesOverlap(const KeyRange& left, const KeyRange& right) {
+  return (left.upper.empty() || right.lower < left.upper) &&
+         (right.upper.empty() || left.lower < right.upper);
+}
+
+// Its timer owns it. Whatever shows the cache to be stale starts a new round.
+class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
+ public:
+  ScanPlanner(CoreContext& context, TimestampDispatcher& timestamps, CachedTable& table,
+              ScanQuery query, MonotonicTime deadline, ResultCallback<ScanPlan> on_done)
+      : context_(context),
+        timestamps_(timestamps),
+        table_(table),
+        query_(std::move(query)),
+        deadline_(deadline),
+        on_done_(std::move(on_done)) {}
+
+  void Start() {
+    timer_ = context_.scheduler().ScheduleTimer(
+        deadline_, [self = shared_from_this()] { self->HandleTimeout(); });
+    StartRound();
+  }
+
+ private:
+  struct Call : TimestampCall {
+    Call(ScanPlanner& planner, TabletRef tablet)
+        : TimestampCall(planner.table_, std::move(tablet)), planner(&planner) {}
+
+    bool IsAbandoned() const override { return planner == nullptr; }
+    void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
+    void OnConfirmed() override {
+      ScanPlanner& owner = *std::exchange(planner, nullptr);
+      if (--owner.pending_call_count_ == 0) owner.FixTimestamp();
+    }
+
+    ScanPlanner* planner;
+  };
+
+  void StartRound() {
+    if (table_.IsDescriptionOutdated()) return RefreshDescription();
+    plan_ = {.table = table_.description()};
+    const schema::Schema& schema = *plan_.table->schema;
+    absl::StatusOr<schema::ScanSpec> spec = BindScanQuery(query_, schema);
+    if (!spec.ok()) {
+      return is_refreshed_ ? Finish(AddTableName(*plan_.table, spec.status()))
+                           : RefreshDescription();
+    }
+    plan_.spec = *std::move(spec);
+    for (const schema::ColumnId id : plan_.spec.projection) {
+      plan_.columns.push_back(schema.column(*schema.FindColumnById(id)));
+    }
+    pruner_.emplace(schema, plan_.table->partition_schema, plan_.spec.predicates);
+    if (const std::optional<std::string> missing_key = CollectTablets())
+      return LookUp(*missing_key);
+
+    pending_call_count_ = plan_.tablets.size();
+    for (const TabletRef& tablet : plan_.tablets) {
+      timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, tablet)));
+    }
+    if (calls_.empty()) FixTimestamp();
+  }
+
+  bool MayMatchRange(const KeyRange& range) const {
+    if (!pruner_->MayMatchRange(range)) return false;
+    if (!query_.token) return true;
+    const KeyRange& partition = query_.token->partition;
+    return RangesOverlap(range, PartitionSchema::GetRange(partition.lower, partition.upper));
+  }
+
+  // Returns the lowest partition key whose tablet is needed but not cached.
+  std::optional<std::string> CollectTablets() {
+    std::optional<std::string> missing_key;
+    for (const KeyRange& range : plan_.table->ranges) {
+      if (!MayMatchRange(range)) continue;
+      for (KeyRange& partition : plan_.table->partition_schema.ListPartitions(range)) {
+        if (!pruner_->MayMatchPartition(partition.lower, partition.upper) ||
+            (query_.token && !RangesOverlap(partition, query_.token->partition))) {
+          continue;
+        }
+        // A cached tablet with other bounds belongs to a range that was dropped.
+        const TabletRef* tablet = table_.FindTablet(partition.lower);
+        if (tablet != nullptr && (*tablet)->partition == partition) {
+          plan_.tablets.push_back(*tablet);
+        } else if (!missing_key || partition.lower < *missing_key) {
+          missing_key = std::move(partition.lower);
+        }
+      }
+    }
+    return missing_key;
+  }
+
+  bool MayMatchOutsideRanges() const {
+    std::string gap_start;
+    for (const KeyRange& range : plan_.table->ranges) {
+      if (gap_start < range.lower && MayMatchRange({gap_start, range.lower})) return true;
+      if (range.upper.empty()) return false;
+      gap_start = range.upper;
+    }
+    return MayMatchRange({gap_start, ""});
+  }
+
+  void FixTimestamp() {
+    calls_.clear();
+    plan_.timestamp = query_.options.timestamp.value_or(context_.observed_timestamp());
+    if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
+      return CheckDroppedRanges();
+    }
+    table_.FenceDescription(
+        plan_.timestamp, deadline_, [weak = weak_from_this()](const absl::Status& status) {
+          const auto self = weak.lock();
+          if (!self) return;
+          if (!status.ok()) return self->Finish(status);
+          self->is_refreshed_ = true;
+          self->table_.description() == self->plan_.table ? self->CheckDroppedRanges()
+                                                          : self->StartRound();
+        });
+  }
+
+  void CheckDroppedRanges() {
+    for (const TableDescription::DroppedRange& dropped : plan_.table->dropped_ranges) {
+      if (dropped.timestamp <= plan_.timestamp || !MayMatchRange(dropped.range)) continue;
+      return Finish(
+          AddTableName(*plan_.table, absl::FailedPreconditionError(absl::StrCat(
+                                         "a range that the scan at timestamp ", plan_.timestamp,
+                                         " needs was dropped at timestamp ", dropped.timestamp))));
+    }
+    Finish(std::move(plan_));
+  }
+
+  void LookUp(const std::string& partition_key) {
+    table_.LookUpTablets(partition_key, [weak = weak_from_this()](const auto& coverage) {
+      if (const auto self = weak.lock()) self->ResumeAfterMaster(coverage.status());
+    });
+  }
+
+  void RefreshDescription() {
+    table_.RefreshDescription([weak = weak_from_this()](const absl::Status& status) {
+      const auto self = weak.lock();
+      if (!self) return;
+      self->is_refreshed_ |= status.ok();
+      self->ResumeAfterMaster(status);
+    });
+  }
+
+  void ResumeAfterMaster(const absl::Status& status) {
+    status.ok() || IsTransient(status) ? StartRound() : Finish(status);
+  }
+
+  void HandleFailure(const CallFailure& failure) {
+    AbandonCalls();
+    failure.code == proto::TabletError::TABLET_DROPPED ? StartRound() : Finish(failure.status);
+  }
+
+  void HandleTimeout() {
+    const auto pending =
+        std::ranges::find_if(calls_, [](const auto& call) { return !call->IsAbandoned(); });
+    Finish(absl::UnavailableError(absl::StrCat(
+        "the scan timed out: ",
+        pending != calls_.end() ? (*pending)->DescribeDelay() : table_.DescribeMasterDelay())));
+  }
+
+  void AbandonCalls() {
+    for (const std::shared_ptr<Call>& call : std::exchange(calls_, {})) call->planner = nullptr;
+  }
+
+  // May destroy this planner, so it is the last step of every caller.
+  void Finish(absl::StatusOr<ScanPlan> result) {
+    AbandonCalls();
+    on_done_(std::move(result));
+    context_.scheduler().CancelTimer(timer_);
+  }
+
+  CoreContext& context_;
+  TimestampDispatcher& timestamps_;
+  CachedTable& table_;
+  const ScanQuery query_;
+  const MonotonicTime deadline_;
+  ResultCallback<ScanPlan> on_done_;
+  TaskScheduler::TimerKey timer_;
+  bool is_refreshed_ = false;  // The description has been confirmed since the scan began.
+  ScanPlan plan_;
+  std::optional<schema::PartitionPruner> pruner_;
+  std::vector<std::shared_ptr<Call>> calls_;
+  size_t pending_call_count_ = 0;
+};
+
+}  // namespace
+
+void PlanScan(CoreContext& context, TimestampDispatcher& timestamps, CachedTable& table,
+              ScanQuery query, MonotonicTime deadline, ResultCallback<ScanPlan> on_done) {
+  std::make_shared<ScanPlanner>(context, timestamps, table, std::move(query), deadline,
+                                std::move(on_done))
+      ->Start();
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,269 @@
+#include "client/read/table_scan.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "absl/strings/str_cat.h"
+#include "client/read/page_buffer.h"
+#include "client/read/scan_planner.h"
+#include "client/rows/value_format.h"
+
+namespace nyala::client {
+namespace {
+
+using proto::TabletError;
+
+constexpr uint64_t kLimitBytesPerRow = 1 * kKiB;  // Sizes the buffer of a scan with a limit.
+
+// A timer owns it while an open or a read is waiting; otherwise its user does. The destructor uses
+// nothing of the core, which may be gone.
+class TableScan : public ScanStream, public std::enable_shared_from_this<TableScan> {
+ public:
+  TableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
+            ResultCallback<std::shared_ptr<ScanStream>> on_open)
+      : services_(services),
+        scheduler_(services.context.scheduler()),
+        table_(table),
+        query_(std::move(query)),
+        on_open_(std::move(on_open)),
+        open_deadline_(scheduler_.ComputeDeadline(query_.options.timeout)),
+        remaining_row_count_(query_.options.limit.value_or(std::numeric_limits<uint64_t>::max())) {}
+
+  ~TableScan() override { AbandonCalls(); }
+
+  void Plan() {
+    PlanScan(services_.context, services_.timestamps, table_, query_, open_deadline_,
+             [self = shared_from_this()](absl::StatusOr<ScanPlan> plan) {
+               plan.ok() ? self->StartReading(*std::move(plan)) : self->Fail(plan.status());
+             });
+  }
+
+  Timestamp GetTimestamp() const override { return plan_.timestamp; }
+  const std::vector<Column>& GetColumns() const override { return plan_.columns; }
+
+  void ReadBatch(ReadCallback on_done) override {
+    if (on_read_) return on_done(absl::FailedPreconditionError("the scan has a read in progress"));
+    const auto self = shared_from_this();
+    on_read_ = std::move(on_done);
+    ServeRead();
+  }
+
+ private:
+  struct Call : PageCall {
+    Call(TableScan& scan, const PageRequest& request)
+        : PageCall(scan.table_, scan.plan_.tablets[request.tablet_index]),
+          scan(&scan),
+          request(request) {}
+
+    bool IsAbandoned() const override { return scan == nullptr; }
+    void OnFailure(const CallFailure& failure) override {
+      scan->shared_from_this()->HandleFailure(*this, failure);
+    }
+    void OnPageRead(ColumnBatch rows, std::optional<std::string> resume_key) override {
+      scan->shared_from_this()->HandlePage(request, std::move(rows), std::move(resume_key));
+    }
+
+    TableScan* scan;
+    const PageRequest request;
+  };
+
+  struct TabletProgress {
+    std::string start_key;
+    std::shared_ptr<Call> call;
+  };
+
+  void StartReading(ScanPlan plan) {
+    plan_ = std::move(plan);
+    spec_ = plan_.spec;
+    tablets_.assign(plan_.tablets.size(), {});
+    buffer_ = CreateBuffer();
+    SetParameters(*plan_.table->schema);
+    if (tablets_.empty() || remaining_row_count_ == 0) return ReportOpen();
+    StartTimer(open_deadline_);
+    RequestPages();
+  }
+
+  // Adds the key columns to `spec_` if the pages must be merged.
+  std::unique_ptr<PageBuffer> CreateBuffer() {
+    const CoreOptions& options = services_.context.options();
+    uint64_t buffer_bytes = options.scan_buffer_bytes;
+    if (remaining_row_count_ < buffer_bytes / kLimitBytesPerRow) {
+      buffer_bytes = std::min(buffer_bytes, std::max(remaining_row_count_ * kLimitBytesPerRow,
+                                                     options.scan_page_bytes / 4));
+    }
+    if (!query_.options.is_ordered || tablets_.size() <= 1) {
+      return CreateUnorderedPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
+    }
+    const schema::Schema& schema = *plan_.table->schema;
+    std::vector<size_t> key_positions;
+    for (const uint32_t column_index : schema.key_column_indexes()) {
+      const schema::ColumnId id = schema.column(column_index).id;
+      key_positions.push_back(std::ranges::find(spec_.projection, id) - spec_.projection.begin());
+      if (key_positions.back() == spec_.projection.size()) spec_.projection.push_back(id);
+    }
+    return CreateMergingPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes,
+                                   plan_.spec.GetProjectedTypes(schema), std::move(key_positions));
+  }
+
+  void SetParameters(const schema::Schema& schema) {
+    group_id_ = services_.pages.CreateGroupId();
+    parameters_ =
+        std::make_shared<ScanParameters>(ScanParameters{.timestamp = plan_.timestamp,
+                                                        .schema_version = schema.version(),
+                                                        .encoded_spec = spec_.Encode(),
+                                                        .types = spec_.GetProjectedTypes(schema),
+                                                        .is_ordered = query_.options.is_ordered});
+  }
+
+  void RequestPages() {
+    while (const std::optional<PageRequest> request = buffer_->TakeRequest()) RequestPage(*request);
+  }
+
+  void RequestPage(const PageRequest& request) {
+    TabletProgress& progress = tablets_[request.tablet_index];
+    progress.call = std::make_shared<Call>(*this, request);
+    progress.call->parameters = parameters_;
+    progress.call->start_key = progress.start_key;
+    progress.call->byte_count = request.byte_count;
+    progress.call->group_id = group_id_;
+    progress.call->may_be_in_future = plan_.timestamp > services_.context.observed_timestamp();
+    services_.pages.Dispatch(progress.call);
+  }
+
+  void HandlePage(const PageRequest& request, ColumnBatch rows,
+                  std::optional<std::string> resume_key) {
+    TabletProgress& progress = tablets_[request.tablet_index];
+    progress.call.reset();
+    buffer_->AddPage(request, std::move(rows), resume_key.has_value());
+    progress.start_key = std::move(resume_key).value_or("");
+    CancelTimer();
+    RequestPages();
+    if (on_open_) return ReportOpen();
+    if (on_read_) ServeRead();
+  }
+
+  void HandleFailure(const Call& call, const CallFailure& failure) {
+    if (failure.code == TabletError::SCHEMA_OUTDATED) {
+      tablets_[call.request.tablet_index].call.reset();
+      return RefreshSchema(call.request, call.parameters->schema_version);
+    }
+    if (failure.code != TabletError::TABLET_DROPPED) return Fail(failure.status);
+    if (on_open_) return PlanAgain();
+    Fail(absl::FailedPreconditionError(absl::StrCat("the scan at timestamp ", plan_.timestamp,
+                                                    " cannot finish: ", failure.status.message())));
+  }
+
+  void PlanAgain() {
+    AbandonCalls();
+    CancelTimer();
+    ++plan_number_;
+    Plan();
+  }
+
+  // An open scan keeps its columns, by ID, through every alteration that drops none of them.
+  void RefreshSchema(const PageRequest& request, schema::SchemaVersion outdated_version) {
+    const schema::Schema& schema = *table_.description()->schema;
+    if (schema.version() <= outdated_version) {
+      return table_.RefreshDescription([weak = weak_from_this(), plan_number = plan_number_,
+                                        request, outdated_version](const absl::Status& status) {
+        const auto self = weak.lock();
+        if (!self || !self->buffer_ || self->plan_number_ != plan_number) return;
+        status.ok() || IsTransient(status) ? self->RefreshSchema(request, outdated_version)
+                                           : self->Fail(status);
+      });
+    }
+    if (on_open_) return PlanAgain();
+    if (!spec_.Validate(schema).ok()) {
+      return Fail(AddTableName(
+          *plan_.table, absl::FailedPreconditionError("a column that the scan needs was dropped")));
+    }
+    if (schema.version() > parameters_->schema_version) SetParameters(schema);
+    RequestPage(request);
+  }
+
+  void ReportOpen() { std::exchange(on_open_, nullptr)(shared_from_this()); }
+
+  void ServeRead() {
+    std::optional<ColumnBatch> batch;
+    if (buffer_ && remaining_row_count_ > 0) {
+      batch = buffer_->TakeBatch();
+      if (batch && batch->row_count() > remaining_row_count_) {
+        batch = CopyFirstRows(*batch, remaining_row_count_);
+      }
+      if (batch) remaining_row_count_ -= batch->row_count();
+      if (remaining_row_count_ == 0 || buffer_->IsExhausted()) {
+        Stop();
+      } else {
+        RequestPages();
+        if (!batch) return StartTimer(scheduler_.ComputeDeadline(query_.options.timeout));
+      }
+    }
+    // A task of its own, so that a callback which reads again does not recurse.
+    scheduler_.Post([on_read = std::exchange(on_read_, nullptr), status = status_,
+                     batch = std::move(batch)]() mutable {
+      status.ok() ? on_read(std::move(batch)) : on_read(std::move(status));
+    });
+  }
+
+  void StartTimer(MonotonicTime deadline) {
+    timer_ = scheduler_.ScheduleTimer(deadline, [self = shared_from_this()] {
+      const auto waiting = std::ranges::find_if(
+          self->tablets_, [](const TabletProgress& progress) { return progress.call != nullptr; });
+      self->Fail(absl::UnavailableError(
+          absl::StrCat("the scan timed out: ", waiting != self->tablets_.end()
+                                                   ? waiting->call->DescribeDelay()
+                                                   : self->table_.DescribeMasterDelay())));
+    });
+  }
+
+  void CancelTimer() {
+    if (timer_) scheduler_.CancelTimer(*std::exchange(timer_, std::nullopt));
+  }
+
+  void AbandonCalls() {
+    for (const TabletProgress& progress : std::exchange(tablets_, {})) {
+      if (progress.call) progress.call->scan = nullptr;
+    }
+  }
+
+  void Stop() {
+    AbandonCalls();
+    CancelTimer();
+    buffer_.reset();
+  }
+
+  void Fail(const absl::Status& status) {
+    status_ = status;
+    Stop();
+    if (on_open_) std::exchange(on_open_, nullptr)(status);
+    if (on_read_) ServeRead();
+  }
+
+  const ScanServices services_;
+  TaskScheduler& scheduler_;
+  CachedTable& table_;
+  const ScanQuery query_;
+  ResultCallback<std::shared_ptr<ScanStream>> on_open_;
+  const MonotonicTime open_deadline_;
+  uint64_t remaining_row_count_;
+
+  ScanPlan plan_;
+  uint64_t plan_number_ = 0;
+  schema::ScanSpec spec_;  // As sent.
+  std::shared_ptr<const ScanParameters> parameters_;
+  uint64_t group_id_ = 0;
+  std::vector<TabletProgress> tablets_;
+  std::unique_ptr<PageBuffer> buffer_;  // Null once the scan has stopped.
+  ReadCallback on_read_;
+  std::optional<TaskScheduler::TimerKey> timer_;
+  absl::Status status_;
+};
+
+}  // namespace
+
+void OpenTableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
+                   ResultCallback<std::shared_ptr<ScanStream>> on_done) {
+  std::make_shared<TableScan>(services, table, std::move(query), std::move(on_done))->Plan();
+}
+
+}  // namespace nyala::client

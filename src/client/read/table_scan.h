@@ -1,0 +1,25 @@
+// Reads the tablets of a scan plan, page by page.
+#pragma once
+
+#include <memory>
+
+#include "client/read/scan_dispatcher.h"
+#include "client/read/scan_plan.h"
+#include "client/routing/cached_table.h"
+#include "client/routing/timestamp_dispatcher.h"
+#include "client/scan_stream.h"
+
+namespace nyala::client {
+
+struct ScanServices {
+  CoreContext& context;
+  TimestampDispatcher& timestamps;
+  ScanDispatcher& pages;
+};
+
+// The scan is open once a tablet has answered in its schema version, so that its columns contradict
+// no alteration that has returned. Until then, an outdated plan is made again.
+void OpenTableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
+                   ResultCallback<std::shared_ptr<ScanStream>> on_done);
+
+}  // namespace nyala::client

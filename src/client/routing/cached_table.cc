@@ -1,0 +1,272 @@
+#include "client/routing/cached_table.h"
+
+#include <algorithm>
+#include <array>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/strings/str_cat.h"
+#include "base/coding.h"
+#include "client/rows/value_format.h"
+#include "client/table_description.h"
+
+namespace nyala::client {
+namespace {
+
+// The first 16 bytes as a number. Keys whose prefixes differ are ordered like their prefixes.
+absl::uint128 ComputePrefix(std::string_view key) {
+  std::array<char, 16> bytes{};
+  key.copy(bytes.data(), bytes.size());
+  return absl::MakeUint128(__builtin_bswap64(LoadFixed<uint64_t>(bytes.data())),
+                           __builtin_bswap64(LoadFixed<uint64_t>(bytes.data() + 8)));
+}
+
+}  // namespace
+
+CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDirectory& servers,
+                         TableDescriptionRef description)
+    : context_(context),
+      masters_(masters),
+      servers_(servers),
+      handle_(std::make_shared<TableHandle>(description)),
+      description_(std::move(description)) {}
+
+void CachedTable::UpdateDescription(TableDescriptionRef description) {
+  if (description->version <= description_->version) return;
+  description_ = std::move(description);
+  handle_->SetDescription(description_);
+}
+
+void CachedTable::RefreshDescription(StatusCallback on_done) {
+  refresh_waiters_.push_back(std::move(on_done));
+  if (!is_refreshing_) StartRefresh();
+}
+
+void CachedTable::StartRefresh() {
+  is_refreshing_ = !refresh_waiters_.empty();
+  if (!is_refreshing_) return;
+  FenceDescription(
+      0, context_.scheduler().ComputeDeadline(context_.options().attempt_timeout),
+      [this, waiters = std::exchange(refresh_waiters_, {})](const absl::Status& status) mutable {
+        for (StatusCallback& on_done : waiters) on_done(status);
+        StartRefresh();
+      });
+}
+
+void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime deadline,
+                                   StatusCallback on_done) {
+  proto::GetTableRequest request;
+  request.set_table_id(description_->id.value());
+  request.set_fence_timestamp(fence_timestamp);
+  context_.runtime().metrics.CountEvent("table_refreshes_total");
+  masters_.Call<proto::GetTableResponse>(
+      proto::METHOD_GET_TABLE, std::move(request), deadline,
+      [this, on_done = std::move(on_done)](
+          const absl::StatusOr<proto::GetTableResponse>& response) mutable {
+        absl::StatusOr<TableDescriptionRef> description =
+            response.ok() ? DecodeTableInfo(response->table()) : response.status();
+        if (description.ok()) {
+          context_.ObserveTimestamp(response->table().timestamp());
+          UpdateDescription(*description);
+        }
+        on_done(RecordMasterStatus(description.status()));
+      });
+}
+
+absl::Status CachedTable::RecordMasterStatus(absl::Status status) {
+  if (absl::IsNotFound(status)) {
+    status = absl::NotFoundError(absl::StrCat("table '", description_->name, "' was dropped"));
+    for (const TabletRef& tablet : std::exchange(tablets_, {})) MarkDropped(*tablet);
+    start_prefixes_ = {};
+  }
+  master_status_ = status;
+  return status;
+}
+
+std::string CachedTable::DescribeMasterDelay() const {
+  if (!master_status_.ok())
+    return std::string(AddTableName(*description_, master_status_).message());
+  return absl::StrCat("no master has given the current schema and tablets of table '",
+                      description_->name, "'");
+}
+
+const TabletRef* CachedTable::FindEntry(std::string_view partition_key) const {
+  if (tablets_.empty()) return nullptr;
+  const absl::uint128 prefix = ComputePrefix(partition_key);
+  // A branch-free upper bound: hashed keys make every comparison unpredictable.
+  size_t end = 0;
+  for (size_t count = start_prefixes_.size(); count > 1; count -= count / 2) {
+    end += start_prefixes_[end + count / 2] <= prefix ? count / 2 : 0;
+  }
+  if (start_prefixes_[end] > prefix) return nullptr;
+  auto entry = tablets_.begin() + static_cast<ptrdiff_t>(end);
+  if (start_prefixes_[end] == prefix) {
+    entry = std::partition_point(tablets_.begin(), entry + 1, [&](const TabletRef& tablet) {
+      return tablet->partition.lower <= partition_key;
+    });
+    if (entry == tablets_.begin()) return nullptr;
+    --entry;
+  }
+  const std::string& upper = (*entry)->partition.upper;
+  return upper.empty() || partition_key < upper ? &*entry : nullptr;
+}
+
+const TabletRef* CachedTable::FindTablet(std::string_view partition_key) const {
+  const TabletRef* entry = FindEntry(partition_key);
+  return entry != nullptr && !(*entry)->is_dropped ? entry : nullptr;
+}
+
+bool CachedTable::IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const {
+  return coverage.is_confirmed && coverage.partition_keys.Contains(partition_key) &&
+         FindEntry(partition_key) == nullptr;
+}
+
+void CachedTable::MarkDropped(Tablet& tablet) {
+  tablet.is_dropped = true;
+  ++generation_;
+}
+
+void CachedTable::LookUpTablets(std::string partition_key, ResultCallback<LookupCoverage> on_done) {
+  lookup_waiters_.push_back({std::move(partition_key), std::move(on_done)});
+  if (is_looking_up_) return;
+  is_looking_up_ = true;
+  context_.scheduler().RunAfterIo([this] { StartLookup(); });
+}
+
+void CachedTable::PrefetchTablets(std::string partition_key, Task on_done) {
+  LookUpTablets(std::move(partition_key),
+                [this, on_done = std::move(on_done)](const auto& coverage) mutable {
+                  if (!coverage.ok() || coverage->partition_keys.upper.empty() ||
+                      tablets_.size() >= context_.options().lookup_tablet_count) {
+                    return on_done();
+                  }
+                  PrefetchTablets(coverage->partition_keys.upper, std::move(on_done));
+                });
+}
+
+void CachedTable::RefreshLocation(const Tablet& tablet) {
+  if (stale_location_key_) {
+    // A random choice, so that one unavailable tablet does not keep the others from a refresh.
+    if (context_.runtime().random.GenerateBelow(2) == 0)
+      stale_location_key_ = tablet.partition.lower;
+    return;
+  }
+  stale_location_key_ = tablet.partition.lower;
+  const CoreOptions& options = context_.options();
+  Random& random = context_.runtime().random;
+  const MonotonicTime start_time =
+      std::max(context_.scheduler().GetTime() + random.AddJitter(options.min_retry_delay),
+               last_location_refresh_time_ + random.AddJitter(options.lookup_delay));
+  context_.scheduler().ScheduleTimer(start_time, [this] {
+    LookUpTablets(*stale_location_key_, [this](const auto& /*coverage*/) {
+      stale_location_key_.reset();
+      last_location_refresh_time_ = context_.scheduler().GetTime();
+    });
+  });
+}
+
+void CachedTable::StartLookup() {
+  is_looking_up_ = !lookup_waiters_.empty();
+  if (!is_looking_up_) return;
+  // A table that fits one page is fetched whole. Otherwise the oldest waiter decides.
+  const std::string start_key = fits_one_page_ ? "" : lookup_waiters_.front().partition_key;
+  proto::GetLocationsRequest request;
+  request.set_table_id(description_->id.value());
+  request.set_partition_start(start_key);
+  request.set_max_tablet_count(context_.options().lookup_tablet_count);
+  auto stale_request = std::make_unique<proto::GetLocationsRequest>(request);
+  stale_request->set_allow_stale(true);
+  context_.runtime().metrics.CountEvent("location_lookups_total");
+  masters_.Call<proto::GetLocationsResponse>(
+      proto::METHOD_GET_LOCATIONS, std::move(request),
+      context_.scheduler().ComputeDeadline(context_.options().attempt_timeout),
+      [this, start_key, waiters = std::exchange(lookup_waiters_, {})](
+          const absl::StatusOr<proto::GetLocationsResponse>& response) mutable {
+        const absl::Status status = RecordMasterStatus(response.status());
+        FinishLookup(std::move(waiters), status.ok() ? MergeLocations(start_key, *response)
+                                                     : absl::StatusOr<LookupCoverage>(status));
+      },
+      std::move(stale_request));
+}
+
+void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
+                               const absl::StatusOr<LookupCoverage>& result) {
+  const std::string& first_key = waiters.front().partition_key;
+  const bool is_resolved = result.ok() && result->is_confirmed &&
+                           (FindTablet(first_key) != nullptr || IsAbsent(first_key, *result));
+  std::vector<LookupWaiter> later_waiters = std::exchange(lookup_waiters_, {});
+  std::erase_if(waiters, [&](LookupWaiter& waiter) {
+    if (!result.ok() || result->partition_keys.Contains(waiter.partition_key)) return false;
+    lookup_waiters_.push_back(std::move(waiter));
+    return true;
+  });
+  std::erase_if(later_waiters, [&](LookupWaiter& waiter) {
+    if (result.ok() && result->partition_keys.Contains(waiter.partition_key) &&
+        FindTablet(waiter.partition_key) != nullptr) {
+      return false;
+    }
+    lookup_waiters_.push_back(std::move(waiter));
+    return true;
+  });
+  for (LookupWaiter& waiter : waiters) waiter.on_done(result);
+  for (LookupWaiter& waiter : later_waiters) waiter.on_done(LookupCoverage{});
+
+  if (is_resolved || lookup_waiters_.empty()) {
+    lookup_retry_ = {};
+    StartLookup();
+  } else {
+    context_.scheduler().RecordFailure(lookup_retry_);
+    context_.scheduler().ScheduleRetry(lookup_retry_, [this] { StartLookup(); });
+  }
+}
+
+LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
+                                           const proto::GetLocationsResponse& response) {
+  const auto& locations = response.tablets();
+  LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)}};
+  if (response.table_version() < location_version_) return coverage;
+  coverage.is_confirmed = response.is_confirmed();
+  schema::KeyRange& keys = coverage.partition_keys;
+  if (!locations.empty()) {
+    keys.lower = std::min(keys.lower, locations.begin()->partition_start());
+    if (response.has_more()) keys.upper = locations.rbegin()->partition_end();
+  }
+  if (start_key.empty()) fits_one_page_ = !response.has_more();
+  location_version_ = response.table_version();
+  context_.ObserveTimestamp(response.table_timestamp());
+  for (const proto::ServerAddress& server : response.servers()) {
+    servers_.AddServer(server, /*is_from_master=*/true);
+  }
+
+  const auto first = std::ranges::partition_point(tablets_, [&](const TabletRef& tablet) {
+    return !tablet->partition.upper.empty() && tablet->partition.upper <= keys.lower;
+  });
+  const auto last = std::partition_point(first, tablets_.end(), [&](const TabletRef& tablet) {
+    return keys.upper.empty() || tablet->partition.lower < keys.upper;
+  });
+  absl::flat_hash_map<TabletId, TabletRef> old_tablets;
+  for (auto entry = first; entry != last; ++entry) old_tablets.emplace((*entry)->id, *entry);
+  std::vector<TabletRef> page;
+  std::vector<absl::uint128> page_prefixes;
+  for (const proto::TabletLocation& location : locations) {
+    if (auto node = old_tablets.extract(TabletId(location.tablet_id()))) {
+      page.push_back(std::move(node.mapped()));
+    } else {
+      page.push_back(std::make_shared<Tablet>(
+          Tablet{.id = TabletId(location.tablet_id()),
+                 .partition = {location.partition_start(), location.partition_end()}}));
+      ++generation_;
+    }
+    page.back()->ApplyLocation(location, servers_);
+    page_prefixes.push_back(ComputePrefix(location.partition_start()));
+  }
+  // This version is at least as new as the one that listed these tablets.
+  for (const auto& [tablet_id, tablet] : old_tablets) MarkDropped(*tablet);
+
+  const auto first_prefix = start_prefixes_.begin() + (first - tablets_.begin());
+  start_prefixes_.insert(start_prefixes_.erase(first_prefix, first_prefix + (last - first)),
+                         page_prefixes.begin(), page_prefixes.end());
+  tablets_.insert(tablets_.erase(first, last), page.begin(), page.end());
+  return coverage;
+}
+
+}  // namespace nyala::client

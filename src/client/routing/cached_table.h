@@ -1,0 +1,117 @@
+// One table's cached description and tablet locations.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/numeric/int128.h"
+#include "client/core_context.h"
+#include "client/routing/master_client.h"
+#include "client/routing/server_directory.h"
+#include "client/routing/tablet.h"
+#include "client/table_handle.h"
+#include "proto/master.pb.h"
+
+namespace nyala::client {
+
+// What one lookup has shown. It says nothing about operations that start later, so it is not
+// cached.
+struct LookupCoverage {
+  schema::KeyRange partition_keys;
+  bool is_confirmed = false;
+};
+
+// At most one lookup and one refresh are in flight; requests that arrive meanwhile share the next.
+// Callbacks never run inside a call. A transient error means that the caller may ask again at once,
+// and NotFound that the table was dropped.
+class CachedTable {
+ public:
+  CachedTable(CoreContext& context, MasterClient& masters, ServerDirectory& servers,
+              TableDescriptionRef description);
+
+  const TableHandleRef& handle() const { return handle_; }
+  const TableDescriptionRef& description() const { return description_; }
+
+  // Ignores a version that is not newer.
+  void UpdateDescription(TableDescriptionRef description);
+
+  // Reads the description from the confirmed leader, in a request that starts after this call.
+  void RefreshDescription(StatusCallback on_done);
+
+  // Likewise, in a request of its own. See GetTableRequest::fence_timestamp.
+  void FenceDescription(Timestamp fence_timestamp, MonotonicTime deadline, StatusCallback on_done);
+
+  // Whether a lookup has shown a later version than that of description().
+  bool IsDescriptionOutdated() const { return location_version_ > description_->version; }
+
+  // Whether a lookup has shown the version of description().
+  bool HasCurrentLocations() const { return location_version_ >= description_->version; }
+
+  // Null if the tablet is not cached, or is dropped. Valid until the cache changes.
+  const TabletRef* FindTablet(std::string_view partition_key) const;
+
+  // Whether `coverage` proves that no range holds `partition_key`.
+  bool IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const;
+
+  // Fetches a page of tablets that includes `partition_key`. Confirmed coverage comes from a
+  // request that started after this call.
+  void LookUpTablets(std::string partition_key, ResultCallback<LookupCoverage> on_done);
+
+  // Fetches pages from `partition_key` on, until `lookup_tablet_count` tablets are cached. Best
+  // effort.
+  void PrefetchTablets(std::string partition_key, Task on_done);
+
+  // Asks for the members of a tablet that no known replica serves, after a jittered delay.
+  void RefreshLocation(const Tablet& tablet);
+
+  void MarkDropped(Tablet& tablet);
+
+  // Caches a page that starts at `start_key`.
+  LookupCoverage MergeLocations(std::string_view start_key,
+                                const proto::GetLocationsResponse& response);
+
+  // Rises whenever FindTablet() may give another result.
+  uint64_t generation() const { return generation_; }
+
+  // Why an operation that needs a lookup or a refresh has timed out.
+  std::string DescribeMasterDelay() const;
+
+ private:
+  struct LookupWaiter {
+    std::string partition_key;
+    ResultCallback<LookupCoverage> on_done;
+  };
+
+  const TabletRef* FindEntry(std::string_view partition_key) const;
+  void StartRefresh();
+  void StartLookup();
+  void FinishLookup(std::vector<LookupWaiter> waiters,
+                    const absl::StatusOr<LookupCoverage>& result);
+  absl::Status RecordMasterStatus(absl::Status status);
+
+  CoreContext& context_;
+  MasterClient& masters_;
+  ServerDirectory& servers_;
+  TableHandleRef handle_;
+  TableDescriptionRef description_;
+  absl::Status master_status_;  // Of the last lookup or refresh.
+
+  std::vector<TabletRef> tablets_;             // Disjoint, in partition key order.
+  std::vector<absl::uint128> start_prefixes_;  // Of each tablet's first partition key.
+  uint64_t location_version_ = 0;              // The highest table version in any lookup.
+  uint64_t generation_ = 0;
+  bool fits_one_page_ = true;  // Unless a lookup has shown otherwise.
+
+  std::vector<StatusCallback> refresh_waiters_;
+  bool is_refreshing_ = false;
+  std::vector<LookupWaiter> lookup_waiters_;
+  bool is_looking_up_ = false;
+  RetryState lookup_retry_;  // Counts lookups that left their key unresolved.
+  std::optional<std::string> stale_location_key_;
+  MonotonicTime last_location_refresh_time_;
+};
+
+}  // namespace nyala::client

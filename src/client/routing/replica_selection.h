@@ -1,0 +1,17 @@
+// Chooses the server for a call's next attempt.
+#pragma once
+
+#include "client/routing/tablet_call.h"
+
+namespace nyala::client {
+
+struct Destination {
+  Server* server = nullptr;   // Null if no replica is known.
+  Server* suspect = nullptr;  // See RequestHeader::suspect_server_id.
+};
+
+// The leader, unless it is unknown, is suspect or has just failed this call. Otherwise the next
+// voter in election order that is not suspect: the likeliest new leader comes first.
+Destination SelectReplica(const TabletCall& call);
+
+}  // namespace nyala::client

@@ -1,0 +1,51 @@
+// One operation on one tablet, which a TabletDispatcher retries until it has an answer.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/routing/cached_table.h"
+#include "client/routing/tablet.h"
+#include "proto/common.pb.h"
+
+namespace nyala::client {
+
+// Why a call has ended without a result.
+struct CallFailure {
+  proto::TabletError::Code code = proto::TabletError::UNSPECIFIED;
+  absl::Status status;
+};
+
+struct TabletCall {
+  TabletCall(CachedTable& table, TabletRef tablet) : table(table), tablet(std::move(tablet)) {}
+  virtual ~TabletCall() = default;
+
+  // An abandoned call is not sent again, and gets no result.
+  virtual bool IsAbandoned() const = 0;
+  virtual void OnFailure(const CallFailure& failure) = 0;
+
+  // Such as `tablet 7 of table 't': 10.0.0.1:7100: connection refused`.
+  std::string DescribeDelay() const;
+
+  CachedTable& table;
+  const TabletRef tablet;
+  uint64_t byte_count = 0;  // Its share of the size limits of a request.
+  uint64_t group_id = 0;    // Only calls of one group share a request.
+  bool may_be_in_future =
+      false;  // The caller chose the timestamp, so TIMESTAMP_IN_FUTURE is final.
+
+  // The dispatcher maintains the rest.
+  bool is_in_flight = false;
+  bool may_have_executed = false;  // An attempt that is no longer in flight may take effect.
+  uint8_t timeout_count = 0;
+  uint8_t denial_count = 0;
+  Server* last_server = nullptr;  // Of the last attempt that failed.
+  bool avoids_last_server = false;
+  bool was_retried_at_once = false;
+  RetryState retry;
+  std::string last_error;
+};
+
+using TabletCallRef = std::shared_ptr<TabletCall>;
+
+}  // namespace nyala::client

@@ -1,0 +1,277 @@
+#include "client/routing/tablet_dispatcher.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::client {
+namespace {
+
+using proto::TabletError;
+
+constexpr uint8_t kMaxTimeoutDoublings = 4;
+
+std::string DescribeTablet(const TabletCall& call) {
+  return absl::StrCat("tablet ", call.tablet->id.value(), " of table '",
+                      call.table.description()->name, "'");
+}
+
+void FailCall(TabletCall& call, TabletError::Code code, absl::StatusCode status_code,
+              absl::string_view cause) {
+  call.OnFailure(
+      {code, absl::Status(status_code, absl::StrCat(DescribeTablet(call), ": ", cause))});
+}
+
+}  // namespace
+
+std::string TabletCall::DescribeDelay() const {
+  if (last_server == nullptr) return absl::StrCat(DescribeTablet(*this), " has not answered");
+  return absl::StrCat(DescribeTablet(*this), ": ", last_server->address, ": ", last_error);
+}
+
+TabletDispatcher::TabletDispatcher(CoreContext& context, ServerDirectory& servers, Limits limits)
+    : context_(context),
+      servers_(servers),
+      limits_(limits),
+      request_count_(context.runtime().metrics.GetMetric("tserver_requests_total")),
+      retry_count_(context.runtime().metrics.GetMetric("tablet_retries_total")) {}
+
+void TabletDispatcher::Dispatch(TabletCallRef call) {
+  ready_calls_.push_back(std::move(call));
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  context_.scheduler().RunAfterIo([this] {
+    is_flush_scheduled_ = false;
+    Flush();
+  });
+}
+
+void TabletDispatcher::Flush() {
+  std::vector<RequestRef> requests;
+  std::vector<TabletCallRef> dropped_calls;
+  absl::flat_hash_map<std::tuple<Server*, Server*, uint64_t>, Request*> open_requests;
+  for (TabletCallRef& call : std::exchange(ready_calls_, {})) {
+    if (call->IsAbandoned()) continue;
+    if (call->tablet->is_dropped) {
+      dropped_calls.push_back(std::move(call));
+      continue;
+    }
+    const Destination destination = SelectReplica(*call);
+    if (destination.server == nullptr) {
+      call->table.RefreshLocation(*call->tablet);
+      RetryAfterDelay(std::move(call));
+      continue;
+    }
+    ServerLoad& load = server_loads_[destination.server];
+    if (load.in_flight_bytes >= limits_.server_bytes) {
+      load.blocked_calls.push_back(std::move(call));
+      continue;
+    }
+    load.in_flight_bytes += call->byte_count;
+    Request*& request = open_requests[{destination.server, destination.suspect, call->group_id}];
+    if (request == nullptr || request->calls.size() >= limits_.request_call_count ||
+        request->byte_count + call->byte_count > limits_.request_bytes) {
+      request = requests.emplace_back(std::make_shared<Request>(*this, destination)).get();
+    }
+    call->is_in_flight = true;
+    request->byte_count += call->byte_count;
+    request->calls.push_back(std::move(call));
+  }
+  for (const RequestRef& request : requests) StartRequest(request);
+  for (const TabletCallRef& call : dropped_calls) {
+    if (call->IsAbandoned()) continue;
+    FailCall(*call, TabletError::TABLET_DROPPED, absl::StatusCode::kFailedPrecondition,
+             "it was dropped");
+  }
+}
+
+void TabletDispatcher::StartRequest(const RequestRef& request) {
+  request_count_.Add();
+  if (Server* suspect = request->destination.suspect) servers_.WaitForRecovery(*suspect, request);
+  SendRequest(request);
+}
+
+void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& header) const {
+  header.set_observed_timestamp(context_.observed_timestamp());
+  if (const Server* suspect = request.destination.suspect) {
+    header.set_suspect_server_id(suspect->id.value());
+  }
+}
+
+rpc::CallOptions TabletDispatcher::MakeCallOptions(const Request& request, rpc::Lane lane) const {
+  uint8_t timeout_count = 0;
+  for (const TabletCallRef& call : request.calls) {
+    timeout_count = std::max(timeout_count, call->timeout_count);
+  }
+  return {.address = request.destination.server->address,
+          .cluster_id = context_.cluster_id(),
+          .server_id = request.destination.server->id,
+          .timeout = context_.options().attempt_timeout * (1 << timeout_count),
+          .lane = lane};
+}
+
+// Returns null if the call has been answered or abandoned.
+TabletCallRef TabletDispatcher::TakeCall(Request& request, size_t call_index) {
+  if (call_index >= request.calls.size() || !request.calls[call_index]) return nullptr;
+  TabletCallRef call = std::move(request.calls[call_index]);
+  call->is_in_flight = false;
+  server_loads_[request.destination.server].in_flight_bytes -= call->byte_count;
+  return call->IsAbandoned() ? nullptr : std::move(call);
+}
+
+TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_index,
+                                              const TabletError* error, bool was_not_executed) {
+  TabletCallRef call = TakeCall(request, call_index);
+  if (!call) return nullptr;
+  if (error == nullptr) {
+    call->tablet->leader = request.destination.server;
+    return call;
+  }
+  call->may_have_executed |= !was_not_executed;
+  HandleTabletError(*request.destination.server, std::move(call), *error);
+  return nullptr;
+}
+
+void TabletDispatcher::HandleTabletError(Server& server, TabletCallRef call,
+                                         const TabletError& error) {
+  using absl::StatusCode;
+  Tablet& tablet = *call->tablet;
+  call->last_server = &server;
+  call->avoids_last_server = false;
+  call->last_error =
+      error.message().empty() ? TabletError::Code_Name(error.code()) : error.message();
+  const auto fail = [&](StatusCode status_code) {
+    FailCall(*call, error.code(), status_code, call->last_error);
+  };
+  switch (error.code()) {
+    case TabletError::REPLICA_NOT_FOUND:
+    case TabletError::NOT_LEADER:
+      if (tablet.leader == &server) tablet.leader = nullptr;
+      tablet.ApplyHint(error.hint(), servers_);
+      // A server that names itself is about to become a ready leader.
+      if (tablet.leader == &server) return RetryAfterDelay(std::move(call));
+      // The other voters usually know the new members, so the master is asked only after them.
+      if (error.code() == TabletError::REPLICA_NOT_FOUND &&
+          call->retry.failure_count + 1 >= tablet.voters.size()) {
+        call->table.RefreshLocation(tablet);
+      }
+      return RetryOnOtherReplica(std::move(call));
+    case TabletError::OVERLOADED:
+      context_.runtime().metrics.CountEvent("overload_retries_total");
+      return RetryAfterDelay(std::move(call), std::chrono::milliseconds(error.retry_after_ms()));
+    case TabletError::TIMESTAMP_IN_FUTURE:
+      if (call->may_be_in_future) return fail(StatusCode::kInvalidArgument);
+      return RetryAfterDelay(std::move(call));
+    case TabletError::TABLET_DROPPED:
+      // The tablet checks for a duplicate before it checks its seal.
+      call->may_have_executed = false;
+      call->table.MarkDropped(tablet);
+      return fail(StatusCode::kFailedPrecondition);
+    case TabletError::SCHEMA_OUTDATED:
+      call->may_have_executed = false;
+      return fail(StatusCode::kFailedPrecondition);
+    case TabletError::INVALID_REQUEST:
+      call->may_have_executed = false;
+      return fail(StatusCode::kInvalidArgument);
+    case TabletError::RETRY_RECORD_EXPIRED:
+    case TabletError::SNAPSHOT_EXPIRED:
+      return fail(StatusCode::kOutOfRange);
+    default:
+      return RetryAfterDelay(std::move(call));
+  }
+}
+
+void TabletDispatcher::RetryMalformedResult(const Request& request, TabletCallRef call) {
+  call->last_server = request.destination.server;
+  call->last_error = "malformed response";
+  call->may_have_executed = true;
+  RetryAfterDelay(std::move(call));
+}
+
+void TabletDispatcher::FinishResponse(Request& request, bool is_last) {
+  for (size_t index = 0; is_last && index < request.calls.size(); ++index) {
+    if (TabletCallRef call = TakeCall(request, index))
+      RetryMalformedResult(request, std::move(call));
+  }
+  servers_.MarkResponsive(*request.destination.server);
+  ReleaseBlockedCalls(*request.destination.server);
+}
+
+void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status& status) {
+  Server& server = *request.destination.server;
+  const bool is_timeout = absl::IsDeadlineExceeded(status);
+  const bool is_overload = absl::IsResourceExhausted(status);
+  const bool is_refusal = !IsTransient(status) && !is_overload;
+  // A server that answers pings is not suspect, but a call that timed out still tries another one.
+  if (absl::IsUnavailable(status) || absl::IsPermissionDenied(status)) servers_.MarkSuspect(server);
+  for (size_t index = 0; index < request.calls.size(); ++index) {
+    TabletCallRef call = TakeCall(request, index);
+    if (!call) continue;
+    call->may_have_executed |= !is_refusal && !rpc::WasNeverSent(status);
+    call->last_server = &server;
+    call->last_error = std::string(status.message());
+    call->avoids_last_server = !is_overload;
+    if (is_timeout && call->timeout_count < kMaxTimeoutDoublings) ++call->timeout_count;
+    // The first refusal may come from a server of another cluster that took over the address.
+    if (is_refusal && ++call->denial_count > 1) {
+      FailCall(*call, TabletError::UNSPECIFIED, status.code(), call->last_error);
+    } else if (is_overload) {
+      RetryAfterDelay(std::move(call));
+    } else {
+      RetryOnOtherReplica(std::move(call));
+    }
+  }
+  ReleaseBlockedCalls(server);
+}
+
+void TabletDispatcher::Request::OnServerRecovered() {
+  for (size_t index = 0; index < calls.size(); ++index) {
+    // Only these calls can be held; the others are being served.
+    if (!calls[index] || calls[index]->tablet->leader != destination.suspect) continue;
+    if (TabletCallRef call = dispatcher.TakeCall(*this, index)) {
+      call->may_have_executed = true;
+      call->avoids_last_server = false;
+      dispatcher.RetryOnOtherReplica(std::move(call));
+    }
+  }
+  dispatcher.ReleaseBlockedCalls(*destination.server);
+}
+
+void TabletDispatcher::ReleaseBlockedCalls(const Server& server) {
+  ServerLoad& load = server_loads_[&server];
+  if (load.in_flight_bytes > limits_.server_bytes / 2) return;
+  for (; !load.blocked_calls.empty(); load.blocked_calls.pop_front()) {
+    Dispatch(std::move(load.blocked_calls.front()));
+  }
+}
+
+void TabletDispatcher::RetryOnOtherReplica(TabletCallRef call) {
+  // After the budget, only a step to a known leader is immediate, and never two in a row.
+  const Server* leader = call->tablet->leader;
+  const bool has_leader_hint = leader != nullptr && !leader->is_suspect &&
+                               leader != call->last_server && !call->was_retried_at_once;
+  if (call->retry.failure_count >= context_.options().immediate_retry_count && !has_leader_hint) {
+    return RetryAfterDelay(std::move(call));
+  }
+  retry_count_.Add();
+  context_.scheduler().RecordFailure(call->retry);
+  call->was_retried_at_once = call->retry.failure_count > context_.options().immediate_retry_count;
+  Dispatch(std::move(call));
+}
+
+void TabletDispatcher::RetryAfterDelay(TabletCallRef call, Duration min_delay) {
+  retry_count_.Add();
+  call->was_retried_at_once = false;
+  const Server* leader = call->tablet->leader;
+  const bool has_live_leader = leader != nullptr && leader == call->last_server &&
+                               !leader->is_suspect && !call->avoids_last_server;
+  if (context_.scheduler().RecordFailure(call->retry) >= context_.options().lookup_delay &&
+      !has_live_leader) {
+    call->table.RefreshLocation(*call->tablet);
+  }
+  const RetryState retry = call->retry;
+  context_.scheduler().ScheduleRetry(
+      retry, [this, call = std::move(call)]() mutable { Dispatch(std::move(call)); }, min_delay);
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,117 @@
+// Sends tablet calls in one request per server, and retries them on the right replica.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/coding.h"
+#include "client/core_context.h"
+#include "client/routing/replica_selection.h"
+#include "client/routing/server_directory.h"
+#include "client/routing/tablet_call.h"
+#include "proto/tserver.pb.h"
+
+namespace nyala::client {
+
+// A subclass supplies the messages of one method. Calls get their results on the loop, never inside
+// Dispatch().
+class TabletDispatcher {
+ public:
+  struct Limits {
+    uint64_t request_bytes = 0;
+    size_t request_call_count = 0;
+    uint64_t server_bytes = 0;  // In flight to one server.
+  };
+
+  TabletDispatcher(CoreContext& context, ServerDirectory& servers, Limits limits);
+  virtual ~TabletDispatcher() = default;
+
+  // The calls of one loop iteration are sent together.
+  void Dispatch(TabletCallRef call);
+
+  // Sends the dispatched calls now.
+  void Flush();
+
+ protected:
+  struct Request : RecoveryListener {
+    Request(TabletDispatcher& dispatcher, Destination destination)
+        : dispatcher(dispatcher), destination(destination) {}
+
+    // A follower may be holding the calls for an election that will not come.
+    void OnServerRecovered() override;
+
+    TabletDispatcher& dispatcher;
+    const Destination destination;
+    std::vector<TabletCallRef> calls;  // Null once answered.
+    uint64_t byte_count = 0;
+  };
+  using RequestRef = std::shared_ptr<Request>;
+
+  // Builds the message for `request->calls`, and passes it to Send().
+  virtual void SendRequest(const RequestRef& request) = 0;
+
+  // Calls `on_result(result, attachment_reader, attachment)` for each tablet of each response.
+  template <typename Response, typename Message, typename OnResult>
+  void Send(const RequestRef& request, proto::Method method, rpc::Lane lane, Message& message,
+            std::vector<SharedBuffer> attachment, OnResult on_result) {
+    FillHeader(*request, *message.mutable_header());
+    context_.rpc_client().Call<Response>(
+        MakeCallOptions(*request, lane), method, message, std::move(attachment),
+        [this, request, on_result](const absl::StatusOr<rpc::Reply<Response>>& reply) {
+          if (!reply.ok()) return HandleRequestFailure(*request, reply.status());
+          context_.ObserveServerClock(reply->message.server_timestamp());
+          ByteReader reader(reply->attachment.view());
+          for (const auto& result : reply->message.results()) {
+            on_result(result, reader, reply->attachment);
+          }
+          FinishResponse(*request, reply->is_last);
+        });
+  }
+
+  // Ends the attempt of the call at `call_index`. Returns the call if `result` is its answer;
+  // otherwise retries or fails it, and returns null.
+  template <typename Call, typename Result>
+  std::shared_ptr<Call> AcceptResult(Request& request, size_t call_index, const Result& result,
+                                     bool was_not_executed = false) {
+    return std::static_pointer_cast<Call>(FinishAttempt(
+        request, call_index, result.has_error() ? &result.error() : nullptr, was_not_executed));
+  }
+
+  // Retries an accepted call whose result turned out to be malformed.
+  void RetryMalformedResult(const Request& request, TabletCallRef call);
+
+  CoreContext& context() { return context_; }
+
+ private:
+  struct ServerLoad {
+    uint64_t in_flight_bytes = 0;
+    std::deque<TabletCallRef> blocked_calls;
+  };
+
+  void FillHeader(const Request& request, proto::RequestHeader& header) const;
+  rpc::CallOptions MakeCallOptions(const Request& request, rpc::Lane lane) const;
+  void StartRequest(const RequestRef& request);
+  TabletCallRef TakeCall(Request& request, size_t call_index);
+  TabletCallRef FinishAttempt(Request& request, size_t call_index, const proto::TabletError* error,
+                              bool was_not_executed);
+  void HandleTabletError(Server& server, TabletCallRef call, const proto::TabletError& error);
+  void FinishResponse(Request& request, bool is_last);
+  void HandleRequestFailure(Request& request, const absl::Status& status);
+  void ReleaseBlockedCalls(const Server& server);
+  void RetryOnOtherReplica(TabletCallRef call);
+  void RetryAfterDelay(TabletCallRef call, Duration min_delay = {});
+
+  CoreContext& context_;
+  ServerDirectory& servers_;
+  const Limits limits_;
+  Metric& request_count_;
+  Metric& retry_count_;
+  std::vector<TabletCallRef> ready_calls_;
+  bool is_flush_scheduled_ = false;
+  absl::flat_hash_map<const Server*, ServerLoad> server_loads_;
+};
+
+}  // namespace nyala::client

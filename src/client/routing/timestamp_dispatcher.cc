@@ -1,0 +1,23 @@
+#include "client/routing/timestamp_dispatcher.h"
+
+namespace nyala::client {
+
+TimestampDispatcher::TimestampDispatcher(CoreContext& context, ServerDirectory& servers)
+    : TabletDispatcher(context, servers,
+                       {.request_bytes = context.options().max_request_bytes,
+                        .request_call_count = context.options().request_tablet_count,
+                        .server_bytes = context.options().max_server_bytes}) {}
+
+void TimestampDispatcher::SendRequest(const RequestRef& request) {
+  proto::GetTimestampRequest message;
+  for (const TabletCallRef& call : request->calls) message.add_tablet_ids(call->tablet->id.value());
+  Send<proto::GetTimestampResponse>(
+      request, proto::METHOD_GET_TIMESTAMP, rpc::Lane::kInteractive, message, {},
+      [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {
+        if (auto call = AcceptResult<TimestampCall>(request, result.tablet_index(), result)) {
+          call->OnConfirmed();
+        }
+      });
+}
+
+}  // namespace nyala::client

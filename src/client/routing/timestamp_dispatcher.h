@@ -1,0 +1,24 @@
+// GetTimestamp calls.
+#pragma once
+
+#include "client/routing/tablet_dispatcher.h"
+
+namespace nyala::client {
+
+struct TimestampCall : TabletCall {
+  using TabletCall::TabletCall;
+
+  // The observed timestamp now covers every write to the tablet that was acknowledged before the
+  // call was dispatched.
+  virtual void OnConfirmed() = 0;
+};
+
+class TimestampDispatcher : public TabletDispatcher {
+ public:
+  TimestampDispatcher(CoreContext& context, ServerDirectory& servers);
+
+ private:
+  void SendRequest(const RequestRef& request) override;
+};
+
+}  // namespace nyala::client

@@ -1,0 +1,219 @@
+#include "client/write/table_writer.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "client/rows/value_format.h"
+
+namespace nyala::client {
+
+void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
+                        WriteCallback on_done) {
+  services_.tracker.AddWaiter(operation, timeout, std::move(on_done),
+                              [this, operation] { return HandleTimeout(operation); });
+  if (operation->order != 0) return;
+  operation->order = services_.tracker.AssignOrder();
+  unbound_operations_.push_back(operation);
+  BindOperations();
+}
+
+// Columns that do not fit the cached schema may fit the current one.
+void TableWriter::BindOperations() {
+  for (; !unbound_operations_.empty(); unbound_operations_.pop_front()) {
+    const WriteOperationRef& operation = unbound_operations_.front();
+    if (operation->is_finished()) continue;
+    operation->UpdateEncoding(table_.description());
+    if (operation->encoded_rows()->status().ok()) {
+      RouteOperation(operation);
+    } else if (operation->is_schema_checked) {
+      services_.tracker.FinishWithError(
+          operation, WriteOutcome::kNotApplied,
+          AddTableName(*table_.description(), operation->encoded_rows()->status()));
+    } else {
+      if (std::exchange(is_refreshing_, true)) return;
+      table_.RefreshDescription(
+          [this, last_order = services_.tracker.last_order()](const absl::Status& status) {
+            HandleSchemaRefresh(last_order, status);
+          });
+      return;
+    }
+  }
+}
+
+void TableWriter::HandleSchemaRefresh(uint64_t last_order, const absl::Status& status) {
+  is_refreshing_ = false;
+  for (const WriteOperationRef& operation : unbound_operations_) {
+    if (operation->order > last_order || operation->is_finished()) continue;
+    operation->is_schema_checked = true;
+    if (status.ok() || operation->encoded_rows()->status().ok()) continue;
+    // The other writes do not wait for the masters any longer than this.
+    const absl::Status cause(status.code(),
+                             absl::StrCat(operation->encoded_rows()->status().message(),
+                                          " in the cached schema, and ", status.message()));
+    services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
+                                      AddTableName(*table_.description(), cause));
+  }
+  BindOperations();
+}
+
+void TableWriter::RouteOperation(const WriteOperationRef& operation) {
+  if (routing_generation_ != table_.generation()) RouteUnroutedRuns();
+  for (size_t row_index = 0; row_index < operation->row_count(); ++row_index) {
+    RouteRow(operation, static_cast<uint32_t>(row_index));
+  }
+  services_.tracker.FinishIfResolved(operation);
+  StartLookup();
+}
+
+void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_index) {
+  const EncodedRows& rows = *operation->encoded_rows();
+  const size_t row_size = rows.GetRow(row_index).size();
+  if (row_size == 0) return operation->RecordInvalid(row_index);
+  const std::string_view partition_key = rows.GetPartitionKey(row_index);
+  const TabletRef* tablet = table_.FindTablet(partition_key);
+  if (tablet == nullptr || IsBlocked(partition_key)) {
+    if (unrouted_runs_.empty() || unrouted_runs_.back().operation != operation) {
+      unrouted_runs_.emplace_back().operation = operation;
+    }
+    unrouted_runs_.back().row_indexes.push_back(row_index);
+    return;
+  }
+  std::unique_ptr<TabletWriteQueue>& queue = queues_[(*tablet)->id];
+  if (!queue)
+    queue =
+        std::make_unique<TabletWriteQueue>(services_, static_cast<Owner&>(*this), table_, *tablet);
+  queue->AddRow(operation, row_index, row_size);
+  OnQueueReady(*queue);
+}
+
+bool TableWriter::IsBlocked(std::string_view partition_key) const {
+  if (blocked_partitions_.empty()) return false;
+  return std::ranges::any_of(blocked_partitions_, [&](const schema::KeyRange& partition) {
+    return partition.Contains(partition_key);
+  });
+}
+
+void TableWriter::RouteUnroutedRuns() {
+  routing_generation_ = table_.generation();
+  blocked_partitions_.clear();
+  for (const auto& [tablet_id, queue] : queues_) {
+    if (queue->tablet().is_dropped && !queue->IsIdle()) {
+      blocked_partitions_.push_back(queue->tablet().partition);
+    }
+  }
+  for (const RowRun& run : std::exchange(unrouted_runs_, {})) {
+    if (run.operation->is_finished()) continue;
+    for (const uint32_t row_index : run.row_indexes) RouteRow(run.operation, row_index);
+    services_.tracker.FinishIfResolved(run.operation);
+  }
+}
+
+void TableWriter::StartLookup() {
+  if (is_looking_up_) return;
+  for (const RowRun& run : unrouted_runs_) {
+    if (run.operation->is_finished()) continue;
+    const EncodedRows& rows = *run.operation->encoded_rows();
+    std::optional<std::string_view> lowest_key;
+    for (const uint32_t row_index : run.row_indexes) {
+      if (rows.GetRow(row_index).empty()) continue;
+      const std::string_view key = rows.GetPartitionKey(row_index);
+      if ((!lowest_key || key < *lowest_key) && !IsBlocked(key)) lowest_key = key;
+    }
+    if (!lowest_key) continue;
+    is_looking_up_ = true;
+    table_.LookUpTablets(std::string(*lowest_key),
+                         [this, last_order = services_.tracker.last_order()](const auto& coverage) {
+                           HandleLookup(last_order, coverage);
+                         });
+    return;
+  }
+}
+
+// The lookup says nothing about the absence of a range to an operation above `last_order`.
+void TableWriter::HandleLookup(uint64_t last_order,
+                               const absl::StatusOr<LookupCoverage>& coverage) {
+  is_looking_up_ = false;
+  RouteUnroutedRuns();
+  for (RowRun& run : unrouted_runs_) {
+    WriteOperation& operation = *run.operation;
+    if (operation.order > last_order || IsTransient(coverage.status())) continue;
+    const EncodedRows& rows = *operation.encoded_rows();
+    const auto reject_row = [&](uint32_t row_index) {
+      if (!coverage.ok()) {
+        operation.RecordFailed(row_index, coverage.status());
+        return true;
+      }
+      if (!table_.IsAbsent(rows.GetPartitionKey(row_index), *coverage)) return false;
+      operation.RecordRejected(row_index, RowError::Code::kNoRange,
+                               absl::StrCat("no range of the table holds the primary key ",
+                                            rows.FormatPrimaryKey(row_index)));
+      return true;
+    };
+    auto& indexes = run.row_indexes;
+    indexes.erase(std::remove_if(indexes.begin(), indexes.end(), reject_row), indexes.end());
+    services_.tracker.FinishIfResolved(run.operation);
+  }
+  std::erase_if(unrouted_runs_, [](const RowRun& run) { return run.row_indexes.empty(); });
+  StartLookup();
+}
+
+void TableWriter::OnQueueReady(TabletWriteQueue& queue) {
+  if (std::exchange(queue.is_scheduled, true)) return;
+  ready_queues_.push_back(&queue);
+  if (std::exchange(is_advance_scheduled_, true)) return;
+  services_.context.scheduler().RunAfterIo([this] { AdvanceQueues(); });
+}
+
+void TableWriter::OnTabletDropped(TabletWriteQueue& /*queue*/, RowRuns runs) {
+  services_.context.runtime().metrics.CountEvent("batches_routed_again_total");
+  unrouted_runs_.insert(unrouted_runs_.begin(), std::make_move_iterator(runs.begin()),
+                        std::make_move_iterator(runs.end()));
+}
+
+// The only place that destroys a queue. The rows of one loop iteration share their batches.
+void TableWriter::AdvanceQueues() {
+  is_advance_scheduled_ = false;
+  bool has_removed_dropped_tablet = false;
+  for (TabletWriteQueue* queue : std::exchange(ready_queues_, {})) {
+    queue->is_scheduled = false;
+    queue->Advance();
+    if (!queue->IsIdle()) continue;
+    has_removed_dropped_tablet |= queue->tablet().is_dropped;
+    queues_.erase(TabletId(queue->tablet().id));
+  }
+  if (has_removed_dropped_tablet) {
+    RouteUnroutedRuns();
+    StartLookup();
+  }
+  services_.batches.Flush();
+}
+
+// An operation that has had no effect is withdrawn. Any other keeps all of its rows in their
+// places, so that later writes stay behind them.
+absl::Status TableWriter::HandleTimeout(const WriteOperationRef& operation) {
+  std::vector<TabletWriteQueue*> queues;
+  bool may_be_applied = operation->may_have_applied_rows();
+  std::string cause;
+  for (const TabletId tablet_id : operation->tablet_ids) {
+    const auto entry = queues_.find(tablet_id);
+    if (entry == queues_.end()) continue;
+    queues.push_back(entry->second.get());
+    const bool may_apply_rows = entry->second->MayApplyRows(*operation);
+    if (cause.empty() || may_apply_rows) cause = entry->second->DescribeDelay();
+    may_be_applied |= may_apply_rows;
+  }
+  if (cause.empty()) cause = table_.DescribeMasterDelay();
+  if (may_be_applied) {
+    return absl::DeadlineExceededError(
+        absl::StrCat("the write timed out, and may or may not be applied: ", cause));
+  }
+  services_.context.runtime().metrics.CountEvent("writes_withdrawn_total");
+  services_.tracker.FinishWithError(
+      operation, WriteOutcome::kNotApplied,
+      absl::UnavailableError(absl::StrCat("the write timed out, and is not applied: ", cause)));
+  for (TabletWriteQueue* queue : queues) queue->WithdrawRows(*operation);
+  BindOperations();
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::client

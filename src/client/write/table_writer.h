@@ -1,0 +1,61 @@
+// Routes the rows of one table's writes to their tablets, in order per key.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "client/routing/cached_table.h"
+#include "client/write/tablet_write_queue.h"
+
+namespace nyala::client {
+
+// A row passes these stages, and at any time the earlier rows of its key are in the same or a later
+// stage:
+//   1. `unbound_operations_`, while the columns of an earlier operation wait for a newer schema;
+//   2. `unrouted_runs_`, while its tablet is unknown, or a dropped one still holds rows of its
+//   range;
+//   3. the queue of its tablet, and then that queue's batch.
+// The rows of a dropped tablet return to the front of stage 2.
+class TableWriter : private TabletWriteQueue::Owner {
+ public:
+  TableWriter(const WriteServices& services, CachedTable& table)
+      : services_(services), table_(table) {}
+
+  // Starts `operation` if it is new, and waits for its result.
+  void Write(const WriteOperationRef& operation, Duration timeout, WriteCallback on_done);
+
+ private:
+  void OnQueueReady(TabletWriteQueue& queue) override;
+  void OnTabletDropped(TabletWriteQueue& queue, RowRuns runs) override;
+
+  void BindOperations();
+  void HandleSchemaRefresh(uint64_t last_order, const absl::Status& status);
+  void RouteOperation(const WriteOperationRef& operation);
+  void RouteRow(const WriteOperationRef& operation, uint32_t row_index);
+  void RouteUnroutedRuns();
+  bool IsBlocked(std::string_view partition_key) const;
+  void StartLookup();
+  void HandleLookup(uint64_t last_order, const absl::StatusOr<LookupCoverage>& coverage);
+  void AdvanceQueues();
+  absl::Status HandleTimeout(const WriteOperationRef& operation);
+
+  const WriteServices& services_;
+  CachedTable& table_;
+
+  std::deque<WriteOperationRef> unbound_operations_;
+  bool is_refreshing_ = false;
+
+  std::vector<RowRun> unrouted_runs_;
+  bool is_looking_up_ = false;
+  // Both are valid for `routing_generation_` of the table's cache.
+  std::vector<schema::KeyRange> blocked_partitions_;
+  std::optional<uint64_t> routing_generation_;
+
+  absl::flat_hash_map<TabletId, std::unique_ptr<TabletWriteQueue>> queues_;  // None stays idle.
+  std::vector<TabletWriteQueue*> ready_queues_;
+  bool is_advance_scheduled_ = false;
+};
+
+}  // namespace nyala::client

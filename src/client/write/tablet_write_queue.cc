@@ -1,0 +1,252 @@
+#include "client/write/tablet_write_queue.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::client {
+namespace {
+
+using proto::TabletError;
+
+bool IsRunFinished(const RowRun& run) { return run.operation->is_finished(); }
+
+void RecordRowError(const RowRun& run, uint32_t row_index, const proto::RowError& error) {
+  const std::string key = run.encoded_rows->FormatPrimaryKey(row_index);
+  WriteOperation& operation = *run.operation;
+  if (error.code() == proto::RowError::KEY_EXISTS) {
+    operation.RecordRejected(row_index, RowError::Code::kKeyExists,
+                             absl::StrCat("the primary key ", key, " already exists"));
+  } else if (error.code() == proto::RowError::KEY_NOT_FOUND) {
+    operation.RecordRejected(row_index, RowError::Code::kKeyNotFound,
+                             absl::StrCat("the primary key ", key, " does not exist"));
+  } else {
+    operation.RecordRejected(row_index, RowError::Code::kInvalidValue,
+                             absl::StrCat("primary key ", key, ": ", error.message()));
+  }
+}
+
+}  // namespace
+
+struct TabletWriteQueue::Batch : WriteBatch {
+  explicit Batch(TabletWriteQueue& queue)
+      : WriteBatch(queue.table_, queue.tablet_), queue(&queue) {}
+
+  bool IsAbandoned() const override { return queue == nullptr; }
+  void OnFailure(const CallFailure& failure) override { queue->HandleBatchFailure(failure); }
+  void OnApplied(const proto::WriteResponse::TabletResult& result) override {
+    queue->HandleApplied(result);
+  }
+
+  TabletWriteQueue* queue;
+};
+
+struct TabletWriteQueue::ClockCall : TimestampCall {
+  explicit ClockCall(TabletWriteQueue& queue)
+      : TimestampCall(queue.table_, queue.tablet_), queue(&queue) {}
+
+  bool IsAbandoned() const override { return queue == nullptr; }
+  void OnFailure(const CallFailure& failure) override {
+    queue->clock_call_.reset();
+    queue->HandleRefusal(std::exchange(queue->runs_, {}), failure);
+  }
+  void OnConfirmed() override {
+    queue->clock_call_.reset();
+    queue->has_new_timestamp_ = true;
+    queue->owner_.OnQueueReady(*queue);
+  }
+
+  TabletWriteQueue* queue;
+};
+
+TabletWriteQueue::TabletWriteQueue(const WriteServices& services, Owner& owner, CachedTable& table,
+                                   TabletRef tablet)
+    : services_(services),
+      owner_(owner),
+      table_(table),
+      tablet_(std::move(tablet)),
+      max_batch_bytes_(services.context.options().max_batch_bytes) {}
+
+TabletWriteQueue::~TabletWriteQueue() {
+  if (batch_) batch_->queue = nullptr;
+  if (clock_call_) clock_call_->queue = nullptr;
+}
+
+void TabletWriteQueue::StartRun(const WriteOperationRef& operation) {
+  // Behind an unavailable tablet, operations time out or expire without leaving the queue.
+  if (runs_.size() == runs_.capacity()) DropFinishedRuns();
+  runs_.emplace_back().operation = operation;
+  operation->tablet_ids.push_back(tablet_->id);
+}
+
+void TabletWriteQueue::DropFinishedRuns() {
+  runs_.erase(std::remove_if(runs_.begin(), runs_.end(), IsRunFinished), runs_.end());
+}
+
+void TabletWriteQueue::Advance() {
+  if (batch_) return;
+  if (std::all_of(runs_.rbegin(), runs_.rend(), IsRunFinished)) return runs_.clear();
+  if (clock_call_ || refresh_token_) return;
+  if (tablet_->is_dropped) {
+    owner_.OnTabletDropped(*this, std::exchange(runs_, {}));
+  } else if (table_.description()->schema->version() <= outdated_version_) {
+    RefreshSchema();
+  } else if (std::exchange(has_new_timestamp_, false) ||
+             (!needs_timestamp_ && services_.context.HasRecentTimestamp())) {
+    needs_timestamp_ = false;
+    StartBatch();
+  } else {
+    clock_call_ = std::make_shared<ClockCall>(*this);
+    services_.timestamps.Dispatch(clock_call_);
+  }
+}
+
+void TabletWriteQueue::RefreshSchema() {
+  refresh_token_ = std::make_shared<TabletWriteQueue*>(this);
+  table_.RefreshDescription([token = std::weak_ptr(refresh_token_)](const absl::Status& status) {
+    const auto alive_token = token.lock();
+    if (!alive_token) return;
+    TabletWriteQueue& queue = **alive_token;
+    queue.refresh_token_.reset();
+    if (status.ok() || IsTransient(status)) return queue.owner_.OnQueueReady(queue);
+    queue.HandleRefusal(std::exchange(queue.runs_, {}), {.status = status});
+  });
+}
+
+// Fixes the encoding of `run`, and rejects the rows that it cannot hold. Returns whether any
+// remain.
+bool TabletWriteQueue::PrepareRun(RowRun& run) {
+  WriteOperation& operation = *run.operation;
+  if (operation.is_finished()) return false;
+  operation.UpdateEncoding(table_.description());
+  run.encoded_rows = operation.encoded_rows();
+  if (!operation.was_encoded_again()) return true;
+  run.byte_count = 0;
+  const auto reject_invalid_row = [&](uint32_t row_index) {
+    const size_t row_size = run.encoded_rows->GetRow(row_index).size();
+    run.byte_count += row_size;
+    if (row_size == 0) operation.RecordInvalid(row_index);
+    return row_size == 0;
+  };
+  auto& indexes = run.row_indexes;
+  indexes.erase(std::remove_if(indexes.begin(), indexes.end(), reject_invalid_row), indexes.end());
+  services_.tracker.FinishIfResolved(run.operation);
+  return !indexes.empty();
+}
+
+void TabletWriteQueue::StartBatch() {
+  auto batch = std::make_shared<Batch>(*this);
+  auto* run = runs_.begin();
+  for (; run != runs_.end(); ++run) {
+    if (!batch->runs.empty() && batch->byte_count + run->byte_count > max_batch_bytes_) break;
+    if (!PrepareRun(*run)) continue;
+    batch->byte_count += run->byte_count;
+    batch->runs.push_back(std::move(*run));
+  }
+  runs_.erase(runs_.begin(), run);
+  if (batch->runs.empty()) return;
+  batch->schema_version = table_.description()->schema->version();
+  services_.batches.IssueBatch(*batch);
+  batch_ = batch;
+  services_.batches.Dispatch(std::move(batch));
+}
+
+std::shared_ptr<TabletWriteQueue::Batch> TabletWriteQueue::DetachBatch() {
+  batch_->queue = nullptr;
+  services_.batches.ResolveBatch(*batch_);
+  return std::move(batch_);
+}
+
+void TabletWriteQueue::RequeueRuns(RowRuns runs) {
+  runs_.insert(runs_.begin(), std::make_move_iterator(runs.begin()),
+               std::make_move_iterator(runs.end()));
+}
+
+void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& result) {
+  const std::shared_ptr<Batch> batch = DetachBatch();
+  std::vector<const proto::RowError*> errors;
+  for (const proto::RowError& error : result.row_errors()) errors.push_back(&error);
+  std::ranges::stable_sort(errors, {}, &proto::RowError::row_index);
+  const auto duplicates = std::ranges::unique(errors, {}, &proto::RowError::row_index);
+  errors.erase(duplicates.begin(), duplicates.end());
+
+  auto error = errors.begin();
+  size_t run_start = 0;
+  for (const RowRun& run : batch->runs) {
+    const size_t run_end = run_start + run.row_indexes.size();
+    size_t applied_count = run.row_indexes.size();
+    for (; error != errors.end() && (*error)->row_index() < run_end; ++error, --applied_count) {
+      if (IsRunFinished(run)) continue;
+      RecordRowError(run, run.row_indexes[(*error)->row_index() - run_start], **error);
+    }
+    run_start = run_end;
+    if (IsRunFinished(run)) continue;
+    run.operation->RecordApplied(applied_count, result.timestamp());
+    services_.tracker.FinishIfResolved(run.operation);
+  }
+  owner_.OnQueueReady(*this);
+}
+
+void TabletWriteQueue::HandleBatchFailure(const CallFailure& failure) {
+  const std::shared_ptr<Batch> batch = DetachBatch();
+  Metrics& metrics = services_.context.runtime().metrics;
+  if (batch->may_have_executed) {
+    metrics.CountEvent("batches_with_lost_outcome_total");
+    const absl::Status cause(
+        failure.status.code(),
+        absl::StrCat("the outcome of the write stays unknown: ", failure.status.message()));
+    for (const RowRun& run : batch->runs) {
+      if (IsRunFinished(run)) continue;
+      run.operation->RecordUnknown(run.row_indexes.size(), cause);
+      services_.tracker.FinishIfResolved(run.operation);
+    }
+  } else if (failure.code == TabletError::SCHEMA_OUTDATED) {
+    metrics.CountEvent("batches_encoded_again_total");
+    outdated_version_ = batch->schema_version;
+    RequeueRuns(std::move(batch->runs));
+  } else if (failure.code == TabletError::RETRY_RECORD_EXPIRED) {
+    metrics.CountEvent("batches_issued_again_total");
+    needs_timestamp_ = true;
+    RequeueRuns(std::move(batch->runs));
+  } else {
+    return HandleRefusal(std::move(batch->runs), failure);
+  }
+  owner_.OnQueueReady(*this);
+}
+
+// `runs` were not applied, and precede those in the queue.
+void TabletWriteQueue::HandleRefusal(RowRuns runs, const CallFailure& failure) {
+  if (tablet_->is_dropped) {
+    RequeueRuns(std::move(runs));
+  } else {
+    for (const RowRun& run : runs) {
+      if (IsRunFinished(run)) continue;
+      for (const uint32_t index : run.row_indexes)
+        run.operation->RecordFailed(index, failure.status);
+      services_.tracker.FinishIfResolved(run.operation);
+    }
+  }
+  owner_.OnQueueReady(*this);
+}
+
+bool TabletWriteQueue::HasRowsInBatch(const WriteOperation& operation) const {
+  return batch_ && std::ranges::any_of(batch_->runs, [&](const RowRun& run) {
+           return run.operation.get() == &operation;
+         });
+}
+
+bool TabletWriteQueue::MayApplyRows(const WriteOperation& operation) const {
+  return HasRowsInBatch(operation) && (batch_->is_in_flight || batch_->may_have_executed);
+}
+
+void TabletWriteQueue::WithdrawRows(const WriteOperation& operation) {
+  if (HasRowsInBatch(operation)) RequeueRuns(std::move(DetachBatch()->runs));
+  owner_.OnQueueReady(*this);
+}
+
+std::string TabletWriteQueue::DescribeDelay() const {
+  if (batch_) return batch_->DescribeDelay();
+  return clock_call_ ? clock_call_->DescribeDelay() : "";
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,97 @@
+// The rows that wait for one tablet, behind its one batch in flight.
+#pragma once
+
+#include <memory>
+
+#include "client/routing/timestamp_dispatcher.h"
+#include "client/write/write_dispatcher.h"
+#include "client/write/write_tracker.h"
+
+namespace nyala::client {
+
+struct WriteServices {
+  CoreContext& context;
+  WriteDispatcher& batches;
+  TimestampDispatcher& timestamps;
+  WriteTracker& tracker;
+};
+
+// A batch keeps its identity and its content for as long as an attempt may take effect. Only rows
+// that are known not to be applied return to the queue, and leave it in a batch with a new
+// identity.
+class TabletWriteQueue {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+
+    // The queue may be able to start a batch, or may be idle.
+    virtual void OnQueueReady(TabletWriteQueue& queue) = 0;
+
+    // The tablet was dropped. The queue is idle, and `runs` were not applied.
+    virtual void OnTabletDropped(TabletWriteQueue& queue, RowRuns runs) = 0;
+  };
+
+  TabletWriteQueue(const WriteServices& services, Owner& owner, CachedTable& table,
+                   TabletRef tablet);
+  TabletWriteQueue(const TabletWriteQueue&) = delete;
+  TabletWriteQueue& operator=(const TabletWriteQueue&) = delete;
+  ~TabletWriteQueue();
+
+  const Tablet& tablet() const { return *tablet_; }
+  bool IsIdle() const { return runs_.empty() && !batch_; }
+
+  void AddRow(const WriteOperationRef& operation, uint32_t row_index, size_t byte_count) {
+    if (runs_.empty() || runs_.back().operation != operation ||
+        runs_.back().byte_count + byte_count > max_batch_bytes_) {
+      StartRun(operation);
+    }
+    runs_.back().row_indexes.push_back(row_index);
+    runs_.back().byte_count += byte_count;
+  }
+
+  // Starts the next batch, or whatever it needs first, unless one is in progress.
+  void Advance();
+
+  // Whether a row of `operation` is in an attempt that may take effect.
+  bool MayApplyRows(const WriteOperation& operation) const;
+
+  // Makes sure that no row of the finished `operation` is sent. Requires !MayApplyRows().
+  void WithdrawRows(const WriteOperation& operation);
+
+  // Empty if nothing is in progress.
+  std::string DescribeDelay() const;
+
+  bool is_scheduled = false;  // For the owner.
+
+ private:
+  struct Batch;
+  struct ClockCall;
+
+  void StartRun(const WriteOperationRef& operation);
+  void DropFinishedRuns();
+  bool PrepareRun(RowRun& run);
+  void StartBatch();
+  void RefreshSchema();
+  bool HasRowsInBatch(const WriteOperation& operation) const;
+  std::shared_ptr<Batch> DetachBatch();
+  void RequeueRuns(RowRuns runs);
+  void HandleApplied(const proto::WriteResponse::TabletResult& result);
+  void HandleBatchFailure(const CallFailure& failure);
+  void HandleRefusal(RowRuns runs, const CallFailure& failure);
+
+  const WriteServices& services_;
+  Owner& owner_;
+  CachedTable& table_;
+  const TabletRef tablet_;
+  const uint64_t max_batch_bytes_;
+  RowRuns runs_;
+  std::shared_ptr<Batch> batch_;
+  std::shared_ptr<ClockCall> clock_call_;
+  bool needs_timestamp_ = false;
+  bool has_new_timestamp_ = false;
+  schema::SchemaVersion outdated_version_ = 0;        // The tablet has refused it.
+  std::shared_ptr<TabletWriteQueue*> refresh_token_;  // Set during a refresh of the schema.
+};
+
+}  // namespace nyala::client

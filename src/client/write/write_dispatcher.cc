@@ -1,0 +1,53 @@
+#include "client/write/write_dispatcher.h"
+
+#include <cstring>
+
+namespace nyala::client {
+
+WriteDispatcher::WriteDispatcher(CoreContext& context, ServerDirectory& servers)
+    : TabletDispatcher(context, servers,
+                       {.request_bytes = context.options().max_request_bytes,
+                        .request_call_count = context.options().request_tablet_count,
+                        .server_bytes = context.options().max_server_bytes}),
+      writer_id_(context.runtime().random.GenerateId<WriterId>()) {}
+
+void WriteDispatcher::IssueBatch(WriteBatch& batch) {
+  batch.sequence_number = ++last_sequence_number_;
+  batch.issue_timestamp = context().observed_timestamp();
+  unresolved_numbers_.insert(unresolved_numbers_.end(), batch.sequence_number);
+}
+
+void WriteDispatcher::SendRequest(const RequestRef& request) {
+  proto::WriteRequest message;
+  message.set_writer_id(writer_id_.value());
+  message.set_watermark(*unresolved_numbers_.begin());
+  message.mutable_writes()->Reserve(static_cast<int>(request->calls.size()));
+  schema::ByteBuffer rows;
+  char* target = rows.Extend(request->byte_count);
+  for (const TabletCallRef& call : request->calls) {
+    const auto& batch = static_cast<const WriteBatch&>(*call);
+    proto::WriteRequest::TabletWrite& write = *message.add_writes();
+    write.set_tablet_id(batch.tablet->id.value());
+    write.set_sequence_number(batch.sequence_number);
+    write.set_issue_timestamp(batch.issue_timestamp);
+    write.set_schema_version(batch.schema_version);
+    write.set_rows_size(batch.byte_count);
+    for (const RowRun& run : batch.runs) {
+      for (const uint32_t row_index : run.row_indexes) {
+        const std::string_view row = run.encoded_rows->GetRow(row_index);
+        target += row.copy(target, row.size());
+      }
+    }
+  }
+  Send<proto::WriteResponse>(
+      request, proto::METHOD_WRITE, rpc::Lane::kInteractive, message, {rows.Release()},
+      [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {
+        const auto batch = AcceptResult<WriteBatch>(request, result.write_index(), result,
+                                                    result.was_not_logged());
+        if (!batch) return;
+        context().ObserveTimestamp(result.timestamp());
+        batch->OnApplied(result);
+      });
+}
+
+}  // namespace nyala::client

@@ -1,0 +1,56 @@
+// Write calls, and the writer identity that makes them exactly-once.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/container/inlined_vector.h"
+#include "client/routing/tablet_dispatcher.h"
+#include "client/write/write_operation.h"
+
+namespace nyala::client {
+
+// Rows of one operation for one tablet, in order.
+struct RowRun {
+  WriteOperationRef operation;
+  absl::InlinedVector<uint32_t, 4> row_indexes;
+  uint64_t byte_count = 0;
+  // Set within a batch, whose content never changes even if the operation is encoded again.
+  std::shared_ptr<const EncodedRows> encoded_rows;
+};
+
+using RowRuns = absl::InlinedVector<RowRun, 1>;
+
+struct WriteBatch : TabletCall {
+  using TabletCall::TabletCall;
+
+  virtual void OnApplied(const proto::WriteResponse::TabletResult& result) = 0;
+
+  RowRuns runs;
+  uint64_t sequence_number = 0;
+  Timestamp issue_timestamp = 0;
+  schema::SchemaVersion schema_version = 0;
+};
+
+// A core is one writer.
+class WriteDispatcher : public TabletDispatcher {
+ public:
+  WriteDispatcher(CoreContext& context, ServerDirectory& servers);
+
+  // Gives `batch` its identity, and holds the watermark at it.
+  void IssueBatch(WriteBatch& batch);
+
+  // The batch will not be sent again.
+  void ResolveBatch(const WriteBatch& batch) { unresolved_numbers_.erase(batch.sequence_number); }
+
+ private:
+  void SendRequest(const RequestRef& request) override;
+
+  const WriterId writer_id_;
+  uint64_t last_sequence_number_ = 0;
+  absl::btree_set<uint64_t> unresolved_numbers_;
+};
+
+}  // namespace nyala::client
