@@ -1,0 +1,1 @@
+nyala_add_test(master nyala_master_model)

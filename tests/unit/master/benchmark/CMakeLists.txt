@@ -1,0 +1,1 @@
+nyala_add_executable(master_benchmark SOURCES master_benchmark.cc LIBRARIES nyala_master_model)

@@ -1,0 +1,150 @@
+#include "master/cluster_view.h"
+
+#include <gtest/gtest.h>
+
+#include "master/garbage_collector.h"
+#include "unit/master/model/cluster_model.h"
+
+namespace nyala::master {
+namespace {
+
+class ClusterViewTest : public ::testing::Test {
+ protected:
+  ClusterViewTest() {
+    model_.AddServers(3);
+    tablet_id_ = model_.catalog.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
+    leader_id_ = model_.GetConfiguration(tablet_id_).members[0].server_id;
+    follower_id_ = model_.GetConfiguration(tablet_id_).members[1].server_id;
+  }
+
+  ServerState GetState(ServerId server_id) { return view_.FindServer(server_id)->state; }
+
+  InventoryVerdict FindGarbage(ServerId server_id) {
+    return FindGarbageReplicas(model_.catalog, *view_.FindServer(server_id), 100);
+  }
+
+  ClusterModel model_;
+  ClusterView& view_ = model_.view;
+  TabletId tablet_id_;
+  ServerId leader_id_;
+  ServerId follower_id_;
+};
+
+TEST_F(ClusterViewTest, SilentServerIsDeadAfterTheRepairDelay) {
+  model_.StopServer(follower_id_);
+  model_.AdvanceTime(1s);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kLive);
+  model_.AdvanceTime(28s);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kSilent);
+  model_.AdvanceTime(1s);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kDead);
+  model_.ResumeServer(follower_id_);
+  model_.AdvanceTime(100ms);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kLive);
+}
+
+TEST_F(ClusterViewTest, PauseOfTheMasterIsNotSilence) {
+  view_.AdvanceTime(1h);
+  EXPECT_EQ(view_.CountServersAcceptingReplicas(), 3);
+}
+
+// Trap 32.
+TEST_F(ClusterViewTest, RestartedMasterTreatsServersAsUnknownAndHoldsCreation) {
+  ClusterModel restarted;
+  ASSERT_TRUE(restarted.catalog.RestoreSnapshot(model_.catalog.EncodeSnapshot()).ok());
+  EXPECT_EQ(restarted.view.FindServer(leader_id_)->state, ServerState::kUnknown);
+  EXPECT_TRUE(absl::IsUnavailable(restarted.BeginOperation(MakeCreateRequest("a", 2)).status()));
+  restarted.AdvanceTime(29s);
+  EXPECT_EQ(restarted.view.FindServer(leader_id_)->state, ServerState::kSilent);
+}
+
+// Trap 47.
+TEST_F(ClusterViewTest, NewIdAtAKnownAddressReplacesTheOldServer) {
+  model_.StopServer(follower_id_);
+  const std::string address = view_.FindServer(follower_id_)->address;
+  const ServerId new_id = model_.AddServer("", address);
+  model_.AdvanceTime(100ms);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kReplaced);
+  EXPECT_EQ(view_.FindServerByAddress(address)->id, new_id);
+}
+
+TEST_F(ClusterViewTest, NewAddressEntersTheDirectory) {
+  const uint64_t known_counter = view_.directory().rbegin()->first;
+  proto::HeartbeatRequest heartbeat = model_.MakeHeartbeat(leader_id_);
+  heartbeat.mutable_server()->set_address("elsewhere:1");
+  ASSERT_TRUE(view_.ApplyHeartbeat(heartbeat));
+  EXPECT_EQ(view_.directory().size(), 3);
+  EXPECT_EQ(view_.directory().upper_bound(known_counter)->second, leader_id_);
+  EXPECT_EQ(GetState(leader_id_), ServerState::kLive);
+}
+
+// Trap 33.
+TEST_F(ClusterViewTest, LostOrReorderedReportsNeedAFullReport) {
+  proto::HeartbeatRequest delayed = model_.MakeHeartbeat(leader_id_);
+  delayed.set_is_full_report(true);
+  EXPECT_FALSE(view_.ApplyHeartbeat(model_.MakeHeartbeat(leader_id_)));
+  proto::HeartbeatRequest full = model_.MakeHeartbeat(leader_id_);
+  full.set_is_full_report(true);
+  proto::ReplicaStatus& status = *full.add_replicas();
+  status.set_tablet_id(tablet_id_.value());
+  status.set_term(1);
+  status.set_is_leader(true);
+  EXPECT_TRUE(view_.ApplyHeartbeat(full));
+  EXPECT_FALSE(view_.ApplyHeartbeat(delayed));
+  EXPECT_EQ(view_.FindLiveLeader(tablet_id_), leader_id_);
+
+  proto::HeartbeatRequest rebooted = model_.MakeHeartbeat(leader_id_);
+  rebooted.mutable_boot_history()->add_positions()->set_boot_id(2);
+  EXPECT_FALSE(view_.ApplyHeartbeat(rebooted));
+  rebooted.set_is_full_report(true);
+  EXPECT_TRUE(view_.ApplyHeartbeat(rebooted));
+  EXPECT_FALSE(view_.FindLiveLeader(tablet_id_));
+  EXPECT_TRUE(view_.FindServer(leader_id_)->inventory.empty());
+}
+
+TEST_F(ClusterViewTest, ResumedLeaderOfAnOldTermIsIgnored) {
+  model_.ElectLeader(tablet_id_, follower_id_);
+  model_.ReportReplica(leader_id_, tablet_id_, model_.GetConfiguration(tablet_id_), Term(1));
+  EXPECT_EQ(view_.FindLiveLeader(tablet_id_), follower_id_);
+  EXPECT_EQ(view_.FindServer(leader_id_)->leader_count, 0);
+}
+
+// Traps 28 and 29.
+TEST_F(ClusterViewTest, ExcludedReplicaIsGarbageWhenItsServerReturns) {
+  const ServerId new_id = model_.AddServer();
+  model_.StopServer(follower_id_);
+  const Replacement repair{tablet_id_, 0, follower_id_, new_id, true};
+  model_.AddLearner(repair);
+  EXPECT_EQ(FindGarbage(follower_id_).request.deletions_size(), 0);
+  model_.CompleteReplacement(repair);
+  const InventoryVerdict verdict = FindGarbage(follower_id_);
+  ASSERT_EQ(verdict.request.deletions_size(), 1);
+  EXPECT_EQ(verdict.request.deletions(0).excluding_configuration().index(), 2);
+  EXPECT_EQ(FindGarbage(new_id).request.deletions_size(), 0);
+}
+
+// Trap 34.
+TEST_F(ClusterViewTest, ReplicaThatIsAheadOfTheCatalogIsNotGarbage) {
+  const ServerId new_id = model_.AddServer();
+  Configuration newer = model_.GetConfiguration(tablet_id_);
+  newer.index = 7;
+  newer.members.push_back({new_id, 7, proto::Member::LEARNER});
+  model_.ReportReplica(new_id, tablet_id_, newer);
+  model_.ReportReplica(new_id, TabletId(1000), newer);
+  const InventoryVerdict verdict = FindGarbage(new_id);
+  EXPECT_EQ(verdict.request.deletions_size(), 0);
+  EXPECT_TRUE(verdict.has_undecided_replica);
+}
+
+TEST_F(ClusterViewTest, DroppedTabletIsGarbageOnlyAfterTheSeal) {
+  proto::DropTableRequest drop;
+  drop.set_name("events");
+  const TableId table_id = *model_.BeginOperation(drop);
+  model_.AdvanceOperation(table_id);
+  EXPECT_EQ(FindGarbage(leader_id_).request.deletions_size(), 0);
+  model_.AdvanceOperation(table_id);
+  EXPECT_EQ(FindGarbage(leader_id_).request.deletions_size(), 1);
+}
+
+}  // namespace
+}  // namespace nyala::master

@@ -1,0 +1,62 @@
+#include "master/locations.h"
+
+#include <gtest/gtest.h>
+
+#include "schema/partition_schema.h"
+#include "unit/master/model/cluster_model.h"
+
+namespace nyala::master {
+namespace {
+
+TEST(LocationsTest, PagesAgreeWithThePartitionSchemaForAnyInterval) {
+  ClusterModel model;
+  model.AddServers(3);
+  proto::CreateTableRequest create = MakeCreateRequest("events", 3, 4);
+  create.mutable_ranges(0)->clear_lower();
+  create.mutable_ranges(3)->clear_upper();
+  create.mutable_ranges()->DeleteSubrange(1, 1);
+  const TableId table_id = *model.BeginOperation(create);
+  model.FinishOperation(table_id);
+
+  const schema::SchemaRef schema = *schema::Schema::Decode(create.schema());
+  const auto partition_schema =
+      *schema::PartitionSchema::Decode(*schema, create.partition_schema());
+  std::vector<schema::KeyRange> partitions;
+  std::vector<std::string> keys = {"", std::string(2, '\0'), "\xff"};
+  for (const proto::KeyRange& range : create.ranges()) {
+    for (schema::KeyRange& part : partition_schema.ListPartitions({range.lower(), range.upper()})) {
+      keys.insert(keys.end(), {part.lower, part.lower + "x", part.upper});
+      partitions.push_back(std::move(part));
+    }
+  }
+  std::ranges::sort(partitions, {}, &schema::KeyRange::lower);
+
+  for (const std::string& start : keys) {
+    for (const std::string& end : keys) {
+      std::vector<schema::KeyRange> expected;
+      std::ranges::copy_if(partitions, std::back_inserter(expected), [&](const auto& partition) {
+        return (partition.upper.empty() || start < partition.upper) &&
+               (end.empty() || partition.lower < end);
+      });
+      proto::GetLocationsRequest request;
+      request.set_partition_start(start);
+      request.set_partition_end(end);
+      std::vector<schema::KeyRange> actual;
+      for (bool has_more = true; has_more;) {
+        const proto::GetLocationsResponse response =
+            ListLocations(model.catalog, model.view, model.catalog.GetTable(table_id), request, 2);
+        for (const proto::TabletLocation& location : response.tablets()) {
+          actual.push_back({location.partition_start(), location.partition_end()});
+          request.set_partition_start(location.partition_end());
+          EXPECT_EQ(location.leader_id(), location.voter_ids(0));
+          EXPECT_EQ(response.servers_size(), 3);
+        }
+        has_more = response.has_more();
+      }
+      EXPECT_EQ(actual, expected);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace nyala::master

@@ -1,0 +1,289 @@
+#include "unit/master/model/cluster_model.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "master/placement.h"
+#include "master/replica_balancer.h"
+
+namespace nyala::master {
+
+ClusterModel::ClusterModel(MasterOptions master_options) : options(std::move(master_options)) {
+  catalog.SetObserver(view);
+}
+
+ServerId ClusterModel::AddServer(const std::string& location, const std::string& address) {
+  const ServerId server_id(last_heartbeats_.size() + 1);
+  proto::HeartbeatRequest& heartbeat = last_heartbeats_[server_id];
+  heartbeat.mutable_server()->set_server_id(server_id.value());
+  heartbeat.mutable_server()->set_address(
+      address.empty() ? absl::StrCat("server", server_id.value(), ":1") : address);
+  heartbeat.mutable_boot_history()->add_positions()->set_boot_id(1);
+  heartbeat.set_location(location);
+  heartbeat.set_is_active(true);
+  proto::HeartbeatRequest first = MakeHeartbeat(server_id);
+  first.set_is_full_report(true);
+  NYALA_CHECK(view.ApplyHeartbeat(first));
+  SetServerMode(server_id, proto::SERVER_MODE_NORMAL);
+  return server_id;
+}
+
+void ClusterModel::AddServers(size_t count, size_t location_count) {
+  for (size_t index = 0; index < count; ++index) {
+    AddServer(location_count == 0 ? "" : absl::StrCat("zone", index % location_count));
+  }
+}
+
+void ClusterModel::SetServerMode(ServerId server_id, proto::ServerMode mode) {
+  proto::CatalogCommand command;
+  proto::ServerRecord& record = *command.mutable_put_server();
+  record.set_server_id(server_id.value());
+  record.set_address(view.FindServer(server_id)->address);
+  record.set_location(view.FindServer(server_id)->location);
+  record.set_mode(mode);
+  ApplyCommand(std::move(command));
+}
+
+void ClusterModel::StopServer(ServerId server_id) {
+  stopped_ids_.insert(server_id);
+  for (const auto& [tablet_id, added_index] : view.FindServer(server_id)->inventory) {
+    if (view.GetLeader(tablet_id).server_id != server_id) continue;
+    const auto& members = GetConfiguration(tablet_id).members;
+    const auto is_running = [&](const Member& member) {
+      return member.IsVoter() && !stopped_ids_.contains(member.server_id);
+    };
+    if (std::cmp_greater_equal(std::ranges::count_if(members, is_running),
+                               GetMajority(members.size()))) {
+      ElectLeader(tablet_id, std::ranges::find_if(members, is_running)->server_id);
+    }
+  }
+}
+
+proto::HeartbeatRequest ClusterModel::MakeHeartbeat(ServerId server_id) {
+  proto::HeartbeatRequest& heartbeat = last_heartbeats_.at(server_id);
+  heartbeat.set_sequence_number(heartbeat.sequence_number() + 1);
+  return heartbeat;
+}
+
+void ClusterModel::AdvanceTime(Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += options.tick_interval) {
+    view.AdvanceTime(options.tick_interval);
+    for (const auto& [server_id, heartbeat] : last_heartbeats_) {
+      if (!stopped_ids_.contains(server_id)) view.ApplyHeartbeat(MakeHeartbeat(server_id));
+    }
+  }
+}
+
+void ClusterModel::ApplyCommand(proto::CatalogCommand command) {
+  command.set_format_version(kCatalogFormatVersion);
+  const absl::Status status = catalog.ApplyCommand(command, ++last_timestamp);
+  NYALA_CHECK(status.ok(), status.ToString());
+}
+
+std::vector<TabletId> ClusterModel::PlaceBatch(TableId table_id) {
+  const Table& table = catalog.GetTable(table_id);
+  const auto& slot_ids = table.operation->tablet_ids();
+  Placer placer(catalog, view, pending, options, random);
+  proto::CatalogCommand command;
+  auto& placements = *command.mutable_place_tablets();
+  placements.set_table_id(table_id.value());
+  const size_t batch_size = GetPlacementBatchSize(view, options);
+  for (int slot = 0; slot < slot_ids.size() && std::cmp_less(placements.slots_size(), batch_size);
+       ++slot) {
+    if (slot_ids[slot] != 0) continue;
+    placements.add_slots(slot);
+    for (const ServerId server_id :
+         placer.PlaceTablet(table_id, table.GetReplicationFactor(), slot_ids.size())) {
+      placements.add_server_ids(server_id.value());
+    }
+  }
+  ApplyCommand(command);
+  std::vector<TabletId> tablet_ids;
+  for (const uint32_t slot : placements.slots()) {
+    tablet_ids.emplace_back(slot_ids[static_cast<int>(slot)]);
+  }
+  return tablet_ids;
+}
+
+void ClusterModel::AdvanceOperation(TableId table_id) {
+  proto::CatalogCommand command;
+  command.mutable_advance_operation()->set_table_id(table_id.value());
+  command.mutable_advance_operation()->set_stage(catalog.GetTable(table_id).operation->stage());
+  ApplyCommand(std::move(command));
+}
+
+void ClusterModel::FinishOperation(TableId table_id) {
+  for (std::vector<TabletId> batch; !(batch = PlaceBatch(table_id)).empty();) {
+    for (const TabletId tablet_id : batch) {
+      const Configuration& configuration = GetConfiguration(tablet_id);
+      for (const Member& member : configuration.members) {
+        ReportReplica(member.server_id, tablet_id, configuration,
+                      Term(&member == configuration.members.data() ? 1 : 0));
+      }
+    }
+  }
+  while (catalog.changing_table_ids().contains(table_id)) AdvanceOperation(table_id);
+}
+
+TableId ClusterModel::CreateTable(const std::string& name, uint32_t bucket_count, int range_count,
+                                  uint32_t replication_factor) {
+  const absl::StatusOr<TableId> table_id =
+      BeginOperation(MakeCreateRequest(name, bucket_count, range_count, replication_factor));
+  NYALA_CHECK(table_id.ok(), table_id.status().ToString());
+  FinishOperation(*table_id);
+  return *table_id;
+}
+
+void ClusterModel::ReportReplica(ServerId server_id, TabletId tablet_id,
+                                 const Configuration& configuration, Term leader_term) {
+  if (stopped_ids_.contains(server_id)) return;
+  proto::HeartbeatRequest heartbeat = MakeHeartbeat(server_id);
+  if (const Member* member = configuration.FindMember(server_id)) {
+    proto::ReplicaStatus& status = *heartbeat.add_replicas();
+    status.set_tablet_id(tablet_id.value());
+    status.set_added_index(member->added_index);
+    status.set_term(leader_term.value());
+    status.set_is_leader(static_cast<bool>(leader_term));
+    if (configuration.index != 0) {
+      *status.mutable_committed_configuration() = configuration.ToProto();
+    }
+  } else {
+    heartbeat.add_deleted_tablet_ids(tablet_id.value());
+  }
+  NYALA_CHECK(view.ApplyHeartbeat(heartbeat));
+}
+
+void ClusterModel::ElectLeader(TabletId tablet_id, ServerId server_id) {
+  ReportReplica(server_id, tablet_id, GetConfiguration(tablet_id),
+                Term(view.GetLeader(tablet_id).term.value() + 1));
+}
+
+void ClusterModel::CommitConfiguration(TabletId tablet_id, Configuration configuration) {
+  const Configuration previous = GetConfiguration(tablet_id);
+  configuration.index = previous.index + 1;
+  proto::CatalogCommand command;
+  AppendVarint(*command.mutable_update_configurations(), tablet_id.value());
+  ConfigurationEncoder().AppendConfiguration(*command.mutable_update_configurations(),
+                                             configuration);
+  ApplyCommand(std::move(command));
+  pending.erase(tablet_id);
+
+  for (const Member& member : configuration.members) {
+    if (previous.FindMember(member.server_id) == nullptr) {
+      ReportReplica(member.server_id, tablet_id, configuration);
+    }
+  }
+  for (const Member& member : previous.members) {
+    if (configuration.FindMember(member.server_id) == nullptr) {
+      ReportReplica(member.server_id, tablet_id, configuration);
+    }
+  }
+  if (!view.GetLeader(tablet_id).server_id) {
+    ElectLeader(tablet_id, configuration.members.back().server_id);
+  }
+}
+
+void ClusterModel::AddLearner(const Replacement& replacement) {
+  Configuration configuration = GetConfiguration(replacement.tablet_id);
+  NYALA_CHECK(configuration.index == replacement.expected_configuration_index);
+  NYALA_CHECK(configuration.FindMember(replacement.new_server_id) == nullptr);
+  configuration.replaced_server_id = replacement.old_server_id;
+  configuration.is_repair = replacement.is_repair;
+  configuration.members.insert(
+      std::ranges::find(configuration.members, replacement.old_server_id, &Member::server_id),
+      {replacement.new_server_id, configuration.index + 1U, proto::Member::LEARNER});
+  CommitConfiguration(replacement.tablet_id, std::move(configuration));
+}
+
+void ClusterModel::CompleteReplacement(const Replacement& replacement) {
+  if (!GetConfiguration(replacement.tablet_id).HasPendingChange()) AddLearner(replacement);
+  Configuration configuration;
+  for (const Member& member : GetConfiguration(replacement.tablet_id).members) {
+    if (member.server_id != replacement.old_server_id) {
+      configuration.members.push_back({member.server_id, member.added_index});
+    }
+  }
+  CommitConfiguration(replacement.tablet_id, std::move(configuration));
+}
+
+template <typename GetCount>
+CountRange ClusterModel::GetCountRange(GetCount get_count) const {
+  CountRange range{std::numeric_limits<int64_t>::max(), 0};
+  for (const auto& [server_id, server] : view.servers()) {
+    if (!server.AcceptsReplicas()) continue;
+    const auto count = static_cast<int64_t>(get_count(server));
+    range = {std::min(range.minimum, count), std::max(range.maximum, count)};
+  }
+  return range;
+}
+
+CountRange ClusterModel::GetReplicaCountRange(TableId table_id) const {
+  return GetCountRange([&](const ServerView& server) {
+    if (!table_id) return catalog.load().GetServerLoad(server.id).member_count;
+    const ReplicaLoad::TableLoad& load = catalog.load().GetTableLoad(table_id);
+    return load.contains(server.id) ? load.at(server.id).replica_count : 0;
+  });
+}
+
+CountRange ClusterModel::GetLeaderCountRange() const {
+  return GetCountRange([](const ServerView& server) { return server.leader_count; });
+}
+
+CountRange ClusterModel::GetPeerCountRange() const {
+  return GetCountRange([&](const ServerView& server) {
+    return catalog.load().GetServerLoad(server.id).shared_tablet_counts.size();
+  });
+}
+
+size_t ClusterModel::CountTabletsWithSharedLocation() const {
+  size_t count = 0;
+  catalog.tablets().VisitAll([&](TabletId, const Tablet& tablet) {
+    std::set<std::string> locations;
+    for (const Member& member : tablet.configuration.members) {
+      locations.insert(view.FindServer(member.server_id)->location);
+    }
+    if (locations.size() != tablet.configuration.members.size()) ++count;
+  });
+  return count;
+}
+
+std::vector<Replacement> PlanAllRepairs(ClusterModel& model, RepairPlanner& planner) {
+  planner.NoteChanges(model.view.TakeChanges());
+  std::vector<Replacement> replacements;
+  do {
+    std::ranges::copy(planner.PlanReplacements(), std::back_inserter(replacements));
+  } while (planner.HasBacklog());
+  return replacements;
+}
+
+size_t BalanceReplicas(ClusterModel& model) {
+  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.options, model.random);
+  size_t move_count = 0;
+  for (int tick = 0; !balancer.IsIdle(); ++tick) {
+    NYALA_CHECK(tick < 100'000, "replica balancing does not settle");
+    model.AdvanceTime(model.options.tick_interval);
+    for (const Replacement& move : balancer.PlanMoves()) {
+      model.CompleteReplacement(move);
+      ++move_count;
+    }
+    balancer.NoteChanges(model.view.TakeChanges());
+  }
+  return move_count;
+}
+
+size_t BalanceLeaders(ClusterModel& model) {
+  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  size_t transfer_count = 0;
+  for (int tick = 0; !balancer.IsIdle(); ++tick) {
+    NYALA_CHECK(tick < 100'000, "leader balancing does not settle");
+    if (!balancer.IsInRound()) model.AdvanceTime(model.options.tick_interval);
+    for (const LeadershipTransfer& transfer : balancer.PlanTransfers()) {
+      model.ElectLeader(transfer.tablet_id, transfer.new_leader_id);
+      ++transfer_count;
+    }
+    balancer.NoteChanges(model.view.TakeChanges());
+  }
+  return transfer_count;
+}
+
+}  // namespace nyala::master

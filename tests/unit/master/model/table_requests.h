@@ -1,0 +1,18 @@
+// DDL requests for a table with the key (id, time), hashed by id and ranged by time.
+#pragma once
+
+#include <string>
+
+#include "proto/master.pb.h"
+
+namespace nyala::master {
+
+proto::KeyRange MakeTimeRange(int64_t lower, int64_t upper);
+
+// The ranges are [0, 10), [10, 20) and so on.
+proto::CreateTableRequest MakeCreateRequest(const std::string& name, uint32_t bucket_count,
+                                            int range_count = 1, uint32_t replication_factor = 3);
+
+std::string EncodeColumnAddition(const std::string& column_name);
+
+}  // namespace nyala::master

@@ -1,0 +1,136 @@
+#include "master/placement.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/master/model/cluster_model.h"
+
+namespace nyala::master {
+namespace {
+
+int64_t GetSpread(CountRange range) { return range.maximum - range.minimum; }
+
+TEST(PlacementTest, SpreadsReplicasAndLeadersOfEachTable) {
+  ClusterModel model;
+  model.AddServers(6);
+  for (const uint32_t bucket_count : {24, 4000, 2, 6}) {
+    const TableId table_id = model.CreateTable(absl::StrCat("table", bucket_count), bucket_count);
+    EXPECT_LE(GetSpread(model.GetReplicaCountRange(table_id)), 1) << bucket_count;
+  }
+  EXPECT_LE(GetSpread(model.GetReplicaCountRange()), 2);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 1);
+}
+
+TEST(PlacementTest, SpreadsManySingleTabletTables) {
+  ClusterModel model;
+  model.AddServers(10);
+  for (int index = 0; index < 200; ++index) model.CreateTable(absl::StrCat("table", index), 1);
+  EXPECT_LE(GetSpread(model.GetReplicaCountRange()), 2);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 1);
+}
+
+TEST(PlacementTest, SeparatesLocationsEvenIfTheyDifferInSize) {
+  ClusterModel model;
+  model.AddServers(9, 3);
+  model.AddServers(5, 1);
+  model.CreateTable("events", 600);
+  EXPECT_EQ(model.CountTabletsWithSharedLocation(), 0);
+  BalanceReplicas(model);
+  EXPECT_EQ(model.CountTabletsWithSharedLocation(), 0);
+}
+
+TEST(PlacementTest, BoundsPeersAndNeedsNoRebalancing) {
+  ClusterModel model;
+  model.AddServers(150, 3);
+  model.CreateTable("events", 400, 50);
+  model.CreateTable("shipments", 2000);
+  EXPECT_LE(model.GetPeerCountRange().maximum, 40);
+  EXPECT_EQ(model.CountTabletsWithSharedLocation(), 0);
+  EXPECT_EQ(BalanceReplicas(model), 0);
+  EXPECT_EQ(BalanceLeaders(model), 0);
+}
+
+TEST(PlacementTest, UsesASilentServerOnlyAsALastResort) {
+  ClusterModel model;
+  model.AddServers(4);
+  const auto place_tablet = [&] {
+    model.AdvanceTime(model.options.liveness_timeout);
+    return Placer(model.catalog, model.view, {}, model.options, model.random)
+        .PlaceTablet(TableId(1), 3, 1);
+  };
+  model.StopServer(ServerId(1));
+  EXPECT_EQ(std::ranges::count(place_tablet(), ServerId(1)), 0);
+  model.StopServer(ServerId(2));
+  EXPECT_EQ(place_tablet().size(), 3);
+  model.StopServer(ServerId(3));
+  EXPECT_TRUE(place_tablet().empty());
+}
+
+TEST(BalancingTest, NewServersFillToWithinATenthOfTheMean) {
+  ClusterModel model;
+  model.AddServers(60, 3);
+  const TableId table_id = model.CreateTable("events", 100, 80);
+  model.CreateTable("shipments", 1600);
+  model.AddServers(12, 3);
+  const size_t move_count = BalanceReplicas(model);
+  constexpr int64_t kMean = 3 * 9600 / 72;
+  EXPECT_GE(model.GetReplicaCountRange().minimum, kMean * 9 / 10);
+  EXPECT_LE(model.GetReplicaCountRange().maximum, kMean * 11 / 10);
+  EXPECT_GE(model.GetReplicaCountRange(table_id).minimum, 3 * 8000 / 72 * 9 / 10);
+  EXPECT_LE(move_count, 12 * kMean * 5 / 4);
+  EXPECT_EQ(model.CountTabletsWithSharedLocation(), 0);
+  EXPECT_EQ(BalanceReplicas(model), 0);
+
+  BalanceLeaders(model);
+  EXPECT_GE(model.GetLeaderCountRange().minimum, kMean / 3 * 9 / 10);
+  EXPECT_EQ(BalanceLeaders(model), 0);
+}
+
+TEST(BalancingTest, NewServerGetsItsShareOfTheLatestRange) {
+  ClusterModel model;
+  model.AddServers(5);
+  const TableId table_id = model.CreateTable("events", 120, 10);
+  const ServerId new_id = model.AddServer();
+  BalanceReplicas(model);
+  const std::vector<TabletId>& tablet_ids = model.catalog.GetTable(table_id).tablet_ids;
+  const auto count = std::count_if(tablet_ids.end() - 120, tablet_ids.end(), [&](TabletId id) {
+    return model.GetConfiguration(id).FindMember(new_id) != nullptr;
+  });
+  EXPECT_NEAR(static_cast<double>(count), 60, 15);
+}
+
+TEST(BalancingTest, SeparatesReplicasWhenALocationIsAdded) {
+  ClusterModel model;
+  model.AddServers(4, 2);
+  model.CreateTable("events", 200);
+  ASSERT_EQ(model.CountTabletsWithSharedLocation(), 200);
+  model.AddServer("zone2");
+  model.AddServer("zone2");
+  BalanceReplicas(model);
+  EXPECT_EQ(model.CountTabletsWithSharedLocation(), 0);
+}
+
+TEST(BalancingTest, RestartedServerGetsItsLeadershipsBack) {
+  ClusterModel model;
+  model.AddServers(6);
+  model.CreateTable("events", 4000);
+  model.StopServer(ServerId(1));
+  model.AdvanceTime(5s);
+  model.ResumeServer(ServerId(1));
+  model.AdvanceTime(100ms);
+  ASSERT_EQ(model.GetLeaderCountRange().minimum, 0);
+  EXPECT_LE(BalanceLeaders(model), 800);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 30);
+}
+
+TEST(BalancingTest, ServerInMaintenanceLeadsNothingAndKeepsItsReplicas) {
+  ClusterModel model;
+  model.AddServers(4);
+  model.CreateTable("events", 400);
+  model.SetServerMode(ServerId(1), proto::SERVER_MODE_MAINTENANCE);
+  BalanceLeaders(model);
+  EXPECT_EQ(model.view.FindServer(ServerId(1))->leader_count, 0);
+  EXPECT_EQ(BalanceReplicas(model), 0);
+}
+
+}  // namespace
+}  // namespace nyala::master

@@ -1,0 +1,197 @@
+#include "master/repair_planner.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/master/model/cluster_model.h"
+
+namespace nyala::master {
+namespace {
+
+constexpr ServerId kVictimId{1};
+
+class RepairPlannerTest : public ::testing::Test {
+ protected:
+  std::vector<Replacement> PlanAfter(Duration duration) {
+    model_.AdvanceTime(duration);
+    return PlanAllRepairs(model_, planner_);
+  }
+
+  size_t CountReplicas(ServerId server_id) const {
+    return model_.catalog.load().GetServerLoad(server_id).member_count;
+  }
+
+  ClusterModel model_{{.batch_tablet_count = 64}};
+  RepairPlanner planner_{model_.catalog, model_.view, model_.pending, model_.options,
+                         model_.random};
+};
+
+TEST_F(RepairPlannerTest, WaitsForTheDelayThenSpreadsAllRepairsAtOnce) {
+  model_.AddServers(6);
+  model_.CreateTable("events", 1000);
+  model_.StopServer(kVictimId);
+  EXPECT_TRUE(PlanAfter(15s).empty());
+  EXPECT_EQ(planner_.CountTablets(TabletCondition::kWaitingForDelay), 500);
+
+  const std::vector<Replacement> repairs = PlanAfter(15s);
+  ASSERT_EQ(repairs.size(), 500);
+  EXPECT_TRUE(PlanAfter(5s).empty()) << "a second command while the first is in flight";
+  std::map<ServerId, int> counts_by_target;
+  for (const Replacement& repair : repairs) {
+    EXPECT_EQ(repair.old_server_id, kVictimId);
+    EXPECT_TRUE(repair.is_repair);
+    ++counts_by_target[repair.new_server_id];
+    model_.CompleteReplacement(repair);
+  }
+  for (const auto& [target_id, count] : counts_by_target) EXPECT_NEAR(count, 100, 3);
+  EXPECT_TRUE(PlanAfter(1s).empty());
+  EXPECT_TRUE(planner_.problems().empty());
+  EXPECT_EQ(planner_.under_replicated_count(), 0);
+}
+
+TEST_F(RepairPlannerTest, EmptyDiskIsRepairedAtOnceAndNotOnlyOntoTheNewServer) {
+  model_.AddServers(8);
+  model_.CreateTable("events", 800);
+  model_.StopServer(kVictimId);
+  const ServerId new_id = model_.AddServer("", "server1:1");
+  const std::vector<Replacement> repairs = PlanAfter(100ms);
+  EXPECT_EQ(repairs.size(), 300);
+  EXPECT_LT(std::ranges::count(repairs, new_id, &Replacement::new_server_id), 50);
+}
+
+// Trap 31.
+TEST_F(RepairPlannerTest, NewMasterLeavesStartedRepairsAloneAndCountsTheirLearners) {
+  model_.AddServers(6);
+  model_.CreateTable("events", 400);
+  model_.StopServer(kVictimId);
+  size_t started_count = 0;
+  for (const Replacement& repair : PlanAfter(30s)) {
+    if (repair.new_server_id != ServerId(2)) continue;
+    model_.AddLearner(repair);
+    ++started_count;
+  }
+
+  model_.pending.clear();
+  RepairPlanner successor(model_.catalog, model_.view, model_.pending, model_.options,
+                          model_.random);
+  const std::vector<Replacement> repairs = PlanAllRepairs(model_, successor);
+  EXPECT_EQ(repairs.size(), 200 - started_count);
+  EXPECT_LE(std::ranges::count(repairs, ServerId(2), &Replacement::new_server_id), 3);
+  for (const Replacement& repair : repairs) EXPECT_EQ(repair.expected_configuration_index, 0);
+}
+
+// Trap 15.
+TEST_F(RepairPlannerTest, DroppedLearnerIsFollowedByAnotherTarget) {
+  model_.AddServers(3);
+  const TabletId tablet_id = model_.catalog.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
+  const Configuration original = model_.GetConfiguration(tablet_id);
+  model_.AddServers(2);
+  model_.StopServer(kVictimId);
+  model_.AdvanceTime(30s);
+  ServerId previous_target_id;
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    const std::vector<Replacement> repairs = PlanAfter(100ms);
+    ASSERT_EQ(repairs.size(), 1);
+    EXPECT_NE(repairs[0].new_server_id, previous_target_id);
+    previous_target_id = repairs[0].new_server_id;
+    model_.AddLearner(repairs[0]);
+    EXPECT_TRUE(PlanAfter(100ms).empty());
+    model_.CommitConfiguration(tablet_id, original);
+  }
+}
+
+// Trap 19.
+TEST_F(RepairPlannerTest, TabletsWithTheFewestLiveVotersGoFirst) {
+  model_.AddServers(8);
+  model_.CreateTable("events", 400, 1, 5);
+  model_.StopServer(ServerId(1));
+  model_.StopServer(ServerId(2));
+  const std::vector<Replacement> repairs = PlanAfter(30s);
+  const auto has_lost_two = [&](const Replacement& repair) {
+    const Configuration& configuration = model_.GetConfiguration(repair.tablet_id);
+    return configuration.FindMember(ServerId(1)) != nullptr &&
+           configuration.FindMember(ServerId(2)) != nullptr;
+  };
+  EXPECT_TRUE(has_lost_two(repairs.front()));
+  EXPECT_FALSE(has_lost_two(repairs.back()));
+  EXPECT_TRUE(std::ranges::is_partitioned(repairs, has_lost_two));
+}
+
+TEST_F(RepairPlannerTest, SaysWhyRepairWaitsAndResumesWithANewServer) {
+  model_.AddServers(3);
+  model_.CreateTable("events", 10);
+  model_.StopServer(kVictimId);
+  EXPECT_TRUE(PlanAfter(30s).empty());
+  EXPECT_THAT(planner_.DescribeBlockedRepair(), ::testing::HasSubstr("10 tablets need"));
+  model_.AddServer();
+  EXPECT_EQ(PlanAfter(100ms).size(), 10);
+  EXPECT_EQ(planner_.DescribeBlockedRepair(), "");
+}
+
+TEST_F(RepairPlannerTest, RefusedRepairIsRetriedAfterTheInterval) {
+  model_.AddServers(3);
+  model_.CreateTable("events", 1);
+  model_.AddServer();
+  model_.StopServer(kVictimId);
+  const TabletId tablet_id = PlanAfter(30s).at(0).tablet_id;
+  model_.pending.clear();
+  planner_.NoteRefusal(tablet_id);
+  EXPECT_TRUE(PlanAfter(100ms).empty());
+  EXPECT_EQ(PlanAfter(1s).size(), 1);
+}
+
+TEST_F(RepairPlannerTest, TabletWithoutAMajorityIsReportedAndNotChanged) {
+  model_.AddServers(3);
+  model_.CreateTable("events", 1);
+  model_.AddServers(2);
+  for (const uint64_t server_id : {1, 2, 3}) model_.StopServer(ServerId(server_id));
+  EXPECT_TRUE(PlanAfter(60s).empty());
+  EXPECT_EQ(planner_.CountTablets(TabletCondition::kNoMajority), 1);
+}
+
+TEST_F(RepairPlannerTest, TabletIsNotRepairedWhileItIsBeingCreated) {
+  model_.AddServers(3);
+  const TableId table_id = *model_.BeginOperation(MakeCreateRequest("events", 1));
+  const TabletId tablet_id = model_.PlaceBatch(table_id)[0];
+  model_.AddServer();
+  model_.ElectLeader(tablet_id, ServerId(2));
+  model_.StopServer(kVictimId);
+  EXPECT_TRUE(PlanAfter(60s).empty());
+  model_.AdvanceOperation(table_id);
+  EXPECT_EQ(PlanAfter(100ms).size(), 1);
+}
+
+TEST_F(RepairPlannerTest, MaintenanceModeSuspendsRepair) {
+  model_.AddServers(4);
+  model_.CreateTable("events", 40);
+  model_.SetServerMode(kVictimId, proto::SERVER_MODE_MAINTENANCE);
+  model_.StopServer(kVictimId);
+  EXPECT_TRUE(PlanAfter(5min).empty());
+  EXPECT_EQ(planner_.CountTablets(TabletCondition::kInMaintenance), 30);
+  model_.SetServerMode(kVictimId, proto::SERVER_MODE_NORMAL);
+  EXPECT_EQ(PlanAfter(100ms).size(), 30);
+}
+
+TEST_F(RepairPlannerTest, DrainIsPacedAndYieldsToRepair) {
+  model_.AddServers(8);
+  model_.CreateTable("events", 1600);
+  const ServerId drained_id(8);
+  model_.SetServerMode(drained_id, proto::SERVER_MODE_DRAINING);
+  const std::vector<Replacement> moves = PlanAfter(100ms);
+  EXPECT_LE(moves.size(), 7 * model_.options.max_moves_per_server);
+  for (const Replacement& move : moves) model_.CompleteReplacement(move);
+
+  model_.StopServer(kVictimId);
+  const std::vector<Replacement> repairs = PlanAfter(30s);
+  EXPECT_EQ(repairs.size(), CountReplicas(kVictimId));
+  EXPECT_TRUE(std::ranges::all_of(repairs, &Replacement::is_repair));
+  for (const Replacement& repair : repairs) model_.CompleteReplacement(repair);
+  for (int round = 0; round < 100; ++round) {
+    for (const Replacement& move : PlanAfter(100ms)) model_.CompleteReplacement(move);
+  }
+  EXPECT_EQ(CountReplicas(drained_id), 0);
+  EXPECT_TRUE(planner_.problems().empty());
+}
+
+}  // namespace
+}  // namespace nyala::master
