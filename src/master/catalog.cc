@@ -49,6 +49,11 @@ std::vector<int> ListDroppedRanges(const Table& table) {
 
 }  // namespace
 
+bool Table::IsVisible() const {
+  return info.version() != 0 &&
+         !(operation && operation->is_drop() && operation->stage() == Operation::REMOVING);
+}
+
 uint32_t Table::GetReplicationFactor() const {
   return IsVisible() ? info.replication_factor() : operation->target().replication_factor();
 }
@@ -132,6 +137,8 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   *operation.mutable_target() = command.target();
   operation.mutable_target()->set_table_id(table_id.value());
   operation.set_is_drop(command.is_drop());
+  operation.set_has_new_schema(table.IsVisible() &&
+                               table.info.schema() != command.target().schema());
   operation.set_first_new_tablet_id(next_tablet_id_);
   for (const int64_t source_index : command.source_range_indexes()) {
     for (uint32_t bucket = 0; bucket < table.bucket_count; ++bucket) {
@@ -174,17 +181,21 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
   if (table == nullptr) return;
   Operation& operation = *table->operation;
   if (std::ranges::count(operation.tablet_ids(), 0U) != 0) return;
-  observer_->OnOperationAdvanced();
+  if (operation.stage() == Operation::CREATING) observer_->OnCreationFinished();
 
   if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
     operation.set_stage(Operation::SEALING);
     return;
   }
-  if (operation.stage() != Operation::ALTERING) {
-    const bool has_new_schema = table->IsVisible() && !operation.is_drop() &&
-                                table->info.schema() != operation.target().schema();
-    PublishTarget(*table, timestamp);
-    if (has_new_schema) {
+  if (operation.stage() < Operation::REMOVING) PublishTarget(*table, timestamp);
+  if (operation.stage() == Operation::REMOVING) {
+    auto& sealed_ids = *operation.mutable_sealed_tablet_ids();
+    for (uint32_t count = 0; count < command.max_removal_count() && !sealed_ids.empty(); ++count) {
+      RemoveTablet(TabletId(*sealed_ids.rbegin()));
+      sealed_ids.RemoveLast();
+    }
+    if (!sealed_ids.empty()) return;
+    if (operation.has_new_schema()) {
       operation.set_stage(Operation::ALTERING);
       return;
     }
@@ -205,10 +216,13 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
     }
     MergeExpiredDroppedRanges(info);
   }
-  for (const TabletId tablet_id : table.ListDroppedTablets()) RemoveTablet(tablet_id);
+  for (const TabletId tablet_id : table.ListDroppedTablets()) {
+    table.operation->add_sealed_tablet_ids(tablet_id.value());
+  }
 
   if (table.IsVisible()) table_ids_by_name_.erase(table.info.name());
-  table_ids_by_name_[info.name()] = TableId(info.table_id());
+  if (!table.operation->is_drop()) table_ids_by_name_[info.name()] = TableId(info.table_id());
+  table.operation->set_stage(Operation::REMOVING);
   table.info = std::move(info);
   table.tablet_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
                                            table.operation->tablet_ids().end());
@@ -221,7 +235,6 @@ void Catalog::FinishOperation(TableId table_id) {
   record.set_table_id(table_id.value());
   changing_table_ids_.erase(table_id);
   if (table.operation->is_drop()) {
-    table_ids_by_name_.erase(table.info.name());
     table.info.clear_dropped_ranges();
     *record.mutable_dropped_table() = table.info;
     load_.RemoveTable(table_id);
@@ -313,7 +326,7 @@ const proto::RequestRecord* Catalog::FindFinishedRequest(uint64_t request_id) co
 }
 
 const proto::TableInfo* Catalog::FindLastTableInfo(TableId table_id) const {
-  if (const Table* table = FindVisibleTable(table_id)) return &table->info;
+  if (const auto entry = tables_.find(table_id); entry != tables_.end()) return &entry->second.info;
   for (const uint64_t request_id : finished_request_ids_) {
     const proto::TableInfo& info = finished_requests_.at(request_id).dropped_table();
     if (info.table_id() == table_id.value()) return &info;

@@ -29,7 +29,7 @@ struct Tablet {
 };
 
 struct Table {
-  bool IsVisible() const { return info.version() != 0; }
+  bool IsVisible() const;
   uint32_t GetReplicationFactor() const;
 
   // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
@@ -54,7 +54,7 @@ class CatalogObserver {
   virtual void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                                const Configuration* new_configuration) = 0;
   virtual void OnServerRecordChanged(ServerId server_id) = 0;
-  virtual void OnOperationAdvanced() = 0;
+  virtual void OnCreationFinished() = 0;
   virtual void OnCatalogRestored() = 0;
 };
 

@@ -23,9 +23,12 @@ bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
   if (!table.operation) return table.IsVisible();
   return HasOneTabletPerPartition(table.operation->target(), table.bucket_count,
                                   table.operation->tablet_ids_size()) &&
-         std::ranges::all_of(table.operation->tablet_ids(), [&](uint64_t tablet_id) {
-           return tablet_id == 0 || is_present(TabletId(tablet_id));
-         });
+         std::ranges::all_of(table.operation->tablet_ids(),
+                             [&](uint64_t tablet_id) {
+                               return tablet_id == 0 || is_present(TabletId(tablet_id));
+                             }) &&
+         std::ranges::all_of(table.operation->sealed_tablet_ids(),
+                             [&](uint64_t tablet_id) { return is_present(TabletId(tablet_id)); });
 }
 
 }  // namespace
@@ -84,11 +87,11 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
     table.info = std::move(*input.mutable_info());
     table.bucket_count = input.bucket_count();
     table.tablet_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
-    if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;
     if (input.has_operation()) {
       table.operation = std::move(*input.mutable_operation());
       restored.changing_table_ids_.insert(table_id);
     }
+    if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;
   }
 
   ByteReader reader(snapshot.tablets());

@@ -55,13 +55,13 @@ struct TabletLeader {
 struct ClusterChanges {
   bool empty() const {
     return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed &&
-           !has_operation_advanced;
+           !has_creation_finished;
   }
 
   std::vector<TabletId> tablet_ids;  // Whose leader or configuration changed; may repeat.
   absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
   bool has_server_changed = false;                 // A state, mode, address or location.
-  bool has_operation_advanced = false;
+  bool has_creation_finished = false;
 };
 
 // Times are measured in the master's running time, which does not advance while its process is
@@ -108,7 +108,7 @@ class ClusterView final : public CatalogObserver {
   void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                        const Configuration* new_configuration) override;
   void OnServerRecordChanged(ServerId server_id) override;
-  void OnOperationAdvanced() override { changes_.has_operation_advanced = true; }
+  void OnCreationFinished() override { changes_.has_creation_finished = true; }
   void OnCatalogRestored() override;
 
  private:

@@ -73,8 +73,14 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
                            }) -
       ranges.begin();
 
+  size_t bucket = schema::PartitionSchema::GetBucket(start);
+  if (bucket >= table.bucket_count && ranges.rbegin()->upper().empty()) {
+    bucket = table.bucket_count - 1;  // The last tablet's interval is unbounded.
+    range_index = ranges.size() - 1;
+  }
+
   absl::btree_set<ServerId> named_server_ids;
-  for (size_t bucket = schema::PartitionSchema::GetBucket(start); bucket < table.bucket_count;) {
+  while (bucket < table.bucket_count) {
     if (std::cmp_equal(range_index, ranges.size())) {
       range_index = 0;
       ++bucket;

@@ -12,7 +12,7 @@ void OperationDriver::RunStep() {
     if (!catalog.changing_table_ids().contains(table_id)) return true;
     const proto::TableOperation& operation = *catalog.GetTable(table_id).operation;
     return operation.request_id() != running.request_id || operation.stage() != running.stage ||
-           (!running.task && running.advance_index <= context_.applied_index);
+           (running.has_proposed && running.advance_index <= context_.applied_index);
   });
 
   for (const TableId table_id : catalog.changing_table_ids()) {
@@ -22,10 +22,12 @@ void OperationDriver::RunStep() {
     if (is_new) {
       running = {table.operation->request_id(), table.operation->stage(), CreateTask(table)};
     }
-    if (!running.task || !running.task->RunStep(table)) continue;
+    if (running.has_proposed || (running.task && !running.task->RunStep(table))) continue;
     proto::CatalogCommand command;
     command.mutable_advance_operation()->set_table_id(table_id.value());
     command.mutable_advance_operation()->set_stage(running.stage);
+    command.mutable_advance_operation()->set_max_removal_count(context_.options.batch_tablet_count);
+    running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));
     running.task.reset();
   }
@@ -35,6 +37,7 @@ std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
   if (table.operation->stage() == proto::TableOperation::CREATING) {
     return std::make_unique<TabletCreator>(context_, table);
   }
+  if (table.operation->stage() == proto::TableOperation::REMOVING) return nullptr;
   proto::AlterTabletsRequest change;
   if (table.operation->stage() == proto::TableOperation::SEALING) {
     change.set_seal(true);

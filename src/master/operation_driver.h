@@ -27,7 +27,8 @@ class OperationDriver {
   struct RunningStage {
     uint64_t request_id = 0;
     proto::TableOperation::Stage stage = proto::TableOperation::CREATING;
-    std::unique_ptr<StageTask> task;  // Null once the stage's end has been proposed.
+    std::unique_ptr<StageTask> task;  // Null if only the catalog has work left.
+    bool has_proposed = false;
     LogIndex advance_index = 0;
   };
 

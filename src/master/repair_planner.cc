@@ -37,7 +37,7 @@ const char* DescribeCondition(TabletCondition condition) {
 }
 
 void RepairPlanner::NoteChanges(const ClusterChanges& changes) {
-  needs_sweep_ = needs_sweep_ || changes.has_server_changed || changes.has_operation_advanced;
+  needs_sweep_ = needs_sweep_ || changes.has_server_changed || changes.has_creation_finished;
   changed_ids_.insert(changed_ids_.end(), changes.tablet_ids.begin(), changes.tablet_ids.end());
 }
 

@@ -123,6 +123,22 @@ TEST_F(CatalogTest, DropFreesTheNameAndNeverReusesIds) {
   EXPECT_GT(catalog_.GetTable(new_id).tablet_ids.front(), last_id);
 }
 
+TEST_F(CatalogTest, DroppedTableIsInvisibleWhileItsTabletsLeaveInBatches) {
+  const TableId table_id = model_.CreateTable("events", 5);
+  model_.options.batch_tablet_count = 2;
+  ASSERT_TRUE(model_.BeginOperation(MakeDropRequest("events")).ok());
+  model_.AdvanceOperation(table_id);
+  for (const size_t expected_count : {3, 1, 0}) {
+    model_.AdvanceOperation(table_id);
+    ExpectSnapshotRoundTrip();
+    EXPECT_EQ(catalog_.tablets().size(), expected_count);
+    EXPECT_EQ(catalog_.FindVisibleTable("events"), nullptr);
+    EXPECT_EQ(catalog_.FindVisibleTable(table_id), nullptr);
+    EXPECT_EQ(catalog_.FindLastTableInfo(table_id)->name(), "events");
+  }
+  EXPECT_TRUE(catalog_.tables().empty());
+}
+
 TEST_F(CatalogTest, ConfigurationsOnlyMoveForward) {
   const TabletId tablet_id = catalog_.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
   Configuration stale = model_.GetConfiguration(tablet_id);

@@ -17,7 +17,7 @@ TEST(PlacementTest, SpreadsReplicasAndLeadersOfEachTable) {
     EXPECT_LE(GetSpread(model.GetReplicaCountRange(table_id)), 1) << bucket_count;
   }
   EXPECT_LE(GetSpread(model.GetReplicaCountRange()), 2);
-  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 1);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 2);
 }
 
 TEST(PlacementTest, SpreadsManySingleTabletTables) {

@@ -109,6 +109,7 @@ void ClusterModel::AdvanceOperation(TableId table_id) {
   proto::CatalogCommand command;
   command.mutable_advance_operation()->set_table_id(table_id.value());
   command.mutable_advance_operation()->set_stage(catalog.GetTable(table_id).operation->stage());
+  command.mutable_advance_operation()->set_max_removal_count(options.batch_tablet_count);
   ApplyCommand(std::move(command));
 }
 
