@@ -98,12 +98,12 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
                                 const raft::Message& message) {
   const raft::ReplicaId sender{sender_id, header.sender_added_index};
   HostedReplica* replica = FindReplica(header.tablet_id);
-  if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
-    // This server is added to a group again only after its removal has committed.
-    DeleteReplica(header.tablet_id, replica->group().self().added_index);
-    replica = nullptr;
-  }
   if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {
+    // An order names a committed replica, so an earlier one on this server has been removed. Other
+    // messages prove nothing: a deposed leader may address a replica that never commits.
+    if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
+      DeleteReplica(header.tablet_id, replica->group().self().added_index);
+    }
     context_.copy_receiver->OnCopyOrder(sender, header, *order);
   } else if (replica != nullptr &&
              replica->group().self().added_index == header.recipient_added_index) {

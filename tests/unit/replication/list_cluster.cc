@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "replication/hosted_replica.h"
 #include "replication/proto_conversion.h"
 
 namespace nyala::replication {
@@ -121,6 +122,29 @@ bool ListCluster::HasConverged() {
            }
            return replica_count == 3;
          });
+}
+
+std::string ListCluster::DescribeReplicas() {
+  std::string text;
+  for (const TabletId tablet_id : tablet_ids_) {
+    for (size_t server = 0; server < server_count(); ++server) {
+      if (FindList(server, tablet_id) == nullptr) continue;
+      const raft::Group& group =
+          dynamic_cast<HostedReplica&>(*GetHost(server).FindReplica(tablet_id)).group();
+      absl::StrAppendFormat(
+          &text,
+          "tablet %d on %x@%d: term %d, leader %x, log (%d, %d], commit %d, configuration %d:",
+          tablet_id.value(), group.self().server_id.value(), group.self().added_index,
+          group.term().value(), group.leader_id().value(), group.log().base_index(),
+          group.log().last_index(), group.commit_index(), group.GetActiveConfiguration().index);
+      for (const raft::Member& member : group.GetActiveConfiguration().members) {
+        absl::StrAppendFormat(&text, " %x@%d/%d", member.id.server_id.value(),
+                              member.id.added_index, static_cast<int>(member.role));
+      }
+      text += "\n";
+    }
+  }
+  return text;
 }
 
 int64_t ListCluster::GetCounter(std::string_view name) {

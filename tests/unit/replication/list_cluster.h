@@ -41,6 +41,7 @@ class ListCluster final : private HostObserver {
 
   // Every tablet has three voters and no other replica, all with its leader's commands.
   bool HasConverged();
+  std::string DescribeReplicas();
 
   int64_t GetCounter(std::string_view name);
 

@@ -117,7 +117,7 @@ TEST_P(MembershipChurnTest, KeepsAcknowledgedCommandsAndConverges) {
     ActAsMaster();
     cluster_.world().RunFor(1s);
   }
-  ASSERT_TRUE(cluster_.HasConverged());
+  ASSERT_TRUE(cluster_.HasConverged()) << cluster_.DescribeReplicas();
   EXPECT_EQ(cluster_.GetCounter("data_directories_discarded_total"), 0);
   EXPECT_GT(cluster_.GetCounter("replacements_finished_total"), 0);
   for (const auto& [tablet_id, commands] : acknowledged_) {
@@ -127,6 +127,7 @@ TEST_P(MembershipChurnTest, KeepsAcknowledgedCommandsAndConverges) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipChurnTest, testing::Range<uint64_t>(1, 21));
+INSTANTIATE_TEST_SUITE_P(Regressions, MembershipChurnTest, testing::Values(905, 1223, 2060, 2893));
 
 }  // namespace
 }  // namespace nyala::replication
