@@ -129,7 +129,9 @@ class KuduCluster(Cluster):
     def get_adapter_command(self) -> list[str]:
         class_path = f"{BUILD_DIRECTORY}/classes:{BUILD_DIRECTORY}/dependency/*"
         arguments = [self.masters, str(round(self._attempt_timeout * 1000))]
-        return ["java", "-Xmx12g", "-cp", class_path, "nyala.bench.KuduAdapter", *arguments]
+        # The client logs a stack trace for each retry of a request that has timed out.
+        options = ["-Xmx12g", f"-Djava.util.logging.config.file={os.devnull}", "-cp", class_path]
+        return ["java", *options, "nyala.bench.KuduAdapter", *arguments]
 
     def get_leader_master(self) -> str:
         return self._fetch_catalog()[0]

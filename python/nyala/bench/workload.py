@@ -175,8 +175,7 @@ def _read_with_bases(path: Path, including_paths: tuple[Path, ...]) -> dict[str,
     for name in base_names if isinstance(base_names, list) else [base_names]:
         base = _read_with_bases(path.parent / str(name), (*including_paths, path.resolve()))
         merged = _merge_sections(merged, base)
-    merged = _merge_sections(merged, document)
-    return merged
+    return dict(_merge_sections(merged, document))
 
 
 def _merge_sections(base: Any, changes: Any) -> Any:

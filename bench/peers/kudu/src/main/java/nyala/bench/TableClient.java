@@ -247,13 +247,14 @@ final class TableClient {
 
   private void retryUntilTimeout(Request request, Attempt attempt) throws Exception {
     long deadlineMs = request.arrivalTimeMs() + requestTimeoutMs;
-    while (true) {
+    // The timeout doubles, so that resending does not add to an overload without bound.
+    for (long timeoutMs = attemptTimeoutMs; ; timeoutMs = Math.min(2 * timeoutMs, requestTimeoutMs)) {
       long remainingMs = deadlineMs - System.currentTimeMillis();
       if (remainingMs <= 0) {
         throw new IOException("request_timeout passed before the request could be sent");
       }
       try {
-        attempt.run(Math.min(attemptTimeoutMs, remainingMs));
+        attempt.run(Math.min(timeoutMs, remainingMs));
         return;
       } catch (IOException error) {
         if (System.currentTimeMillis() >= deadlineMs) {
