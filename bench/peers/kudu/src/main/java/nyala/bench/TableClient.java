@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.kudu.Schema;
 import org.apache.kudu.client.AsyncKuduClient;
 import org.apache.kudu.client.AsyncKuduScanner;
+import org.apache.kudu.client.AsyncKuduSession;
 import org.apache.kudu.client.KuduClient;
 import org.apache.kudu.client.KuduException;
 import org.apache.kudu.client.KuduPartitioner;
@@ -27,7 +28,6 @@ import org.apache.kudu.client.KuduPredicate;
 import org.apache.kudu.client.KuduPredicate.ComparisonOp;
 import org.apache.kudu.client.KuduScanToken;
 import org.apache.kudu.client.KuduScanner;
-import org.apache.kudu.client.KuduSession;
 import org.apache.kudu.client.KuduTable;
 import org.apache.kudu.client.LocatedTablet;
 import org.apache.kudu.client.Operation;
@@ -44,6 +44,7 @@ import org.apache.kudu.util.HybridTimeUtil;
 final class TableClient {
   private static final int SCAN_THREAD_COUNT = 8;
   private static final int SCAN_BATCH_BYTES = 4 << 20;
+  private static final long TIMEOUT_SLACK_MS = 500;
 
   private final AsyncKuduClient asyncClient;
   private final KuduClient client;
@@ -91,16 +92,24 @@ final class TableClient {
 
   /** Leaves the operations that failed in the list, in their order, and throws if there are any. */
   private void flushOperations(List<Operation> operations, long timeoutMs) throws IOException {
-    KuduSession session = client.newSession();
+    AsyncKuduSession session = asyncClient.newSession();
     session.setFlushMode(SessionConfiguration.FlushMode.MANUAL_FLUSH);
     session.setMutationBufferSpace(operations.size() + 1);
     session.setTimeoutMillis(timeoutMs);
     for (Operation operation : operations) {
       session.apply(operation);
     }
+    List<OperationResponse> responses;
+    try {
+      // The client's own timeout task can die of a ConcurrentModificationException.
+      responses = session.close().join(timeoutMs + TIMEOUT_SLACK_MS);
+    } catch (Exception error) {
+      operations.replaceAll(this::copyOperation);
+      throw new IOException(error);
+    }
     Set<Operation> failed = Collections.newSetFromMap(new IdentityHashMap<>());
     String message = "";
-    for (OperationResponse response : session.close()) {
+    for (OperationResponse response : responses) {
       if (response.hasRowError()) {
         failed.add(response.getRowError().getOperation());
         message = response.getRowError().getErrorStatus().toString();
@@ -248,7 +257,7 @@ final class TableClient {
   private void retryUntilTimeout(Request request, Attempt attempt) throws Exception {
     long deadlineMs = request.arrivalTimeMs() + requestTimeoutMs;
     // The timeout doubles, so that resending does not add to an overload without bound.
-    for (long timeoutMs = attemptTimeoutMs; ; timeoutMs = Math.min(2 * timeoutMs, requestTimeoutMs)) {
+    for (long timeoutMs = attemptTimeoutMs; ; timeoutMs *= 2) {
       long remainingMs = deadlineMs - System.currentTimeMillis();
       if (remainingMs <= 0) {
         throw new IOException("request_timeout passed before the request could be sent");
@@ -261,6 +270,7 @@ final class TableClient {
           throw error;
         }
         invalidateLocations(attemptTimeoutMs / 2);
+        timeoutMs = Math.min(timeoutMs, requestTimeoutMs);
       }
     }
   }
