@@ -202,6 +202,7 @@ void StoreScheduler::StartCompactions() {
     ++running_compaction_count_;
     RunCompactionStep(std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks)));
   }
+  runtime_.metrics.GetMetric("storage_running_compactions").Set(running_compaction_count_);
 }
 
 void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {

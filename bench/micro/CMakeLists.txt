@@ -1,0 +1,7 @@
+find_package(benchmark QUIET)
+if(NYALA_BUILD_TESTS AND benchmark_FOUND)
+  # Debian has Google Benchmark only as a shared library, so libstdc++ is not linked statically.
+  add_executable(storage_benchmark freight_rows.cc storage_benchmark.cc storage_server.cc)
+  target_link_libraries(storage_benchmark PRIVATE
+    nyala_storage nyala_posix_runtime benchmark::benchmark "$<LINK_ONLY:nyala_static_dependencies>")
+endif()
