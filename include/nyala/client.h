@@ -98,6 +98,24 @@ class Client {
     return GetClusterStatusAsync(timeout).Get();
   }
 
+  // Sets the mode of the tablet server at `address`. The cluster then moves its leaderships or
+  // replicas in the background; repeat the call to see the progress.
+  Future<absl::StatusOr<ServerModeProgress>> SetServerModeAsync(
+      std::string address, ServerMode mode, Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<ServerModeProgress> SetServerMode(std::string address, ServerMode mode,
+                                                   Duration timeout = kDefaultTimeout) const {
+    return SetServerModeAsync(std::move(address), mode, timeout).Get();
+  }
+
+  // Starts to add the running master at `address` to the master group, or to remove it. Gives
+  // whether the change is complete; repeat the call until it is.
+  Future<absl::StatusOr<bool>> ChangeMastersAsync(MasterChange change, std::string address,
+                                                  Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<bool> ChangeMasters(MasterChange change, std::string address,
+                                     Duration timeout = kDefaultTimeout) const {
+    return ChangeMastersAsync(change, std::move(address), timeout).Get();
+  }
+
   // Checks once. A cluster that cannot be reached is reported as unhealthy.
   Future<ClusterHealth> CheckClusterAsync(ClusterCheckOptions options = {}) const;
   ClusterHealth CheckCluster(ClusterCheckOptions options = {}) const {

@@ -148,6 +148,17 @@ struct TabletLocation {
   std::vector<std::string> voter_addresses;
 };
 
+// See docs/operations.md.
+enum class ServerMode : uint8_t { kNormal, kMaintenance, kDraining };
+
+// What a tablet server still holds after its mode was set.
+struct ServerModeProgress {
+  uint32_t replica_count = 0;
+  uint32_t leader_count = 0;
+};
+
+enum class MasterChange : uint8_t { kAdd, kRemove };
+
 struct TabletServerStatus {
   uint64_t server_id = 0;
   std::string address;
@@ -156,6 +167,7 @@ struct TabletServerStatus {
   bool is_live = false;
   uint32_t replica_count = 0;
   uint32_t leader_count = 0;
+  ServerMode mode = ServerMode::kNormal;
 };
 
 // The leader master's view.

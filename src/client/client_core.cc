@@ -215,6 +215,36 @@ void ClientCore::GetClusterStatus(Duration timeout, ResultCallback<ClusterStatus
       });
 }
 
+void ClientCore::SetServerMode(const std::string& address, ServerMode mode, Duration timeout,
+                               ResultCallback<ServerModeProgress> on_done) {
+  static_assert(static_cast<int>(ServerMode::kMaintenance) == proto::SERVER_MODE_MAINTENANCE &&
+                static_cast<int>(ServerMode::kDraining) == proto::SERVER_MODE_DRAINING);
+  Components& core = *components_;
+  proto::SetServerModeRequest request;
+  request.set_address(address);
+  request.set_mode(static_cast<proto::ServerMode>(mode));
+  core.masters.Call<proto::SetServerModeResponse>(
+      proto::METHOD_SET_SERVER_MODE, std::move(request), core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        response.ok()
+            ? on_done(ServerModeProgress{response->replica_count(), response->leader_count()})
+            : on_done(response.status());
+      });
+}
+
+void ClientCore::ChangeMasters(MasterChange change, const std::string& address, Duration timeout,
+                               ResultCallback<bool> on_done) {
+  Components& core = *components_;
+  proto::ChangeMastersRequest request;
+  change == MasterChange::kAdd ? request.set_add_address(address)
+                               : request.set_remove_address(address);
+  core.masters.Call<proto::ChangeMastersResponse>(
+      proto::METHOD_CHANGE_MASTERS, std::move(request), core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        response.ok() ? on_done(response->is_complete()) : on_done(response.status());
+      });
+}
+
 void ClientCore::CheckCluster(const ClusterCheckOptions& options,
                               absl::AnyInvocable<void(ClusterHealth)> on_done) {
   Components& core = *components_;

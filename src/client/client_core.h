@@ -59,6 +59,10 @@ class ClientCore {
 
   void InitializeCluster(Duration timeout, ResultCallback<uint64_t> on_done);
   void GetClusterStatus(Duration timeout, ResultCallback<ClusterStatus> on_done);
+  void SetServerMode(const std::string& address, ServerMode mode, Duration timeout,
+                     ResultCallback<ServerModeProgress> on_done);
+  void ChangeMasters(MasterChange change, const std::string& address, Duration timeout,
+                     ResultCallback<bool> on_done);
   void CheckCluster(const ClusterCheckOptions& options,
                     absl::AnyInvocable<void(ClusterHealth)> on_done);
 

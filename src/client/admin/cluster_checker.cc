@@ -163,7 +163,8 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                                .location = tserver.location(),
                                .is_live = tserver.is_live(),
                                .replica_count = tserver.replica_count(),
-                               .leader_count = tserver.leader_count()});
+                               .leader_count = tserver.leader_count(),
+                               .mode = static_cast<ServerMode>(tserver.mode())});
   }
   return status;
 }

@@ -114,6 +114,23 @@ Future<absl::StatusOr<ClusterStatus>> Client::GetClusterStatusAsync(Duration tim
       });
 }
 
+Future<absl::StatusOr<ServerModeProgress>> Client::SetServerModeAsync(std::string address,
+                                                                      ServerMode mode,
+                                                                      Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<ServerModeProgress>>(
+      [address = std::move(address), mode, timeout](ClientCore& core, auto promise) {
+        core.SetServerMode(address, mode, timeout, std::move(promise));
+      });
+}
+
+Future<absl::StatusOr<bool>> Client::ChangeMastersAsync(MasterChange change, std::string address,
+                                                        Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<bool>>(
+      [change, address = std::move(address), timeout](ClientCore& core, auto promise) {
+        core.ChangeMasters(change, address, timeout, std::move(promise));
+      });
+}
+
 Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {
   return host_->StartOperation<ClusterHealth>([options](ClientCore& core, auto promise) {
     core.CheckCluster(options, std::move(promise));
