@@ -102,9 +102,9 @@ class CsvSource(Source):
             if "\0" in text[:100]:
                 raise self.create_encoding_error()
             raise InvalidArgument(
-                f"{self.path} has no header: none of its first {HEADER_SEARCH_ROW_COUNT} rows names "
-                f"the primary key columns ({', '.join(primary_key)}); if its separator is not a "
-                "comma, semicolon, tab or bar, pass --delimiter"
+                f"{self.path} has no header: none of its first {HEADER_SEARCH_ROW_COUNT} rows "
+                f"names the primary key columns ({', '.join(primary_key)}); if its separator is "
+                "not a comma, semicolon, tab or bar, pass --delimiter"
             )
         return max(headers, key=lambda header: (sum(map(bool, header.names)), -header.row_number))
 
@@ -151,7 +151,7 @@ class CsvSource(Source):
 
     def _number_rows(self, chunk: Chunk, first_position: int, malformed_rows: deque[Any]) -> int:
         """Sets the positions and rejections of `chunk`, and returns the next position."""
-        end_position = first_position + chunk.batch.num_rows
+        end_position: int = first_position + chunk.batch.num_rows
         skipped_positions = set()
         while malformed_rows and malformed_rows[0].number + self._header.row_number <= end_position:
             row = malformed_rows.popleft()

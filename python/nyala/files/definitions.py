@@ -72,7 +72,7 @@ def parse_bound(texts: Sequence[str] | None, fields: Sequence[pa.Field]) -> Any:
         return None
     if len(texts) > len(fields):
         raise InvalidArgument(
-            f"the range bound {','.join(texts)} has more values than the {len(fields)} range columns"
+            f"the range bound {','.join(texts)} has too many values for {len(fields)} range columns"
         )
     return tuple(map(parse_value, texts, fields))
 

@@ -1,4 +1,4 @@
-"""Reads JSON Lines files. A position is a line number, and a missing key is the column's default."""
+"""Reads JSON Lines files. A position is a line number. A missing key gets the default."""
 
 import json
 from collections.abc import Iterator

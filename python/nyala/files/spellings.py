@@ -24,7 +24,10 @@ BOOLEANS |= {"false": False, "f": False, "no": False, "n": False, "0": False}
 GROUP_SPACES = " '\u00a0\u202f\u2019"
 EXPONENT = r"(?:e[+-]?\d+)?"
 
-MONTH_NAMES = ["january", "february", "march", "april", "may", "june", "july", "august", "september", "october", "november", "december"]
+MONTH_NAMES = [
+    *("january", "february", "march", "april", "may", "june"),
+    *("july", "august", "september", "october", "november", "december"),
+]
 MONTH = "(?:sept|" + "|".join(f"{name}|{name[:3]}" for name in MONTH_NAMES) + r")\.?"
 YEAR_FIRST_DATE = r"(\d{4})[-/.](\d{1,2})[-/.](\d{1,2})"
 DOTTED_DATE = r"(\d{1,2})\. ?(\d{1,2})\. ?(\d{4})"  # Every locale that uses dots has the day first.
@@ -105,12 +108,15 @@ def _parse_number(text: str, conventions: Conventions) -> Decimal:
         valid_separators = [key for key, each in NUMBER_PATTERNS.items() if _match(each, text)]
         if separator is None and len(valid_separators) == 1:
             separator = valid_separators[0]
-        elif separator is None and valid_separators:
-            if "," in text or conventions.may_group_with_point:
-                raise AmbiguousText(
-                    f"the separator in {text!r} may mark decimals or thousands; "
-                    "pass --decimal-separator"
-                )
+        elif (
+            separator is None
+            and valid_separators
+            and ("," in text or conventions.may_group_with_point)
+        ):
+            raise AmbiguousText(
+                f"the separator in {text!r} may mark decimals or thousands; "
+                "pass --decimal-separator"
+            )
     separator = separator or "."
     if not _match(NUMBER_PATTERNS[separator], text):
         detail = f" with the decimal separator {separator!r}" if _match(r"[-\d.,]+", text) else ""

@@ -1,0 +1,239 @@
+"""Processes fail under load. No write fails, and every acknowledged row is read back once."""
+
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+import nyala
+from support.tables import SIMPLE_SCHEMA
+
+TIMEOUT = 120
+COUNTER_COUNT = 64
+BATCH_ROW_COUNT = 200
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    return result
+
+
+def wait_until_healthy(client):
+    deadline = time.monotonic() + TIMEOUT
+    while not (health := client.check_cluster(checksum=True))["healthy"]:
+        assert health["checksum_mismatch_count"] == 0, health
+        assert time.monotonic() < deadline, health
+        time.sleep(0.2)
+    return health
+
+
+class Load:
+    """Each round inserts new rows, increments all counters, and reads both back. A repeated insert
+    would be rejected, and a repeated or lost increment would show in the counters."""
+
+    def __init__(self, client):
+        self.table = client.create_table("load", SIMPLE_SCHEMA, ["id"], hash_buckets=48)
+        self.table.insert([{"id": -1 - index, "count": 0} for index in range(COUNTER_COUNT)])
+        self.round_count = 0
+        self._should_stop = threading.Event()
+        self._executor = ThreadPoolExecutor(1)
+
+    def __enter__(self):
+        self._future = self._executor.submit(self._run_rounds)
+        self.wait_for_rounds()
+        return self
+
+    def __exit__(self, *exception_info):
+        self._should_stop.set()
+        self._future.result()
+        self._executor.shutdown()
+
+    def wait_for_rounds(self):
+        expected_count = self.round_count + 10
+        wait_until(lambda: self.round_count >= expected_count or self._future.done())
+
+    def check_rows(self, client):
+        rows = client.open_table("load").scan(ordered=True).to_arrow()
+        keys = range(-COUNTER_COUNT, self.round_count * BATCH_ROW_COUNT)
+        assert rows["id"].to_pylist() == list(keys)
+        assert set(rows["count"][:COUNTER_COUNT].to_pylist()) == {self.round_count}
+        assert rows["name"][COUNTER_COUNT:].to_pylist() == list(map(str, keys[COUNTER_COUNT:]))
+
+    def _run_rounds(self):
+        increments = [{"id": -1 - index, "count": 1} for index in range(COUNTER_COUNT)]
+        while not self._should_stop.wait(0.005):
+            first_key = self.round_count * BATCH_ROW_COUNT
+            keys = range(first_key, first_key + BATCH_ROW_COUNT)
+            result = self.table.insert([{"id": key, "name": str(key)} for key in keys], TIMEOUT)
+            self.table.increment(increments, TIMEOUT)
+            self.round_count += 1
+            counter = self.table.get({"id": -1 - self.round_count % COUNTER_COUNT}, TIMEOUT)
+            assert counter["count"] == self.round_count
+            scan = self.table.scan(
+                [], pc.field("id") >= first_key, result.timestamp, timeout=TIMEOUT
+            )
+            assert scan.count_rows() == BATCH_ROW_COUNT
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(tserver_count=4, repair_delay="2s")
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.connect() as client:
+        yield client
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_lost_tserver_is_replaced(cluster, client, fault):
+    with Load(client) as load:
+        getattr(cluster, fault)("tserver-0")
+        load.wait_for_rounds()
+        health = wait_until_healthy(client)
+        assert sum(each["replica_count"] for each in health["tservers"] if each["live"]) == 3 * 48
+        cluster.resume("tserver-0") if fault == "pause" else cluster.restart("tserver-0")
+        load.wait_for_rounds()
+    wait_until_healthy(client)
+    load.check_rows(client)
+
+
+@pytest.mark.parametrize("name", ["tserver-0", "master-0"])
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_server_returns_with_another_disk(cluster, client, tmp_path, name, disk):
+    data_directory = cluster.find_process(name).data_directory
+    with Load(client) as load:
+        cluster.kill(name)
+        shutil.copytree(data_directory, tmp_path / "old")
+        cluster.restart(name)
+        wait_until_healthy(client)
+        client.create_table("later", SIMPLE_SCHEMA, ["id"])
+        load.wait_for_rounds()
+        cluster.kill(name)
+        shutil.rmtree(data_directory)
+        if disk == "old":
+            (tmp_path / "old").rename(data_directory)
+        cluster.restart(name)
+        load.wait_for_rounds()
+        wait_until_healthy(client)
+    assert client.list_tables() == ["later", "load"]
+    load.check_rows(client)
+
+
+def test_leader_master_dies_before_a_repair(cluster, client):
+    with Load(client) as load:
+        leader_address = client.get_cluster_status()["leader_master"]
+        cluster.kill("tserver-0")
+        cluster.kill(leader_address)
+        client.create_table("later", SIMPLE_SCHEMA, ["id"]).insert([{"id": 1}])
+        load.wait_for_rounds()
+        cluster.restart(leader_address)
+        wait_until_healthy(client)
+    load.check_rows(client)
+
+
+def test_reads_and_writes_continue_without_masters(cluster, client):
+    with Load(client) as load:
+        for process in cluster.list_processes("master"):
+            cluster.kill(process.name)
+        load.wait_for_rounds()
+        cluster.kill("tserver-1")
+        load.wait_for_rounds()
+        with pytest.raises(nyala.Unavailable):
+            client.list_tables(timeout=0.5)
+        cluster.start()
+    load.check_rows(client)
+
+
+def test_all_processes_are_killed_and_restarted(cluster, client):
+    with Load(client) as load:
+        snapshot = load.table.scan(ordered=True)
+        expected = snapshot.to_arrow()
+        for _ in range(2):
+            for process in cluster.list_processes():
+                process.send_signal(signal.SIGKILL)
+            cluster.stop()
+            cluster.start()
+            load.wait_for_rounds()
+    wait_until_healthy(client)
+    load.check_rows(cluster.connect())
+    assert snapshot.to_arrow() == expected
+
+
+def test_minority_refuses_and_retry_applies_once(start_cluster):
+    cluster = start_cluster(tserver_count=3)
+    table = cluster.connect().create_table("counter", SIMPLE_SCHEMA, ["id"])
+    table.insert([{"id": 1, "count": 0}])
+    leader_address = table.list_tablets()[0]["leader"]
+    followers = [
+        each for each in cluster.list_processes("tserver") if each.address != leader_address
+    ]
+    for follower in followers:
+        cluster.pause(follower.name)
+    with pytest.raises(nyala.OutcomeUnknown) as raised:
+        table.increment([{"id": 1, "count": 1}], timeout=1)
+    with pytest.raises(nyala.OutcomeUnknown) as raised_again:
+        raised.value.retry(timeout=0.5)
+    with pytest.raises(nyala.Unavailable):
+        table.get({"id": 1}, timeout=0.5)
+    with pytest.raises(nyala.Unavailable):
+        table.scan(timeout=0.5).to_arrow()
+    for follower in followers:
+        cluster.resume(follower.name)
+    assert raised_again.value.retry() == raised.value.retry()
+    assert table.get({"id": 1})["count"] == 1
+
+
+def test_ctrl_c_interrupts_a_blocked_call(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=0)
+    cluster.pause("master-0")
+    script = """
+import os, signal, sys, threading, nyala
+threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()  # Needs the GIL.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    nyala.connect(sys.argv[1]).list_tables(timeout=3600)
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+    command = [sys.executable, "-c", script, cluster.masters]
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT) == "interrupted\n"
+
+
+def test_table_of_ten_times_the_memory_limit(start_cluster):
+    memory_limit_mib, cell_bytes, batch_row_count = 32, 1024, 1024
+    batch_count = 10 * memory_limit_mib
+    cluster = start_cluster(tserver_count=3, memory_limit=f"{memory_limit_mib}MiB")
+    client = cluster.connect()
+    schema = pa.schema([("id", pa.int64()), ("payload", pa.binary())])
+    table = client.create_table("large", schema, ["id"], hash_buckets=12)
+
+    def generate_payload(key):
+        return random.Random(key).randbytes(cell_bytes)
+
+    with table.writer() as writer:
+        for batch_index in range(batch_count):
+            keys = range(batch_index * batch_row_count, (batch_index + 1) * batch_row_count)
+            writer.upsert([{"id": key, "payload": generate_payload(key)} for key in keys], TIMEOUT)
+    for process in cluster.list_processes():
+        cluster.kill(process.name)
+    cluster.start()
+    next_key = 0
+    for batch in table.scan(ordered=True).to_batches():
+        for row in batch.to_pylist():
+            assert row == {"id": next_key, "payload": generate_payload(next_key)}
+            next_key += 1
+    assert next_key == batch_count * batch_row_count
+    wait_until_healthy(client)
