@@ -8,7 +8,6 @@ import pyarrow as pa
 import pytest
 
 import nyala
-from nyala.files import csv_source, json_source
 from nyala.files.importing import infer_schema, open_source
 from nyala.files.source import ReadOptions
 
@@ -43,6 +42,7 @@ SEMICOLON_CSV = CLEAN_CSV.replace(",", ";").replace("; TX", ", TX")
 VARIANTS = {
     "clean": CLEAN_CSV,
     "semicolons": SEMICOLON_CSV,
+    "padded cells": CLEAN_CSV.replace(",", ", ").replace(",  TX", ", TX"),
     "tabs": SEMICOLON_CSV.replace(";", "\t"),
     "bars": SEMICOLON_CSV.replace(";", "|"),
     "decimal commas": SEMICOLON_CSV.replace("1234.5", "1.234,5").replace("0.25", "0,25"),
@@ -131,7 +131,7 @@ def test_ambiguous_value_needs_an_option(open_text, text, data_type, option, exp
 
 
 def test_late_value_decides_the_whole_column(open_text, monkeypatch):
-    monkeypatch.setattr(csv_source, "CHUNK_BYTES", 256)
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 256)
     source = open_text(create_column_text(["01/02/2024"] * 200 + ["01/13/2024"]))
     assert read_source(source, create_schema(pa.date32()))[0][2]["value"] == date(2024, 1, 2)
     source = open_text(create_column_text(["123"] * 200 + ["00123"]))
@@ -208,7 +208,7 @@ def test_inferred_type_loses_nothing(open_text, texts, expected):
 
 @pytest.mark.parametrize("chunk_bytes", [64, 1 << 20])
 def test_csv_positions_count_every_row(open_text, monkeypatch, chunk_bytes):
-    monkeypatch.setattr(csv_source, "CHUNK_BYTES", chunk_bytes)
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
     lines, expected_rejections = ["Title", "id,value"], []
     for position in range(3, 400):
         kind = position * position % 11
@@ -235,6 +235,12 @@ def test_unusable_csv_names_the_cause(open_text, text, message):
         read_source(open_text(text))
 
 
+def test_quote_inside_an_unquoted_cell_is_text(open_text, monkeypatch):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 16)
+    rows, _ = read_source(open_text('id,city\n1,5" pipe\n' + "2,b\n" * 50))
+    assert [row["city"] for row in rows.values()] == ['5" pipe'] + ["b"] * 50
+
+
 @pytest.mark.parametrize("text", ["id,city", "id,city\n"])
 def test_header_without_rows(open_text, text):
     assert read_source(open_text(text)) == ({}, {})
@@ -242,7 +248,7 @@ def test_header_without_rows(open_text, text):
 
 @pytest.mark.parametrize("chunk_bytes", [8, 1 << 20])
 def test_json_lines(open_text, monkeypatch, chunk_bytes):
-    monkeypatch.setattr(json_source, "CHUNK_BYTES", chunk_bytes)
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
     lines = [
         '\ufeff{"id": 1, "value": 12345678901234567890.12}',
         "",

@@ -1,6 +1,8 @@
 """The `nyala` command."""
 
 import importlib
+import io
+import sys
 from typing import Any
 
 import click
@@ -35,3 +37,7 @@ class RootGroup(click.Group):
 @click.group(cls=RootGroup, context_settings={"help_option_names": ["-h", "--help"]})
 def main() -> None:
     """Nyala: a replicated table store."""
+    if isinstance(
+        sys.stdout, io.TextIOWrapper
+    ):  # The locale's encoding may lack stored characters.
+        sys.stdout.reconfigure(errors="backslashreplace")

@@ -16,6 +16,7 @@ from nyala.cli.rows import format_row_count
 from nyala.cli.table_arguments import parse_field
 from nyala.client import Client
 from nyala.errors import AlreadyExists, Error, NotFound
+from nyala.files.definitions import format_type
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import create_table_for_files, import_file, open_source
@@ -123,6 +124,9 @@ def import_files(
                 client, name, paths, options, primary_key, column_types, hash_buckets
             )
             progress.remove_task(task)
+            columns = ", ".join(f"{each.name} {format_type(each.type)}" for each in table.schema)
+            message = escape_control_characters(f"Created table {name!r} ({columns}).")
+            progress.console.out(message, highlight=False)
         for source in [open_source(path, options, table.primary_key) for path in paths]:
             task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
             for result in import_file(table, source, operation):

@@ -7,10 +7,10 @@ import codecs
 import csv
 import io
 import itertools
-from collections import deque
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -19,11 +19,11 @@ import pyarrow.csv
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import unescape_formulas
 from nyala.files.source import (
-    CHUNK_BYTES,
     Chunk,
     ReadOptions,
     Rejection,
     Source,
+    combine_batches,
     list_true_indexes,
     map_in_parallel,
     normalize_name,
@@ -33,6 +33,9 @@ from nyala.files.text_columns import list_possible_types
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_BYTES = 512 << 10
 HEADER_SEARCH_ROW_COUNT = 100
+MAX_QUOTED_CELL_BYTES = 32 << 20
+
+Result = TypeVar("Result")
 
 
 class Header(NamedTuple):
@@ -40,6 +43,7 @@ class Header(NamedTuple):
     names: list[str]
     row_number: int
     byte_count: int  # Up to the end of the header row.
+    is_padded: bool  # Whether a space follows every delimiter, as in "id, name".
 
 
 class CsvSource(Source):
@@ -71,26 +75,29 @@ class CsvSource(Source):
             )
             return self.convert_chunk(chunk, fields)
 
-        return map_in_parallel(convert_chunk, self._read_text_chunks())
+        return self._number_chunks(self._map_chunks(convert_chunk))
 
     def list_column_types(self) -> Iterator[dict[str, Any]]:
+        text_names: set[str] = set()
+
+        def list_chunk_types(chunk: Chunk) -> dict[str, Any]:
+            names = [name for name in self._names if name not in text_names]
+            return {name: list_possible_types(chunk.batch[name]) for name in names}
+
         yield dict.fromkeys(self._names)
-        yield from map_in_parallel(
-            lambda chunk: {name: list_possible_types(chunk.batch[name]) for name in self._names},
-            self._read_text_chunks(),
-        )
+        for types_by_name, _ in self._map_chunks(list_chunk_types):
+            text_names.update(name for name, types in types_by_name.items() if types == set())
+            yield types_by_name
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
-        return (chunk.batch[name] for chunk in self._read_text_chunks())
+        return (texts for texts, _ in self._map_chunks(lambda chunk: chunk.batch[name]))
 
     def _find_header(self, primary_key: Sequence[str]) -> Header:
-        with self.open_stream() as (stream, _):
-            try:
-                text = codecs.getincrementaldecoder("utf-8")().decode(
-                    stream.read(HEADER_SEARCH_BYTES)
-                )
-            except UnicodeError:
-                raise self.create_encoding_error() from None
+        data, _ = next(self.read_blocks(_find_header_search_end), (b"", 0))
+        try:
+            text = codecs.getincrementaldecoder("utf-8")().decode(data[:HEADER_SEARCH_BYTES])
+        except UnicodeError:
+            raise self.create_encoding_error() from None
         key_names = set(map(normalize_name, primary_key))
         headers = [
             header
@@ -108,75 +115,81 @@ class CsvSource(Source):
             )
         return max(headers, key=lambda header: (sum(map(bool, header.names)), -header.row_number))
 
-    def _read_text_chunks(self) -> Iterator[Chunk]:
+    def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
+        """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
+
+        def process_block(block: tuple[bytes, float]) -> tuple[Result, int]:
+            chunk, row_count = self._parse_block(*block)
+            return function(chunk), row_count
+
+        return map_in_parallel(process_block, self.read_blocks(_find_end, self._header.byte_count))
+
+    def _parse_block(self, data: bytes, progress: float) -> tuple[Chunk, int]:
+        """The positions of the chunk count from the start of `data`."""
         header = self._header
         names = [name or f" {index + 1}" for index, name in enumerate(header.names)]
-        malformed_rows: deque[Any] = deque()  # In file order; the parser can run ahead.
+        malformed_rows = {}
 
         def skip_malformed_row(row: Any) -> str:
-            malformed_rows.append(row)
+            malformed_rows[row.number] = row
             return "skip"
 
-        with self.open_stream() as (stream, get_progress):
-            stream.read(header.byte_count)
-            try:
-                reader = pyarrow.csv.open_csv(
-                    stream,
-                    # Without threads, the parser knows the numbers of the malformed rows.
-                    pyarrow.csv.ReadOptions(
-                        use_threads=False, block_size=CHUNK_BYTES, column_names=names
-                    ),
-                    pyarrow.csv.ParseOptions(
-                        header.delimiter,
-                        newlines_in_values=True,
-                        ignore_empty_lines=False,
-                        invalid_row_handler=skip_malformed_row,
-                    ),
-                    pyarrow.csv.ConvertOptions(
-                        column_types=dict.fromkeys(names, pa.string()),
-                        null_values=[""],
-                        strings_can_be_null=True,
-                        quoted_strings_can_be_null=False,
-                    ),
-                )
-                next_position = header.row_number + 1
-                empty_batch = pa.RecordBatch.from_pylist([], reader.schema)
-                for batch in itertools.chain(reader, [empty_batch]):
-                    chunk = Chunk(batch, [], get_progress())
-                    next_position = self._number_rows(chunk, next_position, malformed_rows)
-                    yield chunk
-            except (pa.ArrowInvalid, UnicodeError) as error:
-                if "Empty CSV file" not in str(error):
-                    raise self._explain_error(error) from None
-
-    def _number_rows(self, chunk: Chunk, first_position: int, malformed_rows: deque[Any]) -> int:
-        """Sets the positions and rejections of `chunk`, and returns the next position."""
-        end_position: int = first_position + chunk.batch.num_rows
-        skipped_positions = set()
-        while malformed_rows and malformed_rows[0].number + self._header.row_number <= end_position:
-            row = malformed_rows.popleft()
-            position = row.number + self._header.row_number
-            skipped_positions.add(position)
-            end_position += 1
-            if row.text.strip(f'{self._header.delimiter} \t"\x1a'):
-                message = (
-                    f"it has {row.actual_columns} cells, but the header has {row.expected_columns}"
-                )
-                chunk.rejections.append(Rejection(position, message))
-        chunk.positions = range(first_position, end_position)
-        if skipped_positions:
-            chunk.positions = [each for each in chunk.positions if each not in skipped_positions]
-        return end_position
-
-    def _explain_error(self, error: Exception) -> InvalidArgument:
-        if isinstance(error, UnicodeError) or "invalid UTF8" in str(error):
-            return self.create_encoding_error()
-        if "straddl" in str(error):
-            return InvalidArgument(
-                f"{self.path} has a quote that is never closed, or a row of more than "
-                f"{CHUNK_BYTES >> 20} MiB; use Parquet for such rows"
+        if header.is_padded:
+            quoted_cell_or_padding = rf'("[^"]*")|({re.escape(header.delimiter)}) +'
+            data = re.sub(quoted_cell_or_padding.encode(), rb"\1\2", data)
+        # The parser silently closes an open quote at the end. It would then swallow this last row,
+        # which has one cell too many.
+        last_row = header.delimiter * len(names)
+        data += (last_row if data.endswith((b"\n", b"\r")) else f"\n{last_row}").encode()
+        try:
+            data.decode()
+        except UnicodeError:
+            raise self.create_encoding_error() from None
+        table = pyarrow.csv.read_csv(
+            pa.BufferReader(data),
+            pyarrow.csv.ReadOptions(
+                use_threads=False, block_size=len(data) + 1, column_names=names
+            ),
+            pyarrow.csv.ParseOptions(
+                delimiter=header.delimiter,
+                newlines_in_values=True,
+                ignore_empty_lines=False,
+                invalid_row_handler=skip_malformed_row,
+            ),
+            pyarrow.csv.ConvertOptions(
+                check_utf8=False,
+                column_types=dict.fromkeys(names, pa.string()),
+                null_values=[""],
+                strings_can_be_null=True,
+                quoted_strings_can_be_null=False,
+            ),
+        )
+        row_count = table.num_rows + len(malformed_rows) - 1
+        if getattr(malformed_rows.pop(row_count + 1, None), "text", None) != last_row:
+            raise InvalidArgument(
+                f"{self.path} has a quote that is never closed; a cell that starts with a quote "
+                'must end with one, and a quote inside it is written as ""'
             )
-        return InvalidArgument(f"{self.path}: {error}")
+        positions: Sequence[int] = range(1, row_count + 1)
+        if malformed_rows:
+            positions = [each for each in positions if each not in malformed_rows]
+        rejections = [
+            Rejection(position, f"it has {row.actual_columns} cells, and the header {len(names)}")
+            for position, row in malformed_rows.items()
+            if row.text.strip(f'{header.delimiter} \t"\x1a')
+        ]
+        return Chunk(combine_batches(table), positions, progress, rejections), row_count
+
+    def _number_chunks(self, results: Iterator[tuple[Chunk, int]]) -> Iterator[Chunk]:
+        offset = self._header.row_number
+        for chunk, row_count in results:
+            if len(chunk.positions) == row_count:
+                chunk.positions = range(offset + 1, offset + 1 + row_count)
+            else:
+                chunk.positions = [offset + position for position in chunk.positions]
+            chunk.rejections = [Rejection(offset + index, text) for index, text in chunk.rejections]
+            offset += row_count
+            yield chunk
 
     def _check_unnamed_columns(self, chunk: Chunk) -> None:
         if self.options.ignore_unknown_columns:
@@ -193,19 +206,39 @@ class CsvSource(Source):
         return unescape_formulas(texts) if is_escaped else texts
 
 
+def _find_header_search_end(data: bytes) -> int:
+    return len(data) if len(data) >= HEADER_SEARCH_BYTES else 0
+
+
+def _find_end(data: bytes) -> int:
+    """Returns the offset after the last line break that follows an even number of quotes.
+
+    A quote inside an unquoted cell (5" pipe) can leave the count odd for good, so a long search
+    ends at the last line break. `_parse_block` detects a block that ends inside a quoted cell.
+    """
+    line_break = b"\n" if b"\n" in data else b"\r"
+    last_end = end = data.rfind(line_break, 0, len(data) - (line_break == b"\r")) + 1
+    quote_count = data.count(b'"', 0, end)
+    while quote_count % 2:
+        previous_end = data.rfind(line_break, 0, data.rfind(b'"', 0, end)) + 1
+        quote_count -= data.count(b'"', previous_end, end)
+        end = previous_end
+    return end or (last_end if len(data) > MAX_QUOTED_CELL_BYTES else 0)
+
+
 def _list_leading_rows(text: str, delimiter: str) -> Iterator[Header]:
-    byte_count = 0
-
-    def read_lines() -> Iterator[str]:
-        nonlocal byte_count
-        for line in io.StringIO(text, newline=""):
-            byte_count += len(line.encode())
-            yield line.removeprefix("\ufeff")
-
-    rows = csv.reader(read_lines(), delimiter=delimiter, skipinitialspace=delimiter != " ")
+    lines = list(io.StringIO(text, newline=""))
+    rows = csv.reader(
+        (line.removeprefix("\ufeff") for line in lines),
+        delimiter=delimiter,
+        skipinitialspace=delimiter != " ",
+    )
     try:
         for index, cells in enumerate(itertools.islice(rows, HEADER_SEARCH_ROW_COUNT)):
-            yield Header(delimiter, [cell.strip() for cell in cells], index + 1, byte_count)
+            byte_count = len("".join(lines[: rows.line_num]).encode())
+            is_padded = 0 < len(cells) - 1 <= lines[rows.line_num - 1].count(f"{delimiter} ")
+            names = [cell.strip() for cell in cells]
+            yield Header(delimiter, names, index + 1, byte_count, is_padded)
     except csv.Error:  # With the wrong delimiter, a cell can exceed the csv module's limit.
         return
 

@@ -1,5 +1,6 @@
 """Reads JSON Lines files. A position is a line number. A missing key gets the default."""
 
+import codecs
 import json
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -8,11 +9,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.json
 
+from nyala.errors import InvalidArgument
 from nyala.files.formatting import format_as_text
-from nyala.files.source import CHUNK_BYTES, Chunk, Rejection, Source, map_in_parallel
+from nyala.files.source import (
+    Chunk,
+    Rejection,
+    Source,
+    combine_batches,
+    find_matching_name,
+    map_in_parallel,
+)
 from nyala.files.text_columns import list_possible_types
-
-UTF8_BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 
 
 class Lines(NamedTuple):
@@ -51,25 +58,22 @@ class JsonSource(Source):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         for lines in self._read_lines():
             rows = self._parse_lines(lines)[0].values()
-            yield pa.array([_format_value(row.get(name)) for row in rows], pa.string())
+            keys = [key for key in set[str]().union(*rows) if find_matching_name(key, [name])]
+            yield pa.array(
+                [_format_value(row.get(key)) for row in rows for key in keys], pa.string()
+            )
 
     def _read_lines(self) -> Iterator[Lines]:
         position = 1
-        with self.open_stream() as (stream, get_progress):
-            remainder = b""
-            try:
-                while (block := stream.read(CHUNK_BYTES)) or remainder:
-                    data = remainder + block
-                    if position == 1:
-                        data = data.removeprefix(UTF8_BYTE_ORDER_MARK)
-                    end = data.rfind(b"\n") + 1 if block else len(data)
-                    data, remainder = data[:end], data[end:]
-                    if data:
-                        line_count = data.count(b"\n") + (not block)
-                        yield Lines(data, range(position, position + line_count), get_progress())
-                        position += line_count
-            except UnicodeError:
-                raise self.create_encoding_error() from None
+        for data, progress in self.read_blocks(lambda data: data.rfind(b"\n") + 1):
+            line_count = data.count(b"\n") + (not data.endswith(b"\n"))
+            data = data.removeprefix(codecs.BOM_UTF8)
+            if position == 1 and data.lstrip().startswith(b"["):
+                raise InvalidArgument(
+                    f"{self.path} holds a JSON array; JSON Lines has one object on each line"
+                )
+            yield Lines(data, range(position, position + line_count), progress)
+            position += line_count
 
     def _parse_lines(self, lines: Lines) -> tuple[dict[int, dict[str, Any]], list[Rejection]]:
         """Returns the objects by their positions, and the other lines that are not blank."""
@@ -102,19 +106,20 @@ class JsonSource(Source):
         self, lines: Lines, schema: pa.Schema, default_texts: dict[str, str]
     ) -> Chunk:
         rows, rejections = self._parse_lines(lines)
-        names = list(dict.fromkeys(name for row in rows.values() for name in row))
-        fields = self.match_columns(names, schema)
-        found_names = {field.name for field in fields.values()}
-        fields |= {field.name: field for field in schema if field.name not in found_names}
+        # Each spelling of a key is matched by itself, because the lines need not agree.
+        column_names = {
+            key: field.name
+            for key in set[str]().union(*rows.values())
+            for field in self.match_columns([key], schema).values()
+        }
+        full_rows = [
+            default_texts | {column_names.get(key, ""): value for key, value in row.items()}
+            for row in rows.values()
+        ]
+        fields = {field.name: field for field in schema}
         columns = {
-            name: pa.array(
-                [
-                    _format_value(row.get(name, default_texts.get(field.name)))
-                    for row in rows.values()
-                ],
-                pa.string(),
-            )
-            for name, field in fields.items()
+            name: pa.array([_format_value(row.get(name)) for row in full_rows], pa.string())
+            for name in fields
         }
         chunk = Chunk(pa.record_batch(columns), list(rows), lines.progress, rejections)
         return self.convert_chunk(chunk, fields)
@@ -129,7 +134,9 @@ def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, An
         table = pyarrow.json.read_json(
             pa.BufferReader(lines.data),
             pyarrow.json.ReadOptions(use_threads=False, block_size=len(lines.data) + 1),
-            pyarrow.json.ParseOptions(json_schema, unexpected_field_behavior="error"),
+            pyarrow.json.ParseOptions(
+                explicit_schema=json_schema, unexpected_field_behavior="error"
+            ),
         )
         table.validate(full=True)
     except pa.ArrowInvalid:
@@ -141,7 +148,7 @@ def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, An
     )
     if table.num_rows != len(lines.positions) or has_possible_default or may_have_overflowed:
         return None
-    return Chunk(table.combine_chunks().to_batches()[0], lines.positions, lines.progress)
+    return Chunk(combine_batches(table), lines.positions, lines.progress)
 
 
 def _is_json_string(data_type: pa.DataType) -> bool:

@@ -1,13 +1,11 @@
 """What the readers of all file formats have in common."""
 
-import os
 import re
 import threading
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -21,6 +19,7 @@ from nyala.files.spellings import AmbiguousText, Conventions
 from nyala.files.text_columns import match_texts, parse_column
 
 CHUNK_BYTES = 4 << 20
+MAX_ROW_BYTES = 128 << 20
 MAX_THREAD_COUNT = 8
 COMPRESSIONS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
@@ -84,14 +83,33 @@ class Source(ABC):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         """Yields the parts of the text column that the file calls `name`."""
 
-    @contextmanager
-    def open_stream(self) -> Iterator[tuple[pa.NativeFile, Callable[[], float]]]:
-        """Yields the decompressed text in UTF-8, and a function that gives the fraction read."""
+    def read_blocks(
+        self, find_end: Callable[[bytes], int], start_offset: int = 0
+    ) -> Iterator[tuple[bytes, float]]:
+        """Yields the decompressed text in UTF-8, in blocks of whole rows, and the fraction read.
+
+        `find_end` returns the offset after the last complete row of its argument, or 0.
+        """
         with pa.OSFile(str(self.path)) as file:
-            size, descriptor = max(1, file.size()), file.fileno()
+            file_size = max(1, file.size())
             stream = pa.input_stream(file, COMPRESSIONS_BY_SUFFIX.get(self.path.suffix.lower()))
             stream = pa.transcoding_input_stream(stream, self.options.encoding, "utf-8")
-            yield stream, lambda: os.lseek(descriptor, 0, os.SEEK_CUR) / size
+            try:
+                stream.read(start_offset)
+                data = b""
+                while block := stream.read(max(CHUNK_BYTES, len(data))):
+                    data += block
+                    if end := find_end(data):
+                        yield data[:end], file.tell() / file_size
+                        data = data[end:]
+                    elif len(data) > MAX_ROW_BYTES:
+                        raise InvalidArgument(
+                            f"{self.path} has a row of more than {MAX_ROW_BYTES >> 20} MiB"
+                        )
+            except UnicodeError:
+                raise self.create_encoding_error() from None
+            if data:
+                yield data, 1.0
 
     def create_encoding_error(self) -> InvalidArgument:
         return InvalidArgument(
@@ -173,6 +191,11 @@ def find_matching_name(name: str, candidates: Iterable[str]) -> str | None:
         return name
     matches = [each for each in candidates if normalize_name(each) == normalize_name(name)]
     return matches[0] if len(matches) == 1 else None
+
+
+def combine_batches(table: pa.Table) -> pa.RecordBatch:
+    batches = table.combine_chunks().to_batches()
+    return batches[0] if batches else pa.RecordBatch.from_pylist([], table.schema)
 
 
 def list_true_indexes(mask: pa.Array) -> list[int]:

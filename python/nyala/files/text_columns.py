@@ -1,5 +1,6 @@
 """Converts columns of text to typed columns, and infers the types for a new table."""
 
+import re
 from collections.abc import Iterable
 
 import pyarrow as pa
@@ -15,13 +16,19 @@ MAX_QUOTED_LENGTH = 60
 MAX_FLOAT64_DIGIT_COUNT = 17
 
 # Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
-INTEGER = r"-?(?:0|[1-9]\d{0,18})"
-FLOAT = (
-    r"-?(?:nan|inf|infinity|"
-    rf"(?:0|[1-9]\d{{0,14}}|[1-9]\d{{0,2}}(?:[.,{spellings.GROUP_SPACES}]\d{{3}})+,\d+|"
-    rf"[1-9]\d{{0,2}}(?:,\d{{3}})+)(?:e[+-]\d{{1,3}})?|"
-    rf"(?:0?|[1-9]\d*|[1-9]\d{{0,2}}(?:[.,{spellings.GROUP_SPACES}]\d{{3}})+)"
-    rf"[.,]\d+(?:e[+-]?\d{{1,3}})?)"
+INTEGER = "[-\u2212]?" r"(?:0|[1-9]\d{0,18})"
+COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
+POINT_GROUPS = r"[1-9]\d{0,2}(?:\.\d{3})+"
+SPACE_GROUPS = rf"[1-9]\d{{0,2}}(?:[{spellings.GROUP_SPACES}]\d{{3}})+"
+FLOAT = "[-\u2212]?(?:{})".format(
+    "|".join(
+        [
+            "nan|inf|infinity",
+            r"(?:0|[1-9]\d{0,14})(?:e[+-]\d{1,3})?",
+            r"(?:0?|[1-9]\d*)[.,]\d+(?:e[+-]?\d{1,3})?",
+            rf"{COMMA_GROUPS}(?:\.\d+)?|{POINT_GROUPS},\d+|{SPACE_GROUPS}[.,]\d+",
+        ]
+    )
 )
 DATE = "(?:{})".format(
     "|".join(
@@ -43,6 +50,13 @@ TYPE_PATTERNS = {
     pa.date32(): DATE,
     pa.timestamp("us"): f"{DATE}(?:{spellings.TIME_OF_DAY})?",
     pa.timestamp("us", "UTC"): f"{DATE}{spellings.TIME_OF_DAY}{spellings.ZONE}",
+}
+
+STANDARD_SPELLINGS = {
+    r"-?(?:0|[1-9][0-9]{0,14})": [pa.int64(), pa.float64()],
+    r"-?(?:0|[1-9][0-9]{0,17})": [pa.int64()],
+    r"-?(?:0|[1-9][0-9]{0,8})(?:\.[0-9]{1,8})?": [pa.float64()],
+    r"[0-9]{4}-[0-9]{2}-[0-9]{2}": [pa.date32(), pa.timestamp("us")],
 }
 
 
@@ -117,11 +131,14 @@ def _has_zone(texts: pa.Array) -> bool:
 def list_possible_types(texts: pa.Array) -> set[pa.DataType] | None:
     """Returns the types of TYPE_PATTERNS that can hold all `texts`, or None if all are null."""
     texts = texts.drop_null()
-    if _is_standard_integer_column(texts):
-        fits_float = pc.max(pc.binary_length(texts)).as_py() <= 15
-        return {pa.int64(), pa.float64()} if fits_float else {pa.int64()}
+    if (types_of_standard_texts := _classify_standard_spelling(texts)) is not None:
+        return types_of_standard_texts
     sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
-    types = [each for each, pattern in TYPE_PATTERNS.items() if _match_all(sample, pattern)]
+    types = [
+        data_type
+        for data_type, pattern in TYPE_PATTERNS.items()
+        if all(re.fullmatch(pattern, text, re.IGNORECASE) for text in sample.to_pylist())
+    ]
     if not types:
         return set()
     texts = _drop_null_texts(texts.unique())
@@ -141,11 +158,14 @@ def choose_type(possible_types: Iterable[set[pa.DataType] | None], is_key: bool)
     return next((each for each in TYPE_PATTERNS if each in allowed_types), pa.string())
 
 
-def _is_standard_integer_column(texts: pa.Array) -> bool:
-    try:
-        return len(texts) > 0 and bool(texts.cast(pa.int64()).cast(pa.string()).equals(texts))
-    except pa.ArrowInvalid:
-        return False
+def _classify_standard_spelling(texts: pa.Array) -> set[pa.DataType] | None:
+    """The fast path of `list_possible_types`: one small pattern instead of all large ones."""
+    first_text = texts[0].as_py() if len(texts) else ""
+    for pattern, types in STANDARD_SPELLINGS.items():
+        is_possible = re.fullmatch(pattern, first_text)
+        if is_possible and pc.match_substring_regex(texts, f"^{pattern}$").false_count == 0:
+            return set(types)
+    return None
 
 
 def _drop_null_texts(texts: pa.Array) -> pa.Array:
@@ -160,7 +180,7 @@ def _match_all(texts: pa.Array, pattern: str) -> bool:
 def _fit_type(texts: pa.Array, data_type: pa.DataType) -> bool:
     """Checks that no digit of a number would be lost."""
     if data_type == pa.int64():
-        return _cast_standard_spelling(texts, data_type, Conventions()) is not None
+        return not parse_column(texts, pa.field("", data_type), Conventions())[1]
     if data_type != pa.float64():
         return True
     long_texts = texts.filter(pc.greater(pc.binary_length(texts), MAX_FLOAT64_DIGIT_COUNT))
