@@ -76,13 +76,12 @@ nb::str DecodeMessage(std::string_view message) {
 
 std::pair<RowBatch, size_t> BuildRowBatch(const nb::list& rows, const std::vector<Column>& columns,
                                           const nb::list& encoders) {
-  std::vector<std::string> names;
   std::vector<nb::str> keys;
+  keys.reserve(columns.size());
   for (const Column& column : columns) {
-    names.push_back(column.name);
     keys.emplace_back(column.name.data(), column.name.size());
   }
-  RowBatchBuilder builder(std::move(names));
+  RowBatchBuilder builder = RowBatchBuilder::CreateTyped(columns);
   size_t invalid_row_count = 0;
   for (const nb::handle row : rows) {
     if (!PyDict_Check(row.ptr())) throw nb::type_error("each row must be a dict");
