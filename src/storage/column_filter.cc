@@ -22,9 +22,8 @@ Ordinal GetInfinityOrdinal(TypeKind kind) {
 }
 
 // Keeps the rows whose integer is in [lower, upper], or outside it if `is_negated`.
-NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, uint32_t first_row,
-                                         Ordinal lower, Ordinal upper, bool is_negated,
-                                         std::span<uint8_t> mask) {
+NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, Ordinal lower, Ordinal upper,
+                                         bool is_negated, std::span<uint8_t> mask) {
   vector.VisitCodes([&]<typename Code>(const Code* codes) {
     // Only a vector that was not narrowed has 8-byte codes, and its base is zero.
     const Ordinal lowest = sizeof(Code) == sizeof(int64_t) ? std::numeric_limits<int64_t>::min()
@@ -38,7 +37,7 @@ NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, uint32_t fi
     const auto first_code = static_cast<Code>(static_cast<uint64_t>(lower) - vector.base);
     const auto code_span = static_cast<Code>(upper - lower);
     const uint8_t flip = is_negated ? 1 : 0;
-    const Code* __restrict source = codes + first_row;
+    const Code* __restrict source = codes;
     uint8_t* __restrict target = mask.data();
     const size_t count = mask.size();
     for (size_t index = 0; index < count; ++index) {
@@ -133,13 +132,12 @@ RangeMatch ColumnFilter::MatchRange(const ValueRange& range) const {
   return RangeMatch::kSomeRows;
 }
 
-void ColumnFilter::FilterRows(const ColumnVector& vector, uint32_t first_row,
-                              std::span<uint8_t> mask) const {
+void ColumnFilter::FilterRows(const ColumnVector& vector, std::span<uint8_t> mask) const {
   const size_t count = mask.size();
   uint8_t* __restrict target = mask.data();
   PodBuffer<uint8_t> matching_nulls;
   if (!vector.nulls.empty()) {
-    const uint8_t* __restrict nulls = vector.nulls.data() + first_row;
+    const uint8_t* __restrict nulls = vector.nulls.data();
     if (matches_null_) {
       uint8_t* __restrict kept = matching_nulls.Extend(count);
       for (size_t index = 0; index < count; ++index) kept[index] = target[index] & nulls[index];
@@ -149,35 +147,33 @@ void ColumnFilter::FilterRows(const ColumnVector& vector, uint32_t first_row,
   if (is_exact_ && lower_ > upper_) {
     if (!is_negated_) std::fill_n(target, count, 0);
   } else if (vector.is_integer) {
-    FilterIntegers(vector, first_row, {target, count});
+    FilterIntegers(vector, {target, count});
   } else {
-    FilterStrings(vector, first_row, {target, count});
+    FilterStrings(vector, {target, count});
   }
   for (size_t index = 0; index < matching_nulls.size(); ++index) {
     target[index] |= matching_nulls[index];
   }
 }
 
-void ColumnFilter::FilterIntegers(const ColumnVector& vector, uint32_t first_row,
-                                  std::span<uint8_t> mask) const {
+void ColumnFilter::FilterIntegers(const ColumnVector& vector, std::span<uint8_t> mask) const {
   constexpr size_t kMaxVectorizedListSize = 16;
-  FilterIntegerRange(vector, first_row, lower_, upper_, is_negated_, mask);
+  FilterIntegerRange(vector, lower_, upper_, is_negated_, mask);
   if (is_exact_) return;
   if (list_.size() <= kMaxVectorizedListSize) {
     for (size_t index = 1; index < list_.size(); ++index) {
       if (list_[index - 1] == list_[index]) continue;
-      FilterIntegerRange(vector, first_row, list_[index - 1] + 1, list_[index] - 1, true, mask);
+      FilterIntegerRange(vector, list_[index - 1] + 1, list_[index] - 1, true, mask);
     }
     return;
   }
   for (size_t index = 0; index < mask.size(); ++index) {
     if (mask[index] == 0) continue;
-    mask[index] = std::ranges::binary_search(list_, Ordinal{vector.GetInteger(first_row + index)});
+    mask[index] = std::ranges::binary_search(list_, Ordinal{vector.GetInteger(index)});
   }
 }
 
-void ColumnFilter::FilterStrings(const ColumnVector& vector, uint32_t first_row,
-                                 std::span<uint8_t> mask) const {
+void ColumnFilter::FilterStrings(const ColumnVector& vector, std::span<uint8_t> mask) const {
   const bool is_decimal = column_.type.kind == TypeKind::kDecimal128;
   const auto matches_entry = [&](size_t entry) {
     const std::string_view cell = vector.GetEntry(entry);
@@ -191,7 +187,7 @@ void ColumnFilter::FilterStrings(const ColumnVector& vector, uint32_t first_row,
   };
   if (!vector.has_dictionary) {
     for (size_t index = 0; index < mask.size(); ++index) {
-      if (mask[index] != 0) mask[index] = matches_entry(first_row + index);
+      if (mask[index] != 0) mask[index] = matches_entry(index);
     }
     return;
   }
@@ -200,12 +196,12 @@ void ColumnFilter::FilterStrings(const ColumnVector& vector, uint32_t first_row,
     entry_mask[entry] = matches_entry(entry);
   if (std::ranges::count(entry_mask, 1) <= 1) {
     const Ordinal entry = std::ranges::find(entry_mask, 1) - entry_mask.begin();
-    return FilterIntegerRange(vector, first_row, entry, entry, false, mask);
+    return FilterIntegerRange(vector, entry, entry, false, mask);
   }
   vector.VisitCodes([&](const auto* codes) {
     const uint8_t* matches = entry_mask.data() + vector.base;
     for (size_t index = 0; index < mask.size(); ++index) {
-      mask[index] &= matches[codes[first_row + index]];
+      mask[index] &= matches[codes[index]];
     }
   });
 }

@@ -26,14 +26,13 @@ class ColumnFilter {
   // kSomeRows means that the cells must be read.
   RangeMatch MatchRange(const ValueRange& range) const;
 
-  // Clears the byte of `mask` of each row that does not match. mask[0] belongs to `first_row`.
-  void FilterRows(const ColumnVector& vector, uint32_t first_row, std::span<uint8_t> mask) const;
+  // Clears the byte of `mask` of each row that does not match.
+  void FilterRows(const ColumnVector& vector, std::span<uint8_t> mask) const;
 
  private:
   void CompileComparison();
-  void FilterIntegers(const ColumnVector& vector, uint32_t first_row,
-                      std::span<uint8_t> mask) const;
-  void FilterStrings(const ColumnVector& vector, uint32_t first_row, std::span<uint8_t> mask) const;
+  void FilterIntegers(const ColumnVector& vector, std::span<uint8_t> mask) const;
+  void FilterStrings(const ColumnVector& vector, std::span<uint8_t> mask) const;
 
   const schema::Column& column_;
   const schema::Predicate& predicate_;

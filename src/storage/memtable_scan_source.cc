@@ -58,7 +58,7 @@ void MemtableScanSource::RemoveUnmatchedRows(const ColumnFilter& filter) {
   PodBuffer<uint8_t>& mask = context_.mask;
   mask.Resize(rows_.size());
   std::ranges::fill(mask, 1);
-  filter.FilterRows(TransposeSelectedRows(*column_index), 0, mask);
+  filter.FilterRows(TransposeSelectedRows(*column_index), mask);
   ListSelectedRows(mask, 0, context_.selected_rows);
   size_t count = 0;
   for (const uint32_t row : context_.selected_rows) rows_[count++] = rows_[row];

@@ -104,7 +104,7 @@ absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
     const std::span<uint8_t> mask(context_.mask.data() + page.first_row, page.row_count);
     if (!HasSelectedRow(mask)) continue;
     NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(bound.column, page));
-    bound.filter->FilterRows(*vector, 0, mask);
+    bound.filter->FilterRows(*vector, mask);
   }
   return absl::OkStatus();
 }

@@ -1,0 +1,173 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "storage/column_filter.h"
+#include "storage/integer_encoding.h"
+#include "storage/key_filter.h"
+#include "storage/page_encoding.h"
+#include "unit/storage/random_data.h"
+
+namespace nyala::storage {
+namespace {
+
+std::string Encode(const std::vector<int64_t>& values) {
+  PodBuffer<char> bytes;
+  EncodeIntegers(values, bytes);
+  return std::string(AsStringView(bytes));
+}
+
+bool IsDecodedExactly(const std::vector<int64_t>& values) {
+  const std::string bytes = Encode(values);
+  ByteReader reader(bytes);
+  std::vector<int64_t> decoded(values.size());
+  DecodeIntegers(reader, decoded);
+  return reader.ok() && reader.empty() && decoded == values;
+}
+
+template <typename GetValue>
+std::vector<int64_t> MakeSequence(size_t count, GetValue get_value) {
+  std::vector<int64_t> values(count);
+  for (size_t index = 0; index < count; ++index)
+    values[index] = static_cast<int64_t>(get_value(index));
+  return values;
+}
+
+TEST(IntegerEncodingTest, ArbitraryRunsRoundTrip) {
+  EXPECT_TRUE(
+      rc::check([](int64_t first, const std::vector<std::tuple<int64_t, int8_t, uint8_t>>& runs) {
+        std::vector<int64_t> values = {first};
+        for (const auto& [start, step, length] : runs) {
+          for (uint64_t index = 0; index < length; ++index) {
+            values.push_back(static_cast<int64_t>(start + index * (step / 16)));
+          }
+        }
+        RC_ASSERT(IsDecodedExactly(values));
+      }));
+}
+
+TEST(IntegerEncodingTest, EveryBitWidthRoundTrips) {
+  SeededRandom random(1);
+  for (int shift = 0; shift < 64; ++shift) {
+    for (const size_t count : {1, 2, 7, 8, 9, 63, 64, 65, 1000, 65'535}) {
+      const uint64_t base = random.GenerateUint64();
+      EXPECT_TRUE(IsDecodedExactly(
+          MakeSequence(count, [&](size_t) { return base + (random.GenerateUint64() >> shift); })));
+    }
+  }
+}
+
+TEST(IntegerEncodingTest, ChoosesTheEncodingThatFitsTheData) {
+  SeededRandom random(1);
+  const auto expect_encoding = [](IntegerEncoding encoding, size_t max_bytes, auto get_value) {
+    const std::vector<int64_t> values = MakeSequence(2000, get_value);
+    EXPECT_EQ(Encode(values)[0], static_cast<char>(encoding));
+    EXPECT_LE(Encode(values).size(), max_bytes);
+    EXPECT_TRUE(IsDecodedExactly(values));
+  };
+  expect_encoding(IntegerEncoding::kBitPacked, 4, [](size_t) { return 1000; });
+  expect_encoding(IntegerEncoding::kBitPacked, 1010,
+                  [&](size_t) { return 5000 + random.GenerateBelow(16); });
+  expect_encoding(IntegerEncoding::kDelta, 10, [](size_t index) { return index * 1000; });
+  expect_encoding(IntegerEncoding::kRunLength, 200,
+                  [](size_t index) { return SeededRandom(index / 100).GenerateUint64(); });
+  expect_encoding(IntegerEncoding::kDictionary, 1200,
+                  [&](size_t) { return SeededRandom(random.GenerateBelow(16)).GenerateUint64(); });
+}
+
+struct EncodedColumn {
+  std::vector<CellBytes> cells;
+  ValueRange range;
+  PodBuffer<char> bytes;
+  std::vector<EncodedPage> pages;
+};
+
+EncodedColumn EncodeRandomColumn(SeededRandom& random, const schema::Column& column) {
+  EncodedColumn encoded;
+  ColumnVector vector(IsStoredAsInteger(column.type));
+  for (size_t count = random.GenerateLogUniform(1, 1024); count > 0; --count) {
+    const CellBytes& cell = encoded.cells.emplace_back(GenerateCell(random, column, count));
+    if (vector.is_integer) {
+      *vector.ExtendIntegers(1) = cell ? ConvertCellToInteger(column.type.kind, *cell) : 0;
+    } else {
+      vector.AppendString(cell.value_or(""));
+    }
+    if (!cell) vector.MarkNull(vector.row_count - 1);
+  }
+  encoded.range = ValueRange::Compute(vector, column.type.kind);
+  EncodeColumnPages(vector, random.GenerateLogUniform(64, 64 * kKiB), encoded.bytes, encoded.pages);
+  return encoded;
+}
+
+schema::Column GenerateColumn(SeededRandom& random) {
+  return {"column", GenerateType(random, false), random.GenerateBool(), std::nullopt,
+          static_cast<schema::ColumnId>(random.GenerateInRange(1, 15))};
+}
+
+TEST(ColumnFilterTest, AgreesWithTheSchemaOnDecodedPagesAndValueRanges) {
+  SeededRandom random(1);
+  for (int round = 0; round < 3000; ++round) {
+    const schema::Column column = GenerateColumn(random);
+    const EncodedColumn encoded = EncodeRandomColumn(random, column);
+    ColumnVector vector(IsStoredAsInteger(column.type));
+    ByteReader reader(AsStringView(encoded.bytes));
+    for (const EncodedPage& page : encoded.pages) {
+      ASSERT_TRUE(AppendDecodedPage(reader.ReadBytes(page.size), page.row_count, vector));
+    }
+    if (random.GenerateBool()) vector.NarrowCodes();
+    for (int count = 0; count < 10; ++count) {
+      const schema::Predicate predicate = GeneratePredicate(random, column);
+      const ColumnFilter filter(column, predicate);
+      std::vector<uint8_t> mask(encoded.cells.size(), 1);
+      filter.FilterRows(vector, mask);
+      const RangeMatch range_match = filter.MatchRange(encoded.range);
+      for (size_t row = 0; row < mask.size(); ++row) {
+        const CellBytes& cell = encoded.cells[row];
+        const bool expected =
+            schema::MatchesCell(predicate, column.type.kind,
+                                cell ? schema::Cell::FromBytes(*cell) : schema::Cell::MakeNull());
+        ASSERT_EQ(mask[row], expected) << "round " << round << ", row " << row;
+        ASSERT_NE(range_match, expected ? RangeMatch::kNoRows : RangeMatch::kAllRows)
+            << "round " << round;
+      }
+    }
+  }
+}
+
+// Under AddressSanitizer this finds reads out of bounds; tests/fuzz goes further.
+TEST(PageEncodingTest, MutatedPagesAreRejectedOrSafeToRead) {
+  SeededRandom random(1);
+  for (int round = 0; round < 2000; ++round) {
+    const schema::Column column = GenerateColumn(random);
+    const EncodedColumn encoded = EncodeRandomColumn(random, column);
+    const EncodedPage& page = encoded.pages[0];
+    std::string bytes(encoded.bytes.data(), page.size);
+    ColumnVector truncated(IsStoredAsInteger(column.type));
+    EXPECT_FALSE(AppendDecodedPage(bytes.substr(0, random.GenerateBelow(bytes.size())),
+                                   page.row_count, truncated));
+    bytes[random.GenerateLogUniform(1, bytes.size()) - 1] =
+        static_cast<char>(random.GenerateUint64());
+    ColumnVector vector(IsStoredAsInteger(column.type));
+    if (!AppendDecodedPage(bytes, page.row_count, vector)) continue;
+    ASSERT_EQ(vector.row_count, page.row_count);
+    for (size_t row = 0; row < vector.row_count && !vector.is_integer; ++row) {
+      ASSERT_LE(vector.GetString(row).end(), vector.bytes.end());
+    }
+  }
+}
+
+TEST(KeyFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
+  std::vector<uint64_t> hashes(2000);
+  KeySketch sketch;
+  for (size_t key = 0; key < hashes.size(); ++key)
+    sketch.AddKey(hashes[key] = HashKey(std::to_string(key)));
+  const KeyFilter filter(KeyFilter(hashes).GetBytes());
+  for (const uint64_t hash : hashes) ASSERT_TRUE(filter.MayContain(hash));
+  int false_positive_count = 0;
+  for (int key = 1; key <= 100'000; ++key)
+    false_positive_count += filter.MayContain(HashKey(std::to_string(-key)));
+  EXPECT_LT(false_positive_count, 1500);
+  EXPECT_NEAR(sketch.EstimateKeyCount(), 2000, 600);
+}
+
+}  // namespace
+}  // namespace nyala::storage

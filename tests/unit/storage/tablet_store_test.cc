@@ -1,0 +1,289 @@
+#include "storage/tablet_store.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+
+#include "unit/storage/test_server.h"
+
+namespace nyala::storage {
+namespace {
+
+using simulation::CrashKind;
+
+constexpr schema::ColumnId kIdColumn = 1;
+constexpr schema::ColumnId kPayloadColumn = 2;
+constexpr size_t kPayloadBytes = 400;
+
+schema::SchemaRef MakeSchema() {
+  return schema::Schema::Create(
+             {{"id", {schema::TypeKind::kInt64}}, {"payload", {schema::TypeKind::kBinary}}}, {"id"})
+      .value();
+}
+
+// The payload does not compress.
+ModelRow MakeRow(int64_t id, uint64_t payload_seed = 0) {
+  std::string id_bytes;
+  AppendFixed(id_bytes, id);
+  std::string payload;
+  SeededRandom random(id * 1'000'003 + payload_seed);
+  while (payload.size() < kPayloadBytes) AppendFixed(payload, random.GenerateUint64());
+  return {{kIdColumn, id_bytes}, {kPayloadColumn, payload}};
+}
+
+// Returns the timestamp of the writes.
+Timestamp WriteRows(TestServer& server, TestTablet& tablet, int64_t first_id, int64_t count,
+                    bool is_delete = false) {
+  const Timestamp timestamp = server.IssueTimestamp();
+  for (int64_t id = first_id; id < first_id + count; ++id) {
+    tablet.WriteRow(timestamp, MakeRow(id, timestamp), is_delete);
+  }
+  return timestamp;
+}
+
+absl::StatusOr<RowChecksum> ComputeChecksumAt(TestTablet& tablet, Timestamp timestamp) {
+  const absl::StatusOr<TabletView> view = tablet.store->CreateScanView(timestamp);
+  if (!view.ok()) return view.status();
+  return view->ComputeRowChecksum(*view->schema());
+}
+
+uint64_t CountRows(TestTablet& tablet) {
+  return ComputeChecksumAt(tablet, tablet.last_timestamp).value().row_count;
+}
+
+TEST(TabletStoreTest, SnapshotsOfOneLoopIterationShareAFileAndASync) {
+  TestServer server({});
+  const schema::SchemaRef schema = MakeSchema();
+  for (int index = 0; index < 500; ++index) WriteRows(server, server.AddTablet(schema), 0, 3);
+  const uint64_t previous_sync_count = server.node().disk().sync_count();
+  server.CheckpointAll();
+  EXPECT_EQ(server.ListFiles().size(), 1);
+  EXPECT_LE(server.node().disk().sync_count() - previous_sync_count, 2);  // With the directory's.
+  server.Restart(CrashKind::kPowerLoss);
+  for (const auto& tablet : server.tablets()) EXPECT_EQ(CountRows(*tablet), 3);
+}
+
+TEST(TabletStoreTest, SnapshotWithNothingNewCompletesInsideTheCall) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 3);
+  server.CheckpointAll();
+  tablet.RequestCheckpoint();
+  EXPECT_FALSE(tablet.is_snapshot_running);
+  EXPECT_EQ(tablet.checkpoint.snapshot.extents.size(), 1);
+}
+
+TEST(TabletStoreTest, SnapshotLeavesOutLaterWrites) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 3);
+  tablet.RequestCheckpoint();
+  const Timestamp later_timestamp = WriteRows(server, tablet, 3, 4);
+  ASSERT_TRUE(server.world().RunUntil([&] { return !tablet.is_snapshot_running; }));
+  EXPECT_EQ(CountRows(tablet), 7);
+  server.Restart(CrashKind::kPowerLoss);
+  EXPECT_EQ(ComputeChecksumAt(tablet, later_timestamp)->row_count, 3);
+}
+
+TEST(TabletStoreTest, FlushOnAFullDiskIsRetriedAndNotAcknowledged) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 10);
+  server.node().disk().SetFull(true);
+  tablet.RequestCheckpoint();
+  server.world().RunFor(30s);
+  EXPECT_TRUE(tablet.is_snapshot_running);
+  EXPECT_GT(server.engine().GetMemtableBytes(), 10 * kPayloadBytes);
+  EXPECT_EQ(CountRows(tablet), 10);
+  server.node().disk().SetFull(false);
+  ASSERT_TRUE(server.world().RunUntil([&] { return !tablet.is_snapshot_running; }));
+  server.Restart(CrashKind::kPowerLoss);
+  EXPECT_EQ(CountRows(tablet), 10);
+}
+
+TEST(TabletStoreTest, MemoryPressureFlushesTheLargestMemtableOnly) {
+  TestServer server({.memtable_budget_bytes = 1 * kMiB});
+  TestTablet& small = server.AddTablet(MakeSchema());
+  TestTablet& large = server.AddTablet(MakeSchema());
+  WriteRows(server, small, 0, 300);
+  WriteRows(server, large, 0, 2000);
+  EXPECT_TRUE(server.engine().IsOverMemoryBudget());
+  server.world().RunFor(5s);
+  EXPECT_FALSE(server.engine().IsOverMemoryBudget());
+  EXPECT_EQ(large.store->GetStatistics().memtable_bytes, 0);
+  EXPECT_EQ(small.store->GetStatistics().memtable_bytes, server.engine().GetMemtableBytes());
+  EXPECT_EQ(small.store->GetStatistics().segment_count, 0);
+}
+
+TEST(TabletStoreTest, HistoryExpiresAndScansBelowTheFloorAreRefused) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema(), 1min);
+  const Timestamp first_timestamp = WriteRows(server, tablet, 0, 1000);
+  const Timestamp second_timestamp = WriteRows(server, tablet, 0, 1000);
+  server.CheckpointAll();
+  EXPECT_GT(server.GetDiskBytes(), 2000 * kPayloadBytes);
+  server.world().RunFor(2min);
+  EXPECT_LT(tablet.store->GetStatistics().stored_bytes, 1100 * kPayloadBytes);
+  server.Restart(CrashKind::kPowerLoss);
+  EXPECT_TRUE(absl::IsOutOfRange(ComputeChecksumAt(tablet, first_timestamp).status()));
+  EXPECT_EQ(ComputeChecksumAt(tablet, second_timestamp)->row_count, 1000);
+}
+
+TEST(TabletStoreTest, ScanPinsTheHistoryOfEveryTabletOfItsTable) {
+  TestServer server({});
+  TestTablet& scanned = server.AddTablet(MakeSchema(), 1s);
+  TestTablet& other = server.AddTablet(MakeSchema(), 1s);
+  other.options.table_id = scanned.options.table_id;
+  server.ReopenTablet(other);
+  const Timestamp timestamp = WriteRows(server, other, 0, 100);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(ComputeChecksumAt(scanned, timestamp).ok());
+    WriteRows(server, other, 0, 100, true);
+    server.world().RunFor(50s);
+    server.CheckpointAll();
+  }
+  EXPECT_EQ(ComputeChecksumAt(other, timestamp)->row_count, 100);
+  server.world().RunFor(5min);
+  EXPECT_TRUE(absl::IsOutOfRange(ComputeChecksumAt(other, timestamp).status()));
+}
+
+TEST(TabletStoreTest, DeletedRowsGiveTheirSpaceBack) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema(), 1s);
+  WriteRows(server, tablet, 0, 2000);
+  server.CheckpointAll();
+  WriteRows(server, tablet, 0, 2000, true);
+  server.CheckpointAll();
+  server.world().RunFor(1min);
+  EXPECT_EQ(server.GetDiskBytes(), 0);
+  EXPECT_EQ(CountRows(tablet), 0);
+}
+
+TEST(TabletStoreTest, DroppedColumnGivesItsSpaceBack) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 2000);
+  server.CheckpointAll();
+  const schema::Schema& schema = *tablet.store->GetSchema();
+  tablet.store->SetSchema(
+      schema::Schema::CreateVersion(2, schema.next_column_id(), {schema.column(0)}, {kIdColumn})
+          .value());
+  server.world().RunFor(1min);
+  EXPECT_LT(server.GetDiskBytes(), 2000 * 8);
+  EXPECT_EQ(CountRows(tablet), 2000);
+}
+
+TEST(TabletStoreTest, SparseFileIsRewritten) {
+  TestServer server({});
+  for (int index = 0; index < 10; ++index)
+    WriteRows(server, server.AddTablet(MakeSchema()), 0, 100);
+  server.CheckpointAll();
+  TestTablet& survivor = *server.tablets()[0];
+  const RowChecksum expected = ComputeChecksumAt(survivor, survivor.last_timestamp).value();
+  for (const auto& tablet : std::span(server.tablets()).subspan(1)) {
+    tablet->checkpoint.snapshot = {};
+    server.ReopenTablet(*tablet);
+  }
+  server.world().RunFor(1min);
+  EXPECT_EQ(server.GetDiskBytes(), survivor.store->GetStatistics().stored_bytes);
+  server.Restart(CrashKind::kPowerLoss);
+  EXPECT_EQ(ComputeChecksumAt(survivor, survivor.last_timestamp).value(), expected);
+}
+
+TEST(TabletStoreTest, InsertsHaveLogarithmicWriteAmplificationAndSegmentCount) {
+  TestServer server({.min_tier_bytes = 1 * kKiB});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  for (int flush = 0; flush < 1000; ++flush) {
+    WriteRows(server, tablet, flush * 20, 20);
+    server.CheckpointAll();
+    server.world().RunFor(1s);
+    ASSERT_LE(tablet.store->GetStatistics().segment_count, 32);
+  }
+  EXPECT_LE(server.GetMetric("storage_compaction_bytes_total"),
+            4 * server.GetMetric("storage_flush_bytes_total"));
+  EXPECT_EQ(CountRows(tablet), 20'000);
+}
+
+TEST(TabletStoreTest, OverwritesHaveBoundedSpaceAmplification) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema(), 1ms);
+  for (int flush = 0; flush < 100; ++flush) {
+    WriteRows(server, tablet, flush % 10 * 200, 200);
+    server.CheckpointAll();
+    server.world().RunFor(30s);
+    ASSERT_LE(server.GetDiskBytes(), 3 * 2000 * kPayloadBytes);
+  }
+}
+
+// Damaging the history shows that it is not read.
+TEST(TabletStoreTest, RecentReadsOfAnOverwrittenKeyReadNoHistory) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  const Timestamp first_timestamp = WriteRows(server, tablet, 7, 1);
+  for (int count = 0; count < 20'000; ++count) WriteRows(server, tablet, 7, 1);
+  server.CheckpointAll();
+  ASSERT_EQ(tablet.checkpoint.snapshot.extents.size(), 2);
+  EXPECT_LT(tablet.checkpoint.snapshot.extents[0]->location().size, 2 * kPayloadBytes);
+  EXPECT_EQ(ComputeChecksumAt(tablet, first_timestamp)->row_count, 1);
+
+  const auto [path, size] = *server.ListFiles().begin();
+  server.node().disk().FlipBit(path, size * 8 - 1);
+  server.Restart(CrashKind::kKill);
+  EXPECT_EQ(CountRows(tablet), 1);
+  EXPECT_TRUE(tablet.LookUpRow(tablet.EncodeKey(MakeRow(7))).value().has_value());
+  EXPECT_TRUE(absl::IsDataLoss(ComputeChecksumAt(tablet, first_timestamp).status()));
+  EXPECT_TRUE(absl::IsDataLoss(ComputeChecksumAt(tablet, first_timestamp).status()));
+  server.world().RunFor(1s);
+  EXPECT_EQ(tablet.corruption_count, 1);
+}
+
+TEST(TabletStoreTest, EveryFlippedByteOfASegmentIsDetectedByALookupOrAMerge) {
+  for (uint64_t offset = 0;; ++offset) {
+    TestServer server({.compaction_fan_in = 2});
+    TestTablet& tablet = server.AddTablet(MakeSchema());
+    WriteRows(server, tablet, 0, 1);
+    server.CheckpointAll();
+    const auto [path, size] = *server.ListFiles().begin();
+    if (offset == size) break;
+    server.node().disk().FlipBit(path, offset * 8);
+    tablet.LookUpRow(tablet.EncodeKey(MakeRow(0))).status().IgnoreError();
+    WriteRows(server, tablet, 1, 1);
+    server.CheckpointAll();
+    server.world().RunFor(30s);
+    ASSERT_EQ(tablet.corruption_count, 1) << "offset " << offset;
+  }
+}
+
+TEST(TabletStoreTest, MalformedSnapshotGivesDataLoss) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 1);
+  server.CheckpointAll();
+  StoreSnapshot snapshot = tablet.checkpoint.snapshot;
+  while (!snapshot.state.empty()) {
+    snapshot.state.pop_back();
+    EXPECT_TRUE(absl::IsDataLoss(
+        server.engine().OpenTabletStore(MakeSchema(), {}, tablet, snapshot).status()));
+  }
+}
+
+TEST(TabletStoreTest, IdleAndTricklingStoresAreSmall) {
+  constexpr size_t kStoreCount = 2000;
+  TestServer server({});
+  TestTablet& listener = server.AddTablet(MakeSchema());
+  const schema::SchemaRef schema = listener.store->GetSchema();
+  const std::string key = listener.EncodeKey(MakeRow(0));
+  const std::string value = EncodeRowValue(MakeRow(0), *schema);
+  std::vector<std::unique_ptr<TabletStore>> stores(kStoreCount);
+  const size_t initial_bytes = mallinfo2().uordblks;
+  for (auto& store : stores)
+    store = server.engine().OpenTabletStore(schema, {}, listener, {}).value();
+  const size_t idle_bytes = mallinfo2().uordblks;
+  for (auto& store : stores) {
+    for (Timestamp timestamp = 1; timestamp <= 3; ++timestamp) store->PutRow(timestamp, key, value);
+  }
+  EXPECT_LE((idle_bytes - initial_bytes) / kStoreCount, 400);
+  EXPECT_LE((mallinfo2().uordblks - idle_bytes) / kStoreCount, 3 * value.size() + 600);
+}
+
+}  // namespace
+}  // namespace nyala::storage
