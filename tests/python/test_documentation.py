@@ -1,0 +1,41 @@
+"""The examples in the manual run as they are written."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from nyala.executables import find_executable
+from nyala.local import LocalCluster
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+
+
+def read_examples(page, language):
+    text = (DOCS_DIRECTORY / page).read_text()
+    blocks = re.findall(rf"^```{language}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
+    assert blocks
+    return "\n".join(blocks)
+
+
+@pytest.mark.parametrize("page", ["python-client.md", "schema-design.md"])
+def test_python_examples(page, shared_cluster):
+    subprocess.run(
+        [sys.executable, "-c", read_examples(page, "python")],
+        env=os.environ | {"NYALA_MASTERS": shared_cluster.masters},
+        check=True,
+    )
+
+
+def test_command_examples(tmp_path):
+    search_path = f"{find_executable('nyala').parent}{os.pathsep}{os.environ['PATH']}"
+    with LocalCluster(tmp_path / "cluster"):
+        subprocess.run(
+            ["bash", "-exc", read_examples("commands.md", "sh")],
+            cwd=tmp_path,
+            env=os.environ | {"PATH": search_path},
+            check=True,
+        )
