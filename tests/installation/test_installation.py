@@ -1,0 +1,64 @@
+"""The installed products work outside the checkout. `make test-packaging` runs these tests."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from nyala.executables import find_executable
+from nyala.local import LocalCluster
+from support.tables import SIMPLE_SCHEMA
+
+REPOSITORY = Path(__file__).parents[2]
+
+pytestmark = pytest.mark.timeout(3600)  # Each installation compiles the C++ code.
+
+
+def run_command(*arguments, cwd=None):
+    environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    command = list(map(str, arguments))
+    return subprocess.check_output(command, cwd=cwd, env=environment, text=True)
+
+
+@pytest.mark.parametrize("source", ["wheel", "git"])
+def test_demo_runs_from_a_clean_environment(tmp_path, source):
+    checkout, scripts = tmp_path / "checkout", tmp_path / "venv" / "bin"
+    run_command("git", "clone", "--quiet", REPOSITORY, checkout)
+    run_command(sys.executable, "-m", "venv", scripts.parent)
+    requirement = f"git+{checkout.as_uri()}"
+    if source == "wheel":
+        run_command(scripts / "pip", "wheel", "--no-deps", "--wheel-dir", tmp_path, checkout)
+        [requirement] = tmp_path.glob("nyala-*.whl")
+    run_command(scripts / "pip", "install", requirement)
+    shutil.rmtree(checkout)
+
+    [extension] = scripts.parent.glob("lib/*/site-packages/nyala/_native.*.so")
+    for binary in (extension, scripts / "nyalad", scripts / "nyala-bench"):
+        for line in run_command("ldd", binary).splitlines():
+            is_from_build_package = any(
+                name in line for name in ("absl", "protobuf", "lz4", "zstd")
+            )
+            assert not is_from_build_package or str(extension.parent) in line
+
+    cluster = LocalCluster(tmp_path / "demo")
+    try:
+        run_command(scripts / "nyala", "demo", "--dir", cluster.directory, cwd=tmp_path)
+    finally:
+        if cluster.exists:
+            cluster.stop()
+
+
+def test_cpp_program_builds_against_the_installed_client(tmp_path, client, shared_cluster):
+    prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
+    run_command("cmake", "--install", find_executable("nyalad").parents[1], "--prefix", prefix)
+    run_command(prefix / "bin" / "nyalad", "--help")
+    source_directory = Path(__file__).parent / "cpp_consumer"
+    run_command(
+        "cmake", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}"
+    )
+    run_command("cmake", "--build", build_directory)
+    client.create_table("installed", SIMPLE_SCHEMA, ["id"])
+    assert "installed" in run_command(build_directory / "list_tables", shared_cluster.masters)
