@@ -139,7 +139,7 @@ schema::Predicate GeneratePredicate(SeededRandom& random, const schema::Column& 
     predicate.operands.push_back(cell.value_or(GenerateCellBytes(random, column.type)));
   }
   std::ranges::sort(predicate.operands);
-  predicate.operands.erase(std::ranges::unique(predicate.operands).begin(),
+  predicate.operands.erase(std::unique(predicate.operands.begin(), predicate.operands.end()),
                            predicate.operands.end());
   return predicate;
 }

@@ -1,0 +1,115 @@
+// Fuzzes the segment parsers behind the checksums: the input supplies the pages of a segment whose
+// checksums are right, which is then scanned and looked up. It also supplies an index and a block
+// directory. Any answer is acceptable; a crash or a sanitizer report is not.
+#include <cstdint>
+
+#include "base/checksum.h"
+#include "storage/segment_index.h"
+#include "storage/tablet_contents.h"
+#include "storage/tablet_view.h"
+
+namespace nyala::storage {
+namespace {
+
+using schema::TypeKind;
+
+class MemoryExtent final : public Extent {
+ public:
+  explicit MemoryExtent(std::string bytes)
+      : bytes_(std::move(bytes)), location_{1, 0, bytes_.size()} {}
+
+  const ExtentLocation& location() const override { return location_; }
+  absl::Status Read(uint64_t offset, std::span<char> target) const override {
+    bytes_.copy(target.data(), target.size(), offset);
+    return absl::OkStatus();
+  }
+
+ private:
+  const std::string bytes_;
+  const ExtentLocation location_;
+};
+
+ByteRange AppendRange(std::string_view bytes, std::string& extent) {
+  const ByteRange range{extent.size(), static_cast<uint32_t>(bytes.size()), ComputeChecksum(bytes)};
+  extent.append(bytes);
+  return range;
+}
+
+SegmentRef BuildSegment(ByteReader& input, const schema::Schema& schema, SegmentKind kind) {
+  SegmentIndex index;
+  for (const schema::Column& column : schema.columns()) {
+    index.columns.push_back({column.id, IsStoredAsInteger(column.type), {-1000, 1000, true, true}});
+  }
+  BlockEntry block{"a", "z", input.ReadFixed<uint8_t>(), true, 1, 100};
+  BlockDirectory directory;
+  std::string extent;
+  // Short inputs reach every column, because a column without a page of its own repeats the last.
+  std::string_view pages[2];
+  for (const StoredColumn& column : index.columns) {
+    std::string_view& page = pages[column.is_integer ? 1 : 0];
+    if (const std::string_view bytes = input.ReadLengthPrefixed(); !bytes.empty()) page = bytes;
+    directory.columns.push_back({column.range, static_cast<uint32_t>(directory.pages.size()), 1});
+    directory.pages.push_back({AppendRange(page, extent), 0, block.row_count});
+  }
+  block.filter = AppendRange(std::string(8, '\xff'), extent);
+  block.directory = AppendRange(directory.Encode(), extent);
+  index.blocks.push_back(block);
+  const ByteRange index_range = AppendRange(index.Encode(), extent);
+  return std::make_shared<Segment>(
+      Segment{{kind, index_range.size, index_range.checksum, block.row_count, 0, 1, 100},
+              std::make_shared<MemoryExtent>(std::move(extent)),
+              1});
+}
+
+void ReadSegment(ByteReader& input, uint8_t flags) {
+  static const schema::SchemaRef kSchema =
+      schema::Schema::Create({{"key", {TypeKind::kInt32}},
+                              {"float", {TypeKind::kFloat32}},
+                              {"binary", {TypeKind::kBinary}},
+                              {"decimal", {TypeKind::kDecimal128, 38}}},
+                             {"key"})
+          .value();
+  const SegmentKind kind = (flags & 1) != 0 ? SegmentKind::kLive : SegmentKind::kHistory;
+  auto segments = std::make_shared<SegmentSet>();
+  segments->GetSegments(kind).push_back(BuildSegment(input, *kSchema, kind));
+  auto resources = std::make_shared<SharedResources>(StorageOptions());
+  resources->report_corruption = [](uint64_t, const absl::Status&) {};
+  const TabletView view(
+      std::make_shared<TabletContents>(TabletContents{resources, 1, kSchema, segments, {}, 100}),
+      50);
+
+  schema::ScanSpec spec{{1, 2, 3, 4}};
+  const auto kind_of_predicate = static_cast<schema::PredicateKind>(1 + (flags >> 5));
+  const size_t column_index = (flags >> 3) % 4;
+  spec.predicates.push_back({kSchema->column(column_index).id, kind_of_predicate});
+  if (kind_of_predicate != schema::PredicateKind::kIsNull) {
+    spec.predicates[0].operands.emplace_back(kSchema->slot(column_index).width, '\0');
+  }
+  schema::ColumnBatchBuilder output(spec.GetProjectedTypes(*kSchema));
+  view.ScanPage({*kSchema, spec, "b", 1, (flags & 2) != 0}, output).status().IgnoreError();
+  view.ComputeRowChecksum(*kSchema).status().IgnoreError();
+  const std::string key = "k";
+  view.LookUpRows({&key, 1}).status().IgnoreError();
+}
+
+void DecodeIndex(ByteReader& input) {
+  const uint64_t data_size = input.ReadVarint();
+  const std::optional<SegmentIndex> index =
+      SegmentIndex::Decode(input.ReadLengthPrefixed(), data_size);
+  if (index && !index->blocks.empty())
+    BlockDirectory::Decode(input.remaining(), *index, index->blocks[0]);
+}
+
+}  // namespace
+}  // namespace nyala::storage
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  nyala::ByteReader input({reinterpret_cast<const char*>(data), size});
+  const auto flags = input.ReadFixed<uint8_t>();
+  if ((flags & 4) != 0) {
+    nyala::storage::DecodeIndex(input);
+  } else {
+    nyala::storage::ReadSegment(input, flags);
+  }
+  return 0;
+}
