@@ -80,9 +80,9 @@ void Tablet::Apply(const replication::CommittedCommand& command) {
     pipeline_.OnApplied(command, decoded->row_errors);
     return;
   }
-  replica_.ReportCorruption(
-      absl::DataLossError(absl::StrCat("log entry ", command.index, ": ", status.message())));
-  pipeline_.Abort(replica_.MakeNotLeaderError());
+  // The entry passed its checksums, so another replica's copy of it is no different.
+  context_.runtime.process.Terminate(absl::DataLossError(absl::StrCat(
+      "cannot apply entry ", command.index, " of tablet ", id_.value(), ": ", status.message())));
 }
 
 absl::Status Tablet::ApplyCommand(const TabletCommand& command, Timestamp timestamp) {
