@@ -124,7 +124,7 @@ absl::StatusOr<Predicate> MakePredicate(const Column& column, PredicateKind kind
     predicate.operands.push_back(*std::move(bytes));
   }
   std::ranges::sort(predicate.operands);
-  predicate.operands.erase(std::ranges::unique(predicate.operands).begin(),
+  predicate.operands.erase(std::unique(predicate.operands.begin(), predicate.operands.end()),
                            predicate.operands.end());
   return predicate;
 }

@@ -1,0 +1,1 @@
+nyala_add_test(schema nyala_schema)

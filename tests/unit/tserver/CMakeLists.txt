@@ -1,0 +1,1 @@
+nyala_add_test(tserver nyala_tserver nyala_simulated_runtime)

@@ -1,0 +1,180 @@
+// Retries, across every event that could lose a retry record.
+#include "schema/schema_alteration.h"
+#include "unit/tserver/tserver_fixture.h"
+
+namespace nyala::tserver {
+namespace {
+
+class ExactlyOnceTest : public TserverFixture {
+ protected:
+  // Applies an increment that also has a row error.
+  void WriteIncrement() {
+    StartCluster();
+    WriteRows(EncodeRow(Operation::kInsert, 1, 0));
+    write_ = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1) + EncodeRow(Operation::kDelete, 9));
+    outcome_ = SendWrite(write_);
+    ASSERT_EQ(outcome_.row_errors_size(), 1);
+  }
+
+  void ExpectOriginalOutcome() {
+    EXPECT_EQ(SendWrite(write_).SerializeAsString(), outcome_.SerializeAsString());
+  }
+
+  void ExpectExpired() {
+    const WriteResult result = SendWrite(write_);
+    EXPECT_EQ(result.error().code(), TabletError::RETRY_RECORD_EXPIRED);
+    EXPECT_EQ(GetRow(1), "1,none");
+  }
+
+  WriteMessage write_;
+  WriteResult outcome_;
+};
+
+TEST_F(ExactlyOnceTest, RetryGetsTheOriginalOutcomeAfterFailoverReplayAndCheckpoint) {
+  WriteIncrement();
+  ExpectOriginalOutcome();
+  const int leader = WaitForLeader();
+  nodes_[leader]->Crash(simulation::CrashKind::kKill);
+  ExpectOriginalOutcome();
+  nodes_[leader]->Start();
+  RestartAllServers();
+  ExpectOriginalOutcome();
+  CheckpointAllReplicas();
+  RestartAllServers();
+  ExpectOriginalOutcome();
+  EXPECT_EQ(GetRow(1), "1,none");
+}
+
+TEST_F(ExactlyOnceTest, RetryOfAnUncommittedWriteJoinsIt) {
+  WriteIncrement();
+  const int leader = WaitForLeader();
+  const WriteMessage write = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1));
+  const auto first_call = StartWrite(leader, write);
+  const auto second_call = StartWrite(leader, write);
+  EXPECT_EQ(WaitForResult(first_call).timestamp(), WaitForResult(second_call).timestamp());
+  EXPECT_EQ(GetMetric(leader, "duplicate_writes_in_log_total"), 1);
+  EXPECT_EQ(GetRow(1), "2,none");
+}
+
+TEST_F(ExactlyOnceTest, AttemptsThatWaitForOneSegmentReadAreAppliedOnce) {
+  WriteIncrement();
+  CheckpointAllReplicas();
+  const int leader = WaitForLeader();
+  const WriteMessage write = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1));
+  const auto first_call = StartWrite(leader, write);
+  const auto second_call = StartWrite(leader, write);
+  EXPECT_EQ(WaitForResult(first_call).timestamp(), WaitForResult(second_call).timestamp());
+  EXPECT_GT(GetMetric(leader, "segment_lookup_keys_total"), 0);
+  EXPECT_EQ(GetRow(1), "2,none");
+}
+
+TEST_F(ExactlyOnceTest, NewLeaderFindsAWriteThatItsPredecessorNeverAcknowledged) {
+  WriteIncrement();
+  const int leader = WaitForLeader();
+  const WriteMessage write = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1));
+  for (const simulation::SimulatedNode* node : nodes_) {
+    world_.network().SetLinkBlocked(node->name(), nodes_[leader]->name(), true);
+  }
+  EXPECT_EQ(WaitForResult(StartWrite(leader, write)).error().code(), TabletError::NOT_LEADER);
+  const int new_leader = WaitForLeader(leader);
+  EXPECT_FALSE(SendWrite(write).has_error());
+  EXPECT_EQ(GetMetric(new_leader, "duplicate_writes_applied_total"), 1);
+  EXPECT_EQ(GetRow(1), "2,none");
+}
+
+TEST_F(ExactlyOnceTest, DelayedAttemptNeverOverwritesALaterWrite) {
+  WriteIncrement();
+  const WriteMessage delayed_write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 100, "old"));
+  WriteMessage later_write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 200, "new"));
+  later_write.request.set_watermark(delayed_write.request.watermark());
+  const auto later_call = StartWrite(WaitForLeader(), later_write);
+  EXPECT_EQ(SendWrite(delayed_write).error().code(), TabletError::RETRY_RECORD_EXPIRED);
+  EXPECT_FALSE(WaitForResult(later_call).has_error());
+  EXPECT_EQ(SendWrite(delayed_write).error().code(), TabletError::RETRY_RECORD_EXPIRED);
+  EXPECT_EQ(GetRow(1), "200,new");
+}
+
+TEST_F(ExactlyOnceTest, WatermarkFromAnotherTabletReplacesTheRecordDurably) {
+  WriteIncrement();
+  constexpr TabletId kOtherTabletId{3};
+  for (int server = 0; server < kServerCount; ++server) {
+    WaitForCall(StartCall<proto::CreateReplicasResponse>(
+        server, proto::METHOD_CREATE_REPLICAS, MakeCreateRequest(server, kOtherTabletId)));
+  }
+  world_.RunFor(2s);
+  WriteMessage other_write = MakeWrite(EncodeRow(Operation::kInsert, 1, 0));
+  other_write.request.mutable_writes(0)->set_tablet_id(kOtherTabletId.value());
+  for (int server = 0; server < kServerCount; ++server) StartWrite(server, other_write);
+  world_.RunFor(5s);
+  EXPECT_EQ(GetMetric(0, "retry_records"), 1);
+  CheckpointAllReplicas();
+  // Without the other tablet's log, only the stored watermark remembers the write.
+  for (int server = 0; server < kServerCount; ++server) {
+    GetHost(server).DeleteDroppedReplica(kOtherTabletId);
+  }
+  world_.RunFor(1s);
+  RestartAllServers();
+  ExpectExpired();
+}
+
+TEST_F(ExactlyOnceTest, RetryFloorReplacesTheRecordDurablyEvenIfClocksGoBack) {
+  options_.retry_record_lifetime = 10s;
+  WriteIncrement();
+  world_.RunFor(9s);
+  ExpectOriginalOutcome();
+  world_.RunFor(4s);
+  EXPECT_EQ(GetMetric(0, "retry_records"), 0);
+  EXPECT_EQ(GetMetric(0, "retry_writers"), 0);
+  ExpectExpired();
+  CheckpointAllReplicas();
+  for (simulation::SimulatedNode* node : nodes_) node->clock().SetWallSkew(-1h);
+  RestartAllServers();
+  ExpectExpired();
+  EXPECT_FALSE(WriteRows(EncodeRow(Operation::kIncrement, 1, 1)).has_error());
+}
+
+TEST_F(ExactlyOnceTest, RecordArrivesWithACopy) {
+  WriteIncrement();
+  const int follower = (WaitForLeader() + 1) % kServerCount;
+  CheckpointAllReplicas();
+  GetHost(follower).FindReplica(kTabletId)->ReportCorruption(absl::DataLossError("injected"));
+  ASSERT_TRUE(world_.RunUntil([&] { return GetMetric(follower, "copies_installed_total") > 0; }));
+  world_.RunFor(1s);
+  proto::TransferLeadershipRequest request;
+  auto& transfer = *request.add_transfers();
+  transfer.set_tablet_id(kTabletId.value());
+  transfer.set_new_leader_id(GetHost(follower).GetServerId().value());
+  StartCall<proto::TransferLeadershipResponse>(WaitForLeader(), proto::METHOD_TRANSFER_LEADERSHIP,
+                                               request);
+  world_.RunFor(1s);
+  ASSERT_EQ(WaitForLeader(), follower);
+  ExpectOriginalOutcome();
+  ExpectEqualChecksums(1);
+}
+
+TEST_F(ExactlyOnceTest, DuplicateCheckPrecedesSchemaAndSealChecks) {
+  WriteIncrement();
+  const WriteMessage unsent_write = MakeWrite(EncodeRow(Operation::kIncrement, 1, 1), 2);
+  WaitForResult(StartAlteration(*schema::SchemaAlteration{{}, {}, {{"added"}}}.ApplyTo(*schema_)));
+  ExpectOriginalOutcome();
+  EXPECT_EQ(SendWrite(unsent_write).error().code(), TabletError::SCHEMA_OUTDATED);
+  WaitForResult(StartAlteration(nullptr));
+  ExpectOriginalOutcome();
+  EXPECT_EQ(SendWrite(unsent_write).error().code(), TabletError::TABLET_DROPPED);
+}
+
+TEST_F(ExactlyOnceTest, VanishedWritersCostBoundedMemory) {
+  options_.memory_limit_bytes = 256 * kKiB;
+  StartCluster();
+  int accepted_count = 0;
+  for (uint64_t writer_id = 1; writer_id <= 3000; ++writer_id) {
+    const WriteResult result = SendWrite(MakeWrite(EncodeRow(Operation::kDelete, 1), writer_id));
+    accepted_count += result.has_error() ? 0 : 1;
+    world_.RunFor(50ms);
+    ASSERT_LT(GetMetric(0, "retry_records"), 200);
+  }
+  EXPECT_GT(accepted_count, 600);
+}
+
+}  // namespace
+}  // namespace nyala::tserver

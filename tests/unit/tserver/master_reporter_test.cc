@@ -1,0 +1,107 @@
+// Heartbeats, joining and the rejoin check, against the mock master.
+#include <algorithm>
+
+#include "unit/tserver/tserver_fixture.h"
+
+namespace nyala::tserver {
+namespace {
+
+using MasterReporterTest = TserverFixture;
+
+TEST_F(MasterReporterTest, NewServerWaitsForAnInitializedMaster) {
+  heartbeat_response_.set_cluster_id(0);
+  StartServers();
+  world_.RunFor(5s);
+  EXPECT_FALSE(GetHost(0).IsActive());
+  heartbeat_response_.set_cluster_id(kClusterId);
+  world_.RunFor(200ms);
+  EXPECT_EQ(GetHost(0).GetClusterId(), ClusterId(kClusterId));
+  EXPECT_TRUE(heartbeats_["ts0:1"].back().is_active());
+  EXPECT_TRUE(std::ranges::any_of(heartbeats_["ts0:1"], [](const auto& heartbeat) {
+    return heartbeat.is_full_report() && heartbeat.cluster_id() == kClusterId;
+  }));
+}
+
+TEST_F(MasterReporterTest, ReportsOnlyChangesAndDoesSoPromptly) {
+  StartCluster();
+  std::vector<proto::HeartbeatRequest>& heartbeats = heartbeats_["ts0:1"];
+  heartbeats.clear();
+  world_.RunFor(5s);
+  EXPECT_NEAR(heartbeats.size(), 10, 1);
+  for (const auto& heartbeat : heartbeats) EXPECT_EQ(heartbeat.replicas_size(), 0);
+
+  heartbeats.clear();
+  proto::DeleteReplicasRequest request;
+  request.add_deletions()->set_tablet_id(kTabletId.value());
+  StartCall<proto::DeleteReplicasResponse>(0, proto::METHOD_DELETE_REPLICAS, request);
+  EXPECT_TRUE(world_.RunUntil(
+      [&] { return !heartbeats.empty() && heartbeats.back().deleted_tablet_ids_size() == 1; },
+      30ms));
+}
+
+TEST_F(MasterReporterTest, SendsAFullReportAfterAFailedCall) {
+  StartCluster();
+  world_.network().Partition({"master"});
+  world_.RunFor(3s);
+  world_.network().Heal();
+  heartbeats_.clear();
+  world_.RunFor(2s);
+  const auto report =
+      std::ranges::find_if(heartbeats_["ts0:1"], &proto::HeartbeatRequest::is_full_report);
+  ASSERT_NE(report, heartbeats_["ts0:1"].end());
+  EXPECT_EQ(report->replicas_size(), 1);
+}
+
+TEST_F(MasterReporterTest, FollowsTheListOfMasters) {
+  StartCluster();
+  simulation::SimulatedNode& node = world_.AddNode("added");
+  int heartbeat_count = 0;
+  node.Own(*rpc::RpcServer::Listen(node.runtime(), "added:1"))
+      .RegisterMethod<proto::HeartbeatRequest>(
+          proto::METHOD_HEARTBEAT,
+          [&](const proto::HeartbeatRequest&, const rpc::ServerCallPtr& call) {
+            ++heartbeat_count;
+            call->Respond(heartbeat_response_);
+          });
+  heartbeat_response_.add_masters()->set_address("added:1");
+  world_.RunFor(2s);
+  EXPECT_GE(heartbeat_count, kServerCount);
+  heartbeat_response_.mutable_masters()->RemoveLast();
+  world_.RunFor(2s);
+  heartbeat_count = 0;
+  world_.RunFor(2s);
+  EXPECT_EQ(heartbeat_count, 0);
+}
+
+TEST_F(MasterReporterTest, RestartedServersServeWithEveryMasterDown) {
+  StartCluster();
+  WriteRows(EncodeRow(Operation::kInsert, 1, 1));
+  master_node_->Crash(simulation::CrashKind::kPowerLoss);
+  RestartAllServers();
+  EXPECT_EQ(GetRow(1), "1,none");
+}
+
+TEST_F(MasterReporterTest, RolledBackServerRejoinsAsANewServer) {
+  StartCluster();
+  const uint64_t old_server_id = GetHost(0).GetServerId().value();
+  heartbeats_.clear();
+  heartbeat_response_.set_is_rolled_back(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return heartbeats_.contains("ts0:1"); }));
+  heartbeat_response_.set_is_rolled_back(false);
+  world_.RunFor(5s);
+  EXPECT_NE(heartbeats_["ts0:1"].back().server().server_id(), old_server_id);
+  EXPECT_EQ(GetHost(0).FindReplica(kTabletId), nullptr);
+}
+
+TEST_F(MasterReporterTest, CreationForAnEarlierBootIsRefused) {
+  StartCluster();
+  const proto::CreateReplicasRequest request = MakeCreateRequest(0, TabletId(3));
+  RestartAllServers();
+  EXPECT_FALSE(WaitForCall(StartCall<proto::CreateReplicasResponse>(
+                               0, proto::METHOD_CREATE_REPLICAS, request))
+                   .status.ok());
+  EXPECT_EQ(GetHost(0).FindReplica(TabletId(3)), nullptr);
+}
+
+}  // namespace
+}  // namespace nyala::tserver

@@ -1,0 +1,216 @@
+// Evaluation of rows, validation and admission.
+#include <gmock/gmock.h>
+
+#include <limits>
+
+#include "simulation/runtime/seeded_random.h"
+#include "unit/tserver/tserver_fixture.h"
+
+namespace nyala::tserver {
+namespace {
+
+using proto::RowError;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+using WriteTest = TserverFixture;
+
+std::vector<std::pair<uint32_t, RowError::Code>> ListRowErrors(const WriteResult& result) {
+  std::vector<std::pair<uint32_t, RowError::Code>> errors;
+  for (const RowError& error : result.row_errors()) {
+    errors.emplace_back(error.row_index(), error.code());
+  }
+  return errors;
+}
+
+TEST_F(WriteTest, RowsOfOneBatchSeeEachOther) {
+  StartCluster();
+  const WriteResult result =
+      WriteRows(EncodeRow(Operation::kUpdate, 1, 5) + EncodeRow(Operation::kInsert, 1, 10) +
+                EncodeRow(Operation::kInsert, 1, 20) + EncodeRow(Operation::kIncrement, 1, 3) +
+                EncodeRow(Operation::kUpsert, 2, 1, "a") + EncodeRow(Operation::kDelete, 2) +
+                EncodeRow(Operation::kDelete, 2) + EncodeRow(Operation::kUpsert, 1, {}, "b"));
+  EXPECT_THAT(ListRowErrors(result),
+              ElementsAre(Pair(0, RowError::KEY_NOT_FOUND), Pair(2, RowError::KEY_EXISTS),
+                          Pair(6, RowError::KEY_NOT_FOUND)));
+  EXPECT_EQ(GetRow(1), "13,b");
+  EXPECT_EQ(GetRow(2), "absent");
+}
+
+TEST_F(WriteTest, BadValuesAreRowErrorsAndOtherRowsAreApplied) {
+  StartCluster();
+  std::string invalid_utf8 = EncodeRow(Operation::kUpsert, 3, 1, "x");
+  invalid_utf8.back() = '\xff';
+  const WriteResult result = WriteRows(
+      EncodeRow(Operation::kInsert, 1, std::numeric_limits<int32_t>::max()) +
+      EncodeRow(Operation::kIncrement, 1, 1) + EncodeRow(Operation::kUpsert, 2, {}, "no count") +
+      invalid_utf8 + EncodeRow(Operation::kUpsert, 4, 4, "d"));
+  ASSERT_EQ(result.row_errors_size(), 3);
+  EXPECT_THAT(result.row_errors(0).message(), HasSubstr("overflows int32"));
+  EXPECT_THAT(result.row_errors(1).message(), HasSubstr("'count': a new row needs a value"));
+  EXPECT_THAT(result.row_errors(2).message(), HasSubstr("'note': the value is not valid UTF-8"));
+  EXPECT_EQ(GetRow(1), "2147483647,none");
+  ExpectEqualChecksums(2);
+}
+
+TEST_F(WriteTest, MalformedOrMisroutedBatchAppliesNothing) {
+  StartCluster();
+  const std::string valid_row = EncodeRow(Operation::kUpsert, 1, 1, "a");
+  for (const std::string& suffix : {valid_row.substr(0, 5), EncodeRow(Operation::kDelete, -1)}) {
+    const WriteResult result = WriteRows(valid_row + suffix);
+    EXPECT_EQ(result.error().code(), TabletError::INVALID_REQUEST);
+    EXPECT_TRUE(result.was_not_logged());
+  }
+  WriteMessage write = MakeWrite(valid_row);
+  write.rows.pop_back();
+  EXPECT_TRUE(absl::IsInvalidArgument(WaitForCall(StartWrite(WaitForLeader(), write)).status));
+  EXPECT_EQ(GetRow(1), "absent");
+  EXPECT_EQ(GetRow(-1), "INVALID_REQUEST");
+}
+
+TEST_F(WriteTest, TimestampIsAboveTheClientsUnlessThatIsFarInTheFuture) {
+  StartCluster();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, "a"));
+  const Timestamp now = GetTimestamp(WaitForLeader());
+  write.request.mutable_header()->set_observed_timestamp(now + Duration(1h).count());
+  EXPECT_EQ(SendWrite(write).error().code(), TabletError::TIMESTAMP_IN_FUTURE);
+  write.request.mutable_header()->set_observed_timestamp(now + Duration(2s).count());
+  EXPECT_GT(SendWrite(write).timestamp(), now + Duration(2s).count());
+}
+
+// Rows move among proposals, memtables and segments while writes that read them are in progress.
+TEST_F(WriteTest, ConcurrentWritesMatchAModelInTimestampOrder) {
+  constexpr int kKeyCount = 12;
+  StartCluster();
+  const int leader = WaitForLeader();
+  struct Row {
+    Operation operation;
+    int64_t id;
+    int64_t count;
+  };
+  simulation::SeededRandom random(5);
+  std::vector<std::pair<CallRef<proto::WriteResponse>, std::vector<Row>>> writes;
+  for (uint64_t writer_id = 1; writer_id <= 3000; ++writer_id) {
+    std::vector<Row> rows(1 + random.GenerateBelow(3));
+    std::string batch;
+    for (Row& row : rows) {
+      row = {static_cast<Operation>(1 + random.GenerateBelow(5)),
+             static_cast<int64_t>(random.GenerateBelow(kKeyCount)),
+             static_cast<int64_t>(random.GenerateBelow(100))};
+      const bool has_note = row.operation != Operation::kIncrement && random.GenerateBelow(2) == 0;
+      batch += EncodeRow(row.operation, row.id, row.count,
+                         has_note ? std::optional<std::string>("note") : std::nullopt);
+    }
+    writes.emplace_back(StartWrite(leader, MakeWrite(batch, 1 + writer_id)), rows);
+    world_.RunFor(random.GenerateBelow(10) == 0 ? 20ms : random.AddJitter(200us));
+    if (writer_id % 7 == 0) GetHost(leader).FindReplica(kTabletId)->RequestCheckpoint();
+  }
+  std::map<Timestamp, std::pair<WriteResult, std::vector<Row>>> outcomes;
+  for (const auto& [call, rows] : writes) {
+    const WriteResult result = WaitForResult(call);
+    if (result.error().code() == TabletError::OVERLOADED) continue;
+    ASSERT_EQ(result.error().message(), "");
+    outcomes[result.timestamp()] = {result, rows};
+  }
+  CountsById counts;
+  for (const auto& [timestamp, outcome] : outcomes) {
+    std::vector<std::pair<uint32_t, RowError::Code>> errors;
+    for (uint32_t index = 0; index < outcome.second.size(); ++index) {
+      const auto [operation, id, count] = outcome.second[index];
+      if (operation == Operation::kInsert && counts.contains(id)) {
+        errors.emplace_back(index, RowError::KEY_EXISTS);
+      } else if (operation > Operation::kUpsert && !counts.contains(id)) {
+        errors.emplace_back(index, RowError::KEY_NOT_FOUND);
+      } else if (operation == Operation::kDelete) {
+        counts.erase(id);
+      } else {
+        counts[id] = count + (operation == Operation::kIncrement ? counts[id] : 0);
+      }
+    }
+    ASSERT_EQ(ListRowErrors(outcome.first), errors) << "at timestamp " << timestamp;
+  }
+  EXPECT_GT(outcomes.size(), 2000);
+  EXPECT_GT(GetMetric(leader, "segment_lookup_keys_total"), 50);
+  EXPECT_EQ(ScanRows(outcomes.rbegin()->first).counts, counts);
+  ExpectEqualChecksums(counts.size());
+}
+
+TEST_F(WriteTest, OneSlowTabletDelaysNoOtherResult) {
+  StartCluster();
+  const int leader = WaitForLeader();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, "a"));
+  write.request.add_writes()->set_tablet_id(99);
+  IsolateServer(leader);
+  const auto call = StartWrite(leader, write);
+  world_.RunFor(10ms);
+  ASSERT_EQ(call->response.results_size(), 1);
+  EXPECT_EQ(call->response.results(0).error().code(), TabletError::REPLICA_NOT_FOUND);
+
+  const WriteResult result = WaitForCall(call).response.results(1);
+  EXPECT_EQ(result.error().code(), TabletError::NOT_LEADER);
+  EXPECT_FALSE(result.was_not_logged());
+}
+
+TEST_F(WriteTest, BusyServerStillSaysWhereTheLeaderIs) {
+  StartCluster();
+  const int leader = WaitForLeader();
+  const int follower = (leader + 1) % kServerCount;
+  // A request that is held at the follower, and one that cannot commit, fill both budgets.
+  WriteMessage large_write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, std::string(kMiB, 'x')));
+  const uint64_t leader_id = GetHost(leader).GetServerId().value();
+  large_write.request.mutable_header()->set_suspect_server_id(leader_id);
+  const WriteMessage small_write = MakeWrite(EncodeRow(Operation::kUpsert, 2, 2, "b"), 2);
+  for (simulation::SimulatedNode* node : nodes_) node->SetDiskHanging(true);
+  StartWrite(leader, large_write);
+  StartWrite(follower, large_write);
+  world_.RunFor(100ms);
+
+  const WriteResult from_leader = WaitForResult(StartWrite(leader, small_write));
+  EXPECT_EQ(from_leader.error().code(), TabletError::OVERLOADED);
+  EXPECT_GT(from_leader.error().retry_after_ms(), 0);
+  EXPECT_TRUE(from_leader.was_not_logged());
+  const WriteResult from_follower = WaitForResult(StartWrite(follower, small_write));
+  EXPECT_EQ(GetMetric(follower, "write_requests_overloaded_total"), 1);
+  EXPECT_EQ(from_follower.error().code(), TabletError::NOT_LEADER);
+  EXPECT_EQ(from_follower.error().hint().leader_id(), leader_id);
+
+  for (simulation::SimulatedNode* node : nodes_) node->SetDiskHanging(false);
+  world_.RunFor(2s);
+  EXPECT_FALSE(SendWrite(small_write).has_error());
+}
+
+TEST_F(WriteTest, FollowersHoldARequestUntilTheElectionEnds) {
+  StartCluster();
+  const int old_leader = WaitForLeader();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, "a"));
+  write.request.mutable_header()->set_suspect_server_id(GetHost(old_leader).GetServerId().value());
+  nodes_[old_leader]->Crash(simulation::CrashKind::kPowerLoss);
+  std::map<int, CallRef<proto::WriteResponse>> calls;
+  for (const int offset : {1, 2}) {
+    const int server = (old_leader + offset) % kServerCount;
+    calls[server] = StartWrite(server, write);
+  }
+  const int new_leader = WaitForLeader();
+  const Duration election_end = world_.now();
+  for (const auto& [server, call] : calls) {
+    const WriteResult result = WaitForResult(call);
+    EXPECT_EQ(result.has_error(), server != new_leader);
+    if (!result.has_error()) continue;
+    EXPECT_EQ(result.error().hint().leader_id(), GetHost(new_leader).GetServerId().value());
+  }
+  EXPECT_LT(world_.now() - election_end, 20ms);
+}
+
+TEST_F(WriteTest, HeldRequestTimesOutIfTheSuspectStillLeads) {
+  StartCluster();
+  const int leader = WaitForLeader();
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, "a"));
+  write.request.mutable_header()->set_suspect_server_id(GetHost(leader).GetServerId().value());
+  const Duration start = world_.now();
+  const WriteResult result = WaitForResult(StartWrite((leader + 1) % kServerCount, write));
+  EXPECT_EQ(result.error().code(), TabletError::NOT_LEADER);
+  EXPECT_NEAR((world_.now() - start) / 1ms, options_.election_hold_timeout / 1ms, 50);
+}
+
+}  // namespace
+}  // namespace nyala::tserver
