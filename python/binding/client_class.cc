@@ -3,6 +3,9 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include <algorithm>
+#include <array>
+
 #include "absl/strings/str_format.h"
 #include "blocking.h"
 #include "definitions.h"
@@ -11,6 +14,16 @@
 
 namespace nyala::python {
 namespace {
+
+constexpr std::array kServerModeNames = {"normal", "maintenance", "draining"};  // By ServerMode.
+
+absl::StatusOr<ServerMode> ParseServerMode(const std::string& name) {
+  const auto* found = std::ranges::find(kServerModeNames, name);
+  if (found != kServerModeNames.end())
+    return static_cast<ServerMode>(found - kServerModeNames.begin());
+  return absl::InvalidArgumentError(
+      absl::StrFormat("mode is '%s', but must be 'normal', 'maintenance' or 'draining'", name));
+}
 
 std::string FormatId(uint64_t id) { return absl::StrFormat("%016x", id); }
 
@@ -22,6 +35,7 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
     tserver["live"] = server.is_live;
     tserver["replica_count"] = server.replica_count;
     tserver["leader_count"] = server.leader_count;
+    tserver["mode"] = kServerModeNames.at(static_cast<size_t>(server.mode));
     tserver["location"] = server.location;
     tserver["http_address"] = server.http_address;
     tserver["server_id"] = FormatId(server.server_id);
@@ -105,6 +119,17 @@ void DefineClientClass(nb::module_& module) {
            [](Self self, double timeout) {
              return ExportClusterStatus(GetValueOrRaise(
                  AwaitResult(self.get().GetClusterStatusAsync(ConvertSeconds(timeout)))));
+           })
+      .def("set_server_mode",
+           [](Self self, const std::string& address, const std::string& mode, double timeout) {
+             GetValueOrRaise(AwaitResult(self.get().SetServerModeAsync(
+                 address, GetValueOrRaise(ParseServerMode(mode)), ConvertSeconds(timeout))));
+           })
+      .def("change_masters",
+           [](Self self, bool is_addition, const std::string& address, double timeout) {
+             return GetValueOrRaise(AwaitResult(self.get().ChangeMastersAsync(
+                 is_addition ? MasterChange::kAdd : MasterChange::kRemove, address,
+                 ConvertSeconds(timeout))));
            })
       .def("check_cluster",
            [](Self self, bool verify_checksums, double master_timeout) {

@@ -128,6 +128,21 @@ class Client:
         """Returns the leader master's view: "leader_master", "masters" and "tservers"."""
         return self._native.get_cluster_status(timeout)
 
+    def set_server_mode(self, address: str, mode: str, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Sets a tablet server's `mode` to "normal", "maintenance" or "draining".
+
+        Its leaderships or replicas move in the background; `get_cluster_status` shows the progress.
+        """
+        self._native.set_server_mode(address, mode, timeout)
+
+    def add_master(self, address: str, timeout: float = DEFAULT_TIMEOUT) -> bool:
+        """Starts to add the running master at `address`. Repeat it until it returns True."""
+        return self._native.change_masters(True, address, timeout)
+
+    def remove_master(self, address: str, timeout: float = DEFAULT_TIMEOUT) -> bool:
+        """Starts to remove the master at `address`. Repeat it until it returns True."""
+        return self._native.change_masters(False, address, timeout)
+
     def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
         """Asks every server, and returns the document of `nyala cluster check --json`.
 

@@ -7,6 +7,7 @@ import click
 
 from nyala.cli.options import client_option, json_option
 from nyala.cli.output import escape_control_characters, print_json, print_table
+from nyala.cli.server_modes import drain_server, maintenance
 from nyala.client import Client
 
 POLL_INTERVAL_SECONDS = 0.2
@@ -16,6 +17,10 @@ MAX_PRINTED_TABLET_COUNT = 20
 @click.group()
 def cluster() -> None:
     """Initialize, check and operate a cluster."""
+
+
+cluster.add_command(drain_server)
+cluster.add_command(maintenance)
 
 
 @cluster.command("init")
@@ -77,11 +82,12 @@ def _format_tablet_counts(health: dict[str, Any]) -> str:
 def _print_health(health: dict[str, Any]) -> None:
     click.echo(f"Leader master: {health['leader_master'] or 'none'}\n")
     print_table(
-        ["Tablet server", "State", "Location", "Replicas", "Leaders"],
+        ["Tablet server", "State", "Mode", "Location", "Replicas", "Leaders"],
         (
             [
                 server["address"],
                 "live" if server["live"] else "unreachable",
+                server["mode"],
                 server["location"],
                 server["replica_count"],
                 server["leader_count"],

@@ -1,0 +1,90 @@
+"""`nyala cluster drain` and `nyala cluster maintenance`."""
+
+import time
+from collections.abc import Callable
+
+import click
+
+from nyala.cli.options import client_option
+from nyala.client import Client
+
+POLL_INTERVAL_SECONDS = 0.2
+PROGRESS_INTERVAL_SECONDS = 5.0
+
+
+def make_wait_option(default: float) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    """Returns the option that bounds how long a command waits for a background change."""
+    return click.option(
+        "--wait",
+        "wait_seconds",
+        type=click.FloatRange(0),
+        default=default,
+        show_default=True,
+        metavar="SECONDS",
+        help="Fail if the change takes longer; it then continues in the background.",
+    )
+
+
+def _wait_until_zero(client: Client, address: str, count_name: str, wait_seconds: float) -> None:
+    """Polls the server's `count_name`, and reports the progress on standard error."""
+    noun = count_name.removesuffix("_count") + "s"
+    start_time = last_report_time = time.monotonic()
+    while True:
+        status = client.get_cluster_status()
+        servers = [server for server in status["tservers"] if server["address"] == address]
+        count = sum(server[count_name] for server in servers)
+        if count == 0:
+            return
+        if all(server["mode"] == "normal" for server in servers):
+            raise click.ClickException(f"{address} was returned to normal mode meanwhile")
+        message = f"{address} still has {count} {noun}"
+        if status["repair_blocked_reason"]:
+            message += f": {status['repair_blocked_reason']}"
+        now = time.monotonic()
+        if now - start_time >= wait_seconds:
+            raise click.ClickException(f"{message}; repeat the command to wait longer")
+        if now - last_report_time >= PROGRESS_INTERVAL_SECONDS:
+            click.echo(message, err=True)
+            last_report_time = now
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+@click.command("drain")
+@click.argument("address")
+@client_option
+@make_wait_option(float("inf"))
+@click.option("--cancel", is_flag=True, help="Return the server to normal service instead.")
+def drain_server(client: Client, address: str, wait_seconds: float, cancel: bool) -> None:
+    """Move all replicas off the tablet server at ADDRESS, so that it can be removed."""
+    if cancel:
+        client.set_server_mode(address, "normal")
+        click.echo(f"{address} is in normal service.")
+        return
+    client.set_server_mode(address, "draining")
+    _wait_until_zero(client, address, "replica_count", wait_seconds)
+    click.echo(f"{address} is drained; its process can be stopped and its disk removed.")
+
+
+@click.group()
+def maintenance() -> None:
+    """Take a tablet server down for a while without copying its replicas."""
+
+
+@maintenance.command("enter")
+@click.argument("address")
+@client_option
+@make_wait_option(60)
+def enter_maintenance(client: Client, address: str, wait_seconds: float) -> None:
+    """Move the leaderships off ADDRESS, and suspend the repair of its replicas."""
+    client.set_server_mode(address, "maintenance")
+    _wait_until_zero(client, address, "leader_count", wait_seconds)
+    click.echo(f"{address} is in maintenance mode and leads no tablet; it can be stopped.")
+
+
+@maintenance.command("exit")
+@click.argument("address")
+@client_option
+def exit_maintenance(client: Client, address: str) -> None:
+    """Return ADDRESS to normal service. If it is still down, its replicas are repaired."""
+    client.set_server_mode(address, "normal")
+    click.echo(f"{address} is in normal service.")

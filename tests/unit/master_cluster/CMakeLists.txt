@@ -1,0 +1,1 @@
+nyala_add_test(master_cluster nyala_master_model nyala_tserver nyala_simulated_runtime)

@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/master/model/table_requests.h"
+#include "unit/master_cluster/test_cluster.h"
+
+namespace nyala::master {
+namespace {
+
+using simulation::CrashKind;
+using ::testing::HasSubstr;
+
+constexpr uint32_t kTabletCount = 120;
+
+class RepairTest : public ::testing::Test {
+ protected:
+  RepairTest() {
+    cluster_.InitializeCluster();
+    EXPECT_TRUE(cluster_.CreateTable(MakeCreateRequest("<b>events</b>", kTabletCount)).ok());
+    EXPECT_TRUE(WaitUntilHealthy());
+    lost_count_ = static_cast<int64_t>(victim_.GetHost().ListTablets().size());
+  }
+
+  bool WaitUntilHealthy(Duration timeout = 120s) {
+    return cluster_.PollUntil([&] { return cluster_.HasHealthyTablets(kTabletCount); }, timeout);
+  }
+
+  absl::StatusOr<proto::SetServerModeResponse> SetMode(const std::string& address,
+                                                       proto::ServerMode mode) {
+    proto::SetServerModeRequest request;
+    request.set_address(address);
+    request.set_mode(mode);
+    return cluster_.CallLeader<proto::SetServerModeResponse>(proto::METHOD_SET_SERVER_MODE,
+                                                             request);
+  }
+
+  int64_t CountReplacements() const { return cluster_.SumMetric("replacements_started_total"); }
+
+  TestCluster cluster_{5, 1, {.batch_tablet_count = 16}};
+  TestServer& victim_ = cluster_.tservers[0];
+  int64_t lost_count_ = 0;
+};
+
+TEST_F(RepairTest, LostReplicasAreReplacedSoonAfterTheDelayAndDeletedOnReturn) {
+  victim_.node.Crash(CrashKind::kPowerLoss);
+  cluster_.world.RunFor(29s);
+  EXPECT_EQ(CountReplacements(), 0);
+  EXPECT_EQ(cluster_.GetClusterStatus().under_replicated_count(), lost_count_);
+  const std::string page = cluster_.WaitForLeaderMaster().master->RenderStatusPage();
+  EXPECT_THAT(page, HasSubstr(absl::StrCat("Degraded: ", lost_count_, " tablets")));
+  EXPECT_THAT(page, HasSubstr("&lt;b&gt;events"));
+  EXPECT_THAT(page, ::testing::Not(HasSubstr("<b>")));
+
+  EXPECT_TRUE(WaitUntilHealthy(4s));
+  EXPECT_EQ(CountReplacements(), lost_count_);
+  victim_.node.Start();
+  EXPECT_TRUE(cluster_.PollUntil([&] { return victim_.GetHost().ListTablets().empty(); }, 5s));
+}
+
+// Trap 31.
+TEST_F(RepairTest, MasterFailoverHalfwayReplacesEachReplicaOnce) {
+  victim_.node.Crash(CrashKind::kPowerLoss);
+  cluster_.WaitUntil([&] { return CountReplacements() >= lost_count_ / 3; });
+  ASSERT_LT(CountReplacements(), lost_count_);
+  cluster_.WaitForLeaderMaster().node.Crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(WaitUntilHealthy(3s));
+  cluster_.world.RunFor(5s);
+  EXPECT_EQ(CountReplacements(), lost_count_);
+}
+
+TEST_F(RepairTest, PauseOfFifteenSecondsStartsNoCopyAndLeadersReturn) {
+  victim_.node.Pause();
+  cluster_.world.RunFor(15s);
+  victim_.node.Resume();
+  cluster_.world.RunFor(20s);
+  EXPECT_EQ(CountReplacements(), 0);
+  EXPECT_NEAR(static_cast<double>(cluster_.CountLeaderships(victim_)), kTabletCount / 5.0, 2);
+}
+
+// Trap 32.
+TEST_F(RepairTest, RestartOrPauseOfAllMastersStartsNoRepair) {
+  for (TestServer& master : cluster_.masters) master.node.Pause();
+  cluster_.world.RunFor(1min);
+  for (TestServer& master : cluster_.masters) master.node.Resume();
+  cluster_.world.RunFor(5s);
+  for (TestServer& master : cluster_.masters) master.node.Crash(CrashKind::kPowerLoss);
+  cluster_.world.RunFor(1min);
+  for (TestServer& master : cluster_.masters) master.node.Start();
+  const proto::TableInfo table = cluster_.CreateTable(MakeCreateRequest("second", 5)).value();
+  std::set<uint64_t> leader_ids;
+  for (const auto& location : cluster_.ListLocations(table))
+    leader_ids.insert(location.leader_id());
+  EXPECT_EQ(leader_ids.size(), 5);
+  cluster_.world.RunFor(1min);
+  EXPECT_EQ(cluster_.SumMetric("master_requested_repairs_total"), 0);
+}
+
+TEST_F(RepairTest, ServerThatOnlyTheMastersCannotHearKeepsItsReplicas) {
+  for (const TestServer& master : cluster_.masters) {
+    cluster_.world.network().SetLinkBlocked(victim_.node.name(), master.node.name(), true);
+  }
+  cluster_.world.RunFor(45s);
+  EXPECT_GT(cluster_.SumMetric("master_refused_replacements_total"), 0);
+  EXPECT_EQ(CountReplacements(), 0);
+}
+
+// Trap 47.
+TEST_F(RepairTest, EmptyDiskIsRepairedWithoutTheDelayAndRefilled) {
+  victim_.RestartWithEmptyDisk();
+  EXPECT_TRUE(WaitUntilHealthy(5s));
+  cluster_.world.RunFor(1min);
+  EXPECT_GE(victim_.GetHost().ListTablets().size(), lost_count_ * 9 / 10);
+  EXPECT_EQ(cluster_.GetClusterStatus().tservers_size(), 5);
+  const int64_t settled_count = CountReplacements();
+  cluster_.world.RunFor(1min);
+  EXPECT_EQ(CountReplacements(), settled_count);
+}
+
+// Trap 15.
+TEST_F(RepairTest, TargetThatDiesIsFollowedByAnother) {
+  TestServer& target = cluster_.AddTabletServer();
+  victim_.node.Crash(CrashKind::kPowerLoss);
+  cluster_.WaitUntil([&] { return cluster_.SumMetric("master_requested_repairs_total") > 0; });
+  target.node.Crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(WaitUntilHealthy());
+  EXPECT_GT(cluster_.SumMetric("replacements_cancelled_total"), 0);
+}
+
+TEST_F(RepairTest, DrainEmptiesAServerAcrossAMasterFailover) {
+  EXPECT_TRUE(absl::IsNotFound(SetMode("nowhere:1", proto::SERVER_MODE_DRAINING).status()));
+  ASSERT_TRUE(SetMode(victim_.GetAddress(), proto::SERVER_MODE_DRAINING).ok());
+  cluster_.WaitForLeaderMaster().node.Crash(CrashKind::kKill);
+  EXPECT_TRUE(cluster_.PollUntil([&] { return victim_.GetHost().ListTablets().empty(); }, 20s));
+  EXPECT_TRUE(WaitUntilHealthy());
+  cluster_.world.RunFor(1s);
+  EXPECT_EQ(SetMode(victim_.GetAddress(), proto::SERVER_MODE_DRAINING)->replica_count(), 0);
+
+  ASSERT_TRUE(SetMode(cluster_.tservers[1].GetAddress(), proto::SERVER_MODE_DRAINING).ok());
+  EXPECT_THAT(
+      SetMode(cluster_.tservers[2].GetAddress(), proto::SERVER_MODE_DRAINING).status().ToString(),
+      HasSubstr("only 2 other live tablet servers"));
+}
+
+TEST_F(RepairTest, MaintenanceMovesLeadersAndSuspendsRepair) {
+  ASSERT_TRUE(SetMode(victim_.GetAddress(), proto::SERVER_MODE_MAINTENANCE).ok());
+  EXPECT_TRUE(cluster_.PollUntil([&] { return cluster_.CountLeaderships(victim_) == 0; }, 3s));
+  victim_.node.Crash(CrashKind::kKill);
+  cluster_.world.RunFor(2min);
+  EXPECT_EQ(CountReplacements(), 0);
+  victim_.node.Start();
+  cluster_.world.RunFor(10s);
+  EXPECT_EQ(cluster_.CountLeaderships(victim_), 0);
+  ASSERT_TRUE(SetMode(victim_.GetAddress(), proto::SERVER_MODE_NORMAL).ok());
+  EXPECT_TRUE(cluster_.PollUntil([&] { return cluster_.CountLeaderships(victim_) >= 22; }, 10s));
+}
+
+}  // namespace
+}  // namespace nyala::master
