@@ -10,7 +10,9 @@ SCHEMA = pa.schema([("id", pa.int64()), ("value", pa.int64())])
 
 
 def create_table(client, name="events"):
-    return client.create_table(name, SCHEMA, primary_key=["id"], hash_columns=["id"], hash_buckets=24)
+    return client.create_table(
+        name, SCHEMA, primary_key=["id"], hash_columns=["id"], hash_buckets=24
+    )
 
 
 @contextmanager
