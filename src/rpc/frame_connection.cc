@@ -72,10 +72,11 @@ void FrameConnection::OnBytesRead(size_t byte_count) {
 }
 
 void FrameConnection::OnClosed(absl::Status status) {
-  had_connected_ = stream_->HasConnected() && !IsConnectionRefused(status);
   if (received_byte_count_ < kFrameHeaderBytes && decoder_.HasTlsAlert()) {
     status = absl::UnauthenticatedError("the server requires a TLS certificate (--certs-dir)");
   }
+  had_connected_ =
+      stream_->HasConnected() && !IsConnectionRefused(status) && !absl::IsUnauthenticated(status);
   stream_.reset();
   encoder_ = {};
   decoder_ = {};

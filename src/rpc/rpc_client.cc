@@ -96,8 +96,10 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
   }
 
   Connection& connection = GetConnection(options.address, options.lane);
-  if (connection.calls.empty()) ResetSilence(connection);
-  const MonotonicTime deadline = runtime_.clock.GetMonotonicTime() + timeout;
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  // Time without calls is not silence, but the silence during calls that have expired still is.
+  if (connection.calls.empty()) connection.check_time = now;
+  const MonotonicTime deadline = now + timeout;
   connection.calls.emplace_hint(connection.calls.end(), call_id,
                                 PendingCall{deadline, std::move(on_reply)});
   connection.deadlines.emplace(deadline, call_id);

@@ -49,6 +49,14 @@ BioMethodPtr CreateCiphertextBioMethod() {
   return method;
 }
 
+// Whether `reason` is a received alert that a peer sends only before it has read any plain text.
+bool IsCertificateAlert(int reason) {
+  const int alert = reason - SSL_AD_REASON_OFFSET;
+  return (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
+         alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR ||
+         alert == SSL_AD_CERTIFICATE_REQUIRED;
+}
+
 // What the streams of one network share.
 struct TlsEnvironment {
   TlsContextPtr context;
@@ -119,7 +127,6 @@ class TlsStream final : public Stream, private StreamHandler {
         if (!HandleError(result)) return;
         break;
       }
-      has_read_plaintext_ = true;
       handler_->OnBytesRead(read_count);
       if (!*is_alive) return;
     }
@@ -167,17 +174,20 @@ class TlsStream final : public Stream, private StreamHandler {
     // OpenSSL sends no alert to a peer that does not speak TLS, which would hide the cause.
     if (!is_established_ && ciphertext_.output.empty()) ciphertext_.output = kHandshakeFailureAlert;
     SendCiphertext();
-    std::string reason = TakeOpenSslError();
+    // In TLS 1.3, a client learns that it was refused after its own handshake has completed.
+    const bool is_refused_by_peer = IsCertificateAlert(ERR_GET_REASON(ERR_peek_error()));
+    const std::string reason = TakeOpenSslError();
     if (const auto verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
-      absl::StrAppend(&reason, ": ", X509_verify_cert_error_string(verdict));
-    }
-    if (error == SSL_ERROR_ZERO_RETURN) {
-      OnClosed(absl::UnavailableError("connection closed by the peer"));
-    } else if (has_read_plaintext_) {
-      OnClosed(absl::UnavailableError("TLS error: " + reason));
-    } else {
-      // In TLS 1.3, a client learns that it was refused after its own handshake has completed.
+      Refuse(absl::StrCat("the peer's certificate is not valid under ca.crt: ",
+                          X509_verify_cert_error_string(verdict)));
+    } else if (is_refused_by_peer) {
+      Refuse("the peer refused tls.crt: " + reason);
+    } else if (!is_established_) {
       Refuse(reason);
+    } else {
+      OnClosed(absl::UnavailableError(error == SSL_ERROR_ZERO_RETURN
+                                          ? "connection closed by the peer"
+                                          : "TLS error: " + reason));
     }
     return false;
   }
@@ -217,7 +227,6 @@ class TlsStream final : public Stream, private StreamHandler {
   size_t plaintext_bytes_ = 0;
   PeerRole peer_role_ = PeerRole::kNone;
   bool is_established_ = false;
-  bool has_read_plaintext_ = false;
 };
 
 class TlsNetwork final : public Network {

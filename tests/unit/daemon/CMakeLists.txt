@@ -1,0 +1,1 @@
+nyala_add_test(daemon nyala_daemon nyala_simulated_runtime)

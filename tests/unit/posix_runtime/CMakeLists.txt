@@ -1,0 +1,1 @@
+nyala_add_test(posix_runtime nyala_posix_runtime nyala_rpc)

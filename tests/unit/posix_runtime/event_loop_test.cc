@@ -1,0 +1,146 @@
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <functional>
+#include <latch>
+#include <vector>
+
+#include "unit/posix_runtime/test_support.h"
+
+namespace nyala::posix {
+namespace {
+
+class EventLoopTest : public testing::Test {
+ protected:
+  MonotonicTime GetTime() const { return runtime_.clock.GetMonotonicTime(); }
+
+  const std::unique_ptr<PosixRuntime> loop_ = *PosixRuntime::Create({.worker_idle_timeout = 20ms});
+  const Runtime& runtime_ = loop_->GetRuntime();
+  Executor& executor_ = runtime_.executor;
+};
+
+TEST_F(EventLoopTest, TimersRunInDeadlineOrderAndNeverEarly) {
+  const MonotonicTime start_time = GetTime();
+  std::vector<int> delays;
+  for (const int delay : {30, 10, 20}) {
+    executor_.ScheduleTimer(start_time + delay * 1ms, [&, delay] {
+      EXPECT_GE(GetTime(), start_time + delay * 1ms);
+      delays.push_back(delay);
+    });
+  }
+  TimerId cancelled_id;
+  executor_.ScheduleTimer(start_time, [&] { executor_.CancelTimer(cancelled_id); });
+  cancelled_id = executor_.ScheduleTimer(start_time, [] { ADD_FAILURE(); });
+  executor_.ScheduleTimer(start_time + 31ms, [&] { loop_->Stop(); });
+  loop_->Run();
+  EXPECT_EQ(delays, (std::vector<int>{10, 20, 30}));
+}
+
+TEST_F(EventLoopTest, SelfRenewingTasksStarveNoTimer) {
+  std::function<void()> post = [&] { executor_.Post(post); };
+  std::function<void()> run_after_io = [&] { executor_.RunAfterIo(run_after_io); };
+  std::function<void()> schedule = [&] { executor_.ScheduleTimer(MonotonicTime(), schedule); };
+  post();
+  run_after_io();
+  schedule();
+  executor_.ScheduleTimer(GetTime() + 10ms, [&] { loop_->Stop(); });
+  EXPECT_TRUE(loop_->Run().status.ok());
+}
+
+TEST_F(EventLoopTest, LogWorkRunsAndCompletesInOrder) {
+  constexpr int kJobCount = 10'000;
+  int run_count = 0;
+  int completed_count = 0;
+  for (int index = 0; index < kJobCount; ++index) {
+    executor_.RunOnWorker(
+        WorkQueue::kLog, [&, index] { EXPECT_EQ(run_count++, index); },
+        [&, index] {
+          EXPECT_EQ(completed_count++, index);
+          if (completed_count == kJobCount) loop_->Stop();
+        });
+  }
+  loop_->Run();
+}
+
+TEST_F(EventLoopTest, QueuesDoNotWaitForEachOtherAndScansHaveLowerPriority) {
+  const int loop_niceness = getpriority(PRIO_PROCESS, gettid());
+  std::latch all_started(5);
+  int completed_count = 0;
+  for (const WorkQueue queue : {WorkQueue::kLog, WorkQueue::kRead, WorkQueue::kRead,
+                                WorkQueue::kScan, WorkQueue::kBackground}) {
+    executor_.RunOnWorker(
+        queue,
+        [&, queue] {
+          all_started.arrive_and_wait();
+          const bool is_lowered = getpriority(PRIO_PROCESS, gettid()) > loop_niceness;
+          EXPECT_EQ(is_lowered, queue >= WorkQueue::kScan && loop_niceness < 19);
+        },
+        [&] {
+          if (++completed_count == 5) loop_->Stop();
+        });
+  }
+  loop_->Run();
+}
+
+TEST_F(EventLoopTest, IdleWorkerExitsAndAnotherStartsOnDemand) {
+  std::string thread_path;
+  std::function<void()> wait_for_exit = [&] {
+    if (std::filesystem::exists(thread_path)) {
+      executor_.ScheduleTimer(GetTime() + 5ms, wait_for_exit);
+    } else {
+      executor_.RunOnWorker(
+          WorkQueue::kLog, [&] { loop_->Stop(); }, nullptr);
+    }
+  };
+  executor_.RunOnWorker(
+      WorkQueue::kLog, [&] { thread_path = "/proc/self/task/" + std::to_string(gettid()); },
+      wait_for_exit);
+  loop_->Run();
+}
+
+TEST_F(EventLoopTest, TerminateWaitsForRunningWorkAndDestroysTheRest) {
+  const auto token = std::make_shared<int>();
+  std::latch has_started(1);
+  std::atomic<bool> has_finished = false;
+  executor_.RunOnWorker(
+      WorkQueue::kLog,
+      [&] {
+        has_started.count_down();
+        std::this_thread::sleep_for(20ms);
+        has_finished = true;
+      },
+      [token] { ADD_FAILURE(); });
+  has_started.wait();
+  executor_.Post([&] { runtime_.process.Terminate(absl::DataLossError("failed sync")); });
+  executor_.Post([token] { ADD_FAILURE(); });
+  executor_.RunAfterIo([token] { ADD_FAILURE(); });
+  executor_.ScheduleTimer(GetTime(), [token] { ADD_FAILURE(); });
+  EXPECT_EQ(loop_->Run().status, absl::DataLossError("failed sync"));
+  EXPECT_TRUE(has_finished);
+  EXPECT_EQ(token.use_count(), 1);
+}
+
+TEST_F(EventLoopTest, TerminationSignalRunsItsTaskOnTheLoop) {
+  loop_->HandleTerminationSignals([&] { runtime_.process.Restart(); });
+  std::raise(SIGTERM);
+  EXPECT_TRUE(loop_->Run().is_restart_requested);
+}
+
+TEST(LoopThreadTest, NoPostFromAnotherThreadIsLost) {
+  LoopThread loop;
+  int run_count = 0;
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int index = 0; index < 2000; ++index) loop.RunAndWait([&] { ++run_count; });
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(run_count, 8000);
+}
+
+}  // namespace
+}  // namespace nyala::posix

@@ -1,0 +1,1 @@
+nyala_add_test(rpc nyala_rpc nyala_simulated_runtime)

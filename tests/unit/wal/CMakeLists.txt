@@ -1,0 +1,1 @@
+nyala_add_test(wal nyala_wal nyala_simulated_runtime)

@@ -1,0 +1,192 @@
+// Recovery from crashes, failed syncs and damage.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/coding.h"
+#include "unit/wal/checked_log.h"
+#include "wal/log_format.h"
+
+namespace nyala::wal {
+namespace {
+
+using simulation::CrashKind;
+using simulation::DiskImage;
+
+// Appends, syncs and releases at random, until the node stops or `step_count` steps are done.
+void RunWorkload(CheckedLog& checked, int step_count) {
+  simulation::SeededRandom& random = checked.world().random();
+  for (int step = 0; step < step_count && checked.node().is_running(); ++step) {
+    for (uint64_t count = random.GenerateBelow(5); count > 0; --count) checked.AppendRecord(700);
+    if (random.GenerateBool(80)) checked.log().RequestSync();
+    if (random.GenerateBool(15) && !checked.records().empty()) {
+      const LogOffset offset = random.ChooseElement(checked.records()).location.offset;
+      checked.ReleaseBefore(std::min(offset, checked.confirmed_offset()));
+    }
+    checked.world().RunFor(random.GenerateDuration(100us, 8ms));
+  }
+}
+
+// Fails the test if Open() fails for another reason than a crash.
+void OpenUnlessCrashed(CheckedLog& checked) {
+  const absl::Status status = checked.Open();
+  ASSERT_TRUE(status.ok() || !checked.node().is_running()) << status;
+}
+
+// Writes a log of several files, some of them recycled, and kills its process.
+DiskImage CreateLogImage(CheckedLog& checked) {
+  EXPECT_TRUE(checked.Open().ok());
+  for (int index = 0; index < 60; ++index) {
+    checked.AppendRecord(100);
+    EXPECT_TRUE(checked.SyncAndWait());
+    if (index == 30) checked.ReleaseBefore(checked.confirmed_offset());
+  }
+  checked.world().RunFor(1s);
+  EXPECT_GT(checked.GetCounter("wal_recycled_files_total"), 0);
+  checked.Crash(CrashKind::kKill);
+  return checked.node().disk().SaveImage();
+}
+
+absl::Status OpenImage(CheckedLog& checked, const DiskImage& image) {
+  checked.Crash(CrashKind::kKill);
+  checked.node().disk().RestoreImage(image);
+  return checked.Open();
+}
+
+TEST(WalRecoveryTest, SurvivesACrashBeforeEveryFileOperation) {
+  for (const CrashKind kind : {CrashKind::kPowerLoss, CrashKind::kKill}) {
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      bool has_crashed = true;
+      for (uint64_t operation = 1; has_crashed && !HasFailure(); ++operation) {
+        SCOPED_TRACE(testing::Message() << "seed " << seed << ", operation " << operation);
+        CheckedLog checked(seed, 2 * kKiB);
+        checked.node().CrashBeforeFileOperation(operation, kind);
+        OpenUnlessCrashed(checked);
+        RunWorkload(checked, 40);
+        has_crashed = !checked.node().is_running();
+        checked.node().disk().RunBeforeOperation(0, nullptr);
+        checked.Crash(kind);
+        ASSERT_EQ(checked.Open(), absl::OkStatus());
+        // What was replayed counts as confirmed from here on.
+        checked.Crash(CrashKind::kPowerLoss);
+        ASSERT_EQ(checked.Open(), absl::OkStatus());
+      }
+    }
+  }
+}
+
+TEST(WalRecoveryTest, SurvivesRepeatedCrashesAndFailedSyncsEvenDuringRecovery) {
+  int64_t torn_tail_count = 0;
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CheckedLog checked(seed, 256 << (seed % 8), /*max_spare_file_count=*/seed % 4);
+    simulation::SeededRandom& random = checked.world().random();
+    simulation::SimulatedDisk& disk = checked.node().disk();
+    const auto choose_kind = [&] {
+      return random.GenerateBool() ? CrashKind::kPowerLoss : CrashKind::kKill;
+    };
+    for (int boot = 0; boot < 30; ++boot) {
+      checked.Crash(choose_kind());
+      disk.SetSyncFailing(false);
+      checked.node().Start();
+      const uint64_t operation = random.GenerateLogUniform(1, 100);
+      bool is_sync_failing = false;
+      if (random.GenerateBool(25)) {
+        disk.RunBeforeOperation(operation, [&] { disk.SetSyncFailing(is_sync_failing = true); });
+      } else {
+        checked.node().CrashBeforeFileOperation(operation, choose_kind());
+      }
+      const absl::Status status = checked.Open();
+      ASSERT_FALSE(absl::IsDataLoss(status)) << status;
+      ASSERT_TRUE(status.ok() || is_sync_failing || !checked.node().is_running()) << status;
+      if (status.ok()) RunWorkload(checked, 20);
+      disk.RunBeforeOperation(0, nullptr);
+    }
+    torn_tail_count += checked.GetCounter("wal_torn_tails_total");
+  }
+  EXPECT_GT(torn_tail_count, 100);
+}
+
+TEST(WalRecoveryTest, RemainsOfACutTailNeverBecomeValid) {
+  // The first attempt loses one sector of a batch. The second writes only the first record of that
+  // batch again, and loses everything except the same sector.
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  const auto write_batch = [&](int record_count) {
+    std::optional<DiskImage> image;
+    for (int index = 0; index < record_count; ++index) checked.AppendRecord(4000);
+    checked.log().RequestSync();
+    const std::string path = checked.ListFiles().front();
+    const std::string old_bytes = checked.node().disk().SaveImage().files.at(path);
+    EXPECT_TRUE(checked.world().RunUntil([&] {
+      image = checked.node().disk().SaveImage();
+      return image->files.at(path) != old_bytes;
+    }));
+    std::string& bytes = image->files.at(path);
+    bytes.replace(checked.log().GetAppendedOffset(), kBatchHeaderBytes, kBatchHeaderBytes, '\0');
+    return *image;
+  };
+  constexpr size_t kLostPosition = 2 * kFileHeaderBytes;
+  constexpr size_t kSectorBytes = 512;
+  DiskImage first_image = write_batch(10);
+  ASSERT_GT(checked.records().front().location.size, 2 * kSectorBytes);
+  const std::string path = checked.ListFiles().front();
+  first_image.files.at(path).replace(kLostPosition, kSectorBytes, kSectorBytes, '\0');
+  ASSERT_TRUE(OpenImage(checked, first_image).ok());
+  ASSERT_TRUE(checked.records().empty());
+
+  DiskImage final_image = checked.node().disk().SaveImage();
+  const DiskImage second_image = write_batch(1);
+  final_image.files.at(path).replace(kLostPosition, kSectorBytes, second_image.files.at(path),
+                                     kLostPosition, kSectorBytes);
+  ASSERT_TRUE(OpenImage(checked, final_image).ok());
+  EXPECT_TRUE(checked.records().empty());
+}
+
+TEST(WalRecoveryTest, EveryFlippedBitIsHarmlessOrDataLoss) {
+  CheckedLog checked(1, 1 * kKiB);
+  const DiskImage image = CreateLogImage(checked);
+  int data_loss_count = 0;
+  for (const auto& [path, bytes] : image.files) {
+    for (size_t index = 0; index < bytes.size() && !HasFailure(); ++index) {
+      SCOPED_TRACE(testing::Message() << path << ", byte " << index);
+      DiskImage damaged_image = image;
+      damaged_image.files[path][index] ^= static_cast<char>(1 << (index % 8));
+      const absl::Status status = OpenImage(checked, damaged_image);
+      ASSERT_TRUE(status.ok() || absl::IsDataLoss(status)) << status;
+      data_loss_count += status.ok() ? 0 : 1;
+    }
+  }
+  EXPECT_GT(data_loss_count, 3000);
+}
+
+TEST(WalRecoveryTest, MissingOrTruncatedFileIsDataLoss) {
+  CheckedLog checked(1, 1 * kKiB);
+  const DiskImage image = CreateLogImage(checked);
+  std::vector<std::string> paths = checked.ListFiles();
+  ASSERT_GE(paths.size(), 4);
+  paths.pop_back();  // A spare file.
+  for (const std::string& path : paths) {
+    DiskImage damaged_image = image;
+    damaged_image.files.erase(path);
+    EXPECT_TRUE(absl::IsDataLoss(OpenImage(checked, damaged_image))) << path;
+  }
+  for (const size_t size : {0, 100, 512, 700}) {
+    DiskImage damaged_image = image;
+    damaged_image.files[paths.front()].resize(size);
+    EXPECT_TRUE(absl::IsDataLoss(OpenImage(checked, damaged_image))) << size;
+  }
+}
+
+TEST(WalRecoveryTest, UnknownVersionIsRefused) {
+  CheckedLog checked(1, 1 * kKiB);
+  DiskImage image = CreateLogImage(checked);
+  std::string& bytes = image.files.begin()->second;
+  StoreFixed<uint64_t>(bytes.data() + 8, 2);
+  StoreFixed(bytes.data() + 504, ComputeChecksum(std::string_view(bytes).substr(0, 504)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(OpenImage(checked, image)));
+}
+
+}  // namespace
+}  // namespace nyala::wal

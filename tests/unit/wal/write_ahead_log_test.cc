@@ -1,0 +1,160 @@
+#include "wal/write_ahead_log.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/wal/checked_log.h"
+#include "wal/log_format.h"
+
+namespace nyala::wal {
+namespace {
+
+using simulation::CrashKind;
+
+void AppendBatches(CheckedLog& checked, int batch_count) {
+  for (int index = 0; index < batch_count; ++index) {
+    checked.AppendRecord();
+    checked.AppendRecord();
+    ASSERT_TRUE(checked.SyncAndWait());
+  }
+}
+
+TEST(WriteAheadLogTest, ReplaysRecordsAndKeepsItsOffsetAcrossRestarts) {
+  CheckedLog checked(1, 2 * kKiB);
+  ASSERT_TRUE(checked.Open().ok());
+  EXPECT_GT(checked.log().GetStartOffset(), 0);
+  AppendBatches(checked, 30);
+  checked.AppendRecord(/*max_size=*/kMiB);
+  ASSERT_TRUE(checked.SyncAndWait());
+  const LogOffset end_offset = checked.log().GetSyncedOffset();
+  for (int restart = 0; restart < 3; ++restart) {
+    checked.Crash(CrashKind::kPowerLoss);
+    ASSERT_TRUE(checked.Open().ok());
+    EXPECT_EQ(checked.records().size(), 61);
+    EXPECT_EQ(checked.log().GetSyncedOffset(), end_offset);
+  }
+}
+
+TEST(WriteAheadLogTest, RecordsAppendedDuringASyncShareTheNextOne) {
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  for (int index = 0; index < 2000; ++index) {
+    checked.AppendRecord();
+    checked.log().RequestSync();
+  }
+  ASSERT_TRUE(checked.SyncAndWait());
+  EXPECT_EQ(checked.GetCounter("wal_syncs_total"), 2);
+}
+
+TEST(WriteAheadLogTest, NearlyIdleLogUsesLittleSpace) {
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  AppendBatches(checked, 5);
+  checked.world().RunFor(10s);
+  size_t total_bytes = 0;
+  for (const auto& [path, bytes] : checked.node().disk().SaveImage().files) {
+    total_bytes += bytes.size();
+  }
+  EXPECT_LT(total_bytes, 32 * kKiB);
+}
+
+TEST(WriteAheadLogTest, ReadsRecordsInAnyOrderIncludingUnsyncedOnes) {
+  CheckedLog checked(1, 20 * kKiB);
+  ASSERT_TRUE(checked.Open().ok());
+  AppendBatches(checked, 300);
+  checked.AppendRecord(/*max_size=*/kMiB);
+  for (const int record_count : {0, 1, 5, 50, 2000}) {
+    checked.AppendRecord();
+    std::vector<CheckedLog::Record> expected_records;
+    std::vector<RecordLocation> locations;
+    for (int index = 0; index < record_count; ++index) {
+      expected_records.push_back(index == 0
+                                     ? checked.records().back()
+                                     : checked.world().random().ChooseElement(checked.records()));
+      locations.push_back(expected_records.back().location);
+    }
+    const auto records = checked.ReadAndWait(locations);
+    ASSERT_TRUE(records.ok()) << records.status();
+    ASSERT_EQ(records->size(), record_count);
+    for (int index = 0; index < record_count; ++index) {
+      EXPECT_EQ((*records)[index].view(), expected_records[index].contents);
+    }
+  }
+}
+
+TEST(WriteAheadLogTest, ReadSurvivesALaterRelease) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    CheckedLog checked(seed, 1 * kKiB);
+    ASSERT_TRUE(checked.Open().ok());
+    AppendBatches(checked, 20);
+    const CheckedLog::Record first = checked.records().front();
+    bool is_read = false;
+    checked.log().ReadRecords({first.location, checked.AppendRecord()}, [&](auto records) {
+      ASSERT_TRUE(records.ok()) << records.status();
+      is_read = records->front().view() == first.contents;
+    });
+    checked.ReleaseBefore(checked.log().GetAppendedOffset());
+    checked.world().RunFor(1s);
+    EXPECT_TRUE(is_read);
+    EXPECT_TRUE(absl::IsOutOfRange(checked.ReadAndWait({first.location}).status()));
+  }
+}
+
+TEST(WriteAheadLogTest, ReadDetectsADamagedRecord) {
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  AppendBatches(checked, 1);
+  const RecordLocation location = checked.records().front().location;
+  checked.node().disk().FlipBit(checked.ListFiles().front(),
+                                8 * (location.offset + kRecordHeaderBytes));
+  EXPECT_TRUE(absl::IsDataLoss(checked.ReadAndWait({location}).status()));
+  EXPECT_TRUE(checked.ReadAndWait({checked.records().back().location}).ok());
+}
+
+TEST(WriteAheadLogTest, ReleasedFilesAreRecycledOrRemoved) {
+  CheckedLog checked(1, 4 * kKiB, /*max_spare_file_count=*/2);
+  ASSERT_TRUE(checked.Open().ok());
+  AppendBatches(checked, 200);
+  const RecordLocation last = checked.records().back().location;
+  checked.ReleaseBefore(last.offset);
+  EXPECT_LE(checked.log().GetStartOffset(), last.offset);
+  checked.world().RunFor(1s);
+  EXPECT_LE(checked.ListFiles().size(), 4);
+  EXPECT_GT(checked.GetCounter("wal_recycled_files_total"), 0);
+  EXPECT_GT(checked.GetCounter("wal_removed_files_total"), 0);
+
+  // The recycled files still hold their old records after the new ones.
+  AppendBatches(checked, 15);
+  checked.Crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(checked.Open().ok());
+}
+
+TEST(WriteAheadLogTest, FailedSyncStopsTheServerAndConfirmsNothing) {
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  AppendBatches(checked, 3);
+  checked.world().RunFor(1s);
+  const LogOffset confirmed_offset = checked.confirmed_offset();
+  checked.node().disk().SetSyncFailing(true);
+  checked.AppendRecord();
+  EXPECT_FALSE(checked.SyncAndWait());
+  EXPECT_THAT(checked.node().termination_reason().ToString(),
+              testing::HasSubstr("the write-ahead log failed"));
+  EXPECT_EQ(checked.confirmed_offset(), confirmed_offset);
+}
+
+TEST(WriteAheadLogTest, ReportsTheDurationOfAHangingSync) {
+  CheckedLog checked(1, 16 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  checked.node().SetDiskHanging(true);
+  checked.AppendRecord();
+  checked.log().RequestSync();
+  checked.world().RunFor(3s);
+  EXPECT_EQ(checked.log().GetSyncDuration(), 3s);
+  checked.node().SetDiskHanging(false);
+  ASSERT_TRUE(checked.SyncAndWait());
+  EXPECT_EQ(checked.log().GetSyncDuration(), 0s);
+}
+
+}  // namespace
+}  // namespace nyala::wal
