@@ -79,6 +79,7 @@ void Group::InstallSnapshot(SnapshotPosition position, Term source_term) {
     unapplied_configurations_.clear();
   }
   applied_index_ = position.index;
+  applied_timestamp_ = position.timestamp;
   commit_index_ = std::max(commit_index_, position.index);
   applied_configuration_ = std::move(position.configuration);
   is_removed_ |= applied_configuration_.Excludes(self_);

@@ -34,6 +34,7 @@ Group::Group(Environment& environment, ReplicaId self, HardState hard_state,
       log_(position.index, position.term, std::move(entries)),
       commit_index_(std::clamp(commit_index, position.index, log_.last_index())),
       applied_index_(position.index),
+      applied_timestamp_(position.timestamp),
       applied_configuration_(std::move(position.configuration)) {
   for (const Entry& entry : log_.GetEntriesFrom(applied_index_ + 1)) {
     if (entry.type == EntryType::kConfiguration) {
@@ -44,7 +45,7 @@ Group::Group(Environment& environment, ReplicaId self, HardState hard_state,
 }
 
 SnapshotPosition Group::GetAppliedPosition() const {
-  return {applied_index_, log_.GetTerm(applied_index_), applied_configuration_};
+  return {applied_index_, log_.GetTerm(applied_index_), applied_configuration_, applied_timestamp_};
 }
 
 void Group::Receive(const ReplicaId& sender, Term term, const Message& message) {
@@ -154,6 +155,7 @@ void Group::Flush() {
 Entry Group::TakeNextCommittedEntry() {
   NYALA_CHECK(applied_index_ < commit_index_);
   Entry& entry = log_.GetEntry(++applied_index_);
+  applied_timestamp_ = entry.timestamp;
   if (entry.type == EntryType::kCommand) {
     SharedBuffer payload = std::exchange(entry.payload, {});
     Entry taken = entry;

@@ -26,6 +26,7 @@ struct SnapshotPosition {
   LogIndex index = 0;
   Term term;
   Configuration configuration;
+  Timestamp timestamp = 0;
 };
 
 // After any number of inputs, the host calls Flush(), applies the entries up to commit_index(), and
@@ -82,6 +83,9 @@ class Group {
 
   // Sends what the inputs have made due.
   void Flush();
+
+  // Treats the whole log as committed. Unsafe, unless the other members are lost for good.
+  void ForceCommit() { commit_index_ = log_.last_index(); }
 
   // Applying.
 
@@ -238,6 +242,7 @@ class Group {
   Log log_;
   LogIndex commit_index_;
   LogIndex applied_index_;
+  Timestamp applied_timestamp_;
   LogIndex replicated_index_ = 0;
   Configuration applied_configuration_;
   std::vector<Configuration> unapplied_configurations_;

@@ -113,6 +113,7 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   record.set_has_voted(group.hard_state().has_voted);
   record.set_index(running.position.index);
   record.set_index_term(running.position.term.value());
+  record.set_index_timestamp(running.position.timestamp);
   record.set_last_index(group.log().last_index());
   record.set_clock(context_.hybrid_clock.GetLatestTimestamp());
   *record.mutable_configuration() = ToProto(running.position.configuration);

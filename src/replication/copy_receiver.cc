@@ -225,14 +225,8 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
                      snapshot));
   } else {
     context_.runtime.metrics.CountEvent("copies_installed_in_place_total");
-    context_.checkpointer->CancelCheckpoints(tablet_id);
-    replica->GetGroupForInput().InstallSnapshot(std::move(position), term);
-    if (absl::Status status = replica->RestoreStateMachine(snapshot); !status.ok()) {
-      // The previous state machine is gone. A restart recovers it from the previous checkpoint.
-      context_.runtime.process.Terminate(status);
-      return status;
-    }
-    context_.delegate->OnReplicaChanged(tablet_id);
+    NYALA_RETURN_IF_ERROR(
+        context_.replicas->ReplaceState(*replica, std::move(position), term, snapshot));
   }
   context_.checkpointer->StoreInitialCheckpoint(*replica, std::move(snapshot));
   context_.runtime.metrics.CountEvent("copies_installed_total");

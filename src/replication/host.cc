@@ -15,6 +15,7 @@
 #include "replication/outbox.h"
 #include "replication/peer_transport.h"
 #include "replication/proto_conversion.h"
+#include "replication/recovery_service.h"
 #include "replication/replica_set.h"
 #include "replication/scrubber.h"
 #include "replication/server_state.h"
@@ -23,6 +24,8 @@
 namespace nyala::replication {
 namespace {
 
+constexpr const char* kDiscardedPrefix = "discarded-";
+
 // All state is in one subdirectory, so that one rename discards it.
 std::string GetStateDirectory(const HostOptions& options) {
   return options.data_directory + "/current";
@@ -30,12 +33,11 @@ std::string GetStateDirectory(const HostOptions& options) {
 
 absl::Status MoveStateAside(const Runtime& runtime, const HostOptions& options,
                             std::string_view reason) {
-  const std::string target = absl::StrFormat("%s/discarded-%016x", options.data_directory,
+  const std::string target = absl::StrFormat("%s/%s%016x", options.data_directory, kDiscardedPrefix,
                                              runtime.random.GenerateUint64());
   runtime.metrics.CountEvent("data_directories_discarded_total");
   runtime.logger.LogError(
-      "Rejoining as a new server: %s. The old data moves to %s; remove it once "
-      "`nyala cluster check` passes",
+      "Rejoining as a new server: %s. The old data is kept in %s until all tablets are healthy",
       reason, target);
   NYALA_RETURN_IF_ERROR(runtime.file_system.Rename(GetStateDirectory(options), target));
   return runtime.file_system.SyncDirectory(options.data_directory);
@@ -76,6 +78,14 @@ class AssembledHost final : public Host {
         recovered_extents_[tablet_id].push_back(std::move(recovered));
       }
     }
+    NYALA_ASSIGN_OR_RETURN(
+        const std::vector<std::string> names,
+        context_.runtime.file_system.ListDirectory(context_.options.data_directory));
+    for (const std::string& name : names) {
+      if (name.starts_with(kDiscardedPrefix)) {
+        discarded_paths_.push_back(context_.options.data_directory + "/" + name);
+      }
+    }
     recovered_shared_state_ = std::move(server.shared_state);
     context_.server_state = &server_state_.emplace(context_, std::move(server));
     return absl::OkStatus();
@@ -97,6 +107,7 @@ class AssembledHost final : public Host {
 
     context_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
     RegisterAdminService(context_);
+    RegisterRecoveryService(context_);
     copy_source_.emplace(context_);
     transport_.Start();
     replicas_.Start();
@@ -184,6 +195,22 @@ class AssembledHost final : public Host {
     return server_state_->WitnessHistory(server_id, history);
   }
 
+  void BanServer(ServerId server_id) override { transport_.BanServer(server_id); }
+
+  bool HasDiscardedData() const override { return !discarded_paths_.empty(); }
+
+  void RemoveDiscardedData() override {
+    for (std::string& path : std::exchange(discarded_paths_, {})) {
+      context_.runtime.executor.RunOnWorker(
+          WorkQueue::kBackground,
+          [&runtime = context_.runtime, path = std::move(path)] {
+            runtime.logger.LogInfo("Removing %s: %s", path,
+                                   runtime.file_system.Remove(path).ToString());
+          },
+          nullptr);
+    }
+  }
+
   void RejoinAsNewServer(const std::string& reason) override {
     if (std::exchange(is_rejoining_, true)) return;
     if (absl::Status status = MoveStateAside(context_.runtime, context_.options, reason);
@@ -233,6 +260,7 @@ class AssembledHost final : public Host {
   std::optional<CopySource> copy_source_;
   Scrubber scrubber_{context_};
   ReplicaSet replicas_{context_};
+  std::vector<std::string> discarded_paths_;
   bool is_rejoining_ = false;
 
   // From ReadDataDirectory() until Start().

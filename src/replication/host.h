@@ -87,6 +87,16 @@ class Host {
   // from `history`; otherwise remembers the latest position.
   virtual bool WitnessServer(ServerId server_id, const proto::BootHistory& history) = 0;
 
+  // Makes WitnessServer() and every handshake refuse `server_id` for good, so that it rejoins as a
+  // new server if it returns.
+  virtual void BanServer(ServerId server_id) = 0;
+
+  // Whether data that RejoinAsNewServer() moved aside is still on disk.
+  virtual bool HasDiscardedData() const = 0;
+
+  // Removes that data in the background. The role calls this once no tablet can need it.
+  virtual void RemoveDiscardedData() = 0;
+
   // A witness has found this server's disk rolled back. Moves the data aside, and restarts the
   // process as a new server.
   virtual void RejoinAsNewServer(const std::string& reason) = 0;

@@ -47,6 +47,9 @@ class Peer {
                         const proto::PeerHello& hello);
   void OnAddressChanged();
 
+  // Closes the connection and dials again soon. A refusal makes the peer suspect.
+  void Disconnect(bool is_refused);
+
   void Send(const MessageHeader& header, const raft::Message& message);
   uint64_t GetSendWindow() const;
 
@@ -82,7 +85,6 @@ class Peer {
 
   void Dial();
   void SetConnection(std::unique_ptr<rpc::FrameConnection> connection);
-  void Disconnect(bool is_refused);
   void BeginSession(const proto::PeerHello& hello);
   void OnHello(const SharedBuffer& body);
   void OnMessages(const SharedBuffer& body);

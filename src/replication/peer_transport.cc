@@ -75,6 +75,12 @@ bool PeerTransport::IsPeer(ServerId server_id) const {
   return peer != nullptr && peer->is_referenced();
 }
 
+void PeerTransport::BanServer(ServerId server_id) {
+  context_.server_state->BanServer(server_id);
+  // A paused server could otherwise resume a connection whose handshake is long past.
+  if (Peer* peer = FindPeer(server_id)) peer->Disconnect(/*is_refused=*/true);
+}
+
 void PeerTransport::SetAddress(ServerId server_id, const std::string& address) {
   if (!context_.server_state->SetAddress(server_id, address)) return;
   if (Peer* peer = FindPeer(server_id)) peer->OnAddressChanged();

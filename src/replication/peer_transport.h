@@ -28,6 +28,9 @@ class PeerTransport {
   void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
   bool IsPeer(ServerId server_id) const;
 
+  // See Host::BanServer().
+  void BanServer(ServerId server_id);
+
   void SetAddress(ServerId server_id, const std::string& address);
 
   // For an address of unknown age, which must not replace one that is known.

@@ -49,7 +49,7 @@ storage::ExtentLocation FromProto(const proto::Checkpoint::Extent& extent) {
 absl::StatusOr<raft::SnapshotPosition> GetSnapshotPosition(const proto::Checkpoint& checkpoint) {
   NYALA_ASSIGN_OR_RETURN(raft::Configuration configuration, FromProto(checkpoint.configuration()));
   return raft::SnapshotPosition{checkpoint.index(), Term(checkpoint.index_term()),
-                                std::move(configuration)};
+                                std::move(configuration), checkpoint.index_timestamp()};
 }
 
 proto::ServerAddress MakeServerAddress(ServerId server_id, const std::string& address) {

@@ -64,6 +64,19 @@ absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedRepl
   return added;
 }
 
+absl::Status ReplicaSet::ReplaceState(HostedReplica& replica, raft::SnapshotPosition position,
+                                      Term term, Snapshot snapshot) {
+  context_.checkpointer->CancelCheckpoints(replica.GetTabletId());
+  replica.GetGroupForInput().InstallSnapshot(std::move(position), term);
+  if (absl::Status status = replica.RestoreStateMachine(std::move(snapshot)); !status.ok()) {
+    // The previous state machine is gone. A restart recovers it from the previous checkpoint.
+    context_.runtime.process.Terminate(status);
+    return status;
+  }
+  context_.delegate->OnReplicaChanged(replica.GetTabletId());
+  return absl::OkStatus();
+}
+
 void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   LogIndex& tombstone = tombstones_[tablet_id];
   tombstone = std::max(tombstone, added_index);

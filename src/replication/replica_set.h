@@ -30,6 +30,11 @@ class ReplicaSet {
   absl::StatusOr<HostedReplica*> AddReplica(std::unique_ptr<HostedReplica> replica,
                                             Snapshot snapshot);
 
+  // Replaces the replica's state, keeping its identity and votes. See
+  // raft::Group::InstallSnapshot(). The caller stores its checkpoint.
+  absl::Status ReplaceState(HostedReplica& replica, raft::SnapshotPosition position, Term term,
+                            Snapshot snapshot);
+
   // Deletes the tablet's replica if it was added at or before `added_index`, and refuses to create
   // such a replica for the rest of this boot.
   void DeleteReplica(TabletId tablet_id, LogIndex added_index);

@@ -1,6 +1,7 @@
 #include "replication/server_state.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "replication/log_record.h"
 #include "replication/peer_transport.h"
@@ -117,7 +118,7 @@ proto::BootHistory ServerState::GetBootHistory() const {
 }
 
 bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& history) {
-  if (history.positions().empty()) return false;
+  if (history.positions().empty() || history.positions().rbegin()->boot_id() == 0) return false;
   const proto::LogPosition& current = *history.positions().rbegin();
   const auto witnessed = witnessed_positions_.find(server_id);
   // A running boot cannot have been rolled back, though its messages may arrive out of order.
@@ -131,6 +132,14 @@ bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& h
   }
   WitnessPosition(server_id, BootId(current.boot_id()), current.offset());
   return true;
+}
+
+// No boot history contains this position.
+void ServerState::BanServer(ServerId server_id) {
+  witnessed_positions_[server_id] = MakePosition(0, std::numeric_limits<uint64_t>::max());
+  proto::HostRecord record;
+  AddWitness(server_id, record);
+  context_.log->AppendServerRecord(record);
 }
 
 void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset) {

@@ -47,6 +47,9 @@ class ServerState {
   // See Host::WitnessServer().
   bool WitnessHistory(ServerId server_id, const proto::BootHistory& history);
 
+  // See Host::BanServer().
+  void BanServer(ServerId server_id);
+
   // Requires that the history of this boot of the server has passed WitnessHistory().
   void WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset);
 

@@ -204,6 +204,53 @@ TEST(HostTest, RestoredDiskRejoinsAsANewServerAndNeverVotes) {
   EXPECT_EQ(ListFiles(cluster, 1, "/data").size(), 2);
 }
 
+proto::RecoverReplicasResponse::TabletResult RecoverOnServerZero(
+    ListCluster& cluster, const std::vector<ServerId>& lost_ids) {
+  proto::RecoverReplicasRequest request;
+  request.add_tablet_ids(kTablet.value());
+  for (const ServerId server_id : lost_ids) request.add_lost_server_ids(server_id.value());
+  std::optional<proto::RecoverReplicasResponse> response;
+  cluster.GetRpcClient(0).Call<proto::RecoverReplicasResponse>(
+      {.address = "server0:7000"}, proto::METHOD_RECOVER_REPLICAS, request, {},
+      [&](const auto& reply) { response = reply.value().message; });
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return response.has_value(); }));
+  return response.value().results(0);
+}
+
+TEST(HostTest, ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers) {
+  ListCluster cluster(4);
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(3);
+  const std::vector lost_ids = {cluster.GetHost(1).GetServerId(), cluster.GetHost(2).GetServerId()};
+  EXPECT_NE(RecoverOnServerZero(cluster, lost_ids).refusal(), "");
+
+  cluster.GetNode(1).Crash(CrashKind::kPowerLoss);
+  cluster.GetNode(2).Crash(CrashKind::kPowerLoss);
+  const Timestamp timestamp = cluster.GetLeader(kTablet).Propose(SharedBuffer("tail"))->timestamp;
+  cluster.world().RunFor(2s);
+  EXPECT_NE(RecoverOnServerZero(cluster, {lost_ids[0]}).refusal(), "");
+  const auto result = RecoverOnServerZero(cluster, lost_ids);
+  EXPECT_EQ(result.refusal(), "");
+  EXPECT_EQ(result.last_timestamp(), timestamp);
+  EXPECT_EQ(result.uncommitted_entry_count(), 1);
+
+  cluster.GetNode(0).Crash(CrashKind::kPowerLoss);
+  for (size_t server = 0; server < 3; ++server) cluster.GetNode(server).Start();
+  cluster.world().RunFor(2s);
+  EXPECT_EQ(cluster.GetCounter("data_directories_discarded_total"), 2);
+  for (const size_t target : {1, 3}) {
+    ASSERT_TRUE(cluster.ReplaceReplica(kTablet, ServerId(), target).ok());
+    cluster.world().RunFor(2s);
+  }
+  ASSERT_TRUE(cluster.HasConverged());
+  EXPECT_EQ(cluster.FindList(3, kTablet)->commands().size(), 4);
+
+  ASSERT_TRUE(cluster.GetHost(2).HasDiscardedData());
+  cluster.GetHost(2).RemoveDiscardedData();
+  cluster.world().RunFor(1s);
+  EXPECT_EQ(ListFiles(cluster, 2, "/data"), std::vector<std::string>{"current"});
+}
+
 TEST(HostTest, HandOverMovesEveryLeadership) {
   ListCluster cluster(3);
   cluster.CreateTablets(50);

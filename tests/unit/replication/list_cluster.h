@@ -19,6 +19,7 @@ class ListCluster final : private HostObserver {
   simulation::SimulatedWorld& world() { return world_; }
   simulation::SimulatedNode& GetNode(size_t server) { return *world_.nodes()[server]; }
   Host& GetHost(size_t server) { return servers_[server]->host(); }
+  rpc::RpcClient& GetRpcClient(size_t server) { return servers_[server]->rpc_client(); }
   size_t server_count() const { return servers_.size(); }
 
   // Creates tablets 1 to `tablet_count` on servers 0, 1 and 2, and waits for their leaders. Server

@@ -36,6 +36,7 @@ class ListServer final : private HostDelegate {
   ~ListServer() override { host_.reset(); }
 
   Host& host() { return *host_; }
+  rpc::RpcClient& rpc_client() { return *rpc_client_; }
 
   // Null if the server has no replica of the tablet.
   const ListStateMachine* FindList(TabletId tablet_id);
