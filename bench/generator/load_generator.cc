@@ -105,6 +105,7 @@ void LoadGenerator::Start(double unix_seconds) {
 }
 
 void LoadGenerator::SendProbeRound(double start_time) {
+  if (threads_.empty()) return;  // The ledgers are final after Stop().
   for (Probe* probe : victim_probes_) probe->SendRound(start_time);
 }
 

@@ -75,6 +75,8 @@ def build_result(
         "timeline": timeline.list_rows(),
     }
     problems = _list_problems(result)
+    if fault and first_record["end_time"] < _get_recovery_time(fault) < math.inf:
+        problems.append("the traffic ended before the recovery; raise duration or row_limit")
     converted: dict[str, Any] = _convert_numbers(result)
     return converted | {"passed": not problems, "problems": problems}
 
@@ -185,6 +187,12 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
     }
 
 
+def _get_recovery_time(fault: dict[str, Any]) -> float:
+    """Returns the time at which the faults have ended and every tablet is healthy."""
+    events = fault["events"]
+    return float(max(events[0]["time"] + fault["recovery_seconds"], events[-1]["time"]))
+
+
 def _list_phases(
     record: dict[str, Any], fault: dict[str, Any] | None
 ) -> dict[str, tuple[float, float]]:
@@ -192,8 +200,7 @@ def _list_phases(
     phases = {"all": (workload["warmup"], math.inf)}
     if fault:
         fault_time = fault["events"][0]["time"]
-        recovery_time = fault_time + fault["recovery_seconds"]
-        end_time = max(recovery_time, fault["events"][-1]["time"]) + workload["timeline_interval"]
+        end_time = _get_recovery_time(fault) + workload["timeline_interval"]
         phases["before"] = (workload["warmup"], fault_time)
         phases["during"] = (fault_time, end_time)
         if fault["repair_seconds"] is not None:

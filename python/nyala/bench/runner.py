@@ -196,7 +196,7 @@ class Runner:
             # Shards cannot tell each other to continue, so they all stop after `duration`.
             if faults and not faults.is_finished() and shard.count == 1:
                 end_time = max(end_time, self._get_time() + max(workload.cooldown, TICK_SECONDS))
-            elif workload.row_limit and progress.row_count * shard.count >= workload.row_limit:
+            if workload.row_limit and progress.row_count * shard.count >= workload.row_limit:
                 return
 
     def _run_tick(

@@ -1,0 +1,111 @@
+"""`nyala bench` and `nyala demo`, on small clusters."""
+
+import json
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+WORKLOAD_DIRECTORY = Path(__file__).parents[2] / "bench" / "workloads" / "dense"
+SMALL_SHAPE = {
+    "warmup": 0.5,
+    "duration": 2,
+    "cooldown": 0.5,
+    "cluster.tserver_count": 4,
+    "cluster.memory_limit": "64MiB",
+    "tables.sensor_events.hash_buckets": 6,
+    "tables.sensor_events.preload_row_count": 20_000,
+    "tables.sensor_events.writer_count": 3,
+    "tables.shipments.hash_buckets": 8,
+    "tables.shipments.key_count": 10_000,
+    "tables.shipments.writer_count": 2,
+    "writers.rows_per_second": 3000,
+    "writers.max_batch_rows": 200,
+    "small_clients.count": 20,
+    "small_clients.reads_per_second": 200,
+    "small_clients.writes_per_second": 100,
+    "analysts.count": 2,
+    "analysts.interval": 0.3,
+}
+
+
+def build_run_arguments(name, output_directory, overrides=None):
+    fields = SMALL_SHAPE | (overrides or {})
+    arguments = ["bench", "run", WORKLOAD_DIRECTORY / f"{name}.toml", "--output", output_directory]
+    return [*arguments, *(f"--set={field}={value}" for field, value in fields.items())]
+
+
+@pytest.mark.parametrize(
+    ("name", "overrides", "expected_actions"),
+    [
+        ("kill", {"cluster.repair_delay": 2}, ["kill"]),
+        ("silent-loss", {"cluster.repair_delay": 2}, ["pause"]),
+        ("pause", {"faults.0.duration": 2}, ["pause", "resume"]),
+        ("master-kill", {"faults.0.duration": 1}, ["kill", "start"]),
+        ("full-restart", {}, ["restart", "start"]),
+        (
+            "master-failover-mid-repair",
+            {"cluster.repair_delay": 2, "cluster.copy_rate": "1MiB"},
+            ["kill", "kill", "start", "kill", "start"],
+        ),
+    ],
+)
+def test_freight_survives_fault(run_nyala, tmp_path, name, overrides, expected_actions):
+    arguments = build_run_arguments(name, tmp_path / "output", overrides | {"faults.0.delay": 1})
+    result = json.loads(run_nyala(*arguments, masters="").stdout)
+    assert result["passed"]
+    assert [event["action"] for event in result["fault"]["events"]] == expected_actions
+    assert result["fault"]["longest_write_outage_seconds"] > 0
+    assert result["verification"]["after_run"]["row_count"] > 20_000
+    assert (result["servers"]["copy_count"] > 0) == ("cluster.repair_delay" in overrides)
+    assert not [path for path in (tmp_path / "output" / "cluster").iterdir() if path.is_dir()]
+
+
+def test_shards_merge_and_verification_detects_changes(run_nyala, start_cluster, tmp_path):
+    cluster = start_cluster(tserver_count=3)
+    directories = [tmp_path / "shard-0", tmp_path / "shard-1"]
+    shard_options = ["--shard-count=2", f"--start-at={time.time() + 15}"]
+
+    def run_shard(index):
+        arguments = build_run_arguments("freight", directories[index])
+        run_nyala(*arguments, *shard_options, f"--shard-index={index}", masters=cluster.masters)
+
+    def verify_shards(exit_code):
+        output = run_nyala(
+            "bench", "verify", *directories, masters=cluster.masters, exit_code=exit_code
+        )
+        return json.loads(output.stdout)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(run_shard, range(2)))
+    assert verify_shards(exit_code=0)["servers"]["tserver"]["max_rss_mib"] > 0
+
+    with cluster.connect() as client:
+        events = client.open_table("sensor_events")
+        keys = events.scan(columns=["sensor_id", "event_time"]).to_arrow().to_pylist()
+        events.delete([keys[0]])
+        events.update([keys[1] | {"status": -1}])
+        events.insert([events.get(keys[2]) | {"sensor_id": -1}])
+    violations = verify_shards(exit_code=1)["verification"]["after_run"]["violations"]
+    counts = {kind: entry["count"] for kind, entry in violations.items()}
+    assert counts == {"lost_write": 1, "corrupt_row": 1, "extra_row": 1}
+
+
+def test_demo_prints_working_program(run_nyala, tmp_path):
+    directory = tmp_path / "demo"
+    output = run_nyala("demo", "--dir", directory, masters="").stdout
+    assert "Read back exactly" in output
+    assert (directory / "example.py").read_text() in output
+    program = subprocess.run(
+        [sys.executable, directory / "example.py"], capture_output=True, text=True, check=True
+    )
+    assert "Rotterdam" in program.stdout
+
+
+def test_demo_keeps_foreign_directory(run_nyala, tmp_path):
+    (tmp_path / "notes.txt").touch()
+    assert "not empty" in run_nyala("demo", "--dir", tmp_path, masters="", exit_code=1).stderr
+    assert (tmp_path / "notes.txt").exists()
