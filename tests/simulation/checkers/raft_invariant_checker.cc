@@ -5,16 +5,16 @@
 
 namespace nyala::simulation {
 
-absl::Status RaftInvariantChecker::RecordLeader(const std::string& node_name, TabletId tablet_id,
+absl::Status RaftInvariantChecker::RecordLeader(const std::string& process_name, TabletId tablet_id,
                                                 Term term) {
-  const auto [entry, is_new] = leader_names_.try_emplace({tablet_id, term}, node_name);
-  if (is_new) return absl::OkStatus();
+  const auto entry = leader_names_.try_emplace({tablet_id, term}, process_name).first;
+  if (entry->second == process_name) return absl::OkStatus();
   return absl::InternalError(absl::StrFormat("tablet %d elected %s and then %s in term %d",
-                                             tablet_id.value(), entry->second, node_name,
+                                             tablet_id.value(), entry->second, process_name,
                                              term.value()));
 }
 
-absl::Status RaftInvariantChecker::RecordAppliedEntry(const std::string& node_name,
+absl::Status RaftInvariantChecker::RecordAppliedEntry(const std::string& process_name,
                                                       TabletId tablet_id, LogIndex index, Term term,
                                                       Timestamp timestamp,
                                                       std::string_view payload) {
@@ -25,7 +25,7 @@ absl::Status RaftInvariantChecker::RecordAppliedEntry(const std::string& node_na
     return absl::InternalError(absl::StrFormat(
         "%s applied entry %d of tablet %d with term %d, timestamp %d and checksum %x, but %s has "
         "term %d, timestamp %d and checksum %x",
-        node_name, index, tablet_id.value(), term.value(), timestamp, applied.payload_checksum,
+        process_name, index, tablet_id.value(), term.value(), timestamp, applied.payload_checksum,
         relation, other.term.value(), other.timestamp, other.payload_checksum));
   };
   if (entry->second != applied) return make_error("its first application", entry->second);

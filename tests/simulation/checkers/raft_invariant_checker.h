@@ -13,13 +13,14 @@ namespace nyala::simulation {
 
 class RaftInvariantChecker {
  public:
-  // A term has at most one leader.
-  absl::Status RecordLeader(const std::string& node_name, TabletId tablet_id, Term term);
+  // A term has at most one leader. A restarted process has another `process_name`.
+  absl::Status RecordLeader(const std::string& process_name, TabletId tablet_id, Term term);
 
   // All replicas apply the same entry at an index. Along the log, terms never fall and timestamps
   // rise.
-  absl::Status RecordAppliedEntry(const std::string& node_name, TabletId tablet_id, LogIndex index,
-                                  Term term, Timestamp timestamp, std::string_view payload);
+  absl::Status RecordAppliedEntry(const std::string& process_name, TabletId tablet_id,
+                                  LogIndex index, Term term, Timestamp timestamp,
+                                  std::string_view payload);
 
  private:
   struct AppliedEntry {

@@ -1,6 +1,5 @@
 #include "simulation/checkers/table_history.h"
 
-#include <ranges>
 #include <utility>
 
 namespace nyala::simulation {
@@ -19,7 +18,8 @@ void TableHistory::EndAlteration(Duration time, bool was_applied) {
 }
 
 bool TableHistory::MayHaveHadGeneration(int64_t generation, Duration start_time) const {
-  for (const Alteration& alteration : std::views::reverse(alterations_)) {
+  for (size_t index = alterations_.size(); index-- > 0;) {
+    const Alteration& alteration = alterations_[index];
     if (alteration.extra_generation == generation) return true;
     if (alteration.end_time < start_time) return false;
   }

@@ -1,7 +1,6 @@
 #include "simulation/runtime/simulated_file_contents.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace nyala::simulation {
 
@@ -32,7 +31,8 @@ std::map<uint64_t, std::string> SimulatedFileContents::ChooseLostSectors(
     SeededRandom& random, uint64_t loss_percent) const {
   std::map<uint64_t, std::string> lost_sectors;
   std::map<uint64_t, bool> is_version_chosen;
-  for (const UndoRecord& record : std::views::reverse(undo_records_)) {
+  for (size_t record_index = undo_records_.size(); record_index-- > 0;) {
+    const UndoRecord& record = undo_records_[record_index];
     const uint64_t end_offset = record.offset + record.size;
     for (uint64_t sector = record.offset / kSectorBytes; sector * kSectorBytes < end_offset;
          ++sector) {

@@ -33,7 +33,6 @@ void SimulatedNode::Start() {
   for (const auto& [metric_name, value] : metrics_.GetValues()) {
     if (!absl::EndsWith(metric_name, "_total")) metrics_.GetMetric(metric_name).Set(0);
   }
-  ++start_count_;
   termination_reason_ = absl::OkStatus();
   disk_.SetAttached(true);
   executor_.Start();
@@ -73,8 +72,8 @@ void SimulatedNode::Terminate(absl::Status reason) {
 void SimulatedNode::Restart() {
   if (!is_running()) return;
   EndProcess(CrashKind::kKill);
-  events_.ScheduleAfter(random_.GenerateDuration(1ms, 50ms), [this, start_count = start_count_] {
-    if (start_count == start_count_ && host_.is_powered()) Start();
+  events_.ScheduleAfter(random_.GenerateDuration(1ms, 50ms), [this, end_count = end_count_] {
+    if (end_count == end_count_ && !is_running()) Start();
   });
 }
 
@@ -85,6 +84,7 @@ void SimulatedNode::WriteLine(LogLevel level, std::string_view line) {
 }
 
 void SimulatedNode::EndProcess(CrashKind kind) {
+  ++end_count_;
   executor_.Stop();
   frozen_time_.reset();
   disk_.SetAttached(false);

@@ -94,7 +94,7 @@ class SimulatedNode final : private Process, private Logger {
 
   std::function<void()> program_;
   std::vector<std::shared_ptr<void>> components_;
-  uint64_t start_count_ = 0;
+  uint64_t end_count_ = 0;
   absl::Status termination_reason_;
   std::optional<MonotonicTime> frozen_time_;
 };

@@ -1,0 +1,2 @@
+nyala_add_library(simulated_cluster
+  nyala_simulated_runtime nyala_simulation_checkers nyala_client_core nyala_master nyala_tserver)

@@ -1,0 +1,136 @@
+#include "simulation/cluster/cluster_simulation.h"
+
+#include <algorithm>
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "base/check.h"
+#include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/workloads.h"
+
+namespace nyala::simulation {
+namespace {
+
+// "A lost replica is replaced within minutes."
+constexpr Duration kConvergenceTimeout = 3min;
+
+class ClusterSimulation {
+ public:
+  ClusterSimulation(SimulationContext& context, const SimulationOptions& options)
+      : context_(context),
+        options_(options),
+        scenario_(Scenario::Generate(context.random())),
+        cluster_(context, scenario_),
+        workloads_(context, cluster_),
+        fault_injector_(context, cluster_, workloads_.clients()) {}
+
+  absl::Status Run() {
+    absl::Status status = RunPhases();
+    if (!status.ok()) cluster_.LogState();
+    return status;
+  }
+
+ private:
+  absl::Status RunPhases() {
+    context_.logger().LogInfo("%s", scenario_.Format());
+    NYALA_RETURN_IF_ERROR(InitializeCluster());
+    NYALA_RETURN_IF_ERROR(workloads_.CreateTables());
+    workloads_.Start();
+    NYALA_RETURN_IF_ERROR(fault_injector_.RunFaultPhase(options_.fault_names));
+    // A wrong answer explains more than the missing convergence that may follow from it.
+    const absl::Status recovery_status = VerifyRecovery();
+    NYALA_RETURN_IF_ERROR(workloads_.CheckHistories());
+    NYALA_RETURN_IF_ERROR(recovery_status);
+
+    context_.logger().LogInfo("dropping all tables");
+    NYALA_RETURN_IF_ERROR(workloads_.DropAllTables());
+    return context_.PollUntilOk([this] { return CheckNoGarbage(); }, 1s, kConvergenceTimeout);
+  }
+
+  absl::Status InitializeCluster() {
+    const auto cluster_id =
+        context_.WaitForResult<absl::StatusOr<uint64_t>>("InitializeCluster", [this](auto on_done) {
+          workloads_.GetFirstCore().InitializeCluster(kDefaultTimeout, on_done);
+        });
+    NYALA_RETURN_IF_ERROR(cluster_id.status());
+    return context_.PollUntilOk([this] { return CheckAllServersLive(); }, 100ms, 1min);
+  }
+
+  absl::Status CheckAllServersLive() {
+    NYALA_RETURN_IF_ERROR(cluster_.CheckFullyReplicated());
+    NYALA_ASSIGN_OR_RETURN(const ClusterStatus status,
+                           context_.WaitForResult<absl::StatusOr<ClusterStatus>>(
+                               "GetClusterStatus", [this](auto on_done) {
+                                 workloads_.GetFirstCore().GetClusterStatus(10s, on_done);
+                               }));
+    const size_t live_count =
+        std::ranges::count(status.tservers, true, &TabletServerStatus::is_live);
+    if (live_count == scenario_.tserver_count) return absl::OkStatus();
+    return absl::UnavailableError(absl::StrCat(live_count, " tablet servers are live"));
+  }
+
+  absl::Status VerifyRecovery() {
+    NYALA_RETURN_IF_ERROR(workloads_.Stop());
+    NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
+    NYALA_RETURN_IF_ERROR(workloads_.ReadEverything());
+    NYALA_RETURN_IF_ERROR(workloads_.WriteEverything());
+
+    context_.logger().LogInfo("cutting the power of all servers");
+    for (SimulatedServer* server : cluster_.servers()) server->node.Crash(CrashKind::kPowerLoss);
+    NYALA_RETURN_IF_ERROR(workloads_.ReadEverything());
+    return WaitUntilHealthy();
+  }
+
+  absl::Status WaitUntilHealthy() {
+    context_.logger().LogInfo("waiting until the cluster is healthy");
+    return context_.PollUntilOk([this] { return CheckHealth(); }, 500ms, kConvergenceTimeout);
+  }
+
+  absl::Status CheckHealth() {
+    NYALA_RETURN_IF_ERROR(cluster_.CheckFullyReplicated());
+    NYALA_ASSIGN_OR_RETURN(
+        const ClusterHealth health,
+        context_.WaitForResult<absl::StatusOr<ClusterHealth>>("CheckCluster", [this](auto on_done) {
+          workloads_.GetFirstCore().CheckCluster(
+              {.verify_checksums = true, .checksum_timeout = 20s}, on_done);
+        }));
+    if (health.is_healthy) return absl::OkStatus();
+    std::string problems = absl::StrJoin(health.problems, "; ");
+    for (const ClusterHealth::UnhealthyTablet& tablet : health.unhealthy_tablets) {
+      absl::StrAppend(&problems, "; tablet ", tablet.tablet_id, ": ", tablet.reason);
+    }
+    if (health.checksum_mismatch_count > 0) context_.ReportFailure("replicas differ: " + problems);
+    return absl::UnavailableError("the cluster check reports: " + problems);
+  }
+
+  absl::Status CheckNoGarbage() {
+    // A creation whose client gave up may complete late.
+    NYALA_RETURN_IF_ERROR(workloads_.DropAllTables());
+    NYALA_RETURN_IF_ERROR(cluster_.CheckFullyReplicated());
+    return cluster_.CheckEmpty();
+  }
+
+  SimulationContext& context_;
+  const SimulationOptions& options_;
+  Scenario scenario_;
+  SimulatedCluster cluster_;
+  Workloads workloads_;
+  FaultInjector fault_injector_;
+};
+
+}  // namespace
+
+SimulationResult SimulateCluster(uint64_t seed, const SimulationOptions& options) {
+  SimulationContext context(seed, options.log_level);
+  SimulationResult result{.status = ClusterSimulation(context, options).Run()};
+  result.simulated_time = context.now();
+  result.trace_hash = context.world().events().trace_hash();
+  for (const auto& node : context.world().nodes()) {
+    for (const auto& [name, value] : node->metrics().GetValues()) {
+      if (absl::EndsWith(name, "_total") && value != 0) result.counters[name] += value;
+    }
+  }
+  return result;
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,150 @@
+#include "simulation/cluster/disk_faults.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::simulation {
+namespace {
+
+constexpr size_t kMaxImageCount = 4;
+constexpr Duration kRepairTimeout = 3min;
+
+}  // namespace
+
+std::vector<Fault> DiskFaults::ListFaults() {
+  return {
+      {"hanging_disk", 5, [this] { return HangDisk(); }},
+      {"full_disk", 4, [this] { return InjectErrors(&SimulatedDisk::SetFull); }},
+      {"failing_sync", 4, [this] { return InjectErrors(&SimulatedDisk::SetSyncFailing); }},
+      {"wiped_disk", 4, [this] { return WipeDisk(); }},
+      {"lost_machine", 2, [this] { return LoseMachine(); }},
+      {"bit_flip", 4, [this] { return FlipBitWhileRunning(); }},
+      {"bit_flip_while_down", 1, [this] { return DamageWhileDown(/*restores_image=*/false); }},
+      {"restored_disk", 2, [this] { return DamageWhileDown(/*restores_image=*/true); }},
+  };
+}
+
+void DiskFaults::UpdateState() {
+  SimulatedNode& node = environment_.ChooseServer().node;
+  std::vector<DiskImage>& images = images_[node.name()];
+  if (images.size() == kMaxImageCount) {
+    images.erase(images.begin() + environment_.random().GenerateBelow(images.size()));
+  }
+  images.push_back(node.disk().SaveImage());
+
+  if (damaged_server_ == nullptr || !environment_.cluster().CheckFullyReplicated().ok()) return;
+  const DiskImage image = damaged_server_->node.disk().SaveImage();
+  std::erase_if(damaged_paths_,
+                [&](const std::string& path) { return !image.files.contains(path); });
+  if (damaged_paths_.empty()) damaged_server_ = nullptr;
+}
+
+std::string DiskFaults::HangDisk() {
+  SimulatedNode& node = environment_.ChooseServer().node;
+  node.SetDiskHanging(true);
+  return node.name() + environment_.ScheduleRecovery([&node] { node.SetDiskHanging(false); });
+}
+
+std::string DiskFaults::InjectErrors(void (SimulatedDisk::*set_failing)(bool)) {
+  SimulatedServer& server = environment_.ChooseServer();
+  (server.node.disk().*set_failing)(true);
+  server.may_see_disk_error = true;
+  ++server.active_disk_fault_count;
+  return server.node.name() + environment_.ScheduleRecovery([&server, set_failing] {
+    (server.node.disk().*set_failing)(false);
+    --server.active_disk_fault_count;
+  });
+}
+
+std::string DiskFaults::WipeDisk() {
+  SimulatedServer* server = ChooseVictim();
+  if (server == nullptr) return "";
+  server->node.Crash(environment_.random().GenerateBool() ? CrashKind::kKill
+                                                          : CrashKind::kPowerLoss);
+  server->node.disk().Wipe();
+  return server->node.name();
+}
+
+std::string DiskFaults::LoseMachine() {
+  const SimulatedCluster& cluster = environment_.cluster();
+  const size_t remaining_count =
+      std::ranges::count(cluster.tservers(), false, &SimulatedServer::is_lost);
+  if (remaining_count <= cluster.scenario().replication_factor) return "";
+  SimulatedServer* server = ChooseVictim();
+  if (server == nullptr || server->is_master) return "";
+  server->node.Crash(environment_.random().GenerateBool() ? CrashKind::kKill
+                                                          : CrashKind::kPowerLoss);
+  server->is_lost = true;
+  server->node.disk().Wipe();
+  return server->node.name();
+}
+
+std::string DiskFaults::FlipBitWhileRunning() {
+  SimulatedServer* server = ChooseVictim();
+  return server == nullptr ? "" : FlipRandomBit(*server);
+}
+
+// A restored disk, or a damaged end of the log, can be detected only by a reachable witness. So no
+// other fault is active from before the crash until the server has passed or failed its check.
+std::string DiskFaults::DamageWhileDown(bool restores_image) {
+  SimulationContext& context = environment_.context();
+  const SimulatedCluster& cluster = environment_.cluster();
+  environment_.RecoverFromAllFaults();
+  context.RunFor(2s + cluster.scenario().network.max_retransmission_delay).IgnoreError();
+  context.PollUntilOk([&] { return cluster.CheckFullyReplicated(); }, 50ms, kRepairTimeout)
+      .IgnoreError();
+  UpdateState();
+  SimulatedServer* server = ChooseVictim();
+  if (server == nullptr) return "";
+
+  server->node.Crash(CrashKind::kKill);
+  std::string description = restores_image ? RestoreOldImage(*server) : FlipRandomBit(*server);
+  context.logger().LogInfo("damaged while down: %s", description);
+  const auto is_active = [&] { return server->GetHost() && server->GetHost()->IsActive(); };
+  context.WaitUntil(is_active, kRepairTimeout, server->node.name() + " to rejoin").IgnoreError();
+  return description;
+}
+
+SimulatedServer* DiskFaults::ChooseVictim() {
+  SimulatedServer& server = damaged_server_ ? *damaged_server_ : environment_.ChooseServer();
+  const bool is_only_master = server.is_master && environment_.cluster().masters().size() == 1;
+  if (server.is_lost || is_only_master) return nullptr;
+  return damaged_server_ = &server;
+}
+
+std::string DiskFaults::FlipRandomBit(SimulatedServer& server) {
+  DiskImage image = server.node.disk().SaveImage();
+  std::erase_if(image.files,
+                [](const auto& file) { return !file.first.starts_with(kStateDirectory); });
+  if (image.files.empty()) return "";
+  const auto& [path, bytes] = environment_.random().ChooseElement(image.files);
+  // The zeros at the end of a log file hold no data.
+  const size_t used_size = bytes.find_last_not_of('\0') + 1;
+  if (used_size == 0) return "";
+  const uint64_t bit_index = environment_.random().GenerateBelow(8 * used_size);
+  server.node.disk().FlipBit(path, bit_index);
+  server.may_see_disk_error = server.may_see_disk_error || server.node.is_running();
+  damaged_paths_.insert(path);
+  return absl::StrCat(server.node.name(), " ", path, " at byte ", bit_index / 8, " of ", used_size);
+}
+
+std::string DiskFaults::RestoreOldImage(SimulatedServer& server) {
+  SeededRandom& random = environment_.random();
+  std::vector<DiskImage>& images = images_[server.node.name()];
+  images.push_back(server.node.disk().SaveImage());
+  const size_t index = images.size() == 1 ? 0 : random.GenerateBelow(images.size() - 1);
+  DiskImage image = images[index];
+  // A copy of a running server's directory reads each file at another time.
+  const bool is_mixed = index + 1 < images.size() && random.GenerateBool(40);
+  if (is_mixed) {
+    for (const auto& [path, bytes] : images[index + 1].files) {
+      if (random.GenerateBool()) image.files[path] = bytes;
+    }
+  }
+  images.pop_back();
+  server.node.disk().RestoreImage(image);
+  return absl::StrCat(server.node.name(), " from ", is_mixed ? "two images" : "one image");
+}
+
+}  // namespace nyala::simulation

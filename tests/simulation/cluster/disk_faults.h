@@ -1,0 +1,43 @@
+// Disk errors, and the faults that destroy synced data.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/fault_environment.h"
+
+namespace nyala::simulation {
+
+// The promises assume that a majority of each tablet survives. So data is destroyed on one server
+// at a time, and on the next only after the cluster has replaced all of it.
+class DiskFaults {
+ public:
+  explicit DiskFaults(FaultEnvironment& environment) : environment_(environment) {}
+
+  std::vector<Fault> ListFaults();
+
+  // Called between faults. Notices a completed repair, and saves images for later rollbacks.
+  void UpdateState();
+
+ private:
+  std::string HangDisk();
+  std::string InjectErrors(void (SimulatedDisk::*set_failing)(bool));
+  std::string WipeDisk();
+  std::string LoseMachine();
+  std::string FlipBitWhileRunning();
+  std::string DamageWhileDown(bool restores_image);
+
+  // Returns null if no server may lose data now.
+  SimulatedServer* ChooseVictim();
+  std::string FlipRandomBit(SimulatedServer& server);
+  std::string RestoreOldImage(SimulatedServer& server);
+
+  FaultEnvironment& environment_;
+  SimulatedServer* damaged_server_ = nullptr;
+  std::set<std::string> damaged_paths_;  // Files of `damaged_server_` that have a flipped bit.
+  std::map<std::string, std::vector<DiskImage>> images_;  // By node name, oldest first.
+};
+
+}  // namespace nyala::simulation

@@ -1,0 +1,100 @@
+#include "simulation/cluster/membership_faults.h"
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::simulation {
+namespace {
+
+constexpr Duration kServerModeInterval = 500ms;
+
+}  // namespace
+
+MembershipFaults::MembershipFaults(FaultEnvironment& environment)
+    : environment_(environment),
+      node_(environment.context().world().AddNode("operator")),
+      rpc_client_(node_.Own(rpc::RpcClient::Create(node_.runtime(), {.silence_timeout = 10s}))) {
+  SendServerModes();
+}
+
+std::vector<Fault> MembershipFaults::ListFaults() {
+  return {
+      {"replica_move", 12, [this] { return MoveReplicas(); }},
+      {"leadership_transfer", 6, [this] { return TransferLeaderships(); }},
+      {"drain", 2, [this] { return SetServerMode(proto::SERVER_MODE_DRAINING); }},
+      {"maintenance", 2, [this] { return SetServerMode(proto::SERVER_MODE_MAINTENANCE); }},
+  };
+}
+
+std::string MembershipFaults::MoveReplicas() {
+  SeededRandom& random = environment_.random();
+  const SimulatedServer& server = *random.ChooseElement(environment_.cluster().tservers());
+  proto::ReplaceReplicaRequest request;
+  for (const proto::ReplicaStatus& status : ChooseLeaders(server)) {
+    const SimulatedServer& target = *random.ChooseElement(environment_.cluster().tservers());
+    if (target.GetHost() == nullptr) continue;
+    const proto::Configuration& configuration = status.committed_configuration();
+    proto::ReplaceReplicaRequest::Replacement& replacement = *request.add_replacements();
+    replacement.set_tablet_id(status.tablet_id());
+    replacement.set_expected_configuration_index(configuration.index());
+    replacement.set_old_server_id(random.ChooseElement(configuration.members()).server_id());
+    replacement.mutable_new_server()->set_server_id(target.GetHost()->GetServerId().value());
+    replacement.mutable_new_server()->set_address(target.address);
+  }
+  if (request.replacements().empty()) return "";
+  SendRequest<proto::ReplaceReplicaResponse>(server, proto::METHOD_REPLACE_REPLICA, request);
+  return absl::StrCat(request.replacements_size(), " tablets of ", server.node.name());
+}
+
+std::string MembershipFaults::TransferLeaderships() {
+  const SimulatedServer& server = environment_.ChooseServer();
+  proto::TransferLeadershipRequest request;
+  for (const proto::ReplicaStatus& status : ChooseLeaders(server)) {
+    proto::TransferLeadershipRequest::Transfer& transfer = *request.add_transfers();
+    transfer.set_tablet_id(status.tablet_id());
+    transfer.set_new_leader_id(environment_.random()
+                                   .ChooseElement(status.committed_configuration().members())
+                                   .server_id());
+  }
+  if (request.transfers().empty()) return "";
+  SendRequest<proto::TransferLeadershipResponse>(server, proto::METHOD_TRANSFER_LEADERSHIP,
+                                                 request);
+  return absl::StrCat(request.transfers_size(), " tablets of ", server.node.name());
+}
+
+std::string MembershipFaults::SetServerMode(proto::ServerMode mode) {
+  const SimulatedServer& server =
+      *environment_.random().ChooseElement(environment_.cluster().tservers());
+  proto::ServerMode& requested_mode = server_modes_[server.address] = mode;
+  return server.node.name() + environment_.ScheduleRecovery([&requested_mode] {
+    requested_mode = proto::SERVER_MODE_NORMAL;
+  });
+}
+
+// The modes are sent for ever, because a delayed request may undo a later one.
+void MembershipFaults::SendServerModes() {
+  for (const auto& [address, mode] : server_modes_) {
+    proto::SetServerModeRequest request;
+    request.set_address(address);
+    request.set_mode(mode);
+    for (const SimulatedServer* master : environment_.cluster().masters()) {
+      SendRequest<proto::SetServerModeResponse>(*master, proto::METHOD_SET_SERVER_MODE, request);
+    }
+  }
+  node_.executor().ScheduleTimer(node_.clock().GetMonotonicTime() + kServerModeInterval,
+                                 [this] { SendServerModes(); });
+}
+
+std::vector<proto::ReplicaStatus> MembershipFaults::ChooseLeaders(const SimulatedServer& server) {
+  std::vector<proto::ReplicaStatus> leaders;
+  replication::Host* host = server.GetHost();
+  if (host == nullptr) return leaders;
+  for (const TabletId tablet_id : host->ListTablets()) {
+    const replication::Replica& replica = *host->FindReplica(tablet_id);
+    if (replica.IsReadyLeader() && environment_.random().GenerateBool(80)) {
+      leaders.push_back(replica.GetStatus());
+    }
+  }
+  return leaders;
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,87 @@
+#include "simulation/cluster/process_faults.h"
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::simulation {
+namespace {
+
+std::string DelayRestart(FaultEnvironment& environment, SimulatedServer& server) {
+  ++server.restart_block_count;
+  return environment.ScheduleRecovery([&server] { --server.restart_block_count; });
+}
+
+std::string CrashServer(FaultEnvironment& environment, SimulatedServer& server, CrashKind kind) {
+  server.node.Crash(kind);
+  return server.node.name() + DelayRestart(environment, server);
+}
+
+std::string CutPowerOfManyServers(FaultEnvironment& environment) {
+  const uint64_t percent = environment.random().GenerateBool() ? 100 : 60;
+  std::string description;
+  for (SimulatedServer* server : environment.cluster().servers()) {
+    if (!environment.random().GenerateBool(percent)) continue;
+    server->node.Crash(CrashKind::kPowerLoss);
+    absl::StrAppend(&description, server->node.name(),
+                    environment.random().GenerateBool(20) ? DelayRestart(environment, *server) : "",
+                    "; ");
+  }
+  return description;
+}
+
+// With `during_recovery`, the operations counted are those of the next start.
+std::string CrashAtFileOperation(FaultEnvironment& environment, bool during_recovery) {
+  SeededRandom& random = environment.random();
+  SimulatedNode& node = environment.ChooseServer().node;
+  const auto choose_kind = [&] {
+    return random.GenerateBool(70) ? CrashKind::kPowerLoss : CrashKind::kKill;
+  };
+  if (during_recovery) node.Crash(choose_kind());
+  const uint64_t operation_count = random.GenerateInRange(1, during_recovery ? 12 : 40);
+  node.CrashBeforeFileOperation(operation_count, choose_kind());
+  environment.ScheduleRecovery([&node] { node.disk().RunBeforeOperation(0, nullptr); });
+  return absl::StrCat(node.name(), " before operation ", operation_count);
+}
+
+std::string CrashClient(FaultEnvironment& environment) {
+  auto& clients = environment.clients();
+  SimulatedNode& node = clients[environment.random().GenerateInRange(1, clients.size() - 1)].node;
+  if (!node.is_running()) return "";
+  node.Crash(environment.random().GenerateBool() ? CrashKind::kPowerLoss : CrashKind::kKill);
+  return node.name() + environment.ScheduleRecovery([&node] { node.Start(); });
+}
+
+std::string PauseNode(FaultEnvironment& environment, bool freeze_clock) {
+  SimulatedNode& node = environment.ChooseNode();
+  node.Pause(freeze_clock);
+  return node.name() + environment.ScheduleRecovery([&node] { node.Resume(); });
+}
+
+std::string SkewClock(FaultEnvironment& environment, Duration max_skew) {
+  SeededRandom& random = environment.random();
+  SimulatedNode& node = environment.ChooseNode();
+  const Duration skew = random.GenerateDuration(max_skew / 1000, max_skew);
+  node.clock().SetWallSkew(random.GenerateBool() ? skew : -skew);
+  return absl::StrCat(node.name(), " by ", node.clock().wall_skew() / 1ms, " ms",
+                      environment.ScheduleRecovery([&node] { node.clock().SetWallSkew(0s); }));
+}
+
+}  // namespace
+
+std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
+  return {
+      {"kill", 10,
+       [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kKill); }},
+      {"power_loss", 10,
+       [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kPowerLoss); }},
+      {"shared_power_loss", 3, [&] { return CutPowerOfManyServers(environment); }},
+      {"crash_at_file_operation", 10, [&] { return CrashAtFileOperation(environment, false); }},
+      {"crash_during_recovery", 4, [&] { return CrashAtFileOperation(environment, true); }},
+      {"client_crash", 2, [&] { return CrashClient(environment); }},
+      {"pause", 6, [&] { return PauseNode(environment, /*freeze_clock=*/false); }},
+      {"pause_with_frozen_clock", 4, [&] { return PauseNode(environment, /*freeze_clock=*/true); }},
+      {"clock_skew", 4, [&] { return SkewClock(environment, 2s); }},
+      {"clock_jump", 4, [&] { return SkewClock(environment, 1h); }},
+  };
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,240 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "absl/strings/match.h"
+#include "base/check.h"
+#include "master/master.h"
+#include "tserver/tablet_server.h"
+
+namespace nyala::simulation {
+namespace {
+
+constexpr Duration kSupervisionInterval = 50ms;
+
+using HostMap = std::map<ServerId, replication::Host*>;
+
+std::string FormatConfiguration(const proto::Configuration& configuration) {
+  std::string text = absl::StrCat(configuration.index());
+  for (const proto::Member& member : configuration.members()) {
+    absl::StrAppendFormat(&text, " %016x@%d:%s", member.server_id(), member.added_index(),
+                          proto::Member::Role_Name(member.role()));
+  }
+  return text;
+}
+
+absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configuration,
+                         const HostMap& active_hosts, size_t expected_voter_count) {
+  const auto make_error = [&](const std::string& problem) {
+    return absl::UnavailableError(absl::StrCat("tablet ", tablet_id.value(), " in configuration ",
+                                               configuration.index(), " has ", problem));
+  };
+  bool has_leader = false;
+  for (const proto::Member& member : configuration.members()) {
+    if (member.role() != proto::Member::VOTER) return make_error("a pending change");
+    const auto host = active_hosts.find(ServerId(member.server_id()));
+    const replication::Replica* replica =
+        host == active_hosts.end() ? nullptr : host->second->FindReplica(tablet_id);
+    if (replica == nullptr || replica->GetStatus().added_index() != member.added_index()) {
+      return make_error(
+          absl::StrCat("no active replica on server ", absl::Hex(member.server_id())));
+    }
+    has_leader = has_leader || replica->IsReadyLeader();
+  }
+  if (std::cmp_not_equal(configuration.members_size(), expected_voter_count)) {
+    return make_error(absl::StrCat(configuration.members_size(), " voters"));
+  }
+  return has_leader ? absl::OkStatus() : make_error("no leader");
+}
+
+}  // namespace
+
+class SimulatedCluster::RaftObserver final : public replication::HostObserver {
+ public:
+  RaftObserver(SimulatedCluster& cluster, std::string process_name)
+      : cluster_(cluster), process_name_(std::move(process_name)) {}
+
+  void OnLeaderElected(ServerId /*server_id*/, TabletId tablet_id, Term term) override {
+    cluster_.context_.logger().LogDebug("%s leads tablet %d in term %d", process_name_,
+                                        tablet_id.value(), term.value());
+    cluster_.context_.ReportFailure(
+        cluster_.raft_checker_.RecordLeader(process_name_, tablet_id, term));
+  }
+
+  void OnEntryApplied(ServerId /*server_id*/, TabletId tablet_id, LogIndex index,
+                      const raft::Entry& entry) override {
+    cluster_.context_.logger().LogDebug("%s applies entry %d of tablet %d: type %d, timestamp %d",
+                                        process_name_, index, tablet_id.value(),
+                                        static_cast<int>(entry.type), entry.timestamp);
+    cluster_.context_.ReportFailure(cluster_.raft_checker_.RecordAppliedEntry(
+        process_name_, tablet_id, index, entry.term, entry.timestamp, entry.payload.view()));
+  }
+
+ private:
+  SimulatedCluster& cluster_;
+  std::string process_name_;
+};
+
+SimulatedCluster::SimulatedCluster(SimulationContext& context, const Scenario& scenario)
+    : context_(context), scenario_(scenario) {
+  context.world().network().options() = scenario.network;
+  for (size_t index = 0; index < scenario.master_count; ++index) {
+    AddServer(absl::StrCat("master", index), /*is_master=*/true);
+  }
+  for (size_t index = 0; index < scenario.tserver_count; ++index) {
+    AddServer(absl::StrCat("tserver", index), /*is_master=*/false);
+  }
+  SuperviseProcesses();
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (SimulatedServer* server : servers_) server->node.Crash(CrashKind::kKill);
+}
+
+std::vector<std::string> SimulatedCluster::GetMasterAddresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(masters_.size());
+  for (const SimulatedServer* server : masters_) addresses.push_back(server->address);
+  return addresses;
+}
+
+absl::Status SimulatedCluster::CheckFullyReplicated() const {
+  HostMap active_hosts;
+  std::map<TabletId, proto::Configuration> configurations;
+  for (const SimulatedServer* server : servers_) {
+    replication::Host* host = server->GetHost();
+    if (host == nullptr || !host->IsActive()) {
+      if (server->is_lost) continue;
+      return absl::UnavailableError(absl::StrCat(server->node.name(), " is not active"));
+    }
+    active_hosts.emplace(host->GetServerId(), host);
+    for (const TabletId tablet_id : host->ListTablets()) {
+      const proto::ReplicaStatus status = host->FindReplica(tablet_id)->GetStatus();
+      proto::Configuration& configuration = configurations[tablet_id];
+      if (status.committed_configuration().index() >= configuration.index()) {
+        configuration = status.committed_configuration();
+      }
+    }
+  }
+  for (const auto& [tablet_id, configuration] : configurations) {
+    NYALA_RETURN_IF_ERROR(CheckVoters(
+        tablet_id, configuration, active_hosts,
+        tablet_id == kCatalogTabletId ? scenario_.master_count : scenario_.replication_factor));
+  }
+  for (const auto& [server_id, host] : active_hosts) {
+    for (const TabletId tablet_id : host->ListTablets()) {
+      const auto& members = configurations.at(tablet_id).members();
+      if (std::ranges::count(members, server_id.value(), &proto::Member::server_id) == 0) {
+        return absl::UnavailableError(absl::StrCat("server ", absl::Hex(server_id.value()),
+                                                   " keeps an excluded replica of tablet ",
+                                                   tablet_id.value()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedCluster::CheckEmpty() const {
+  for (const SimulatedServer* server : servers_) {
+    const replication::Host* host = server->GetHost();
+    if (host == nullptr) continue;
+    const auto make_error = [&](const std::string& garbage) {
+      return absl::UnavailableError(absl::StrCat(server->node.name(), " keeps ", garbage));
+    };
+    for (const TabletId tablet_id : host->ListTablets()) {
+      if (tablet_id == kCatalogTabletId) continue;
+      return make_error(absl::StrCat("a replica of the dropped tablet ", tablet_id.value()));
+    }
+    const replication::HostOptions& options =
+        server->is_master ? scenario_.master.host : scenario_.tserver.host;
+    uint64_t log_bytes = 0;
+    for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
+      // A server that rejoins keeps its old data for the operator.
+      if (absl::StartsWith(path, absl::StrCat(kDataDirectory, "/discarded-"))) continue;
+      if (!absl::StartsWith(path, absl::StrCat(kStateDirectory, "/log/"))) {
+        return make_error(absl::StrCat("the file ", path));
+      }
+      log_bytes += bytes.size();
+    }
+    // The host raises a limit that is below a multiple of its checkpoints' size. Beside the log
+    // proper, there are files that wait to be recycled.
+    if (log_bytes > 2 * std::max(options.max_log_bytes, 512 * kKiB) + 8 * options.log_file_bytes) {
+      return make_error(absl::StrCat(log_bytes, " bytes of log files"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void SimulatedCluster::LogState() const {
+  for (const SimulatedServer* server : servers_) {
+    Logger& logger = server->node.runtime().logger;
+    replication::Host* host = server->GetHost();
+    if (host == nullptr) continue;
+    logger.LogInfo("state: server %016x, active %d", host->GetServerId().value(), host->IsActive());
+    for (const TabletId tablet_id : host->ListTablets()) {
+      const replication::Replica& replica = *host->FindReplica(tablet_id);
+      const proto::ReplicaStatus status = replica.GetStatus();
+      logger.LogInfo("state: tablet %d, term %d, leader %016x, configuration %s", tablet_id.value(),
+                     status.term(), replica.GetLeaderId().value(),
+                     FormatConfiguration(status.committed_configuration()));
+    }
+    for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
+      logger.LogDebug("state: file %s of %d bytes", path, bytes.size());
+    }
+  }
+}
+
+void SimulatedCluster::AddServer(const std::string& name, bool is_master) {
+  SimulatedNode& node = context_.world().AddNode(name);
+  node.executor().SetMaxWorkDelay(scenario_.max_work_delay);
+  node.Crash(CrashKind::kKill);
+  SimulatedServer& server = *owned_servers_.emplace_back(
+      std::make_unique<SimulatedServer>(SimulatedServer{node, is_master, name + ":7050"}));
+  const size_t location_index = tservers_.size() % scenario_.location_count;
+  node.SetProgram([this, &server, location_index] {
+    server.last_host = nullptr;
+    server.may_see_disk_error = server.active_disk_fault_count > 0;
+    const absl::Status status = StartProcess(server, location_index);
+    if (!status.ok()) server.node.runtime().process.Terminate(status);
+  });
+  servers_.push_back(&server);
+  (is_master ? masters_ : tservers_).push_back(&server);
+}
+
+absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t location_index) {
+  RaftObserver& observer = server.node.Own(std::make_unique<RaftObserver>(
+      *this, absl::StrCat(server.node.name(), "@", context_.now() / 1ms)));
+  const auto start = [&]<typename Role>(auto options) -> absl::Status {
+    options.listen_address = options.host.advertised_address = server.address;
+    options.master_addresses = GetMasterAddresses();
+    options.host.data_directory = kDataDirectory;
+    options.host.observer = &observer;
+    NYALA_ASSIGN_OR_RETURN(auto role, Role::Start(server.node.runtime(), std::move(options)));
+    server.last_host = &server.node.Own(std::move(role)).GetHost();
+    context_.logger().LogInfo("%s started as server %016x", server.node.name(),
+                              server.last_host->GetServerId().value());
+    return absl::OkStatus();
+  };
+  if (server.is_master) return start.operator()<master::Master>(scenario_.master);
+  tserver::TabletServerOptions options = scenario_.tserver;
+  if (scenario_.location_count > 1) options.location = absl::StrCat("rack", location_index);
+  return start.operator()<tserver::TabletServer>(std::move(options));
+}
+
+void SimulatedCluster::SuperviseProcesses() {
+  for (SimulatedServer* server : servers_) {
+    SimulatedNode& node = server->node;
+    if (node.is_running()) continue;
+    if (!node.termination_reason().ok() && !server->may_see_disk_error) {
+      context_.ReportFailure(absl::StrCat(
+          node.name(), " terminated without a disk fault: ", node.termination_reason().ToString()));
+    }
+    if (server->restart_block_count == 0 && !server->is_lost) node.Start();
+  }
+  context_.world().events().ScheduleAfter(context_.random().AddJitter(kSupervisionInterval),
+                                          [this] { SuperviseProcesses(); });
+}
+
+}  // namespace nyala::simulation

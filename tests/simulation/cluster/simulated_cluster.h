@@ -1,0 +1,75 @@
+// Production masters and tablet servers on simulated nodes.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "replication/host.h"
+#include "simulation/checkers/raft_invariant_checker.h"
+#include "simulation/cluster/scenario.h"
+#include "simulation/cluster/simulation_context.h"
+
+namespace nyala::simulation {
+
+inline constexpr const char* kDataDirectory = "/data";
+inline constexpr const char* kStateDirectory = "/data/current";
+
+struct SimulatedServer {
+  // Null while the process is down.
+  replication::Host* GetHost() const { return node.is_running() ? last_host : nullptr; }
+
+  SimulatedNode& node;
+  bool is_master = false;
+  std::string address;
+  replication::Host* last_host = nullptr;
+  int restart_block_count = 0;  // A process that is down is restarted once this is zero.
+  bool is_lost = false;         // The machine never returns.
+  // A disk error was injected since the process started, so it may terminate or fail to start.
+  bool may_see_disk_error = false;
+  int active_disk_fault_count = 0;
+};
+
+// Restarts the processes that end, and reports those that end without a cause. Checks Raft's
+// invariants as the servers run.
+class SimulatedCluster {
+ public:
+  SimulatedCluster(SimulationContext& context, const Scenario& scenario);
+  SimulatedCluster(const SimulatedCluster&) = delete;
+  SimulatedCluster& operator=(const SimulatedCluster&) = delete;
+  ~SimulatedCluster();
+
+  const Scenario& scenario() const { return scenario_; }
+  const std::vector<SimulatedServer*>& servers() const { return servers_; }
+  const std::vector<SimulatedServer*>& masters() const { return masters_; }
+  const std::vector<SimulatedServer*>& tservers() const { return tservers_; }
+  std::vector<std::string> GetMasterAddresses() const;
+
+  // Inspects the hosts directly. Succeeds if each tablet that has a replica anywhere, the catalog
+  // included, has a leader and exactly its full number of voters, all on active servers.
+  absl::Status CheckFullyReplicated() const;
+
+  // Succeeds if no running server holds a user tablet's replica, or data outside its log.
+  absl::Status CheckEmpty() const;
+
+  // Logs each server's replicas and files.
+  void LogState() const;
+
+ private:
+  class RaftObserver;
+
+  void AddServer(const std::string& name, bool is_master);
+  absl::Status StartProcess(SimulatedServer& server, size_t location_index);
+  void SuperviseProcesses();
+
+  SimulationContext& context_;
+  const Scenario& scenario_;
+  RaftInvariantChecker raft_checker_;
+  std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;
+  std::vector<SimulatedServer*> servers_;
+  std::vector<SimulatedServer*> masters_;
+  std::vector<SimulatedServer*> tservers_;
+};
+
+}  // namespace nyala::simulation

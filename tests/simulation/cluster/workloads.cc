@@ -1,0 +1,160 @@
+#include "simulation/cluster/workloads.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "simulation/cluster/row_workload.h"
+
+namespace nyala::simulation {
+namespace {
+
+constexpr int kFinalRepeatedScanCount = 4;
+
+absl::Status AddContext(const std::string& context, const absl::Status& status) {
+  return status.ok() ? status : absl::InternalError(absl::StrCat(context, ": ", status.message()));
+}
+
+}  // namespace
+
+Workloads::Workloads(SimulationContext& context, const SimulatedCluster& cluster)
+    : context_(context),
+      cluster_(cluster),
+      catalog_(cluster.scenario().replication_factor),
+      has_catalog_workload_(context.random().GenerateBool(40)),
+      max_operation_delay_(cluster.scenario().fault_phase_duration /
+                           context.random().GenerateLogUniform(8, 64)) {
+  const Scenario& scenario = cluster.scenario();
+  for (size_t index = 0; index < scenario.table_count; ++index) {
+    tables_.emplace_back(absl::StrCat("rows", index), scenario.replication_factor,
+                         context.random());
+  }
+  for (size_t index = 0; index < scenario.client_count; ++index) {
+    SimulatedNode& node = context.world().AddNode(absl::StrCat("client", index));
+    SimulatedClient& client = clients_.emplace_back(SimulatedClient{node});
+    node.SetProgram([this, &client] { StartSession(client); });
+    StartSession(client);
+  }
+}
+
+Workloads::~Workloads() {
+  for (SimulatedClient& client : clients_) client.node.Crash(CrashKind::kKill);
+}
+
+absl::Status Workloads::CreateTables() {
+  for (const Table& entry : tables_) {
+    const auto table = context_.WaitForResult<absl::StatusOr<client::TableHandleRef>>(
+        "CreateTable", [&](auto on_done) {
+          GetFirstCore().CreateTable(entry.table.definition(), kDefaultTimeout, on_done);
+        });
+    NYALA_RETURN_IF_ERROR(AddContext("CreateTable", table.status()));
+  }
+  return absl::OkStatus();
+}
+
+void Workloads::Start() {
+  are_running_ = true;
+  for (SimulatedClient& client : clients_) StartLoops(client);
+}
+
+absl::Status Workloads::Stop() {
+  are_running_ = false;
+  for (const SimulatedClient& client : clients_) client.session->StopLoops();
+  for (const SimulatedClient& client : clients_) {
+    NYALA_RETURN_IF_ERROR(
+        context_.PollUntilOk([&] { return client.session->CheckLoopsEnded(); }, 100ms, 5min));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Workloads::ReadEverything() {
+  ClientSession& session = *context_.random().ChooseElement(clients_).session;
+  for (Table& entry : tables_) {
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final get", [&](auto on_done) {
+      GetAllKeys(session, entry.table, std::move(on_done));
+    }));
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final scan", [&](auto on_done) {
+      entry.scans.ScanAllRows(session, std::move(on_done));
+    }));
+    for (int count = 0; count < kFinalRepeatedScanCount; ++count) {
+      NYALA_RETURN_IF_ERROR(RunRequiredStep("a final repeated scan", [&](auto on_done) {
+        entry.scans.RepeatRandomScan(session, std::move(on_done));
+      }));
+    }
+  }
+  return RunRequiredStep("the final table list",
+                         [&](auto on_done) { catalog_.ListTables(session, std::move(on_done)); });
+}
+
+absl::Status Workloads::WriteEverything() {
+  ClientSession& session = *context_.random().ChooseElement(clients_).session;
+  for (Table& entry : tables_) {
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final write", [&](auto on_done) {
+      WriteAllKeys(session, entry.table, std::move(on_done));
+    }));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Workloads::CheckHistories() const {
+  for (const Table& entry : tables_) {
+    NYALA_RETURN_IF_ERROR(AddContext("table " + entry.table.name(), entry.table.history().Check()));
+  }
+  return AddContext("catalog", catalog_.Check());
+}
+
+absl::Status Workloads::DropAllTables() {
+  const auto tables = context_.WaitForResult<absl::StatusOr<std::vector<TableDescriptionRef>>>(
+      "ListTables", [&](auto on_done) { GetFirstCore().ListTables(kDefaultTimeout, on_done); });
+  NYALA_RETURN_IF_ERROR(AddContext("ListTables", tables.status()));
+  for (const TableDescriptionRef& table : *tables) {
+    NYALA_RETURN_IF_ERROR(RunRequiredStep("the final drop", [&](auto on_done) {
+      GetFirstCore().DropTable(table->name, kDefaultTimeout, std::move(on_done));
+    }));
+  }
+  return absl::OkStatus();
+}
+
+void Workloads::StartSession(SimulatedClient& client) {
+  client::CoreOptions options = cluster_.scenario().client;
+  options.master_addresses = cluster_.GetMasterAddresses();
+  client.session =
+      &client.node.Own(std::make_unique<ClientSession>(context_, client, std::move(options)));
+  if (are_running_) StartLoops(client);
+}
+
+void Workloads::StartLoops(SimulatedClient& client) {
+  ClientSession& session = *client.session;
+  SeededRandom& random = context_.random();
+  for (uint64_t count = random.GenerateInRange(1, 4); count > 0; --count) {
+    session.StartLoop("write", max_operation_delay_, [this, &session, &random](auto on_done) {
+      RunRandomWrite(session, random.ChooseElement(tables_).table, std::move(on_done));
+    });
+  }
+  for (uint64_t count = random.GenerateInRange(1, 2); count > 0; --count) {
+    session.StartLoop("get", max_operation_delay_, [this, &session, &random](auto on_done) {
+      RunRandomGet(session, random.ChooseElement(tables_).table, std::move(on_done));
+    });
+  }
+  session.StartLoop("scan", 3 * max_operation_delay_, [this, &session, &random](auto on_done) {
+    random.ChooseElement(tables_).scans.RunRandomScan(session, std::move(on_done));
+  });
+  if (has_catalog_workload_) {
+    auto handles = std::make_shared<CatalogWorkload::HandleList>();
+    session.StartLoop("DDL call", 4s, [this, &session, handles](auto on_done) {
+      catalog_.RunRandomOperation(session, *handles, std::move(on_done));
+    });
+  }
+  for (Table& entry : tables_) {
+    if (&client != &clients_.front() || !entry.table.has_alterations()) continue;
+    session.StartLoop("alteration", 10s, [&entry, &session](auto on_done) {
+      entry.alterations.RunRandomAlteration(session, std::move(on_done));
+    });
+  }
+}
+
+absl::Status Workloads::RunRequiredStep(const std::string& description,
+                                        const ClientSession::Step& step) {
+  return AddContext(description, context_.WaitForResult<absl::Status>(description, step));
+}
+
+}  // namespace nyala::simulation

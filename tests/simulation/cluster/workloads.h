@@ -1,0 +1,63 @@
+// The clients of one simulation, and the workloads that they run together.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/alteration_workload.h"
+#include "simulation/cluster/catalog_workload.h"
+#include "simulation/cluster/scan_workload.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace nyala::simulation {
+
+// The methods that return a Status run the simulation until they are done.
+class Workloads {
+ public:
+  Workloads(SimulationContext& context, const SimulatedCluster& cluster);
+  Workloads(const Workloads&) = delete;
+  Workloads& operator=(const Workloads&) = delete;
+  ~Workloads();
+
+  // The first client runs the alterations and the final checks, and must not be crashed.
+  std::deque<SimulatedClient>& clients() { return clients_; }
+  client::ClientCore& GetFirstCore() { return clients_.front().session->core(); }
+
+  absl::Status CreateTables();
+  void Start();
+  absl::Status Stop();
+
+  // Each of these operations must succeed.
+  absl::Status ReadEverything();
+  absl::Status WriteEverything();
+
+  absl::Status CheckHistories() const;
+  absl::Status DropAllTables();
+
+ private:
+  struct Table {
+    Table(std::string name, uint32_t replication_factor, SeededRandom& random)
+        : table(std::move(name), replication_factor, random), scans(table), alterations(table) {}
+
+    WorkloadTable table;
+    ScanWorkload scans;
+    AlterationWorkload alterations;
+  };
+
+  void StartSession(SimulatedClient& client);
+  void StartLoops(SimulatedClient& client);
+  absl::Status RunRequiredStep(const std::string& description, const ClientSession::Step& step);
+
+  SimulationContext& context_;
+  const SimulatedCluster& cluster_;
+  std::deque<Table> tables_;
+  CatalogWorkload catalog_;
+  bool has_catalog_workload_;
+  Duration max_operation_delay_;
+  bool are_running_ = false;
+  std::deque<SimulatedClient> clients_;
+};
+
+}  // namespace nyala::simulation
