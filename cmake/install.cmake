@@ -30,3 +30,8 @@ install(EXPORT nyala_targets NAMESPACE nyala:: FILE nyala-targets.cmake
 write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES cmake/nyala-config.cmake ${PROJECT_BINARY_DIR}/nyala-config-version.cmake
   DESTINATION ${package_directory} COMPONENT client)
+
+# tests/python installs the client from the build tree.
+if(TARGET python_package)
+  add_dependencies(python_package nyala_installed_client)
+endif()

@@ -33,7 +33,10 @@ struct CoreOptions {
   uint32_t max_read_key_count = 256;  // Of one call to one tablet.
   // An older server timestamp is renewed before it becomes a write's issue timestamp. Well below
   // the servers' retention of retry records.
-  Duration max_issue_timestamp_age = 20s;
+  Duration max_issue_timestamp_age = 10s;
+  // How long a write that does not fit the cached schema may hold up later writes while it waits
+  // for a master.
+  Duration schema_check_timeout = 1s;
   // Writes whose outcome was reported as unknown are resent until they are this old, or until newer
   // ones hold this many bytes.
   Duration unresolved_write_lifetime = 10min;

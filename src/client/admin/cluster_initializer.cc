@@ -72,7 +72,7 @@ class ClusterInitializer : public std::enable_shared_from_this<ClusterInitialize
       master.set_address(member.address);
     }
     // A master that belongs to a cluster refuses to found another, before any empty one has joined.
-    std::ranges::stable_partition(members_, &Member::cluster_id);
+    std::ranges::stable_sort(members_, std::greater(), &Member::cluster_id);
     InitializeMaster(0);
   }
 

@@ -39,6 +39,7 @@ class EncodedRows {
 
   const TableDescription& table() const { return *table_; }
   const absl::Status& status() const { return status_; }
+  bool HasInvalidRows() const { return !status_.ok() || !problems_.empty(); }
   size_t byte_count() const { return bytes_.size(); }
 
   // Empty for an invalid row.

@@ -17,43 +17,53 @@ void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
   BindOperations();
 }
 
-// Columns that do not fit the cached schema may fit the current one.
+// Columns and values that do not fit the cached schema may fit the current one.
 void TableWriter::BindOperations() {
   for (; !unbound_operations_.empty(); unbound_operations_.pop_front()) {
     const WriteOperationRef& operation = unbound_operations_.front();
     if (operation->is_finished()) continue;
     operation->UpdateEncoding(table_.description());
-    if (operation->encoded_rows()->status().ok()) {
+    const EncodedRows& rows = *operation->encoded_rows();
+    if (rows.HasInvalidRows() && !operation->is_schema_checked) return CheckSchema();
+    if (rows.status().ok()) {
       RouteOperation(operation);
-    } else if (operation->is_schema_checked) {
-      services_.tracker.FinishWithError(
-          operation, WriteOutcome::kNotApplied,
-          AddTableName(*table_.description(), operation->encoded_rows()->status()));
     } else {
-      if (std::exchange(is_refreshing_, true)) return;
-      table_.RefreshDescription(
-          [this, last_order = services_.tracker.last_order()](const absl::Status& status) {
-            HandleSchemaRefresh(last_order, status);
-          });
-      return;
+      services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
+                                        AddTableName(rows.table(), rows.status()));
     }
   }
 }
 
-void TableWriter::HandleSchemaRefresh(uint64_t last_order, const absl::Status& status) {
-  is_refreshing_ = false;
+void TableWriter::CheckSchema() {
+  if (std::exchange(is_checking_schema_, true)) return;
+  CoreContext& context = services_.context;
+  table_.FenceDescription(
+      0, context.scheduler().ComputeDeadline(context.options().schema_check_timeout),
+      [this, last_order = services_.tracker.last_order()](const absl::Status& status) {
+        is_checking_schema_ = false;
+        HandleSchemaCheck(last_order, status);
+        BindOperations();
+      });
+}
+
+// Without a master, the cached schema decides on values. An operation whose columns do not fit it
+// waits on, unless that would hold up one whose columns do.
+void TableWriter::HandleSchemaCheck(uint64_t last_order, const absl::Status& status) {
+  const auto has_known_columns = [](const WriteOperationRef& operation) {
+    return !operation->is_finished() && operation->encoded_rows()->status().ok();
+  };
+  const bool may_wait =
+      IsTransient(status) && std::ranges::none_of(unbound_operations_, has_known_columns);
   for (const WriteOperationRef& operation : unbound_operations_) {
-    if (operation->order > last_order || operation->is_finished()) continue;
+    if (may_wait || operation->order > last_order || operation->is_finished()) continue;
     operation->is_schema_checked = true;
-    if (status.ok() || operation->encoded_rows()->status().ok()) continue;
-    // The other writes do not wait for the masters any longer than this.
+    if (status.ok() || has_known_columns(operation)) continue;
     const absl::Status cause(status.code(),
                              absl::StrCat(operation->encoded_rows()->status().message(),
                                           " in the cached schema, and ", status.message()));
     services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
                                       AddTableName(*table_.description(), cause));
   }
-  BindOperations();
 }
 
 void TableWriter::RouteOperation(const WriteOperationRef& operation) {

@@ -31,7 +31,8 @@ class TableWriter : private TabletWriteQueue::Owner {
   void OnTabletDropped(TabletWriteQueue& queue, RowRuns runs) override;
 
   void BindOperations();
-  void HandleSchemaRefresh(uint64_t last_order, const absl::Status& status);
+  void CheckSchema();
+  void HandleSchemaCheck(uint64_t last_order, const absl::Status& status);
   void RouteOperation(const WriteOperationRef& operation);
   void RouteRow(const WriteOperationRef& operation, uint32_t row_index);
   void RouteUnroutedRuns();
@@ -45,7 +46,7 @@ class TableWriter : private TabletWriteQueue::Owner {
   CachedTable& table_;
 
   std::deque<WriteOperationRef> unbound_operations_;
-  bool is_refreshing_ = false;
+  bool is_checking_schema_ = false;
 
   std::vector<RowRun> unrouted_runs_;
   bool is_looking_up_ = false;

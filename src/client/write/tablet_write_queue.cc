@@ -167,8 +167,10 @@ void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& r
   std::vector<const proto::RowError*> errors;
   for (const proto::RowError& error : result.row_errors()) errors.push_back(&error);
   std::ranges::stable_sort(errors, {}, &proto::RowError::row_index);
-  const auto duplicates = std::ranges::unique(errors, {}, &proto::RowError::row_index);
-  errors.erase(duplicates.begin(), duplicates.end());
+  const auto is_same_row = [](const proto::RowError* left, const proto::RowError* right) {
+    return left->row_index() == right->row_index();
+  };
+  errors.erase(std::unique(errors.begin(), errors.end(), is_same_row), errors.end());
 
   auto error = errors.begin();
   size_t run_start = 0;

@@ -1,0 +1,131 @@
+// Finding leaders while servers and masters fail. Times are simulated, so the bounds are exact.
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using absl::StatusCode;
+using simulation::CrashKind;
+
+class RoutingTest : public SimulatedClusterFixture {
+ protected:
+  // Returns how long a write to every tablet takes.
+  Duration TimeWrite(TestClient& writer) {
+    const Duration start = world().now();
+    EXPECT_THAT(writer.Write(Operation::kIncrement, MakePairs(0, 500, 1)), IsOk());
+    return world().now() - start;
+  }
+
+  void SetUp() override {
+    SimulatedClusterFixture::SetUp();
+    CreateTable(DefineHashTable(40), MakePairs(0, 500));
+    world().RunFor(5s);
+    TimeWrite(client());
+  }
+};
+
+TEST_F(RoutingTest, OutageAfterAKillIsOneElection) {
+  const std::string leader = LocateId(0).leader_address;
+  const int64_t lookup_count = client().GetCounter("location_lookups_total");
+  GetNode(leader).Crash(CrashKind::kKill);
+  EXPECT_LT(TimeWrite(client()), 100ms);
+  EXPECT_EQ(client().GetCounter("location_lookups_total"), lookup_count);
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 2));
+}
+
+// Traps 49 and 50.
+TEST_F(RoutingTest, OutageAfterAPauseIsTheDetectionTimeAndNeedsNoMaster) {
+  simulation::SimulatedNode& leader = GetNode(LocateId(0).leader_address);
+  TestClient& stale = OpenOtherClient();
+  const int64_t master_request_count = client().GetCounter("master_requests_total");
+  leader.Pause();
+  EXPECT_LT(TimeWrite(client()), 600ms);
+  EXPECT_LT(TimeWrite(client()), 50ms);
+  world().RunFor(15s);
+  leader.Resume();
+  EXPECT_EQ(stale.GetAmount(0), 3);
+  world().RunFor(10s);
+  EXPECT_LT(TimeWrite(client()), 50ms);
+  EXPECT_EQ(client().GetCounter("master_requests_total"), master_request_count);
+}
+
+TEST_F(RoutingTest, ConnectionResetDoesNotWaitForAnElection) {
+  const auto write = client().StartWrite(Operation::kIncrement, MakeRows(MakePairs(0, 500, 1)));
+  world().RunFor(200us);
+  const Duration start = world().now();
+  world().network().ResetConnections(client().name(), /*percent=*/50);
+  EXPECT_THAT(write.Await(world()), IsOk());
+  EXPECT_LT(world().now() - start, 100ms);
+}
+
+TEST_F(RoutingTest, UnreachableLeaderCostsFewRequests) {
+  const std::string leader = GetNode(LocateId(0).leader_address).name();
+  world().network().SetLinkBlocked(client().name(), leader, true);
+  const int64_t request_count = client().GetCounter("tserver_requests_total");
+  EXPECT_THAT(client().GetRows({0}, 20s), HasError(StatusCode::kUnavailable, "timed out"));
+  EXPECT_LT(client().GetCounter("tserver_requests_total") - request_count, 30);
+  world().network().Heal();
+  EXPECT_LT(TimeWrite(client()), 1s);
+}
+
+TEST_F(RoutingTest, CachedTabletsWorkWithEveryMasterDown) {
+  TestClient& other = OpenOtherClient();
+  const std::string leader = LocateId(0).leader_address;
+  CrashMasters();
+  GetNode(leader).Crash(CrashKind::kKill);
+  TimeWrite(other);
+  EXPECT_EQ(other.GetAmount(0), 2);
+  EXPECT_EQ(other.ScanSorted().value(), MakePairs(0, 500, 2));
+  EXPECT_THAT(other.OpenTable(), HasError(StatusCode::kUnavailable, "master0:7051"));
+}
+
+TEST_F(RoutingTest, MasterWithoutAMajorityStillGivesLocations) {
+  TestClient& other = OpenOtherClient({.lookup_tablet_count = 3});
+  GetNode(master_addresses()[0]).Crash(CrashKind::kKill);
+  GetNode(master_addresses()[1]).Crash(CrashKind::kKill);
+  TimeWrite(other);
+}
+
+TEST_F(RoutingTest, ConcurrentMissesShareLookups) {
+  TestClient& other = OpenOtherClient({.lookup_tablet_count = 20});
+  std::vector<Pending<absl::StatusOr<GetResult>>> reads(500);
+  for (int64_t id = 0; id < 500; ++id) {
+    other.core().GetRows(other.table(), {{id}}, 60s, reads[id].MakeCallback());
+  }
+  for (const auto& read : reads) EXPECT_TRUE(read.Await(world()).value().rows[0].has_value());
+  EXPECT_LE(other.GetCounter("location_lookups_total"), 6);
+}
+
+TEST_F(RoutingTest, OpeningPrefetchesEveryPage) {
+  TableDefinition definition = DefineHashTable(130);
+  definition.name = "wide";
+  ASSERT_THAT(client().CreateTable(definition), IsOk());
+  CrashMasters();
+  EXPECT_THAT(client().Write(Operation::kInsert, MakePairs(0, 2000), 5s), IsOk());
+}
+
+TEST_F(RoutingTest, FindsATabletWhoseCachedReplicasAreAllGone) {
+  TestClient& stale = OpenOtherClient();
+  for (const std::string& address : LocateId(0).voter_addresses) {
+    simulation::SimulatedNode& node = GetNode(address);
+    node.Crash(CrashKind::kKill);
+    node.disk().Wipe();
+    node.Start();
+    world().RunFor(20s);
+  }
+  EXPECT_EQ(stale.GetAmount(0), 1);
+}
+
+TEST_F(RoutingTest, DdlSurvivesTheLossOfTheLeaderMaster) {
+  const ClusterHealth health = client().CheckCluster();
+  Pending<absl::Status> alteration;
+  client().core().AlterTable(client().table(), {.columns = {.add_columns = {MakeColumn("extra")}}},
+                             60s, alteration.MakeCallback());
+  world().RunFor(2ms);
+  GetNode(health.status.leader_master).Crash(CrashKind::kPowerLoss);
+  EXPECT_THAT(alteration.Await(world()), IsOk());
+  EXPECT_EQ(client().table().GetDescription()->schema->column_count(), 3);
+}
+
+}  // namespace
+}  // namespace nyala::client

@@ -1,0 +1,148 @@
+// Snapshot scans.
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using absl::StatusCode;
+
+class ScanTest : public SimulatedClusterFixture {
+ protected:
+  static constexpr int64_t kRowCount = 20'000;
+
+  void SetUp() override {
+    SimulatedClusterFixture::SetUp();
+    TableDefinition definition = DefineRangeTable();
+    definition.range_bounds = {};
+    definition.range_splits = {{kRowCount / 2}};
+    CreateTable(definition, MakePairs(0, kRowCount, 1));
+    reader_ = &OpenOtherClient({.scan_page_bytes = 4 * kKiB, .scan_buffer_bytes = 16 * kKiB});
+  }
+
+  // Has small pages.
+  TestClient& reader() { return *reader_; }
+
+ private:
+  TestClient* reader_ = nullptr;
+};
+
+TEST_F(ScanTest, CoversEarlierWritesOfOtherClientsAndRepeats) {
+  const auto scan = reader().OpenScan().value();
+  ASSERT_THAT(client().Write(Operation::kIncrement, MakePairs(0, kRowCount, 1)), IsOk());
+  EXPECT_THAT(reader().ReadPairs(*scan).value(), testing::Each(testing::Field(&Pair::second, 1)));
+  EXPECT_EQ(reader().ScanSorted({.timestamp = scan->GetTimestamp()}).value(),
+            MakePairs(0, kRowCount, 1));
+  EXPECT_EQ(reader().ScanSorted().value(), MakePairs(0, kRowCount, 2));
+}
+
+TEST_F(ScanTest, StopsFetchingWhileNothingIsRead) {
+  const auto scan = reader().OpenScan().value();
+  world().RunFor(5s);
+  EXPECT_LT(reader().GetCounter("tserver_requests_total"), 20);
+  EXPECT_EQ(reader().ReadPairs(*scan).value().size(), kRowCount);
+}
+
+// Trap 43.
+TEST_F(ScanTest, ResumesOnAnotherReplicaAfterASlowConsumer) {
+  const auto scan = reader().OpenScan({.is_ordered = true}).value();
+  Pairs pairs;
+  AppendPairs(*reader().ReadBatch(*scan).value(), pairs);
+  GetNode(LocateId(kRowCount - 1).leader_address).Crash(simulation::CrashKind::kPowerLoss);
+  ASSERT_THAT(client().Write(Operation::kDelete, MakePairs(0, kRowCount)), IsOk());
+  world().RunFor(3min);
+  std::ranges::copy(reader().ReadPairs(*scan).value(), std::back_inserter(pairs));
+  EXPECT_EQ(pairs, MakePairs(0, kRowCount, 1));
+}
+
+TEST_F(ScanTest, PrunesPartitions) {
+  const Filter filter{"id", PredicateKind::kEqual, {int64_t{7}}};
+  EXPECT_EQ(reader().ScanSorted({.filters = {filter}}).value(), (Pairs{{7, 1}}));
+  EXPECT_EQ(reader().GetCounter("tserver_requests_total"), 2);
+}
+
+TEST_F(ScanTest, OrdersWithoutTheKeyInTheProjection) {
+  Pairs pairs;
+  for (int64_t id = 0; id < 1000; ++id) pairs.emplace_back(id, -2 - id);
+  ASSERT_THAT(client().Write(Operation::kUpsert, pairs), IsOk());
+  const auto scan =
+      reader().OpenScan({.columns = {{"amount", "amount"}}, .limit = 1000, .is_ordered = true});
+  for (Pair& pair : pairs) pair.first = pair.second;
+  EXPECT_EQ(reader().ReadPairs(*scan.value()).value(), pairs);
+}
+
+TEST_F(ScanTest, AppliesTheLimit) {
+  for (const uint64_t limit : {0, 1, 777, 30'000}) {
+    EXPECT_EQ(reader().ScanSorted({.limit = limit}).value().size(),
+              std::min<uint64_t>(limit, kRowCount));
+  }
+}
+
+TEST_F(ScanTest, CountsRowsWithoutColumns) {
+  const auto scan = reader().OpenScan({.columns = std::vector<std::string>()}).value();
+  size_t row_count = 0;
+  while (const auto batch = reader().ReadBatch(*scan).value()) row_count += batch->row_count();
+  EXPECT_EQ(row_count, kRowCount);
+}
+
+TEST_F(ScanTest, RefusesBadArguments) {
+  EXPECT_THAT(
+      reader().OpenScan({.columns = {{"missing"}}}),
+      HasError(StatusCode::kInvalidArgument, "table 'events': there is no column 'missing'"));
+  EXPECT_THAT(reader().OpenScan({.filters = {{"id", PredicateKind::kLess, {std::string("a")}}}}),
+              HasError(StatusCode::kInvalidArgument, "'id'"));
+  EXPECT_THAT(reader().OpenScan({.timestamp = uint64_t{1} << 63}),
+              HasError(StatusCode::kInvalidArgument, "table 'events'"));
+  EXPECT_THAT(reader().Write(Operation::kUpsert, {{1, 1}}), IsOk());
+}
+
+TEST_F(ScanTest, OpenScanKeepsItsColumnsThroughAnAlteration) {
+  const auto kept = reader().OpenScan().value();
+  const auto broken = reader().OpenScan().value();
+  ASSERT_THAT(client().AlterTable({.columns = {.rename_columns = {{"amount", "total"}},
+                                               .add_columns = {MakeColumn("extra")}}}),
+              IsOk());
+  EXPECT_EQ(reader().ReadPairs(*kept).value().size(), kRowCount);
+  ASSERT_THAT(client().AlterTable({.columns = {.drop_columns = {"total"}}}), IsOk());
+  EXPECT_THAT(reader().ReadPairs(*broken), HasError(StatusCode::kFailedPrecondition, "column"));
+}
+
+TEST_F(ScanTest, OpenScanFailsWhenItsRangeIsDropped) {
+  const auto scan = reader().OpenScan().value();
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {{.lower = {kRowCount / 2}}}}), IsOk());
+  EXPECT_THAT(reader().ReadPairs(*scan), HasError(StatusCode::kFailedPrecondition, "dropped"));
+  EXPECT_THAT(reader().ReadBatch(*scan), HasError(StatusCode::kFailedPrecondition, "dropped"));
+}
+
+TEST_F(ScanTest, TokensShareOneSnapshot) {
+  const ScanTokens tokens = client()
+                                .Run<absl::StatusOr<ScanTokens>>([&](auto on_done) {
+                                  client().core().CreateScanTokens(client().table(), {}, on_done);
+                                })
+                                .value();
+  ASSERT_EQ(tokens.tokens.size(), 4);
+  ASSERT_THAT(client().Write(Operation::kDelete, MakePairs(0, 100)), IsOk());
+  TestClient& worker = AddClient();
+  const auto read_token = [&](const std::string& token) -> absl::StatusOr<Pairs> {
+    NYALA_ASSIGN_OR_RETURN(
+        const auto scan, worker.Run<absl::StatusOr<std::shared_ptr<ScanStream>>>([&](auto on_done) {
+          worker.core().OpenScanToken(token, 60s, on_done);
+        }));
+    return worker.ReadPairs(*scan);
+  };
+  Pairs pairs;
+  for (const std::string& token : tokens.tokens) {
+    std::ranges::copy(read_token(token).value(), std::back_inserter(pairs));
+  }
+  std::ranges::sort(pairs);
+  EXPECT_EQ(pairs, MakePairs(0, kRowCount, 1));
+
+  EXPECT_THAT(read_token(tokens.tokens[0].substr(1)),
+              HasError(StatusCode::kInvalidArgument, "damaged"));
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {{.upper = {kRowCount / 2}}}}), IsOk());
+  EXPECT_THAT(read_token(tokens.tokens.front()),
+              HasError(StatusCode::kFailedPrecondition, "dropped"));
+  EXPECT_THAT(read_token(tokens.tokens.back()), IsOk());
+}
+
+}  // namespace
+}  // namespace nyala::client
