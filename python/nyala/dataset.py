@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
 
-from nyala.errors import Error, InvalidArgument
+from nyala.errors import InvalidArgument
 from nyala.scan import Scan
 
 if TYPE_CHECKING:
@@ -85,7 +85,8 @@ class Dataset(ds.Dataset):
             raise InvalidArgument("columns must be a list of names, not a dict of expressions")
         names = self._schema.names if columns is None else columns
         scan = self._table.scan(names, self._add_filter(filter), self.timestamp)
-        check_column_types(self._table, self._schema)
+        # The consumer reads the buffers by the types that it was first given.
+        self._table.description.check_column_types((each.name, each.type) for each in self._schema)
         return Scanner(scan, self._schema)
 
     def _add_filter(self, expression: pc.Expression | None) -> pc.Expression | None:
@@ -97,11 +98,3 @@ class Dataset(ds.Dataset):
         raise NotImplementedError("a Nyala dataset can only be scanned; call to_table() first")
 
     get_fragments = replace_schema = sort_by = join = join_asof = take = _refuse_method
-
-
-def check_column_types(table: "Table", expected_schema: pa.Schema) -> None:
-    """A consumer reads buffers by the schema that it was first given, so no type may change."""
-    codecs = table.description.codecs
-    for field in expected_schema:
-        if field.name in codecs and codecs[field.name].type != field.type:
-            raise Error(f"column {field.name!r} of table {table.name!r} has been replaced")

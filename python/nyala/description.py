@@ -71,6 +71,15 @@ class TableDescription:
                     f"its columns are {', '.join(self.codecs)}"
                 )
 
+    def check_column_types(self, expected_types: Iterable[tuple[str, pa.DataType]]) -> None:
+        """Fails if a column was dropped and added again with another type."""
+        for name, expected_type in expected_types:
+            if name in self.codecs and self.codecs[name].type != expected_type:
+                raise InvalidArgument(
+                    f"column {name!r} of table {self.name!r} was {expected_type}, "
+                    f"and is now {self.codecs[name].type}; scan the table again"
+                )
+
     def encode_key(self, key: Mapping[str, Any]) -> list[Physical]:
         if not isinstance(key, Mapping) or key.keys() != set(self.primary_key):
             raise InvalidArgument(

@@ -13,7 +13,6 @@ import polars as pl
 import pyarrow as pa
 from polars.io.plugins import register_io_source
 
-from nyala.dataset import check_column_types
 from nyala.description import create_codecs
 from nyala.predicates import MIRRORED_KINDS, Predicate, PredicateKind, create_predicate
 from nyala.scan import LocalSteps
@@ -51,7 +50,7 @@ def create_lazy_frame(table: "Table", schema: pa.Schema, timestamp: int) -> pl.L
         server_columns = list(dict.fromkeys(output_columns + filter_columns)) or schema.names[:1]
         steps = LocalSteps(limit=limit)
         scan = table._open_scan(server_columns, predicates, timestamp, steps, limit is not None)
-        check_column_types(table, schema)
+        table.description.check_column_types((each.name, each.type) for each in schema)
         for batch in scan.to_batches():
             frame = pl.DataFrame(batch)
             yield (frame if filter is None else frame.filter(filter))[:, output_columns]

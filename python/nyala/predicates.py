@@ -37,6 +37,7 @@ class Predicate(NamedTuple):
     column: str
     kind: PredicateKind
     values: list[Physical]
+    column_type: pa.DataType  # The type that `values` are encoded for.
 
 
 def create_predicate(
@@ -50,7 +51,7 @@ def create_predicate(
     if codec is None:
         return None
     if operands is None:
-        return Predicate(column, kind, [])
+        return Predicate(column, kind, [], codec.type)
     # Libraries differ in whether a set that holds NaN or 0.0 matches other NaNs and -0.0.
     if kind == PredicateKind.IN and pa.types.is_floating(codec.type):
         return None
@@ -62,7 +63,7 @@ def create_predicate(
         return None
     if codec.type == pa.float32() and values != operands.to_pylist():
         return None  # pyarrow widens the column, so the float32 0.1 does not equal 0.1.
-    return Predicate(column, kind, values)
+    return Predicate(column, kind, values, codec.type)
 
 
 def _is_comparable(column_type: pa.DataType, operand_type: pa.DataType) -> bool:

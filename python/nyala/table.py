@@ -263,11 +263,19 @@ class Table(WriteOperations[WriteResult]):
             "ordered": bool(ordered),
             "timeout": timeout,
         }
-        scanner = self._native.open_scan(options)
-        pinned_options = options | {"timestamp": scanner.timestamp}
+
+        def call_with_options(function: Callable[[dict[str, Any]], Result]) -> Result:
+            result = function(options)  # May fetch a newer schema.
+            self.description.check_column_types(
+                (each.column, each.column_type) for each in predicates
+            )
+            return result
+
+        scanner = call_with_options(self._native.open_scan)
+        options["timestamp"] = scanner.timestamp
         return Scan(
             scanner,
-            lambda: self._native.open_scan(pinned_options),
-            lambda: self._native.create_scan_tokens(pinned_options),
+            lambda: call_with_options(self._native.open_scan),
+            lambda: call_with_options(self._native.create_scan_tokens),
             steps,
         )

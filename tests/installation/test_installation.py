@@ -43,9 +43,9 @@ def test_demo_runs_from_a_clean_environment(tmp_path, source):
             )
             assert not is_from_build_package or str(extension.parent) in line
 
-    cluster = LocalCluster(tmp_path / "demo")
+    cluster = LocalCluster(tmp_path / "demo" / "cluster")
     try:
-        run_command(scripts / "nyala", "demo", "--dir", cluster.directory, cwd=tmp_path)
+        run_command(scripts / "nyala", "demo", "--dir", tmp_path / "demo", cwd=tmp_path)
     finally:
         if cluster.exists:
             cluster.stop()

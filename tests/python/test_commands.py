@@ -77,7 +77,7 @@ def test_get_and_scan(run_nyala, table):
         (["sql", "SELEC 1"], "syntax"),
         (["sql", "DELETE FROM {}"], "read-only"),
         (["sql", "SELECT 1; SELECT 2"], "one SQL statement"),
-        (["sql", "SELECT * FROM {}", "--timestamp", str(2**63)], "future"),
+        (["sql", "SELECT * FROM {}", "--timestamp", str(2**63)], "ahead of the server's clock"),
     ],
 )
 def test_failure_has_a_message(run_nyala, table, arguments, message):

@@ -93,7 +93,7 @@ def test_damaged_token_is_refused(table, client):
         ({"filter": "id > 1"}, "expression"),
         ({"limit": -1}, "limit"),
         ({"timestamp": -1}, "timestamp"),
-        ({"timestamp": 2**63}, "future"),
+        ({"timestamp": 2**63}, "ahead of the server's clock"),
         ({"timeout": -1}, "seconds"),
     ],
 )
