@@ -64,7 +64,7 @@ def run_nyala(request):
             text=True,
         )
         assert result.returncode == exit_code, result.stdout + result.stderr
-        assert "Traceback" not in result.stderr, result.stderr
+        assert "Traceback" not in result.stderr and "Warning" not in result.stderr, result.stderr
         return result
 
     return run_command

@@ -29,7 +29,7 @@ def run_query(
             with _connect_duckdb(spill_directory) as connection:
                 _check_statement(connection, statement)
                 _register_tables(connection, client, statement, timestamp)
-                yield connection.execute(statement).to_arrow_reader(BATCH_ROW_COUNT)
+                yield connection.sql(statement).to_arrow_reader(BATCH_ROW_COUNT)
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             if isinstance(error, BrokenPipeError):
                 raise

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -109,17 +110,10 @@ class LocalCluster:
         """
         self.directory.mkdir(parents=True, exist_ok=True)
         with open_locked(self.directory / LOCK_FILE_NAME):
-            if not self.exists:
-                self._create_state(options or LocalClusterOptions())
-            state = self._load_state()
-            with self._spawn_processes(self.list_processes()) as started, self.connect() as client:
-                # Initialization never repeats: emptied masters must not form a second cluster.
-                if not state["is_initialized"]:
-                    self._wait_until(
-                        lambda: client.initialize_cluster(POLL_TIMEOUT_SECONDS), started
-                    )
-                    self._save_state(state | {"is_initialized": True})
-                self._wait_for_tservers(self.list_processes("tserver"), started)
+            if self.exists:
+                self._start_processes()
+            else:
+                self._start_new_cluster(options or LocalClusterOptions())
         return self
 
     def add_tservers(self, tserver_count: int) -> list[ServerProcess]:
@@ -159,6 +153,29 @@ class LocalCluster:
         """Stops every server. The data stays."""
         with self._lock():
             _stop_processes(self.list_processes())
+
+    def _start_new_cluster(self, options: LocalClusterOptions) -> None:
+        """If it fails, as with an invalid option, the next start is again that of a new cluster."""
+        self._create_state(options)
+        # A tablet server of other masters may already hold acknowledged rows.
+        processes = [] if options.join else self.list_processes()
+        new_paths = [each.data_directory for each in processes if not each.data_directory.exists()]
+        try:
+            self._start_processes()
+        except BaseException:
+            self._state_path.unlink()
+            for path in new_paths:
+                shutil.rmtree(path, ignore_errors=True)
+            raise
+
+    def _start_processes(self) -> None:
+        state = self._load_state()
+        with self._spawn_processes(self.list_processes()) as started, self.connect() as client:
+            # Initialization never repeats: emptied masters must not form a second cluster.
+            if not state["is_initialized"]:
+                self._wait_until(lambda: client.initialize_cluster(POLL_TIMEOUT_SECONDS), started)
+                self._save_state(state | {"is_initialized": True})
+            self._wait_for_tservers(self.list_processes("tserver"), started)
 
     def _signal_running_process(self, name: str, signal_number: int) -> None:
         if not self.find_process(name).send_signal(signal_number):
