@@ -80,7 +80,8 @@ ServerState ClusterView::ComputeState(const ServerView& server) const {
     if (server.is_active) return ServerState::kLive;
     return server.state == ServerState::kUnknown ? ServerState::kUnknown : ServerState::kSilent;
   }
-  return silence < options_.repair_delay ? ServerState::kSilent : ServerState::kDead;
+  return silence < options_.heartbeat_interval + options_.repair_delay ? ServerState::kSilent
+                                                                       : ServerState::kDead;
 }
 
 void ClusterView::UpdateState(ServerView& server) {

@@ -16,7 +16,9 @@ struct MasterOptions {
   // Where a master with an empty disk looks for its cluster. May include its own address.
   std::vector<std::string> master_addresses;
 
-  // Silence after which a tablet server's replicas are replaced; at least `liveness_timeout`.
+  // The tablet servers' interval. The repair delay starts when a heartbeat is overdue.
+  Duration heartbeat_interval = 500ms;
+  // Silence after which a tablet server's replicas are replaced, if `liveness_timeout` has passed.
   Duration repair_delay = 30s;
   // Silence after which a tablet server gets no new replica and is reported as not live.
   Duration liveness_timeout = 2s;

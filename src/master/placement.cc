@@ -66,7 +66,7 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
 }
 
 ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count) {
-  if (accepting_node_count_ < GetMajority(replication_factor)) return {};
+  if (accepting_node_count_ < replication_factor) return {};
   TableCounts& table = GetTableCounts(table_id);
   const uint64_t slack =
       std::max<uint64_t>(kMinTableSlack, tablet_count * replication_factor * kCreationSlackPercent /
@@ -80,14 +80,11 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
   };
   const auto get_follower_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
     const Node& node = nodes_[candidate.node_index];
-    if (!node.accepts_replicas && (node.server->mode == proto::SERVER_MODE_DRAINING ||
-                                   node.server->state == ServerState::kReplaced)) {
-      return std::nullopt;
-    }
+    if (!node.accepts_replicas) return std::nullopt;
     // On a tie, a server that has yet to get its share of the leaders keeps the room for them.
     const ReplicaCounts& counts = table.counts[candidate.node_index];
     return Cost(
-        PackCounts(node.accepts_replicas ? 0 : 1, candidate.location_conflict_count,
+        PackCounts(0, candidate.location_conflict_count,
                    counts.replica_count + candidate.excess_peer_count * slack),
         PackCounts(candidate.excess_peer_count, counts.replica_count - counts.first_member_count,
                    node.counts.replica_count));
@@ -95,9 +92,7 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
 
   NodeIndexes members = {FindCheapestNode({}, {}, get_leader_cost)->node_index};
   while (members.size() < replication_factor) {
-    const std::optional<Candidate> follower = FindCheapestNode({}, members, get_follower_cost);
-    if (!follower) return {};
-    members.push_back(follower->node_index);
+    members.push_back(FindCheapestNode({}, members, get_follower_cost)->node_index);
   }
   // The second member takes over from a lost leader.
   if (members.size() > 2) {

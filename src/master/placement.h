@@ -31,9 +31,8 @@ class Placer {
   Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
          const MasterOptions& options, Random& random);
 
-  // Returns a new tablet's members in election order, and counts them. Includes silent servers only
-  // if too few are live, and returns nothing if a majority could not be live. `tablet_count` is the
-  // final size of the table.
+  // Returns a new tablet's members in election order, and counts them. Returns nothing if too few
+  // servers accept replicas. `tablet_count` is the final size of the table.
   ServerIds PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count);
 
   // Returns the server that should replace `old_server_id` (which may be zero), or zero. It spreads

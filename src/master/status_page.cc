@@ -26,6 +26,7 @@ body{font:15px/1.45 system-ui,sans-serif;max-width:68em;margin:1.5em auto;paddin
 h1{font-size:1.4em;margin:0}h2{font-size:1.1em;margin:1.6em 0 .4em}
 small,th,dt{color:GrayText;font-weight:400}
 table{border-collapse:collapse;width:100%}
+@media(max-width:44em){table{display:block;overflow-x:auto;white-space:nowrap}}
 th,td{text-align:left;padding:.25em .8em .25em 0;border-bottom:1px solid var(--line);
 overflow-wrap:anywhere}
 .number{text-align:right;font-variant-numeric:tabular-nums}
@@ -110,11 +111,12 @@ void AppendProgress(const MasterContext& context, const ReplicaManager& manager,
   const auto& last = samples.back();
   const Duration span = std::max<Duration>(last.time - samples.front().time, 1s);
   page += "<h2>Repairs and moves</h2><p id=progress>";
-  if (last.remaining_count == 0) {
+  const size_t remaining_count = manager.repair_planner().CountChangingTablets();
+  if (remaining_count == 0) {
     absl::StrAppend(&page, "Finished ", FormatSeconds(context.view.running_time() - last.time),
                     " ago</p>");
   } else {
-    absl::StrAppend(&page, FormatCount(last.remaining_count), " tablets remain, ",
+    absl::StrAppend(&page, FormatCount(remaining_count), " tablets remain, ",
                     EstimateTimeLeft(samples), "</p>");
   }
 

@@ -9,7 +9,7 @@
 namespace nyala::master {
 namespace {
 
-// Bounds the tablets that are placed but have no leader yet, in units of the batch size.
+// Bounds the tablets that are placed but not complete, in units of the batch size.
 constexpr size_t kWindowBatchCount = 8;
 
 TabletId GetSlotTablet(const Table& table, uint32_t slot) {
@@ -26,32 +26,37 @@ TabletCreator::TabletCreator(MasterContext& context, const Table& table)
     const TabletId tablet_id = GetSlotTablet(table, slot);
     if (!tablet_id) {
       unplaced_slots_.push_back(slot);
-    } else if (table.IsCreatingTablet(tablet_id) && !context.view.FindLiveLeader(tablet_id)) {
-      if (batches_.empty() || batches_.back().slots.size() >= context.options.batch_tablet_count) {
-        batches_.emplace_back();
+    } else if (table.IsCreatingTablet(tablet_id)) {
+      if (resumed_batches_.empty() ||
+          resumed_batches_.back().size() >= context.options.batch_tablet_count) {
+        resumed_batches_.emplace_back();
       }
-      batches_.back().slots.push_back(slot);
+      resumed_batches_.back().push_back(slot);
     }
   }
 }
 
 bool TabletCreator::RunStep(const Table& table) {
+  if (context_.view.HasUnknownServer()) return false;
+  size_t waiting_count = 0;
+  for (const Batch& batch : batches_) waiting_count += batch.slots.size();
+  const bool is_window_open =
+      waiting_count < kWindowBatchCount * context_.options.batch_tablet_count;
+
   if (!proposed_slots_.empty() && proposal_index_ <= context_.applied_index) {
     batches_.push_back({std::exchange(proposed_slots_, {})});
+  } else if (is_window_open && !resumed_batches_.empty()) {
+    batches_.push_back({std::move(resumed_batches_.front())});
+    resumed_batches_.pop_front();
+    context_.request_step();
   }
   batches_.remove_if([&](Batch& batch) { return AdvanceBatch(table, batch); });
-  if (proposed_slots_.empty() && !unplaced_slots_.empty()) PlaceNextBatch(table);
-  return unplaced_slots_.empty() && proposed_slots_.empty() && batches_.empty();
+  if (is_window_open && proposed_slots_.empty() && !unplaced_slots_.empty()) PlaceNextBatch(table);
+  return unplaced_slots_.empty() && proposed_slots_.empty() && resumed_batches_.empty() &&
+         batches_.empty();
 }
 
 void TabletCreator::PlaceNextBatch(const Table& table) {
-  size_t waiting_count = 0;
-  for (const Batch& batch : batches_) waiting_count += batch.slots.size();
-  if (waiting_count >= kWindowBatchCount * context_.options.batch_tablet_count ||
-      context_.view.HasUnknownServer()) {
-    return;
-  }
-
   Placer placer(context_.catalog, context_.view, {}, context_.options, context_.runtime.random);
   proto::CatalogCommand command;
   proto::CatalogCommand::PlaceTablets& placements = *command.mutable_place_tablets();
@@ -74,17 +79,17 @@ void TabletCreator::PlaceNextBatch(const Table& table) {
 
 bool TabletCreator::AdvanceBatch(const Table& table, Batch& batch) {
   if (batch.open_call_count != 0) return false;
-  const auto has_leader = [&](Slot slot) {
-    return static_cast<bool>(context_.view.FindLiveLeader(GetSlotTablet(table, slot)));
+  const auto is_complete = [&](Slot slot) {
+    return IsTabletComplete(batch, GetSlotTablet(table, slot));
   };
-  while (!batch.slots.empty() && has_leader(batch.slots.back())) batch.slots.pop_back();
+  while (!batch.slots.empty() && is_complete(batch.slots.back())) batch.slots.pop_back();
   if (batch.slots.empty() || context_.view.running_time() < batch.next_send_time) {
     return batch.slots.empty();
   }
 
   std::erase_if(batch.slots, [&](Slot slot) {
-    if (has_leader(slot)) return true;
-    if (!batch.was_sent || HasLiveMajority(GetSlotTablet(table, slot))) return false;
+    if (is_complete(slot)) return true;
+    if (!HasLostMember(GetSlotTablet(table, slot))) return false;
     context_.runtime.metrics.CountEvent("master_abandoned_tablets_total");
     unplaced_slots_.push_back(slot);
     return true;
@@ -94,13 +99,19 @@ bool TabletCreator::AdvanceBatch(const Table& table, Batch& batch) {
   return false;
 }
 
-bool TabletCreator::HasLiveMajority(TabletId tablet_id) const {
-  const auto& members = context_.catalog.tablets().Find(tablet_id)->configuration.members;
-  const size_t live_count = std::ranges::count_if(members, [&](const Member& member) {
-    const ServerView* server = context_.view.FindServer(member.server_id);
-    return server != nullptr && (server->IsLive() || server->state == ServerState::kUnknown);
-  });
-  return live_count >= GetMajority(members.size());
+bool TabletCreator::IsTabletComplete(const Batch& batch, TabletId tablet_id) const {
+  return context_.view.FindLiveLeader(tablet_id) &&
+         std::ranges::all_of(context_.catalog.tablets().Find(tablet_id)->configuration.members,
+                             [&](const Member& member) {
+                               return batch.finished_server_ids.contains(member.server_id) &&
+                                      context_.view.IsServerLive(member.server_id);
+                             });
+}
+
+bool TabletCreator::HasLostMember(TabletId tablet_id) const {
+  return !std::ranges::all_of(
+      context_.catalog.tablets().Find(tablet_id)->configuration.members,
+      [&](const Member& member) { return context_.view.IsServerLive(member.server_id); });
 }
 
 // A replica is deleted only after its tablet's creation is over in the catalog, and its tombstone
@@ -112,7 +123,6 @@ void TabletCreator::ConfirmAndSend(Batch& batch) {
   for (const auto& [server_id, server] : context_.view.servers()) {
     if (server.IsLive()) boot_ids.emplace_hint(boot_ids.end(), server_id, server.boot_id);
   }
-  batch.was_sent = true;
   batch.next_send_time = context_.view.running_time() + context_.options.command_retry_interval;
   ++batch.open_call_count;
   replica->ConfirmRead(guard_.Wrap(
@@ -145,12 +155,11 @@ void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
     tablet.set_partition_start(partition.lower);
     tablet.set_partition_end(partition.upper);
     for (const Member& member : configuration.members) {
-      const ServerView* server = context_.view.FindServer(member.server_id);
-      if (server == nullptr || !boot_ids.contains(server->id) ||
-          server->inventory.contains(tablet_id)) {
+      if (!boot_ids.contains(member.server_id) ||
+          batch.finished_server_ids.contains(member.server_id)) {
         continue;
       }
-      Recipient& recipient = recipients[server->id];
+      Recipient& recipient = recipients[member.server_id];
       *recipient.request.add_tablets() = tablet;
       for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
     }
@@ -169,9 +178,13 @@ void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
     ++batch.open_call_count;
     context_.CallTabletServer<proto::CreateReplicasResponse>(
         server_id, proto::METHOD_CREATE_REPLICAS, request,
-        guard_.Wrap([this, &batch](const auto& reply) {
+        guard_.Wrap([this, &batch, recipient_id = server_id](const auto& reply) {
           if (reply.ok() && !reply->is_last) return;
-          if (!reply.ok()) context_.runtime.metrics.CountEvent("master_failed_creations_total");
+          if (reply.ok()) {
+            batch.finished_server_ids.insert(recipient_id);
+          } else {
+            context_.runtime.metrics.CountEvent("master_failed_creations_total");
+          }
           if (--batch.open_call_count == 0) context_.request_step();
         }));
   }

@@ -10,9 +10,11 @@
 
 namespace nyala::master {
 
-// The stage is complete when every new tablet has a live leader. A tablet without a live majority
-// is abandoned, and its slot gets a new tablet ID on other servers; no client knows the old one.
-// Placements are committed before any replica is created.
+// The stage is complete when every new tablet has a live leader and each of its members has made
+// its replica durable: a member without a replica cannot vote, so the tablet would not survive the
+// loss of another. A tablet with a member that is not live is abandoned, and its slot gets a new
+// tablet ID on other servers; no client knows the old one. Placements are committed before any
+// replica is created.
 class TabletCreator final : public StageTask {
  public:
   TabletCreator(MasterContext& context, const Table& table);
@@ -23,16 +25,18 @@ class TabletCreator final : public StageTask {
   using Slot = uint32_t;  // An index into TableOperation::tablet_ids.
 
   struct Batch {
-    std::vector<Slot> slots;     // Those not yet known to have a leader.
-    size_t open_call_count = 0;  // Includes the confirmation of leadership.
-    bool was_sent = false;
+    std::vector<Slot> slots;                        // Those not yet known to be complete.
+    absl::btree_set<ServerId> finished_server_ids;  // Have all their replicas of `slots`.
+    size_t open_call_count = 0;                     // Includes the confirmation of leadership.
+
     Duration next_send_time{};
   };
 
   void PlaceNextBatch(const Table& table);
   // Returns whether the batch is finished.
   bool AdvanceBatch(const Table& table, Batch& batch);
-  bool HasLiveMajority(TabletId tablet_id) const;
+  bool IsTabletComplete(const Batch& batch, TabletId tablet_id) const;
+  bool HasLostMember(TabletId tablet_id) const;
   void ConfirmAndSend(Batch& batch);
   void SendCreateReplicas(const Table& table, Batch& batch,
                           const std::map<ServerId, BootId>& boot_ids);
@@ -43,6 +47,7 @@ class TabletCreator final : public StageTask {
   std::deque<Slot> unplaced_slots_;
   std::vector<Slot> proposed_slots_;
   LogIndex proposal_index_ = 0;
+  std::deque<std::vector<Slot>> resumed_batches_;  // Placed by an earlier leader.
   std::list<Batch> batches_;  // A batch with an open call stays at its address.
   CallbackGuard guard_;
 };

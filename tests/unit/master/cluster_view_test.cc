@@ -34,7 +34,7 @@ TEST_F(ClusterViewTest, SilentServerIsDeadAfterTheRepairDelay) {
   model_.StopServer(follower_id_);
   model_.AdvanceTime(1s);
   EXPECT_EQ(GetState(follower_id_), ServerState::kLive);
-  model_.AdvanceTime(28s);
+  model_.AdvanceTime(29s);
   EXPECT_EQ(GetState(follower_id_), ServerState::kSilent);
   model_.AdvanceTime(1s);
   EXPECT_EQ(GetState(follower_id_), ServerState::kDead);

@@ -49,7 +49,7 @@ TEST(PlacementTest, BoundsPeersAndNeedsNoRebalancing) {
   EXPECT_EQ(BalanceLeaders(model), 0);
 }
 
-TEST(PlacementTest, UsesASilentServerOnlyAsALastResort) {
+TEST(PlacementTest, NeverUsesASilentServer) {
   ClusterModel model;
   model.AddServers(4);
   const auto place_tablet = [&] {
@@ -60,8 +60,7 @@ TEST(PlacementTest, UsesASilentServerOnlyAsALastResort) {
   model.StopServer(ServerId(1));
   EXPECT_EQ(std::ranges::count(place_tablet(), ServerId(1)), 0);
   model.StopServer(ServerId(2));
-  EXPECT_EQ(place_tablet().size(), 3);
-  model.StopServer(ServerId(3));
+
   EXPECT_TRUE(place_tablet().empty());
 }
 

@@ -33,7 +33,7 @@ TEST_F(RepairPlannerTest, WaitsForTheDelayThenSpreadsAllRepairsAtOnce) {
   EXPECT_TRUE(PlanAfter(15s).empty());
   EXPECT_EQ(planner_.CountTablets(TabletCondition::kWaitingForDelay), 500);
 
-  const std::vector<Replacement> repairs = PlanAfter(15s);
+  const std::vector<Replacement> repairs = PlanAfter(16s);
   ASSERT_EQ(repairs.size(), 500);
   EXPECT_TRUE(PlanAfter(5s).empty()) << "a second command while the first is in flight";
   std::map<ServerId, int> counts_by_target;
@@ -65,7 +65,7 @@ TEST_F(RepairPlannerTest, NewMasterLeavesStartedRepairsAloneAndCountsTheirLearne
   model_.CreateTable("events", 400);
   model_.StopServer(kVictimId);
   size_t started_count = 0;
-  for (const Replacement& repair : PlanAfter(30s)) {
+  for (const Replacement& repair : PlanAfter(31s)) {
     if (repair.new_server_id != ServerId(2)) continue;
     model_.AddLearner(repair);
     ++started_count;
@@ -87,7 +87,7 @@ TEST_F(RepairPlannerTest, DroppedLearnerIsFollowedByAnotherTarget) {
   const Configuration original = model_.GetConfiguration(tablet_id);
   model_.AddServers(2);
   model_.StopServer(kVictimId);
-  model_.AdvanceTime(30s);
+  model_.AdvanceTime(31s);
   ServerId previous_target_id;
   for (int attempt = 0; attempt < 10; ++attempt) {
     const std::vector<Replacement> repairs = PlanAfter(100ms);
@@ -106,7 +106,7 @@ TEST_F(RepairPlannerTest, TabletsWithTheFewestLiveVotersGoFirst) {
   model_.CreateTable("events", 400, 1, 5);
   model_.StopServer(ServerId(1));
   model_.StopServer(ServerId(2));
-  const std::vector<Replacement> repairs = PlanAfter(30s);
+  const std::vector<Replacement> repairs = PlanAfter(31s);
   const auto has_lost_two = [&](const Replacement& repair) {
     const Configuration& configuration = model_.GetConfiguration(repair.tablet_id);
     return configuration.FindMember(ServerId(1)) != nullptr &&
@@ -121,7 +121,7 @@ TEST_F(RepairPlannerTest, SaysWhyRepairWaitsAndResumesWithANewServer) {
   model_.AddServers(3);
   model_.CreateTable("events", 10);
   model_.StopServer(kVictimId);
-  EXPECT_TRUE(PlanAfter(30s).empty());
+  EXPECT_TRUE(PlanAfter(31s).empty());
   EXPECT_THAT(planner_.DescribeBlockedRepair(), ::testing::HasSubstr("10 tablets need"));
   model_.AddServer();
   EXPECT_EQ(PlanAfter(100ms).size(), 10);
@@ -133,7 +133,7 @@ TEST_F(RepairPlannerTest, RefusedRepairIsRetriedAfterTheInterval) {
   model_.CreateTable("events", 1);
   model_.AddServer();
   model_.StopServer(kVictimId);
-  const TabletId tablet_id = PlanAfter(30s).at(0).tablet_id;
+  const TabletId tablet_id = PlanAfter(31s).at(0).tablet_id;
   model_.pending.clear();
   planner_.NoteRefusal(tablet_id);
   EXPECT_TRUE(PlanAfter(100ms).empty());
@@ -182,7 +182,7 @@ TEST_F(RepairPlannerTest, DrainIsPacedAndYieldsToRepair) {
   for (const Replacement& move : moves) model_.CompleteReplacement(move);
 
   model_.StopServer(kVictimId);
-  const std::vector<Replacement> repairs = PlanAfter(30s);
+  const std::vector<Replacement> repairs = PlanAfter(31s);
   EXPECT_EQ(repairs.size(), CountReplicas(kVictimId));
   EXPECT_TRUE(std::ranges::all_of(repairs, &Replacement::is_repair));
   for (const Replacement& repair : repairs) model_.CompleteReplacement(repair);

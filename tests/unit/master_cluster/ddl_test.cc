@@ -134,6 +134,21 @@ TEST(DdlTest, CreationSurvivesTheLossOfTwoServersAndLeavesNoGarbage) {
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(60); }));
 }
 
+// A member without a replica cannot vote, so two of three replicas do not survive another loss.
+TEST(DdlTest, TableIsInvisibleUntilEveryMemberHasItsReplica) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  cluster.tservers[0].node.Pause();
+  proto::CreateTableRequest request = MakeCreateRequest("a", 6);
+  request.set_request_id(1);
+  EXPECT_TRUE(absl::IsUnavailable(cluster.CreateTable(request).status()));
+  EXPECT_TRUE(absl::IsNotFound(cluster.GetTable("a").status()));
+  cluster.tservers[0].node.Resume();
+  ASSERT_TRUE(cluster.CreateTable(request).ok());
+  cluster.tservers[1].RestartWithEmptyDisk();
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(6); }));
+}
+
 TEST(DdlTest, NameIsNotReusedUntilAnUnavailableTabletIsSealed) {
   TestCluster cluster(3);
   cluster.InitializeCluster();

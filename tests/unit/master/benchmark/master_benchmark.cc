@@ -96,7 +96,7 @@ TableId MeasureCreation(ClusterModel& model, size_t tablet_count) {
 void MeasureRepair(ClusterModel& model) {
   RepairPlanner planner(model.catalog, model.view, model.pending, model.options, model.random);
   model.StopServer(ServerId(1));
-  model.AdvanceTime(model.options.repair_delay);
+  model.AdvanceTime(model.options.heartbeat_interval + model.options.repair_delay);
   planner.NoteChanges(model.view.TakeChanges());
   std::vector<Replacement> repairs;
   for (StepTimer timer("sweep and plan repairs"); planner.HasBacklog();) {
