@@ -102,6 +102,14 @@ def test_sql_reads_a_snapshot(run_nyala, table):
     assert run_nyala("sql", statement, "--csv", "--timestamp", timestamp).stdout == '"total"\n12\n'
 
 
+def test_sql_prints_types_that_no_column_has(run_nyala):
+    statement = "SELECT []::int[] AS a, {'b': [1]} AS b, INTERVAL 25 HOURS AS c, NULL AS d"
+    expected = [{"a": [], "b": {"b": [1]}, "c": "1 day, 1:00:00", "d": None}]
+    assert json.loads(run_nyala("sql", statement, "--json").stdout) == expected
+    for options in ([], ["--csv"]):
+        assert "1 day, 1:00:00" in run_nyala("sql", statement, *options).stdout
+
+
 def test_sql_reads_statements_from_standard_input(run_nyala, table):
     script = f"SELECT 'é;' AS a; -- comment;\nSELECT count(*) AS b\nFROM {table.name};\nSHOW TABLES"
     first, second, third = run_nyala("sql", "--json", input=script).stdout.split("]\n")[:3]

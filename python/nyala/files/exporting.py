@@ -19,6 +19,13 @@ from nyala.files.source import COMPRESSIONS_BY_SUFFIX, map_in_parallel
 from nyala.scan import Scan
 
 ROW_GROUP_BYTES = 64 << 20
+UNQUOTED_CSV_TYPE_TESTS = (
+    pa.types.is_integer,
+    pa.types.is_floating,
+    pa.types.is_decimal,
+    pa.types.is_boolean,
+    pa.types.is_date,
+)
 
 
 def export_scan(
@@ -64,9 +71,7 @@ def write_csv(
     """Quotes all text, so that the empty string differs from null, which is an empty cell."""
 
     def format_column(values: pa.Array) -> pa.Array:
-        if pa.types.is_primitive(values.type) and not pa.types.is_timestamp(values.type):
-            return values
-        if pa.types.is_decimal(values.type):
+        if any(is_type(values.type) for is_type in UNQUOTED_CSV_TYPE_TESTS):
             return values
         texts = format_as_text(values)
         return escape_formulas(texts) if should_escape_formulas else texts

@@ -2,6 +2,7 @@
 
 import base64
 import json
+from datetime import timedelta
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -10,6 +11,13 @@ import pyarrow.compute as pc
 # text. Text that already has apostrophes there gets one more, so that the escape can be undone.
 FORMULA_START = r"'*[=+\-@\t\r]"
 SIGNED_NUMBER = r"^[+-]\d+(\.\d+)?$"
+
+UNQUOTED_JSON_TYPE_TESTS = (
+    pa.types.is_integer,
+    pa.types.is_decimal,
+    pa.types.is_boolean,
+    pa.types.is_nested,
+)
 
 
 def is_text_type(data_type: pa.DataType) -> bool:
@@ -35,7 +43,15 @@ def format_as_text(values: pa.Array) -> pa.Array:
     try:
         return values.cast(pa.string())
     except pa.ArrowNotImplementedError:  # A list, struct or interval from a SQL query.
-        return pa.array([each and str(each) for each in values.to_pylist()], pa.string())
+        return pa.array(map(_format_object, values.to_pylist()), pa.string())
+
+
+def _format_object(value: object) -> str | None:
+    if isinstance(value, pa.MonthDayNano):
+        duration = timedelta(days=value.days, microseconds=value.nanoseconds // 1000)
+        sign = "-" if duration < timedelta() else ""
+        return f"{f'{value.months} months, ' if value.months else ''}{sign}{abs(duration)}"
+    return None if value is None else json.dumps(value, default=str, ensure_ascii=False)
 
 
 def escape_formulas(texts: pa.Array) -> pa.Array:
@@ -65,16 +81,12 @@ def format_json_objects(batch: pa.RecordBatch) -> pa.Array:
 
 def format_as_json(values: pa.Array) -> pa.Array:
     data_type = values.type
-    if pa.types.is_nested(data_type):
-        return pa.array([json.dumps(each, default=str) for each in values.to_pylist()], pa.string())
     texts = format_as_text(values)
     if pa.types.is_floating(data_type):
         # Readers that see an integer lose the sign of -0, and JSON has no NaN or infinity.
         texts = pc.replace_substring_regex(texts, r"^-?\d+$", r"\0.0")
         texts = pc.if_else(pc.is_finite(values), texts, _quote_texts(texts))
-    elif not (
-        pa.types.is_integer(data_type) or pa.types.is_decimal(data_type) or data_type == pa.bool_()
-    ):
+    elif not (any(is_type(data_type) for is_type in UNQUOTED_JSON_TYPE_TESTS)):
         texts = _quote_texts(texts)
     return texts.fill_null("null")
 
