@@ -98,6 +98,9 @@ class Group {
   // Forgets the applied entries that are stored before `stored_offset`, needed or not.
   void DropEntriesStoredBefore(uint64_t stored_offset);
 
+  // Whether this replica leads, and dropping entries now would waste a member's copy.
+  bool HasCopyInProgress() const;
+
   // Stores the unapplied entries again, so that their old records can be released.
   void RewriteUnappliedEntries();
 
@@ -153,6 +156,7 @@ class Group {
     State state = State::kStreaming;
     bool is_deferred = false;
     bool is_missing_entries = false;  // Waits for a copy.
+    bool is_copying = false;          // From the start of a copy until it has caught up.
     bool has_copy_failed = false;
     bool avoids_leadership = false;
   };
@@ -233,6 +237,7 @@ class Group {
   bool HandOverLeadership();
   void OrderCopy(const Progress& progress, BootId boot_id);
   void Handle(const ReplicaId& sender, const MissingReplicaNotice& notice);
+  void Handle(const ReplicaId& sender, const CopyStartNotice& notice);
   void Handle(const ReplicaId& sender, const CopyFailureNotice& notice);
 
   Environment& environment_;

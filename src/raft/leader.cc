@@ -212,6 +212,7 @@ void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
       progress->state = Progress::State::kStreaming;
     }
   }
+  if (progress->is_copying && IsCaughtUp(sender.server_id)) progress->is_copying = false;
   AdvanceCommitIndex();
 }
 

@@ -199,6 +199,17 @@ void Group::Handle(const ReplicaId& sender, const MissingReplicaNotice& notice) 
   progress->copy_round = RequestConfirmation(0);
 }
 
+bool Group::HasCopyInProgress() const {
+  return is_leader() && std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
+           return progress.is_copying && environment_.IsReachable(progress.id.server_id);
+         });
+}
+
+void Group::Handle(const ReplicaId& sender, const CopyStartNotice& /*notice*/) {
+  if (Progress* progress = FindProgress(sender))
+    progress->is_copying = progress->is_missing_entries;
+}
+
 void Group::Handle(const ReplicaId& sender, const CopyFailureNotice& /*notice*/) {
   if (Progress* progress = FindProgress(sender)) progress->has_copy_failed = true;
 }

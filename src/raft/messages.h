@@ -96,13 +96,16 @@ struct CopyOrder {
   auto GetFields() { return std::tie(boot_id, minimum_index, preferred_source_id); }
 };
 
+// The sender has begun a copy, and will need the entries after it.
+struct CopyStartNotice {};
+
 // The sender's copy has failed repeatedly.
 struct CopyFailureNotice {};
 
 // The position of a type in this list is its wire tag.
-using Message =
-    std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck, AppendRejection,
-                 ConfirmRequest, ConfirmAck, CampaignOrder, StepDownNotice, LeaderCheck, TermNotice,
-                 RemovalNotice, MissingReplicaNotice, CopyOrder, CopyFailureNotice>;
+using Message = std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck,
+                             AppendRejection, ConfirmRequest, ConfirmAck, CampaignOrder,
+                             StepDownNotice, LeaderCheck, TermNotice, RemovalNotice,
+                             MissingReplicaNotice, CopyOrder, CopyFailureNotice, CopyStartNotice>;
 
 }  // namespace nyala::raft

@@ -179,7 +179,11 @@ void Checkpointer::PlanRelease() {
   }
 
   for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
-    if (GetFirstEntryOffset(replica->group().log(), end_offset) < drop_offset) {
+    const wal::LogOffset offset = GetFirstEntryOffset(replica->group().log(), end_offset);
+    // Without the entries after it, a copy would be followed by another one, and so on forever.
+    const bool is_pinned =
+        replica->group().HasCopyInProgress() && end_offset - offset < 2 * max_bytes;
+    if (offset < drop_offset && !is_pinned) {
       replica->GetGroupForInput().DropEntriesStoredBefore(drop_offset);
     }
     if (replica->recovery().start_offset < release_target_ && !running_.contains(tablet_id)) {

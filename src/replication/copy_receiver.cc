@@ -42,6 +42,8 @@ void CopyReceiver::OnCopyOrder(const raft::ReplicaId& leader, const MessageHeade
   if (request.added_index == header.recipient_added_index &&
       (!request.order || request.order->term <= header.term)) {
     request.order = Order{leader, header.term, order, context_.GetTime()};
+    // The order may come from a new leader.
+    if (request.is_running) NotifyLeader(header.tablet_id, request, raft::CopyStartNotice{});
   }
 }
 
@@ -133,6 +135,7 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
   for (const TabletId tablet_id : tablet_ids) {
     Request& request = requests_.at(tablet_id);
     request.is_running = true;
+    NotifyLeader(tablet_id, request, raft::CopyStartNotice{});
     LogIndex minimum_index = request.order ? request.order->details.minimum_index : 0;
     if (HostedReplica* replica = FindReplica(tablet_id, request)) {
       replica->SetApplyPaused(replica->is_corrupt() && !replica->group().is_leader());
@@ -195,12 +198,18 @@ void CopyReceiver::RetryLater(TabletId tablet_id, Request& request, bool has_fai
   ScheduleStart(request.retry_time);
   if (!has_failed) return;
   request.first_failure_time = request.first_failure_time.value_or(now);
-  if (request.order && now - *request.first_failure_time > context_.options.group.learner_timeout) {
-    const Order& order = *request.order;
-    context_.transport->Send(order.leader.server_id,
-                             {tablet_id, request.added_index, order.leader.added_index, order.term},
-                             raft::CopyFailureNotice{});
+  if (now - *request.first_failure_time > context_.options.group.learner_timeout) {
+    NotifyLeader(tablet_id, request, raft::CopyFailureNotice{});
   }
+}
+
+void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
+                                const raft::Message& message) {
+  if (!request.order) return;
+  const Order& order = *request.order;
+  context_.transport->Send(order.leader.server_id,
+                           {tablet_id, request.added_index, order.leader.added_index, order.term},
+                           message);
 }
 
 absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,

@@ -51,6 +51,7 @@ class CopyReceiver {
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
   void OnDownloaded(const std::vector<TabletId>& tablet_ids, absl::StatusOr<DownloadedCopy> copy);
   void RetryLater(TabletId tablet_id, Request& request, bool has_failed);
+  void NotifyLeader(TabletId tablet_id, const Request& request, const raft::Message& message);
   absl::Status Install(TabletId tablet_id, const Request& request, StoredCheckpoint checkpoint);
 
   HostContext& context_;

@@ -30,7 +30,8 @@ constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats 
     "RemovalNotice",
     "MissingReplicaNotice boot",
     "CopyOrder boot minimum_index source",
-    "CopyFailureNotice"};
+    "CopyFailureNotice",
+    "CopyStartNotice"};
 
 template <typename Field>
 std::string FormatField(const std::string& name, Field field) {
