@@ -31,10 +31,13 @@ if(SKBUILD)
   install(TARGETS ${executables} RUNTIME DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)
   install(TARGETS _native RUNTIME_DEPENDENCY_SET libraries
     LIBRARY DESTINATION nyala COMPONENT python)
-  install(RUNTIME_DEPENDENCY_SET libraries LIBRARY DESTINATION nyala/lib COMPONENT python
-    PRE_EXCLUDE_REGEXES "^(ld-linux|lib(c|m|gcc_s|stdc\\+\\+)\\.so)")
+  install(RUNTIME_DEPENDENCY_SET libraries
+    PRE_EXCLUDE_REGEXES "^(ld-linux|lib(c|m|gcc_s|stdc\\+\\+|ssl|crypto)\\.so)"
+    LIBRARY DESTINATION nyala/lib COMPONENT python)
   return()
 endif()
+
+nyala_add_executable(time_cpp_client SOURCES timing/time_cpp_client.cc LIBRARIES nyala_client)
 
 # The build tree holds an importable package of symbolic links, and the command bin/nyala.
 file(MAKE_DIRECTORY ${package_directory})

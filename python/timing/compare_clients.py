@@ -1,0 +1,80 @@
+"""Times every operation from C++ and from Python, alternately, on a cluster of its own.
+
+    make && .venv/bin/python python/timing/compare_clients.py ROW_COUNT COLUMN_COUNT
+
+Python writes one row as a dict, and more as an Arrow table. `get` reads at most 100,000 keys.
+"""
+
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+
+import pyarrow as pa
+
+from nyala.executables import find_executable
+from nyala.local import LocalCluster, LocalClusterOptions
+
+RUN_COUNT = 3
+SINGLE_ROW_REPEAT_COUNT = 300
+MAX_GET_KEY_COUNT = 100_000
+TIMEOUT = 600
+
+
+def time_cpp_client(cluster, table, row_count, repeat_count):
+    command = [find_executable("time_cpp_client"), cluster.masters, table.name]
+    output = subprocess.check_output([*command, str(row_count), str(repeat_count)], text=True)
+    return {name: float(seconds) for name, seconds in map(str.split, output.splitlines())}
+
+
+def time_python_client(cluster, table, row_count, repeat_count):
+    rows = pa.table(dict.fromkeys(table.schema.names, pa.arange(0, row_count)))
+    key_rows = rows.select([0])
+    keys = key_rows.slice(0, MAX_GET_KEY_COUNT).to_pylist()
+    if row_count == 1:
+        rows, key_rows = rows.to_pylist(), keys
+    operations = {
+        "insert": lambda: table.insert(rows, TIMEOUT),
+        "upsert": lambda: table.upsert(rows, TIMEOUT),
+        "update": lambda: table.update(rows, TIMEOUT),
+        "increment": lambda: table.increment(rows, TIMEOUT),
+        "get": lambda: table.get_many(keys)[-1],
+        "scan": lambda: table.scan().count_rows() == row_count,
+        "delete": lambda: table.delete(key_rows, TIMEOUT),
+    }
+    seconds_by_name = defaultdict(list)
+    for name, operation in list(operations.items()) * repeat_count:
+        start_time = time.perf_counter()
+        if not operation():
+            sys.exit(f"{name} gave a wrong result")
+        seconds_by_name[name].append(time.perf_counter() - start_time)
+    return {name: statistics.median(seconds) for name, seconds in seconds_by_name.items()}
+
+
+def compare_clients(row_count, column_count):
+    schema = pa.schema((f"c{index}", pa.int64()) for index in range(column_count))
+    repeat_count = SINGLE_ROW_REPEAT_COUNT if row_count == 1 else 1
+    runs = {time_cpp_client: [], time_python_client: []}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster(directory).start(LocalClusterOptions(tserver_count=3)) as cluster,
+        cluster.connect() as client,
+    ):
+        for time_client in list(runs) * RUN_COUNT:
+            table = client.create_table("timing", schema, ["c0"], hash_buckets=6)
+            runs[time_client].append(time_client(cluster, table, row_count, repeat_count))
+            client.drop_table("timing")
+    print(f"{row_count:,} rows, {column_count} columns; milliseconds in each run")
+    for name in runs[time_python_client][0]:
+        cpp, python = ([1000 * run[name] for run in each] for each in runs.values())
+        cpp_text, python_text = (" ".join(f"{each:9.2f}" for each in run) for run in (cpp, python))
+        ratio = statistics.median(cpp) / statistics.median(python)
+        print(f"{name:10} C++{cpp_text}  Python{python_text}  Python's speed {ratio:.0%}")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    compare_clients(*map(int, sys.argv[1:]))
