@@ -48,4 +48,42 @@ std::string CatalogOperation::Format() const {
   return text;
 }
 
+// The search is exponential in the number of unknown outcomes, so those that the results of other
+// operations decide are settled first.
+absl::Status CheckCatalogHistory(std::vector<CatalogOperation> operations) {
+  std::map<int64_t, Duration> first_seen_times;       // By token.
+  std::map<int64_t, Duration> last_read_start_times;  // By creation token.
+  const auto note_token = [&](int64_t token, Duration time) {
+    Duration& first_seen_time = first_seen_times.try_emplace(token, time).first->second;
+    first_seen_time = std::min(first_seen_time, time);
+  };
+  for (const CatalogOperation& operation : operations) {
+    for (const auto& [name, table] : operation.result.tables) {
+      for (const int64_t token : table.column_tokens) note_token(token, operation.order.end_time);
+      Duration& start_time = last_read_start_times[table.creation_token];
+      start_time = std::max(start_time, operation.order.start_time);
+    }
+  }
+  std::vector<const CatalogOperation*> relevant_operations;
+  for (CatalogOperation& operation : operations) {
+    OrderConstraints& order = operation.order;
+    if (const auto seen = first_seen_times.find(operation.token);
+        order.is_outcome_unknown && seen != first_seen_times.end()) {
+      order.is_outcome_unknown = false;
+      order.end_time = seen->second;
+    } else if (order.is_outcome_unknown) {
+      // Unseen, an alteration matters only through its rename, and after its table's last read.
+      const bool is_alter = operation.kind == CatalogOperation::Kind::kAlter;
+      if (operation.IsReadOnly() || (is_alter && operation.name.empty())) continue;
+      if (is_alter) {
+        order.start_time =
+            std::max(order.start_time, last_read_start_times[operation.creation_token]);
+      }
+    }
+    relevant_operations.push_back(&operation);
+  }
+  return LinearizabilityChecker<CatalogState, CatalogOperation>(std::move(relevant_operations))
+      .Check({});
+}
+
 }  // namespace nyala::simulation

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "simulation/checkers/linearizability.h"
 
@@ -53,5 +54,7 @@ struct CatalogOperation {
   bool is_not_found = false;
   CatalogState result;  // kList and kOpen.
 };
+
+absl::Status CheckCatalogHistory(std::vector<CatalogOperation> operations);
 
 }  // namespace nyala::simulation

@@ -76,12 +76,11 @@ void CatalogWorkload::ListTables(ClientSession& session, client::StatusCallback 
 }
 
 absl::Status CatalogWorkload::Check() const {
-  std::vector<const CatalogOperation*> operations;
+  std::vector<CatalogOperation> operations;
   for (const OperationSlot& slot : operations_) {
-    const bool is_unfinished_read = slot && slot->order.is_outcome_unknown && slot->IsReadOnly();
-    if (slot && !is_unfinished_read) operations.push_back(&*slot);
+    if (slot) operations.push_back(*slot);
   }
-  return LinearizabilityChecker<CatalogState, CatalogOperation>(std::move(operations)).Check({});
+  return CheckCatalogHistory(std::move(operations));
 }
 
 void CatalogWorkload::CreateTable(ClientSession& session, HandleList& handles,

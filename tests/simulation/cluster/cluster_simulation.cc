@@ -72,12 +72,16 @@ class ClusterSimulation {
   absl::Status VerifyRecovery() {
     NYALA_RETURN_IF_ERROR(workloads_.Stop());
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
-    NYALA_RETURN_IF_ERROR(workloads_.ReadEverything());
-    NYALA_RETURN_IF_ERROR(workloads_.WriteEverything());
+    for (const SimulatedClient& client : workloads_.clients()) {
+      // The reads come first: a write to a tablet that was dropped may stay unknown.
+      NYALA_RETURN_IF_ERROR(workloads_.ReadEverything(*client.session));
+      NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*client.session));
+    }
 
     context_.logger().LogInfo("cutting the power of all servers");
     for (SimulatedServer* server : cluster_.servers()) server->node.Crash(CrashKind::kPowerLoss);
-    NYALA_RETURN_IF_ERROR(workloads_.ReadEverything());
+    NYALA_RETURN_IF_ERROR(
+        workloads_.ReadEverything(*context_.random().ChooseElement(workloads_.clients()).session));
     return WaitUntilHealthy();
   }
 

@@ -58,7 +58,10 @@ std::string DiskFaults::InjectErrors(void (SimulatedDisk::*set_failing)(bool)) {
 }
 
 std::string DiskFaults::WipeDisk() {
-  SimulatedServer* server = ChooseVictim();
+  // The damaged machine may return as a new server, and lose its disk again during the repair.
+  const bool can_wipe_again = damaged_server_ != nullptr && !damaged_server_->is_lost &&
+                              environment_.cluster().CanLoseServer(*damaged_server_);
+  SimulatedServer* server = can_wipe_again ? damaged_server_ : ChooseVictim();
   if (server == nullptr) return "";
   server->node.Crash(environment_.random().GenerateBool() ? CrashKind::kKill
                                                           : CrashKind::kPowerLoss);
@@ -92,8 +95,7 @@ std::string DiskFaults::DamageWhileDown(bool restores_image) {
   const SimulatedCluster& cluster = environment_.cluster();
   environment_.RecoverFromAllFaults();
   context.RunFor(2s + cluster.scenario().network.max_retransmission_delay).IgnoreError();
-  context.PollUntilOk([&] { return cluster.CheckFullyReplicated(); }, 50ms, kRepairTimeout)
-      .IgnoreError();
+  if (!WaitForRepairUnderLoad()) return "";
   UpdateState();
   SimulatedServer* server = ChooseVictim();
   if (server == nullptr) return "";
@@ -106,8 +108,25 @@ std::string DiskFaults::DamageWhileDown(bool restores_image) {
   return description;
 }
 
+// A copy can finish only if the log may hold what is written meanwhile. With a shrunken log, the
+// repair is therefore required only once the load has stopped.
+bool DiskFaults::WaitForRepairUnderLoad() {
+  SimulationContext& context = environment_.context();
+  const SimulatedCluster& cluster = environment_.cluster();
+  const bool is_log_shrunken =
+      cluster.scenario().tserver.host.max_log_bytes < replication::HostOptions().max_log_bytes;
+  const Duration skip_time = context.now() + 30s;
+  const auto check = [&] {
+    if (is_log_shrunken && context.now() >= skip_time) return absl::OkStatus();
+    return cluster.CheckFullyReplicated();
+  };
+  return context.PollUntilOk(check, 50ms, kRepairTimeout).ok() &&
+         cluster.CheckFullyReplicated().ok();
+}
+
 SimulatedServer* DiskFaults::ChooseVictim() {
-  SimulatedServer& server = damaged_server_ ? *damaged_server_ : environment_.ChooseServer();
+  if (damaged_server_ != nullptr) return nullptr;
+  SimulatedServer& server = environment_.ChooseServer();
   const bool is_only_master = server.is_master && environment_.cluster().masters().size() == 1;
   if (server.is_lost || is_only_master) return nullptr;
   return damaged_server_ = &server;

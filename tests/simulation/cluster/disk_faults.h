@@ -29,6 +29,7 @@ class DiskFaults {
   std::string FlipBitWhileRunning();
   std::string DamageWhileDown(bool restores_image);
 
+  bool WaitForRepairUnderLoad();
   // Returns null if no server may lose data now.
   SimulatedServer* ChooseVictim();
   std::string FlipRandomBit(SimulatedServer& server);

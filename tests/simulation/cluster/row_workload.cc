@@ -153,6 +153,9 @@ void SendWrite(std::unique_ptr<PendingWrite> pending_write,
       std::move(operation), session.GenerateTimeout(),
       [&session, write = std::move(pending_write),
        remaining_retry_count](WriteResult result) mutable {
+        session.logger().LogDebug("write to %s from %d us: timestamp %d, %s", write->table.name(),
+                                  write->start_time / 1us, result.timestamp,
+                                  result.status.ToString());
         if (result.outcome != WriteOutcome::kUnknown) {
           RecordDefiniteResult(*write, result);
           write->on_done(result.outcome == WriteOutcome::kRowErrors ? absl::OkStatus()

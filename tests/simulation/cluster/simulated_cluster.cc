@@ -25,6 +25,18 @@ std::string FormatConfiguration(const proto::Configuration& configuration) {
   return text;
 }
 
+bool HasSurvivingMajorities(const proto::Configuration& configuration, const HostMap& survivors) {
+  int old_margin = 0;
+  int new_margin = 0;
+  for (const proto::Member& member : configuration.members()) {
+    const int vote = survivors.contains(ServerId(member.server_id())) ? 1 : -1;
+    const proto::Member::Role role = member.role();
+    if (role == proto::Member::VOTER || role == proto::Member::OUTGOING) old_margin += vote;
+    if (member.server_id() != configuration.replaced_server_id()) new_margin += vote;
+  }
+  return old_margin > 0 && new_margin > 0;
+}
+
 absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configuration,
                          const HostMap& active_hosts, size_t expected_voter_count) {
   const auto make_error = [&](const std::string& problem) {
@@ -134,6 +146,22 @@ absl::Status SimulatedCluster::CheckFullyReplicated() const {
     }
   }
   return absl::OkStatus();
+}
+
+bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
+  HostMap survivors;
+  for (const SimulatedServer* server : servers_) {
+    if (server == &victim || server->is_lost || server->is_master != victim.is_master) continue;
+    if (server->GetHost() == nullptr) return false;
+    survivors.emplace(server->GetHost()->GetServerId(), server->GetHost());
+  }
+  for (const auto& [server_id, host] : survivors) {
+    for (const TabletId tablet_id : host->ListTablets()) {
+      const proto::ReplicaStatus status = host->FindReplica(tablet_id)->GetStatus();
+      if (!HasSurvivingMajorities(status.committed_configuration(), survivors)) return false;
+    }
+  }
+  return true;
 }
 
 absl::Status SimulatedCluster::CheckEmpty() const {

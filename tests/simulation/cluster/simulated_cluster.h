@@ -50,6 +50,10 @@ class SimulatedCluster {
   // included, has a leader and exactly its full number of voters, all on active servers.
   absl::Status CheckFullyReplicated() const;
 
+  // Whether every configuration, and the one that its pending change leads to, certainly keeps a
+  // majority on the servers other than `victim`.
+  bool CanLoseServer(const SimulatedServer& victim) const;
+
   // Succeeds if no running server holds a user tablet's replica, or data outside its log.
   absl::Status CheckEmpty() const;
 

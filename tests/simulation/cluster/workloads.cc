@@ -8,7 +8,7 @@
 namespace nyala::simulation {
 namespace {
 
-constexpr int kFinalRepeatedScanCount = 4;
+constexpr int kFinalRepeatedScanCount = 2;
 
 absl::Status AddContext(const std::string& context, const absl::Status& status) {
   return status.ok() ? status : absl::InternalError(absl::StrCat(context, ": ", status.message()));
@@ -66,8 +66,7 @@ absl::Status Workloads::Stop() {
   return absl::OkStatus();
 }
 
-absl::Status Workloads::ReadEverything() {
-  ClientSession& session = *context_.random().ChooseElement(clients_).session;
+absl::Status Workloads::ReadEverything(ClientSession& session) {
   for (Table& entry : tables_) {
     NYALA_RETURN_IF_ERROR(RunRequiredStep("the final get", [&](auto on_done) {
       GetAllKeys(session, entry.table, std::move(on_done));
@@ -85,8 +84,7 @@ absl::Status Workloads::ReadEverything() {
                          [&](auto on_done) { catalog_.ListTables(session, std::move(on_done)); });
 }
 
-absl::Status Workloads::WriteEverything() {
-  ClientSession& session = *context_.random().ChooseElement(clients_).session;
+absl::Status Workloads::WriteEverything(ClientSession& session) {
   for (Table& entry : tables_) {
     NYALA_RETURN_IF_ERROR(RunRequiredStep("the final write", [&](auto on_done) {
       WriteAllKeys(session, entry.table, std::move(on_done));

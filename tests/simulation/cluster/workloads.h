@@ -30,8 +30,8 @@ class Workloads {
   absl::Status Stop();
 
   // Each of these operations must succeed.
-  absl::Status ReadEverything();
-  absl::Status WriteEverything();
+  absl::Status ReadEverything(ClientSession& session);
+  absl::Status WriteEverything(ClientSession& session);
 
   absl::Status CheckHistories() const;
   absl::Status DropAllTables();

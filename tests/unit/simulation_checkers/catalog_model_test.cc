@@ -15,9 +15,7 @@ bool MayListAfterUnknownAlter(const std::string& name, const TableSummary& table
                                .token = 2,
                                .creation_token = 1};
   const CatalogOperation list{.order = {4s, 5s}, .result = {{{name, table}}}};
-  return LinearizabilityChecker<CatalogState, CatalogOperation>({&create, &alter, &list})
-      .Check({})
-      .ok();
+  return CheckCatalogHistory({create, alter, list}).ok();
 }
 
 TEST(CatalogModelTest, DetectsPartialAlteration) {
