@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
@@ -12,10 +13,14 @@
 namespace nyala::client {
 namespace {
 
-// The first 16 bytes as a number. Keys whose prefixes differ are ordered like their prefixes.
+constexpr size_t kPrefixBytes = 15;
+
+// The first bytes of `key` and then its length, as a number. Keys whose prefixes differ are ordered
+// like their prefixes, and keys of at most kPrefixBytes are equal if their prefixes are.
 absl::uint128 ComputePrefix(std::string_view key) {
-  std::array<char, 16> bytes{};
-  key.copy(bytes.data(), bytes.size());
+  std::array<char, kPrefixBytes + 1> bytes{};
+  key.copy(bytes.data(), kPrefixBytes);
+  bytes.back() = static_cast<char>(std::min(key.size(), bytes.size()));
   return absl::MakeUint128(__builtin_bswap64(LoadFixed<uint64_t>(bytes.data())),
                            __builtin_bswap64(LoadFixed<uint64_t>(bytes.data() + 8)));
 }
@@ -75,8 +80,7 @@ void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime dead
 absl::Status CachedTable::RecordMasterStatus(absl::Status status) {
   if (absl::IsNotFound(status)) {
     status = absl::NotFoundError(absl::StrCat("table '", description_->name, "' was dropped"));
-    for (const TabletRef& tablet : std::exchange(tablets_, {})) MarkDropped(*tablet);
-    start_prefixes_ = {};
+    for (const Entry& entry : std::exchange(entries_, {})) MarkDropped(*entry.tablet);
   }
   master_status_ = status;
   return status;
@@ -90,24 +94,22 @@ std::string CachedTable::DescribeMasterDelay() const {
 }
 
 const TabletRef* CachedTable::FindEntry(std::string_view partition_key) const {
-  if (tablets_.empty()) return nullptr;
+  if (entries_.empty()) return nullptr;
   const absl::uint128 prefix = ComputePrefix(partition_key);
-  // A branch-free upper bound: hashed keys make every comparison unpredictable.
-  size_t end = 0;
-  for (size_t count = start_prefixes_.size(); count > 1; count -= count / 2) {
-    end += start_prefixes_[end + count / 2] <= prefix ? count / 2 : 0;
+  // Branch-free, because hashed keys make every comparison unpredictable.
+  const Entry* entry = entries_.data();
+  for (size_t count = entries_.size(); count > 1; count -= count / 2) {
+    entry += static_cast<size_t>(entry[count / 2].start_prefix <= prefix) * (count / 2);
   }
-  if (start_prefixes_[end] > prefix) return nullptr;
-  auto entry = tablets_.begin() + static_cast<ptrdiff_t>(end);
-  if (start_prefixes_[end] == prefix) {
-    entry = std::partition_point(tablets_.begin(), entry + 1, [&](const TabletRef& tablet) {
-      return tablet->partition.lower <= partition_key;
-    });
-    if (entry == tablets_.begin()) return nullptr;
-    --entry;
+  if (prefix < entry->start_prefix) return nullptr;
+  if (partition_key.size() <= kPrefixBytes ||
+      (prefix != entry->start_prefix && prefix != entry->end_prefix)) {
+    return prefix < entry->end_prefix ? &entry->tablet : nullptr;
   }
-  const std::string& upper = (*entry)->partition.upper;
-  return upper.empty() || partition_key < upper ? &*entry : nullptr;
+  entry = std::partition_point(entries_.data(), entry, [&](const Entry& candidate) {
+    return candidate.EndsBefore(partition_key);
+  });
+  return entry->tablet->partition.Contains(partition_key) ? &entry->tablet : nullptr;
 }
 
 const TabletRef* CachedTable::FindTablet(std::string_view partition_key) const {
@@ -136,7 +138,7 @@ void CachedTable::PrefetchTablets(std::string partition_key, Task on_done) {
   LookUpTablets(std::move(partition_key),
                 [this, on_done = std::move(on_done)](const auto& coverage) mutable {
                   if (!coverage.ok() || coverage->partition_keys.upper.empty() ||
-                      tablets_.size() >= context_.options().lookup_tablet_count) {
+                      entries_.size() >= context_.options().lookup_tablet_count) {
                     return on_done();
                   }
                   PrefetchTablets(coverage->partition_keys.upper, std::move(on_done));
@@ -237,35 +239,32 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
     servers_.AddServer(server, /*is_from_master=*/true);
   }
 
-  const auto first = std::ranges::partition_point(tablets_, [&](const TabletRef& tablet) {
-    return !tablet->partition.upper.empty() && tablet->partition.upper <= keys.lower;
-  });
-  const auto last = std::partition_point(first, tablets_.end(), [&](const TabletRef& tablet) {
-    return keys.upper.empty() || tablet->partition.lower < keys.upper;
+  const auto first = std::ranges::partition_point(
+      entries_, [&](const Entry& entry) { return entry.EndsBefore(keys.lower); });
+  const auto last = std::partition_point(first, entries_.end(), [&](const Entry& entry) {
+    return keys.upper.empty() || entry.tablet->partition.lower < keys.upper;
   });
   absl::flat_hash_map<TabletId, TabletRef> old_tablets;
-  for (auto entry = first; entry != last; ++entry) old_tablets.emplace((*entry)->id, *entry);
-  std::vector<TabletRef> page;
-  std::vector<absl::uint128> page_prefixes;
+  for (const Entry& entry : std::span(first, last)) old_tablets[entry.tablet->id] = entry.tablet;
+  std::vector<Entry> page;
+  page.reserve(locations.size());
   for (const proto::TabletLocation& location : locations) {
+    const std::string& end = location.partition_end();
+    Entry& entry = page.emplace_back(Entry{ComputePrefix(location.partition_start()),
+                                           end.empty() ? absl::Uint128Max() : ComputePrefix(end)});
     if (auto node = old_tablets.extract(TabletId(location.tablet_id()))) {
-      page.push_back(std::move(node.mapped()));
+      entry.tablet = std::move(node.mapped());
     } else {
-      page.push_back(std::make_shared<Tablet>(
-          Tablet{.id = TabletId(location.tablet_id()),
-                 .partition = {location.partition_start(), location.partition_end()}}));
+      entry.tablet = std::make_shared<Tablet>(Tablet{
+          .id = TabletId(location.tablet_id()), .partition = {location.partition_start(), end}});
       ++generation_;
     }
-    page.back()->ApplyLocation(location, servers_);
-    page_prefixes.push_back(ComputePrefix(location.partition_start()));
+    entry.tablet->ApplyLocation(location, servers_);
   }
   // This version is at least as new as the one that listed these tablets.
   for (const auto& [tablet_id, tablet] : old_tablets) MarkDropped(*tablet);
-
-  const auto first_prefix = start_prefixes_.begin() + (first - tablets_.begin());
-  start_prefixes_.insert(start_prefixes_.erase(first_prefix, first_prefix + (last - first)),
-                         page_prefixes.begin(), page_prefixes.end());
-  tablets_.insert(tablets_.erase(first, last), page.begin(), page.end());
+  entries_.insert(entries_.erase(first, last), std::make_move_iterator(page.begin()),
+                  std::make_move_iterator(page.end()));
   return coverage;
 }
 

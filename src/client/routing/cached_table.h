@@ -80,6 +80,17 @@ class CachedTable {
   std::string DescribeMasterDelay() const;
 
  private:
+  // The prefixes of the partition's bounds decide most searches without reading the tablet.
+  struct Entry {
+    bool EndsBefore(std::string_view partition_key) const {
+      return !tablet->partition.upper.empty() && tablet->partition.upper <= partition_key;
+    }
+
+    absl::uint128 start_prefix;
+    absl::uint128 end_prefix;
+    TabletRef tablet;
+  };
+
   struct LookupWaiter {
     std::string partition_key;
     ResultCallback<LookupCoverage> on_done;
@@ -99,9 +110,8 @@ class CachedTable {
   TableDescriptionRef description_;
   absl::Status master_status_;  // Of the last lookup or refresh.
 
-  std::vector<TabletRef> tablets_;             // Disjoint, in partition key order.
-  std::vector<absl::uint128> start_prefixes_;  // Of each tablet's first partition key.
-  uint64_t location_version_ = 0;              // The highest table version in any lookup.
+  std::vector<Entry> entries_;     // Disjoint, in partition key order.
+  uint64_t location_version_ = 0;  // The highest table version in any lookup.
   uint64_t generation_ = 0;
   bool fits_one_page_ = true;  // Unless a lookup has shown otherwise.
 
