@@ -1,6 +1,7 @@
 // Column types, and the two forms of a value: Cell (physical bytes) and Value (owning, typed).
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -119,7 +120,13 @@ struct Cell {
 
 // std::monostate is null. int64_t serves the integers, kDate and kTimestamp; double both
 // floating-point types; std::string kString and kBinary; Int128 kDecimal128.
-using Value = std::variant<std::monostate, bool, int64_t, double, std::string, Int128>;
+struct Value : std::variant<std::monostate, bool, int64_t, double, std::string, Int128> {
+  using variant::variant;
+
+  // The base class would find an int ambiguous between int64_t and Int128.
+  template <std::same_as<int> Integer>
+  Value(Integer number) : variant(int64_t{number}) {}  // NOLINT(google-explicit-constructor)
+};
 
 absl::Status ValidateType(const DataType& type);
 

@@ -99,7 +99,10 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   std::optional<proto::TabletError> CheckTablet(const Tablet& tablet) {
     if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
-    if (schema_ == tablet.table().schema()) return std::nullopt;
+    if (schema_ == tablet.table().schema() ||
+        (schema_ && schema_->encoded() == tablet.schema().encoded())) {
+      return std::nullopt;
+    }
     const absl::Status status = schema_
                                     ? absl::InvalidArgumentError("a scan names two tables' tablets")
                                     : spec_.Validate(tablet.schema());

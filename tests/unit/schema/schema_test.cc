@@ -90,6 +90,10 @@ TEST(TypesTest, RefusesValuesThatDoNotFit) {
   EXPECT_FALSE(EncodeCell({TypeKind::kDecimal128, 3, 1}, Int128{-1000}).ok());
 }
 
+TEST(TypesTest, PlainIntIsAnInteger) {
+  EXPECT_EQ((std::vector<Value>{2, int64_t{7}}), (std::vector<Value>{int64_t{2}, int64_t{7}}));
+}
+
 TEST(TypesTest, ValidatesUtf8AtEveryOffset) {
   for (size_t offset = 0; offset < 70; ++offset) {
     for (const size_t suffix_size : {0, 3, 40}) {
