@@ -22,15 +22,18 @@ from nyala.scan import Scan
 from nyala.table import Table
 
 
-def connect(masters: str | Sequence[str] | None = None) -> "Client":
+def connect(masters: str | Sequence[str] | None = None, certs_dir: str | os.PathLike[str] | None = None) -> "Client":
     """Returns a client of the masters at "HOST:PORT,...". The default is $NYALA_MASTERS.
 
-    Connections are opened by the first call that needs them.
+    `certs_dir` is a directory from `nyala cert issue`, for mutual TLS. The default is
+    $NYALA_CERTS_DIR, and "" means no TLS. Connections are opened by the first call that needs them.
     """
     masters = masters or os.environ.get("NYALA_MASTERS")
     if not masters:
         raise InvalidArgument("pass the masters' addresses, or set NYALA_MASTERS")
-    return Client(_native.Client.connect(",".join(list_names(masters))))
+    if certs_dir is None:
+        certs_dir = os.environ.get("NYALA_CERTS_DIR", "")
+    return Client(_native.Client.connect(",".join(list_names(masters)), os.fspath(certs_dir)))
 
 
 class Client:

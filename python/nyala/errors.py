@@ -26,6 +26,10 @@ class AlreadyExists(Error):
     """A table, column or range with that name or those bounds exists."""
 
 
+class PermissionDenied(Error):
+    """A certificate was refused, or its role does not allow the call. The call had no effect."""
+
+
 class SnapshotExpired(Error):
     """The scan's timestamp is older than the table's history."""
 

@@ -10,7 +10,7 @@ import click
 from nyala.errors import Error
 
 # Command NAME is the attribute NAME of the module nyala.cli.NAME, which is imported on first use.
-COMMAND_NAMES = ["bench", "cluster", "demo", "local", "master", "sql", "table"]
+COMMAND_NAMES = ["bench", "cert", "cluster", "demo", "local", "master", "sql", "table"]
 
 
 class RootGroup(click.Group):

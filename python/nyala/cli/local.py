@@ -6,7 +6,7 @@ from typing import Any
 import click
 from click.core import ParameterSource
 
-from nyala.cli.options import json_option
+from nyala.cli.options import certs_dir_option, json_option
 from nyala.cli.output import print_json, print_table
 from nyala.local import LocalCluster, LocalClusterOptions
 
@@ -43,6 +43,7 @@ def local() -> None:
     "--join", metavar="HOST:PORT,...", help="Start only tablet servers, for these masters."
 )
 @click.option("--host", default="127.0.0.1", show_default=True, help="IPv4 address to listen on.")
+@certs_dir_option
 @click.option(
     "--master-argument",
     "master_arguments",
@@ -59,7 +60,7 @@ def local() -> None:
 def start_cluster(context: click.Context, /, cluster: LocalCluster, **options: Any) -> None:
     """Start a new cluster, or an existing one with its data."""
     has_options = any(
-        context.get_parameter_source(name) is not ParameterSource.DEFAULT for name in options
+        context.get_parameter_source(name) is ParameterSource.COMMANDLINE for name in options
     )
     if cluster.exists and has_options:
         click.echo(f"The cluster in {cluster.directory} keeps its original options.", err=True)

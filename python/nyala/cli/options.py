@@ -17,6 +17,14 @@ masters_option = click.option(
     help="Addresses of the masters.",
 )
 
+certs_dir_option = click.option(
+    "--certs-dir",
+    envvar="NYALA_CERTS_DIR",
+    show_envvar=True,
+    type=click.Path(exists=True, file_okay=False, resolve_path=True),
+    help="Use mutual TLS with this directory from `nyala cert issue`.",
+)
+
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 
@@ -24,11 +32,11 @@ def client_option(command: Callable[..., None]) -> Callable[..., None]:
     """Adds the connection options to `command`, which gets the parameter `client` instead."""
 
     @functools.wraps(command)
-    def run_with_client(masters: str, **parameters: Any) -> None:
-        with connect(masters) as client:
+    def run_with_client(masters: str, certs_dir: str | None, **parameters: Any) -> None:
+        with connect(masters, certs_dir) as client:
             command(client=client, **parameters)
 
-    return masters_option(run_with_client)
+    return masters_option(certs_dir_option(run_with_client))
 
 
 timestamp_option = click.option(

@@ -41,6 +41,7 @@ class LocalClusterOptions:
     repair_delay: str | None = None
     join: str | None = None
     host: str = "127.0.0.1"
+    certs_dir: str | None = None  # An absolute path, with a certificate of the role node.
     master_arguments: Sequence[str] = ()
     tserver_arguments: Sequence[str] = ()
 
@@ -68,7 +69,7 @@ class LocalCluster:
         return str(self._load_state()["masters"])
 
     def connect(self) -> Client:
-        return connect(self.masters)
+        return connect(self.masters, self._load_state()["options"].get("certs_dir") or "")
 
     def list_processes(self, role: str | None = None) -> list[ServerProcess]:
         """Returns all servers, or those whose role is "master" or "tserver"."""
@@ -298,6 +299,7 @@ def _build_arguments(options: LocalClusterOptions, role: str, index: int) -> lis
         if options.location_count:
             flags["--location"] = f"location-{index % options.location_count}"
         extra_arguments = options.tserver_arguments
+    flags["--certs-dir"] = options.certs_dir
     overridden_flags = {argument.partition("=")[0] for argument in extra_arguments}
     return [
         *(
