@@ -89,11 +89,14 @@ int RunMain(int argument_count, char** arguments) {
   std::string workload_path;
   uint32_t process_index = 0;
   std::string masters;
+  std::string certificate_directory;
   std::vector<int> adapter_descriptors;
   application.add_option("--workload", workload_path, "The resolved workload, as JSON")
       ->required()
       ->check(CLI::ExistingFile);
   application.add_option("--process-index", process_index, "Selects this process's clients");
+  application.add_option("--certs-dir", certificate_directory, "Use mutual TLS")
+      ->envname("NYALA_CERTS_DIR");
   CLI::Option_group* target = application.add_option_group("target");
   target->add_option("--masters", masters, "HOST:PORT,... of a Nyala cluster");
   target->add_option("--adapter-descriptors", adapter_descriptors, "Pipes to and from an adapter")
@@ -105,7 +108,7 @@ int RunMain(int argument_count, char** arguments) {
   const Workload workload = ParseWorkload(json::parse(std::ifstream(workload_path)));
   const std::unique_ptr<Store> store =
       adapter_descriptors.empty()
-          ? MakeNyalaStore(workload, masters)
+          ? MakeNyalaStore(workload, masters, certificate_directory)
           : MakeAdapterStore(workload, adapter_descriptors[0], adapter_descriptors[1]);
   LoadGenerator generator(workload, process_index, *store);
   for (std::string line; std::getline(std::cin, line);) {

@@ -141,8 +141,9 @@ class NyalaTableClient : public TableClient {
 
 class NyalaStore : public Store {
  public:
-  NyalaStore(const Workload& workload, std::string masters)
+  NyalaStore(const Workload& workload, std::string masters, std::string certificate_directory)
       : masters_(std::move(masters)),
+        certificate_directory_(std::move(certificate_directory)),
         timeout_(ToDuration(workload.request_timeout)),
         loops_per_role_(std::max(std::thread::hardware_concurrency() / 8, 1U)) {}
 
@@ -162,7 +163,9 @@ class NyalaStore : public Store {
     }
     if (spec.kind == TableKind::kEvents) definition.range_columns = {"event_time"};
     for (const int64_t split : model.GetRangeSplits()) definition.range_splits.push_back({split});
-    NYALA_ASSIGN_OR_RETURN(const Client client, Client::Connect(masters_));
+    NYALA_ASSIGN_OR_RETURN(
+        const Client client,
+        Client::Connect({.masters = masters_, .certificate_directory = certificate_directory_}));
     return client.CreateTable(std::move(definition), kSetupTimeout).status();
   }
 
@@ -194,7 +197,10 @@ class NyalaStore : public Store {
   absl::StatusOr<Client> ConnectClient(ClientRole role) {
     const std::scoped_lock lock(mutex_);
     ClientGroup& group = groups_[role];
-    if (group.loops.size() < loops_per_role_) group.loops.push_back(StartClientLoop());
+    if (group.loops.size() < loops_per_role_) {
+      NYALA_ASSIGN_OR_RETURN(auto loop, StartTlsClientLoop(certificate_directory_));
+      group.loops.push_back(std::move(loop));
+    }
     NYALA_ASSIGN_OR_RETURN(
         Client client,
         Client::Connect(
@@ -203,6 +209,7 @@ class NyalaStore : public Store {
   }
 
   std::string masters_;
+  std::string certificate_directory_;
   Duration timeout_;
   size_t loops_per_role_;
   std::mutex mutex_;
@@ -211,8 +218,10 @@ class NyalaStore : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> MakeNyalaStore(const Workload& workload, std::string masters) {
-  return std::make_unique<NyalaStore>(workload, std::move(masters));
+std::unique_ptr<Store> MakeNyalaStore(const Workload& workload, std::string masters,
+                                      std::string certificate_directory) {
+  return std::make_unique<NyalaStore>(workload, std::move(masters),
+                                      std::move(certificate_directory));
 }
 
 }  // namespace nyala::bench

@@ -9,6 +9,8 @@
 
 namespace nyala::bench {
 
-std::unique_ptr<Store> MakeNyalaStore(const Workload& workload, std::string masters);
+// An empty `certificate_directory` connects without TLS.
+std::unique_ptr<Store> MakeNyalaStore(const Workload& workload, std::string masters,
+                                      std::string certificate_directory);
 
 }  // namespace nyala::bench

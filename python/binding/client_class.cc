@@ -79,7 +79,8 @@ void DefineClientClass(nb::module_& module) {
   nb::class_<Handle<Client>>(module, "Client")
       .def_static("connect",
                   [](const std::string& masters, const std::string& certificate_directory) {
-                    return Handle(GetValueOrRaise(Client::Connect(ClientOptions{.masters = masters, .certificate_directory = certificate_directory})));
+                    return Handle(GetValueOrRaise(Client::Connect(ClientOptions{
+                        .masters = masters, .certificate_directory = certificate_directory})));
                   })
       .def("close", [](Self self) { CallWithoutGil([&client = self.get()] { client.Close(); }); })
       .def("create_table",

@@ -193,7 +193,7 @@ def _load_authority(directory: Path) -> tuple[x509.Certificate, ec.EllipticCurve
         or key.public_key() != certificate.public_key()
     ):
         raise InvalidArgument(
-            f"{key_path} is not the elliptic-curve key of the first certificate in {certificate_path}"
+            f"{key_path} is not the EC key of the first certificate in {certificate_path}"
         )
     if certificate.not_valid_after_utc <= datetime.now(UTC):
         raise InvalidArgument(

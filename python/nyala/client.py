@@ -22,7 +22,9 @@ from nyala.scan import Scan
 from nyala.table import Table
 
 
-def connect(masters: str | Sequence[str] | None = None, certs_dir: str | os.PathLike[str] | None = None) -> "Client":
+def connect(
+    masters: str | Sequence[str] | None = None, certs_dir: str | os.PathLike[str] | None = None
+) -> "Client":
     """Returns a client of the masters at "HOST:PORT,...". The default is $NYALA_MASTERS.
 
     `certs_dir` is a directory from `nyala cert issue`, for mutual TLS. The default is

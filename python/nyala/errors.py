@@ -27,7 +27,7 @@ class AlreadyExists(Error):
 
 
 class PermissionDenied(Error):
-    """A certificate was refused, or its role does not allow the call. The call had no effect."""
+    """A certificate or its role was refused, or the server belongs to another cluster."""
 
 
 class SnapshotExpired(Error):
@@ -92,6 +92,8 @@ ERROR_CLASSES_BY_STATUS_CODE: dict[str, type[Error]] = {
     "INVALID_ARGUMENT": InvalidArgument,
     "NOT_FOUND": NotFound,
     "ALREADY_EXISTS": AlreadyExists,
+    "PERMISSION_DENIED": PermissionDenied,
+    "UNAUTHENTICATED": PermissionDenied,
     "OUT_OF_RANGE": SnapshotExpired,
     "UNAVAILABLE": Unavailable,
     "DEADLINE_EXCEEDED": Unavailable,

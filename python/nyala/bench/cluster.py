@@ -1,6 +1,8 @@
 """The system under test, as the benchmark sees it."""
 
 import http.client
+import os
+import ssl
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -106,11 +108,23 @@ def start_local_cluster(spec: ClusterSpec, directory: Path) -> LocalCluster:
     """The caller stops the cluster."""
     options = spec.model_dump()
     options["repair_delay"] = f"{round(spec.repair_delay * 1000)}ms"
+    if certs_dir := os.environ.get("NYALA_CERTS_DIR"):
+        options["certs_dir"] = os.path.abspath(certs_dir)
     return LocalCluster(directory).start(LocalClusterOptions(**options))
 
 
+def create_http_connection(http_address: str) -> http.client.HTTPConnection:
+    certs_dir = os.environ.get("NYALA_CERTS_DIR")
+    if not certs_dir:
+        return http.client.HTTPConnection(http_address, timeout=HTTP_TIMEOUT_SECONDS)
+    context = ssl.create_default_context(cafile=Path(certs_dir, "ca.crt"))
+    context.check_hostname = False  # As for RPC: the authority issues only this cluster's nodes.
+    context.load_cert_chain(Path(certs_dir, "tls.crt"), Path(certs_dir, "tls.key"))
+    return http.client.HTTPSConnection(http_address, timeout=HTTP_TIMEOUT_SECONDS, context=context)
+
+
 def fetch_page(http_address: str, path: str) -> str:
-    connection = http.client.HTTPConnection(http_address, timeout=HTTP_TIMEOUT_SECONDS)
+    connection = create_http_connection(http_address)
     try:
         connection.request("GET", path)
         response = connection.getresponse()

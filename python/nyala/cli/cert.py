@@ -48,9 +48,7 @@ def create_authority(directory: Path, valid_days: int) -> None:
     required=True,
     help="The directory of `nyala cert create-authority`.",
 )
-@click.option(
-    "--role", type=click.Choice(certificates.ROLES, case_sensitive=False), required=True
-)
+@click.option("--role", type=click.Choice(certificates.ROLES, case_sensitive=False), required=True)
 @click.option("--name", help="The holder, such as a machine or a user. Default: the role.")
 @click.option(
     "--host",
