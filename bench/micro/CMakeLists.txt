@@ -7,4 +7,7 @@ if(NYALA_BUILD_TESTS AND benchmark_FOUND)
   add_executable(client_benchmark client_benchmark.cc)
   target_link_libraries(client_benchmark PRIVATE
     nyala_client benchmark::benchmark "$<LINK_ONLY:nyala_static_dependencies>")
+  add_executable(io_benchmark io_benchmark.cc)
+  target_link_libraries(io_benchmark PRIVATE nyala_posix_runtime nyala_rpc nyala_wal
+    benchmark::benchmark "$<LINK_ONLY:nyala_static_dependencies>")
 endif()

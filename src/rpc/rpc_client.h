@@ -57,7 +57,7 @@ class RpcClient {
   // `on_reply` takes absl::StatusOr<Reply<Response>>. It runs once per response, never inside this
   // call, and for the last time with `is_last` or an error. Unavailable (refused, reset, silent or
   // another server) and DeadlineExceeded leave open whether the request was executed.
-  // Unauthenticated means that a TLS certificate was refused.
+  // Unauthenticated means that a TLS certificate, or its role, was refused.
   template <typename Response, typename OnReply>
   void Call(const CallOptions& options, proto::Method method,
             const google::protobuf::MessageLite& request, std::vector<SharedBuffer> attachment,

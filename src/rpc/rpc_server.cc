@@ -255,7 +255,8 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
   const PeerRole role = connection.frames->GetPeerRole();
   if (role < GetRequiredRole(method)) {
     runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
-    return absl::PermissionDeniedError(absl::StrFormat(
+    // PermissionDenied would tell the client that the address belongs to another cluster.
+    return absl::UnauthenticatedError(absl::StrFormat(
         "%s needs a certificate with the role %s, but the caller's role is %s",
         proto::Method_Name(method), GetRoleName(GetRequiredRole(method)), GetRoleName(role)));
   }

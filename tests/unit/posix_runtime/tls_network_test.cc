@@ -99,7 +99,7 @@ TEST_F(TlsNetworkTest, EachRoleMayCallOnlyItsMethods) {
       for (const proto::Method method : methods_by_rank[rank]) {
         EXPECT_EQ(
             client.Call(server_.address(), "", method).status().code(),
-            rank < allowed_rank_count ? absl::StatusCode::kOk : absl::StatusCode::kPermissionDenied)
+            rank < allowed_rank_count ? absl::StatusCode::kOk : absl::StatusCode::kUnauthenticated)
             << role << " calls " << proto::Method_Name(method);
       }
     }
