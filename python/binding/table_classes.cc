@@ -51,24 +51,11 @@ nb::tuple ExportWriteResult(const PendingWrite& write) {
                         result.status.ok() ? nb::none() : CreateException(result.status));
 }
 
-nb::tuple GetRows(const Handle<Table>& table, const nb::list& keys, double timeout) {
-  std::vector<PrimaryKey> primary_keys;
-  for (const nb::handle key : keys) primary_keys.push_back(ImportValues(key));
-  const GetResult result =
-      GetValueOrRaise(AwaitResult(table.get().GetManyAsync(primary_keys, ConvertSeconds(timeout))));
-  nb::list rows;
-  for (const std::optional<Row>& row : result.rows) {
-    if (!row) {
-      rows.append(nb::none());
-      continue;
-    }
-    nb::list values;
-    for (size_t index = 0; index < row->size(); ++index) {
-      values.append(ExportValue(result.table->schema->column(index).type.kind, (*row)[index]));
-    }
-    rows.append(values);
-  }
-  return nb::make_tuple(Description{result.table}, rows);
+nb::tuple GetRows(const Handle<Table>& table, const DictReader& key_reader, const nb::list& keys,
+                  double timeout) {
+  const GetResult result = GetValueOrRaise(
+      AwaitResult(table.get().GetManyAsync(key_reader.ReadKeys(keys), ConvertSeconds(timeout))));
+  return nb::make_tuple(Description{result.table}, ExportRows(result));
 }
 
 nb::list ListTablets(const Handle<Table>& table, double timeout) {
@@ -92,14 +79,19 @@ void DefineRowClasses(nb::module_& module) {
   nb::class_<Description>(module, "Description")
       .def_prop_ro("version", [](const Description& self) { return self.table->version; })
       .def("to_dict", [](const Description& self) { return ExportDescription(*self.table); })
-      .def("build_rows", [](const Description& self, const nb::list& rows,
-                            const std::vector<size_t>& column_indexes, const nb::list& encoders) {
+      .def("create_reader", [](const Description& self, const std::vector<size_t>& column_indexes,
+                               nb::list encoders) {
         std::vector<Column> columns;
         columns.reserve(column_indexes.size());
         for (const size_t index : column_indexes) {
           columns.push_back(self.table->schema->columns().at(index));
         }
-        auto [batch, invalid_row_count] = BuildRowBatch(rows, columns, encoders);
+        return DictReader(std::move(columns), std::move(encoders));
+      });
+
+  nb::class_<DictReader>(module, "DictReader")
+      .def("read_rows", [](const DictReader& self, const nb::list& rows) {
+        auto [batch, invalid_row_count] = self.ReadRows(rows);
         return std::pair(Handle(std::move(batch)), invalid_row_count);
       });
 }

@@ -32,6 +32,13 @@ std::optional<Value> ImportWithoutEncoder(TypeKind kind, PyObject* object) {
   return std::nullopt;
 }
 
+std::vector<nb::str> ExportNames(const std::vector<Column>& columns) {
+  std::vector<nb::str> names;
+  names.reserve(columns.size());
+  for (const Column& column : columns) names.emplace_back(column.name.data(), column.name.size());
+  return names;
+}
+
 }  // namespace
 
 Value ImportValue(nb::handle object) {
@@ -74,25 +81,16 @@ nb::str DecodeMessage(std::string_view message) {
       PyUnicode_DecodeUTF8(message.data(), static_cast<Py_ssize_t>(message.size()), "replace"));
 }
 
-std::pair<RowBatch, size_t> BuildRowBatch(const nb::list& rows, const std::vector<Column>& columns,
-                                          const nb::list& encoders) {
-  std::vector<nb::str> keys;
-  keys.reserve(columns.size());
-  for (const Column& column : columns) {
-    keys.emplace_back(column.name.data(), column.name.size());
-  }
-  RowBatchBuilder builder = RowBatchBuilder::CreateTyped(columns);
+DictReader::DictReader(std::vector<Column> columns, nb::list encoders)
+    : columns_(std::move(columns)), names_(ExportNames(columns_)), encoders_(std::move(encoders)) {}
+
+std::pair<RowBatch, size_t> DictReader::ReadRows(const nb::list& rows) const {
+  RowBatchBuilder builder = RowBatchBuilder::CreateTyped(columns_);
   size_t invalid_row_count = 0;
   for (const nb::handle row : rows) {
-    if (!PyDict_Check(row.ptr())) throw nb::type_error("each row must be a dict");
-    std::vector<std::optional<Value>> values(columns.size());
+    std::vector<std::optional<Value>> values(columns_.size());
     try {
-      for (size_t index = 0; index < columns.size(); ++index) {
-        const nb::object object = nb::borrow(PyDict_GetItem(row.ptr(), keys[index].ptr()));
-        if (!object.is_valid()) continue;
-        values[index] = ImportWithoutEncoder(columns[index].type.kind, object.ptr());
-        if (!values[index]) values[index] = ImportValue(encoders[index](object));
-      }
+      for (size_t index = 0; index < values.size(); ++index) values[index] = ReadCell(row, index);
       builder.AddRow(std::move(values));
     } catch (const nb::python_error& error) {
       if (!error.matches(PyExc_ValueError)) throw;
@@ -101,6 +99,45 @@ std::pair<RowBatch, size_t> BuildRowBatch(const nb::list& rows, const std::vecto
     }
   }
   return {builder.Finish(), invalid_row_count};
+}
+
+std::vector<PrimaryKey> DictReader::ReadKeys(const nb::list& keys) const {
+  std::vector<PrimaryKey> primary_keys;
+  primary_keys.reserve(keys.size());
+  for (const nb::handle key : keys) {
+    PrimaryKey& values = primary_keys.emplace_back(columns_.size());
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = ReadCell(key, index).value_or(Value{});
+    }
+  }
+  return primary_keys;
+}
+
+std::optional<Value> DictReader::ReadCell(nb::handle row, size_t column_index) const {
+  if (!PyDict_Check(row.ptr())) throw nb::type_error("each row must be a dict");
+  const nb::object object = nb::borrow(PyDict_GetItem(row.ptr(), names_[column_index].ptr()));
+  if (!object.is_valid()) return std::nullopt;
+  std::optional<Value> value = ImportWithoutEncoder(columns_[column_index].type.kind, object.ptr());
+  if (!value) value = ImportValue(encoders_[column_index](object));
+  return value;
+}
+
+nb::list ExportRows(const GetResult& result) {
+  const std::vector<Column>& columns = result.table->schema->columns();
+  const std::vector<nb::str> names = ExportNames(columns);
+  nb::list rows;
+  for (const std::optional<Row>& row : result.rows) {
+    if (!row) {
+      rows.append(nb::none());
+      continue;
+    }
+    nb::dict values;
+    for (size_t index = 0; index < columns.size(); ++index) {
+      values[names[index]] = ExportValue(columns[index].type.kind, (*row)[index]);
+    }
+    rows.append(values);
+  }
+  return rows;
 }
 
 }  // namespace nyala::python

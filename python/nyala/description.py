@@ -80,13 +80,14 @@ class TableDescription:
                     f"and is now {self.codecs[name].type}; scan the table again"
                 )
 
-    def encode_key(self, key: Mapping[str, Any]) -> list[Physical]:
-        if not isinstance(key, Mapping) or key.keys() != set(self.primary_key):
-            raise InvalidArgument(
-                f"a key of table {self.name!r} is a dict of exactly the columns "
-                f"{', '.join(self.primary_key)}, not {key!r}"
-            )
-        return [self.codecs[name].encode(key[name]) for name in self.primary_key]
+    def check_keys(self, keys: list[dict[str, Any]]) -> None:
+        names = set(self.primary_key)
+        for key in keys:
+            if key.keys() != names:
+                raise InvalidArgument(
+                    f"a key of table {self.name!r} is a dict of exactly the columns "
+                    f"{', '.join(self.primary_key)}, not {key!r}"
+                )
 
 
 def import_schema(capsule: object) -> pa.Schema:

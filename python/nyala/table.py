@@ -1,7 +1,8 @@
 """Reads, writes and alters one table."""
 
+import contextlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -34,9 +35,21 @@ SCHEMA_REFRESH_TIMEOUT = 2.0
 Result = TypeVar("Result")
 
 
-class CachedDescription(NamedTuple):
-    native: _native.Description
-    description: TableDescription
+class TableVersion:
+    """What is derived once from each version of a table's description."""
+
+    def __init__(self, native: _native.Description) -> None:
+        self.native = native
+        self.description = description = TableDescription.from_native(native.to_dict())
+        self._column_indexes = {name: index for index, name in enumerate(description.codecs)}
+        self.key_reader = self.create_reader(description.primary_key)
+        self.decoding_codecs = [each for each in description.codecs.values() if each.needs_decoding]
+
+    def create_reader(self, names: list[str]) -> _native.DictReader:
+        return self.native.create_reader(
+            [self._column_indexes[name] for name in names],
+            [self.description.codecs[name].encode for name in names],
+        )
 
 
 class Table(WriteOperations[WriteResult]):
@@ -44,7 +57,7 @@ class Table(WriteOperations[WriteResult]):
 
     def __init__(self, native: _native.Table) -> None:
         self._native = native
-        self._cached_description: CachedDescription | None = None
+        self._cached_version: TableVersion | None = None
 
     def __repr__(self) -> str:
         return f"<nyala.Table {self.name!r}>"
@@ -52,7 +65,7 @@ class Table(WriteOperations[WriteResult]):
     @property
     def description(self) -> TableDescription:
         """The latest definition that this client has seen. See also `refresh()`."""
-        return self._describe(self._native.get_description())
+        return self._get_version().description
 
     @property
     def name(self) -> str:
@@ -93,17 +106,16 @@ class Table(WriteOperations[WriteResult]):
         if hasattr(keys, "__arrow_c_stream__") or hasattr(keys, "__arrow_c_array__"):
             keys = pa.table(keys).select(self.primary_key).to_pylist()
         key_list = list_dict_rows(keys)
-        encoded_keys = self._call_with_description(
-            lambda description: [description.encode_key(key) for key in key_list]
-        )
-        native_description, rows = self._native.get_rows(encoded_keys, timeout)
-        codecs = self._describe(native_description).codecs.values()
-        return [
-            None
-            if row is None
-            else {codec.name: codec.decode(value) for codec, value in zip(codecs, row, strict=True)}
-            for row in rows
-        ]
+
+        def read_rows(version: TableVersion) -> tuple[_native.Description, list[Any]]:
+            version.description.check_keys(key_list)
+            return self._native.get_rows(version.key_reader, key_list, timeout)
+
+        native_description, rows = self._call_with_version(read_rows)
+        for codec in self._get_version(native_description).decoding_codecs:
+            for row in filter(None, rows):
+                row[codec.name] = codec.decode(row[codec.name])
+        return rows
 
     def scan(
         self,
@@ -129,7 +141,8 @@ class Table(WriteOperations[WriteResult]):
             raise InvalidArgument(f"limit must be 0 or more, not {limit}")
         output_columns = None if columns is None else list_names(columns)
 
-        def open_scan(description: TableDescription) -> Scan:
+        def open_scan(version: TableVersion) -> Scan:
+            description = version.description
             plan = FilterPlan([], is_exact=True, column_names=[])
             if filter is not None:
                 plan = plan_filter(filter, description.codecs)
@@ -147,7 +160,7 @@ class Table(WriteOperations[WriteResult]):
                 server_columns, plan.predicates, timestamp, steps, ordered, timeout
             )
 
-        return self._call_with_description(open_scan)
+        return self._call_with_version(open_scan)
 
     def get_snapshot_timestamp(self, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Returns a timestamp at which a scan includes every write acknowledged so far."""
@@ -201,50 +214,43 @@ class Table(WriteOperations[WriteResult]):
         """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them."""
         return self._native.list_tablets(timeout)
 
-    def _describe(self, native: _native.Description) -> TableDescription:
-        cached = self._cached_description
-        if cached is None or cached.native.version != native.version:
-            cached = CachedDescription(native, TableDescription.from_native(native.to_dict()))
-            self._cached_description = cached
-        return cached.description
+    def _get_version(self, native: _native.Description | None = None) -> TableVersion:
+        native = native or self._native.get_description()
+        version = self._cached_version
+        if version is None or version.native.version != native.version:
+            version = self._cached_version = TableVersion(native)
+        return version
 
-    def _fetch_newer_description(self, stale_version: int) -> bool:
+    def _fetch_newer_version(self, version: TableVersion) -> bool:
         """Returns whether another client has altered the table, which may explain a refusal."""
-        try:
+        with contextlib.suppress(Unavailable):
             self._native.refresh(SCHEMA_REFRESH_TIMEOUT)
-        except Unavailable:
-            return False
-        return self._native.get_description().version != stale_version
+        return self._native.get_description().version != version.native.version
 
-    def _call_with_description(self, function: Callable[[TableDescription], Result]) -> Result:
-        native = self._native.get_description()
-        try:
-            return function(self._describe(native))
-        except InvalidArgument:
-            if not self._fetch_newer_description(native.version):
-                raise
-        return function(self.description)
+    def _call_with_version(self, function: Callable[[TableVersion], Result]) -> Result:
+        while True:
+            version = self._get_version()
+            try:
+                return function(version)
+            except InvalidArgument:
+                if not self._fetch_newer_version(version):
+                    raise
 
     def _convert_rows(self, rows: Rows) -> _native.Rows:
         if (arrow_rows := import_arrow_rows(rows)) is not None:
             return arrow_rows
         dict_rows = list_dict_rows(rows)
         names = set[str]().union(*dict_rows)
-        while True:
-            self._call_with_description(lambda description: description.check_columns(names))
-            native = self._native.get_description()
-            description = self._describe(native)
-            description.check_columns(names)
-            used_codecs = {
-                index: codec
-                for index, codec in enumerate(description.codecs.values())
-                if codec.name in names or codec.name in description.primary_key
-            }
-            native_rows, invalid_row_count = native.build_rows(
-                dict_rows, list(used_codecs), [codec.encode for codec in used_codecs.values()]
-            )
-            if invalid_row_count == 0 or not self._fetch_newer_description(native.version):
-                return native_rows
+
+        def read_rows(version: TableVersion) -> _native.Rows:
+            version.description.check_columns(names)
+            reader = version.create_reader(sorted(names.union(version.description.primary_key)))
+            native_rows, invalid_row_count = reader.read_rows(dict_rows)
+            if invalid_row_count and self._fetch_newer_version(version):
+                return read_rows(self._get_version())
+            return native_rows
+
+        return self._call_with_version(read_rows)
 
     def _open_scan(
         self,

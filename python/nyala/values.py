@@ -10,10 +10,10 @@ import numbers
 import reprlib
 import struct
 from collections.abc import Callable
-from datetime import UTC, date, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from decimal import Decimal
 from fractions import Fraction
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import pyarrow as pa
@@ -37,7 +37,8 @@ class ColumnCodec:
         self.name: str = field.name
         self.type: pa.DataType = field.type
         self._encode = _select_encoder(field.type)
-        self._is_temporal = pa.types.is_temporal(field.type)
+        self._is_date = pa.types.is_date(field.type)
+        self.needs_decoding = pa.types.is_temporal(field.type) or pa.types.is_decimal(field.type)
 
     def encode(self, value: Any) -> Physical:
         """Raises InvalidArgument if the column's type cannot hold exactly `value`."""
@@ -59,13 +60,20 @@ class ColumnCodec:
         """A date or timestamp outside Python's years 1 to 9999 stays a pyarrow scalar."""
         if isinstance(value, tuple):
             return Decimal(f"{value[0] << 64 | value[1]}E{-self.type.scale}")
-        if not self._is_temporal:
+        if not self.needs_decoding or not isinstance(value, int):
             return value
-        scalar = pa.scalar(value, self.type)
         try:
-            return scalar.as_py()
+            if self._is_date:
+                return EPOCH.date() + timedelta(days=value)
+            if self._time_zone is None:
+                return EPOCH + value * MICROSECOND
+            return (UTC_EPOCH + value * MICROSECOND).astimezone(self._time_zone)
         except OverflowError:
-            return scalar
+            return pa.scalar(value, self.type)
+
+    @cached_property
+    def _time_zone(self) -> tzinfo | None:
+        return pa.lib.string_to_tzinfo(self.type.tz) if self.type.tz else None
 
 
 def _format_value(value: Any) -> str:

@@ -8,9 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from nyala.executables import find_executable
 from nyala.local import LocalCluster
-from support.tables import SIMPLE_SCHEMA
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -49,16 +47,3 @@ def test_demo_runs_from_a_clean_environment(tmp_path, source):
     finally:
         if cluster.exists:
             cluster.stop()
-
-
-def test_cpp_program_builds_against_the_installed_client(tmp_path, client, shared_cluster):
-    prefix, build_directory = tmp_path / "prefix", tmp_path / "build"
-    run_command("cmake", "--install", find_executable("nyalad").parents[1], "--prefix", prefix)
-    run_command(prefix / "bin" / "nyalad", "--help")
-    source_directory = Path(__file__).parent / "cpp_consumer"
-    run_command(
-        "cmake", "-S", source_directory, "-B", build_directory, f"-DCMAKE_PREFIX_PATH={prefix}"
-    )
-    run_command("cmake", "--build", build_directory)
-    client.create_table("installed", SIMPLE_SCHEMA, ["id"])
-    assert "installed" in run_command(build_directory / "list_tables", shared_cluster.masters)

@@ -123,6 +123,12 @@ def test_stale_client_sees_a_dropped_column_as_dropped(table, stale_table):
     assert stale_table.get({"id": 1}) == {"id": 1, "name": "a"}
 
 
+def test_stale_write_ignores_a_dropped_column_that_it_leaves_out(table, stale_table):
+    table.alter(drop_columns=["count"])
+    stale_table.upsert([{"id": 1, "name": "new"}])
+    assert table.get({"id": 1}) == {"id": 1, "name": "new"}
+
+
 def test_stale_scan_has_the_new_columns(table, stale_table):
     table.alter(add_columns=[pa.field("note", pa.string())], drop_columns=["count"])
     assert stale_table.scan().to_arrow().column_names == ["id", "name", "note"]

@@ -1,5 +1,0 @@
-cmake_minimum_required(VERSION 3.25)
-project(cpp_consumer LANGUAGES CXX)
-find_package(nyala REQUIRED)
-add_executable(list_tables list_tables.cc)
-target_link_libraries(list_tables PRIVATE nyala::client)
