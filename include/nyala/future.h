@@ -1,6 +1,7 @@
 // The result of an asynchronous operation.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,9 @@
 #include "base/units.h"
 
 namespace nyala {
+
+// A longer timeout counts as this one, so that deadlines do not overflow.
+inline constexpr Duration kMaxTimeout = 24h * 365;
 
 // Thread-safe, with one consumer: call either Get() or OnReady(), once. Every future becomes ready:
 // when its operation ends, when its timeout passes, or when its client is closed. Discarding a
@@ -49,7 +53,7 @@ class Future {
   // Returns whether the result is ready. Blocks for at most `timeout`.
   bool WaitFor(Duration timeout) const {
     std::unique_lock lock(state_->mutex_);
-    return state_->became_ready_.wait_for(lock, timeout,
+    return state_->became_ready_.wait_for(lock, std::min(timeout, kMaxTimeout),
                                           [this] { return state_->result_.has_value(); });
   }
 

@@ -4,10 +4,13 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
 #include "client/core_options.h"
 #include "client/task_scheduler.h"
 #include "nyala/types.h"
@@ -24,6 +27,11 @@ using WriteCallback = absl::AnyInvocable<void(WriteResult)>;
 // Whether another attempt of a call that failed with `status` may succeed.
 inline bool IsTransient(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+// Names the server in `cause`, unless the RPC layer has.
+inline std::string AddAddress(const std::string& address, absl::string_view cause) {
+  return absl::StartsWith(cause, address) ? std::string(cause) : absl::StrCat(address, ": ", cause);
 }
 
 class CoreContext {

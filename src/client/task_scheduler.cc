@@ -3,12 +3,9 @@
 #include <algorithm>
 #include <bit>
 
+#include "nyala/future.h"
+
 namespace nyala::client {
-namespace {
-
-constexpr Duration kMaxTimeout = 24h * 365;  // Keeps deadline arithmetic from overflowing.
-
-}  // namespace
 
 TaskScheduler::TaskScheduler(const Runtime& runtime, const CoreOptions& options)
     : clock_(runtime.clock),

@@ -52,7 +52,7 @@ class ClusterInitializer : public std::enable_shared_from_this<ClusterInitialize
   }
 
   void HandleFailure(const std::string& address, const absl::Status& status) {
-    const std::string message = absl::StrCat("master ", address, ": ", status.message());
+    const std::string message = "master " + AddAddress(address, status.message());
     if (!IsTransient(status)) return on_done_(absl::Status(status.code(), message));
     if (context_.scheduler().GetTime() >= deadline_) {
       return on_done_(absl::UnavailableError(

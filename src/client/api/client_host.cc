@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/check.h"
+#include "client/write/write_operation.h"
 
 namespace nyala {
 
@@ -44,10 +45,17 @@ void ClientHost::Close() {
 
 Future<WriteResult> ClientHost::StartWrite(std::shared_ptr<WriteOperation> operation,
                                            Duration timeout) {
-  return StartOperation<WriteResult>(
-      [operation = std::move(operation), timeout](ClientCore& core, auto promise) mutable {
-        core.Write(std::move(operation), timeout, std::move(promise));
-      });
+  Promise<WriteResult> promise;
+  Future<WriteResult> future = promise.GetFuture();
+  loop_->runtime().executor.Post([slot = slot_, operation = std::move(operation), timeout,
+                                  promise = std::move(promise)]() mutable {
+    if (slot->core) {
+      slot->core->Write(std::move(operation), timeout, std::move(promise));
+    } else if (operation->order == 0) {
+      promise({WriteOutcome::kNotApplied, MakeClosedError()});
+    }
+  });
+  return future;
 }
 
 ScannerState::~ScannerState() {

@@ -30,6 +30,8 @@ class ClientLoop {
 
 namespace client {
 
+inline absl::Status MakeClosedError() { return absl::CancelledError("the client was closed"); }
+
 // A callback that sets a future. If it is destroyed instead, the client was closed.
 template <typename T>
 class Promise {
@@ -46,7 +48,7 @@ class Promise {
 
  private:
   static T MakeClosedResult() {
-    absl::Status status = absl::CancelledError("the client was closed");
+    absl::Status status = MakeClosedError();
     if constexpr (std::is_same_v<T, WriteResult>) {
       return {WriteOutcome::kUnknown, std::move(status)};
     } else if constexpr (std::is_same_v<T, ClusterHealth>) {

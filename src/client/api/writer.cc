@@ -1,5 +1,6 @@
 #include "nyala/writer.h"
 
+#include <algorithm>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -81,7 +82,8 @@ Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Durat
 
 bool Writer::WaitForCapacity(Duration timeout) const {
   std::unique_lock lock(state_->mutex);
-  return state_->has_capacity.wait_for(lock, timeout, [this] { return state_->HasCapacity(); });
+  return state_->has_capacity.wait_for(lock, std::min(timeout, kMaxTimeout),
+                                       [this] { return state_->HasCapacity(); });
 }
 
 Future<absl::Status> Writer::FlushAsync() {

@@ -146,24 +146,31 @@ void CachedTable::PrefetchTablets(std::string partition_key, Task on_done) {
 }
 
 void CachedTable::RefreshLocation(const Tablet& tablet) {
-  if (stale_location_key_) {
-    // A random choice, so that one unavailable tablet does not keep the others from a refresh.
-    if (context_.runtime().random.GenerateBelow(2) == 0)
-      stale_location_key_ = tablet.partition.lower;
-    return;
-  }
-  stale_location_key_ = tablet.partition.lower;
+  stale_partition_keys_.insert(tablet.partition.lower);
+  if (std::exchange(is_refreshing_locations_, true)) return;
   const CoreOptions& options = context_.options();
   Random& random = context_.runtime().random;
   const MonotonicTime start_time =
       std::max(context_.scheduler().GetTime() + random.AddJitter(options.min_retry_delay),
                last_location_refresh_time_ + random.AddJitter(options.lookup_delay));
-  context_.scheduler().ScheduleTimer(start_time, [this] {
-    LookUpTablets(*stale_location_key_, [this](const auto& /*coverage*/) {
-      stale_location_key_.reset();
-      last_location_refresh_time_ = context_.scheduler().GetTime();
-    });
+  context_.scheduler().ScheduleTimer(start_time, [this] { RefreshLocationsFrom(""); });
+}
+
+// One pass in key order, with one lookup per page that has a stale tablet. A tablet that is left
+// out is reported again by its call's next failure.
+void CachedTable::RefreshLocationsFrom(const std::string& partition_key) {
+  const auto stale_key = stale_partition_keys_.lower_bound(partition_key);
+  if (stale_key == stale_partition_keys_.end()) return FinishLocationRefresh();
+  LookUpTablets(*stale_key, [this](const absl::StatusOr<LookupCoverage>& coverage) {
+    if (!coverage.ok() || coverage->partition_keys.upper.empty()) return FinishLocationRefresh();
+    RefreshLocationsFrom(coverage->partition_keys.upper);
   });
+}
+
+void CachedTable::FinishLocationRefresh() {
+  stale_partition_keys_.clear();
+  is_refreshing_locations_ = false;
+  last_location_refresh_time_ = context_.scheduler().GetTime();
 }
 
 void CachedTable::StartLookup() {
@@ -210,7 +217,8 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
     return true;
   });
   for (LookupWaiter& waiter : waiters) waiter.on_done(result);
-  for (LookupWaiter& waiter : later_waiters) waiter.on_done(LookupCoverage{});
+  for (LookupWaiter& waiter : later_waiters)
+    waiter.on_done(LookupCoverage{result->partition_keys, /*is_confirmed=*/false});
 
   if (is_resolved || lookup_waiters_.empty()) {
     lookup_retry_ = {};

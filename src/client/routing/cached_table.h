@@ -2,11 +2,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/numeric/int128.h"
 #include "client/core_context.h"
 #include "client/routing/master_client.h"
@@ -98,6 +98,8 @@ class CachedTable {
 
   const TabletRef* FindEntry(std::string_view partition_key) const;
   void StartRefresh();
+  void RefreshLocationsFrom(const std::string& partition_key);
+  void FinishLocationRefresh();
   void StartLookup();
   void FinishLookup(std::vector<LookupWaiter> waiters,
                     const absl::StatusOr<LookupCoverage>& result);
@@ -120,7 +122,8 @@ class CachedTable {
   std::vector<LookupWaiter> lookup_waiters_;
   bool is_looking_up_ = false;
   RetryState lookup_retry_;  // Counts lookups that left their key unresolved.
-  std::optional<std::string> stale_location_key_;
+  absl::btree_set<std::string> stale_partition_keys_;
+  bool is_refreshing_locations_ = false;
   MonotonicTime last_location_refresh_time_;
 };
 

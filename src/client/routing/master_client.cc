@@ -99,7 +99,7 @@ void MasterClient::RetryOnNextMaster(const CallRef& call, absl::string_view caus
 }
 
 void MasterClient::RetryCall(const CallRef& call, absl::string_view cause) {
-  call->last_error = absl::StrCat("master ", addresses_[call->master_index], ": ", cause);
+  call->last_error = AddAddress(addresses_[call->master_index], cause);
   TaskScheduler& scheduler = context_.scheduler();
   scheduler.RecordFailure(call->retry);
   if (call->retry.failure_count % (addresses_.size() + 1) != 0) {

@@ -11,6 +11,7 @@ namespace {
 using proto::TabletError;
 
 constexpr uint8_t kMaxTimeoutDoublings = 4;
+constexpr uint64_t kMinBulkRequestBytes = 256 * kKiB;  // Would delay a point read behind it.
 
 std::string DescribeTablet(const TabletCall& call) {
   return absl::StrCat("tablet ", call.tablet->id.value(), " of table '",
@@ -27,7 +28,7 @@ void FailCall(TabletCall& call, TabletError::Code code, absl::StatusCode status_
 
 std::string TabletCall::DescribeDelay() const {
   if (last_server == nullptr) return absl::StrCat(DescribeTablet(*this), " has not answered");
-  return absl::StrCat(DescribeTablet(*this), ": ", last_server->address, ": ", last_error);
+  return absl::StrCat(DescribeTablet(*this), ": ", AddAddress(last_server->address, last_error));
 }
 
 TabletDispatcher::TabletDispatcher(CoreContext& context, ServerDirectory& servers, Limits limits)
@@ -99,6 +100,7 @@ void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& 
 }
 
 rpc::CallOptions TabletDispatcher::MakeCallOptions(const Request& request, rpc::Lane lane) const {
+  if (request.byte_count >= kMinBulkRequestBytes) lane = rpc::Lane::kBulk;
   uint8_t timeout_count = 0;
   for (const TabletCallRef& call : request.calls) {
     timeout_count = std::max(timeout_count, call->timeout_count);
@@ -202,12 +204,14 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   const bool is_timeout = absl::IsDeadlineExceeded(status);
   const bool is_overload = absl::IsResourceExhausted(status);
   const bool is_refusal = !IsTransient(status) && !is_overload;
+  const bool was_not_executed = rpc::WasNeverSent(status) || absl::IsPermissionDenied(status) ||
+                                absl::IsInvalidArgument(status);
   // A server that answers pings is not suspect, but a call that timed out still tries another one.
   if (absl::IsUnavailable(status) || absl::IsPermissionDenied(status)) servers_.MarkSuspect(server);
   for (size_t index = 0; index < request.calls.size(); ++index) {
     TabletCallRef call = TakeCall(request, index);
     if (!call) continue;
-    call->may_have_executed |= !is_refusal && !rpc::WasNeverSent(status);
+    call->may_have_executed |= !was_not_executed;
     call->last_server = &server;
     call->last_error = std::string(status.message());
     call->avoids_last_server = !is_overload;

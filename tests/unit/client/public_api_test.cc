@@ -122,6 +122,8 @@ TEST_F(PublicApiTest, CloseEndsWritesThatHoldTheWritersCapacity) {
   EXPECT_EQ(write.Get().outcome, WriteOutcome::kUnknown);
   EXPECT_THAT(scan.Get(), HasError(StatusCode::kCancelled, "closed"));
   EXPECT_THAT(writer.Flush(), HasError(StatusCode::kCancelled, "closed"));
+  EXPECT_EQ(table->Write(Operation::kUpsert, MakeRows({{1, 1}})).outcome,
+            WriteOutcome::kNotApplied);
   EXPECT_THAT(table->GetRow({int64_t{1}}), HasError(StatusCode::kCancelled, "closed"));
 }
 

@@ -123,6 +123,18 @@ TEST_P(StaleCacheTest, RoutesWritesToAReplacedRangeInOrder) {
   EXPECT_EQ(client().ScanSorted().value(), (Pairs{{-1, 10}, {1, 30}, {101, 1}}));
 }
 
+TEST_P(StaleCacheTest, FindsAReplacedRangeOnEveryPageOfLocationsAtOnce) {
+  TableDefinition definition = DefineRangeTable();
+  definition.name = "wide";
+  definition.hash_bucket_count = 30;
+  ASSERT_THAT(client().CreateTable(definition), IsOk());
+  TestClient& writer = AddClient({.lookup_tablet_count = 2});
+  ASSERT_THAT(writer.OpenTable("wide"), IsOk());
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(0, 100)), IsOk());
+  Alter({.drop_ranges = {MakeRange(0, 100)}, .add_ranges = {MakeRange(0, 100)}});
+  EXPECT_THAT(writer.Write(Operation::kInsert, MakePairs(0, 100), 1s), IsOk());
+}
+
 TEST_P(StaleCacheTest, RepeatedScanOfADroppedRangeFails) {
   Alter({.drop_ranges = {MakeRange(0, 100)}});
   Alter({.add_ranges = {MakeRange(0, 100)}});
