@@ -11,6 +11,13 @@ namespace {
 
 constexpr size_t kMaxHeaderBytes = 4 * kMaxVarintBytes + 2 * sizeof(uint64_t);
 
+// A large frame starts its read buffer, so this padding aligns a response's attachment, and the
+// client can use column data in place.
+constexpr size_t kAttachmentAlignment = 16;
+static_assert(kFrameHeaderBytes % kAttachmentAlignment == 0);
+
+size_t GetPaddingBytes(size_t prefix_bytes) { return -prefix_bytes % kAttachmentAlignment; }
+
 // Follows message.ByteSizeLong(), which returned `message_bytes` and cached the nested sizes.
 void AppendMessage(std::string& output, const google::protobuf::MessageLite& message,
                    size_t message_bytes) {
@@ -40,6 +47,7 @@ std::string EncodeResponse(uint64_t call_id, const google::protobuf::MessageLite
   output.reserve(kMaxHeaderBytes + message_bytes);
   AppendVarint(output, call_id, absl::StatusCode::kOk);
   AppendMessage(output, message, message_bytes);
+  output.append(GetPaddingBytes(output.size()), '\0');
   return output;
 }
 
@@ -47,6 +55,7 @@ std::string EncodeErrorResponse(uint64_t call_id, const absl::Status& status) {
   std::string output;
   AppendVarint(output, call_id, status.ok() ? absl::StatusCode::kInternal : status.code());
   AppendLengthPrefixed(output, {status.message().data(), status.message().size()});
+  output.append(GetPaddingBytes(output.size()), '\0');
   return output;
 }
 
@@ -71,6 +80,7 @@ std::optional<ResponseEnvelope> DecodeResponse(std::string_view body) {
   response.call_id = reader.ReadVarint();
   const uint64_t code = reader.ReadVarint();
   response.message = reader.ReadLengthPrefixed();
+  reader.ReadBytes(GetPaddingBytes(body.size() - reader.remaining().size()));
   response.attachment = reader.remaining();
   if (!reader.ok() || code > static_cast<uint64_t>(absl::StatusCode::kUnauthenticated)) {
     return std::nullopt;

@@ -43,11 +43,13 @@ class FileScanner {
     return std::string_view(buffer_.get() + (position - window_begin_), size);
   }
 
-  // Whether a valid batch header starts anywhere after `position`.
-  absl::StatusOr<bool> HasHeaderAfter(uint64_t position, uint64_t salt) {
+  // Whether a valid batch header starts in about `range_bytes` after `position`.
+  absl::StatusOr<bool> HasHeaderAfter(uint64_t position, uint64_t range_bytes, uint64_t salt) {
+    const uint64_t end_position =
+        std::min(file_bytes_, position + std::min(range_bytes, file_bytes_));
     std::string pattern;
     AppendFixed(pattern, salt);
-    for (++position; position < file_bytes_; position += kReadAheadBytes) {
+    for (++position; position < end_position; position += kReadAheadBytes) {
       NYALA_ASSIGN_OR_RETURN(const std::string_view chunk,
                              ReadRange(position, kReadAheadBytes + kBatchHeaderBytes));
       for (size_t index = chunk.find(pattern); index != std::string_view::npos;
@@ -109,7 +111,10 @@ class LogReplayer {
       last_used_scanner_ = std::move(scanner);
       return absl::OkStatus();
     }
-    if (log_.spare_files.empty()) NYALA_RETURN_IF_ERROR(CheckTail(scanner, file, end_position));
+    // A later spare file can hide synced batches only if all of the one before it is damaged too,
+    // which is not worth reading every recycled file at every start.
+    NYALA_RETURN_IF_ERROR(CheckTail(scanner, file, end_position,
+                                    log_.spare_files.empty() ? UINT64_MAX : kReadAheadBytes));
     log_.spare_files.push_back(file);
     return absl::OkStatus();
   }
@@ -151,8 +156,10 @@ class LogReplayer {
     }
   }
 
-  absl::Status CheckTail(FileScanner& scanner, const LogFile& file, uint64_t end_position) const {
-    NYALA_ASSIGN_OR_RETURN(const bool has_header, scanner.HasHeaderAfter(end_position, file.salt));
+  absl::Status CheckTail(FileScanner& scanner, const LogFile& file, uint64_t end_position,
+                         uint64_t range_bytes) const {
+    NYALA_ASSIGN_OR_RETURN(const bool has_header,
+                           scanner.HasHeaderAfter(end_position, range_bytes, file.salt));
     if (!has_header) return absl::OkStatus();
     return MakeDataLossError(
         file.sequence, absl::StrFormat("the synced batch at position %d is damaged", end_position));
@@ -162,7 +169,7 @@ class LogReplayer {
     FileScanner& scanner = last_used_scanner_;
     const LogFile& file = log_.used_files.back();
     const uint64_t end_position = file.GetPosition(log_.end_offset);
-    NYALA_RETURN_IF_ERROR(CheckTail(scanner, file, end_position));
+    NYALA_RETURN_IF_ERROR(CheckTail(scanner, file, end_position, UINT64_MAX));
     if (is_last_batch_synced_) return absl::OkStatus();
     // After a failed sync, Linux keeps the pages readable but never writes them, so a sync alone
     // would not make the batch durable.

@@ -16,6 +16,9 @@ TEST_F(RpcCallTest, ConcurrentCallsGetTheirOwnResponsesOverOneConnection) {
     ASSERT_EQ(WaitForStatus(results_[index]), absl::OkStatus());
     EXPECT_EQ(results_[index].front()->message.address(), "request");
     EXPECT_TRUE(results_[index].front()->attachment.view() == attachments[index]);
+    if (attachments[index].size() > 256 * kKiB) {
+      EXPECT_EQ(reinterpret_cast<uintptr_t>(results_[index].front()->attachment.data()) % 16, 0);
+    }
   }
   EXPECT_EQ(GetServerMetric("rpc_connections"), 1);
   EXPECT_TRUE(
