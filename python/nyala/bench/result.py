@@ -22,8 +22,8 @@ CLIENT_OPERATIONS = {
     "analysts": ["scan"],
 }
 MAX_EXAMPLE_COUNT = 5
-# A probe write that started this long before a fault can still be delayed by it.
-OUTAGE_MARGIN_SECONDS = 0.5
+# A request that started this long before a fault can still be delayed by it.
+FAULT_MARGIN_SECONDS = 0.5
 
 
 def add_totals(values: Sequence[Any]) -> Any:
@@ -175,7 +175,7 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
     ]
     repair_start_time = fault_time + record["workload"]["cluster"]["repair_delay"]
     is_repaired = peak_unhealthy_count > 0 and not returns and recovery_time > repair_start_time
-    probes = timeline.merge_period("probe_write", fault_time - OUTAGE_MARGIN_SECONDS, math.inf)
+    probes = timeline.merge_period("probe_write", fault_time - FAULT_MARGIN_SECONDS, math.inf)
     return {
         "longest_write_outage_seconds": _divide(max(probes.histogram, default=None), 1e6),
         "recovery_seconds": recovery_time - fault_time,
@@ -201,8 +201,8 @@ def _list_phases(
     if fault:
         fault_time = fault["events"][0]["time"]
         end_time = _get_recovery_time(fault) + workload["timeline_interval"]
-        phases["before"] = (workload["warmup"], fault_time)
-        phases["during"] = (fault_time, end_time)
+        phases["before"] = (workload["warmup"], fault_time - FAULT_MARGIN_SECONDS)
+        phases["during"] = (fault_time - FAULT_MARGIN_SECONDS, end_time)
         if fault["repair_seconds"] is not None:
             phases["repair"] = (fault_time + workload["cluster"]["repair_delay"], end_time)
         if math.isfinite(end_time):
