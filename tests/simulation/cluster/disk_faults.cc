@@ -129,6 +129,7 @@ SimulatedServer* DiskFaults::ChooseVictim() {
   SimulatedServer& server = environment_.ChooseServer();
   const bool is_only_master = server.is_master && environment_.cluster().masters().size() == 1;
   if (server.is_lost || is_only_master) return nullptr;
+  if (server.is_master && !environment_.ReserveMasters(MasterFaultKind::kDataLoss)) return nullptr;
   return damaged_server_ = &server;
 }
 

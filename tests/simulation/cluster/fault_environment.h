@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "simulation/cluster/client_session.h"
@@ -18,6 +19,8 @@ struct Fault {
   // Returns a description of what it did, or nothing if the fault is not possible now.
   std::function<std::string()> inject;
 };
+
+enum class MasterFaultKind { kRemoval, kDataLoss };
 
 class FaultEnvironment {
  public:
@@ -35,6 +38,12 @@ class FaultEnvironment {
   // A server, or less often a client.
   SimulatedNode& ChooseNode();
 
+  // Returns whether `kind` is the first kind that this run has asked for.
+  bool ReserveMasters(MasterFaultKind kind) {
+    master_fault_kind_ = master_fault_kind_.value_or(kind);
+    return master_fault_kind_ == kind;
+  }
+
   // Runs `recover` exactly once: after a random duration, or in RecoverFromAllFaults(). Returns
   // " for <duration>".
   std::string ScheduleRecovery(Task recover);
@@ -47,6 +56,7 @@ class FaultEnvironment {
   SimulatedCluster& cluster_;
   std::deque<SimulatedClient>& clients_;
   std::map<uint64_t, Task> pending_recoveries_;
+  std::optional<MasterFaultKind> master_fault_kind_;
 };
 
 }  // namespace nyala::simulation

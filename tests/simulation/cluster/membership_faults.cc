@@ -5,7 +5,7 @@
 namespace nyala::simulation {
 namespace {
 
-constexpr Duration kServerModeInterval = 500ms;
+constexpr Duration kResendInterval = 500ms;
 
 }  // namespace
 
@@ -13,13 +13,14 @@ MembershipFaults::MembershipFaults(FaultEnvironment& environment)
     : environment_(environment),
       node_(environment.context().world().AddNode("operator")),
       rpc_client_(node_.Own(rpc::RpcClient::Create(node_.runtime(), {.silence_timeout = 10s}))) {
-  SendServerModes();
+  SendRequestedStates();
 }
 
 std::vector<Fault> MembershipFaults::ListFaults() {
   return {
       {"replica_move", 12, [this] { return MoveReplicas(); }},
       {"leadership_transfer", 6, [this] { return TransferLeaderships(); }},
+      {"master_removal", 3, [this] { return RemoveAndAddMaster(); }},
       {"drain", 2, [this] { return SetServerMode(proto::SERVER_MODE_DRAINING); }},
       {"maintenance", 2, [this] { return SetServerMode(proto::SERVER_MODE_MAINTENANCE); }},
   };
@@ -31,7 +32,11 @@ std::string MembershipFaults::MoveReplicas() {
   proto::ReplaceReplicaRequest request;
   for (const proto::ReplicaStatus& status : ChooseLeaders(server)) {
     const SimulatedServer& target = *random.ChooseElement(environment_.cluster().tservers());
-    if (target.GetHost() == nullptr) continue;
+    // No master moves a tablet that is still being created.
+    if (target.GetHost() == nullptr ||
+        !environment_.cluster().HasAppliedCommand(TabletId(status.tablet_id()))) {
+      continue;
+    }
     const proto::Configuration& configuration = status.committed_configuration();
     proto::ReplaceReplicaRequest::Replacement& replacement = *request.add_replacements();
     replacement.set_tablet_id(status.tablet_id());
@@ -70,8 +75,19 @@ std::string MembershipFaults::SetServerMode(proto::ServerMode mode) {
   });
 }
 
-// The modes are sent for ever, because a delayed request may undo a later one.
-void MembershipFaults::SendServerModes() {
+// A group of two masters survives no loss of data, so a run has either this fault or such losses.
+std::string MembershipFaults::RemoveAndAddMaster() {
+  const std::vector<SimulatedServer*>& masters = environment_.cluster().masters();
+  if (masters.size() < 3 || !environment_.ReserveMasters(MasterFaultKind::kRemoval)) return "";
+  const SimulatedServer& master = *masters.front();
+  master_change_.set_remove_address(master.address);
+  return master.node.name() + environment_.ScheduleRecovery([this, &master] {
+    master_change_.set_add_address(master.address);
+  });
+}
+
+// The requests are repeated for ever, because a delayed request may undo a later one.
+void MembershipFaults::SendRequestedStates() {
   for (const auto& [address, mode] : server_modes_) {
     proto::SetServerModeRequest request;
     request.set_address(address);
@@ -80,8 +96,14 @@ void MembershipFaults::SendServerModes() {
       SendRequest<proto::SetServerModeResponse>(*master, proto::METHOD_SET_SERVER_MODE, request);
     }
   }
-  node_.executor().ScheduleTimer(node_.clock().GetMonotonicTime() + kServerModeInterval,
-                                 [this] { SendServerModes(); });
+  if (master_change_.change_case() != proto::ChangeMastersRequest::CHANGE_NOT_SET) {
+    for (const SimulatedServer* master : environment_.cluster().masters()) {
+      SendRequest<proto::ChangeMastersResponse>(*master, proto::METHOD_CHANGE_MASTERS,
+                                                master_change_);
+    }
+  }
+  node_.executor().ScheduleTimer(node_.clock().GetMonotonicTime() + kResendInterval,
+                                 [this] { SendRequestedStates(); });
 }
 
 std::vector<proto::ReplicaStatus> MembershipFaults::ChooseLeaders(const SimulatedServer& server) {

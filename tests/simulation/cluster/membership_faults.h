@@ -26,7 +26,8 @@ class MembershipFaults {
   std::string MoveReplicas();
   std::string TransferLeaderships();
   std::string SetServerMode(proto::ServerMode mode);
-  void SendServerModes();
+  std::string RemoveAndAddMaster();
+  void SendRequestedStates();
 
   // The status of a random subset of the replicas that `server` leads.
   std::vector<proto::ReplicaStatus> ChooseLeaders(const SimulatedServer& server);
@@ -42,6 +43,7 @@ class MembershipFaults {
   SimulatedNode& node_;
   rpc::RpcClient& rpc_client_;
   std::map<std::string, proto::ServerMode> server_modes_;  // By address.
+  proto::ChangeMastersRequest master_change_;
 };
 
 }  // namespace nyala::simulation

@@ -15,6 +15,16 @@ std::string CrashServer(FaultEnvironment& environment, SimulatedServer& server, 
   return server.node.name() + DelayRestart(environment, server);
 }
 
+// As nyalad does on SIGTERM.
+std::string StopServerGracefully(FaultEnvironment& environment) {
+  SimulatedServer& server = environment.ChooseServer();
+  if (server.GetHost() == nullptr) return "";
+  server.node.executor().Post([&server] {
+    server.GetHost()->HandOverLeaderships([&server] { server.node.Crash(CrashKind::kKill); });
+  });
+  return server.node.name() + DelayRestart(environment, server);
+}
+
 std::string CutPowerOfManyServers(FaultEnvironment& environment) {
   const uint64_t percent = environment.random().GenerateBool() ? 100 : 60;
   std::string description;
@@ -73,6 +83,7 @@ std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
        [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kKill); }},
       {"power_loss", 10,
        [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kPowerLoss); }},
+      {"graceful_stop", 3, [&] { return StopServerGracefully(environment); }},
       {"shared_power_loss", 3, [&] { return CutPowerOfManyServers(environment); }},
       {"crash_at_file_operation", 10, [&] { return CrashAtFileOperation(environment, false); }},
       {"crash_during_recovery", 4, [&] { return CrashAtFileOperation(environment, true); }},

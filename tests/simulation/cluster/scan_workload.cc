@@ -15,6 +15,9 @@ struct ScanWorkload::RunningScan {
   client::StatusCallback on_done;
   Result result;
   client::ScanStream* stream = nullptr;  // Owned by `session`.
+  Timestamp timestamp = 0;
+  std::vector<Column> columns;
+  std::vector<std::string> unread_tokens;
 };
 
 void ScanWorkload::RunRandomScan(ClientSession& session, client::StatusCallback on_done) {
@@ -92,15 +95,44 @@ void ScanWorkload::Scan(ClientSession& session, const Query& query, const Result
     if (!handle.ok()) return scan->on_done(handle.status());
     ScanOptions options = MakeOptions(scan->result.query);
     options.timeout = session.GenerateTimeout();
-    session.core().OpenScan(
+    if (options.is_ordered || session.context().random().GenerateBool(80)) {
+      session.core().OpenScan(**handle, std::move(options), MakeOpenCallback(std::move(scan)));
+      return;
+    }
+    session.core().CreateScanTokens(
         **handle, std::move(options),
-        [this, scan = std::move(scan)](
-            absl::StatusOr<std::shared_ptr<client::ScanStream>> stream) mutable {
-          if (!stream.ok()) return FinishWithError(*scan, stream.status());
-          scan->stream = &scan->session.AddScanStream(*std::move(stream));
-          ReadNextBatch(std::move(scan));
+        [this, scan = std::move(scan)](absl::StatusOr<ScanTokens> tokens) mutable {
+          if (!tokens.ok()) return FinishWithError(*scan, tokens.status());
+          scan->session.context().CountEvent("token_scans");
+          scan->timestamp = tokens->timestamp;
+          scan->columns = std::move(tokens->columns);
+          scan->unread_tokens = std::move(tokens->tokens);
+          ReadNextToken(std::move(scan));
         });
   });
+}
+
+client::ResultCallback<std::shared_ptr<client::ScanStream>> ScanWorkload::MakeOpenCallback(
+    std::unique_ptr<RunningScan> scan) {
+  return [this, scan = std::move(scan)](
+             absl::StatusOr<std::shared_ptr<client::ScanStream>> stream) mutable {
+    if (!stream.ok()) return FinishWithError(*scan, stream.status());
+    scan->stream = &scan->session.AddScanStream(*std::move(stream));
+    scan->timestamp = scan->stream->GetTimestamp();
+    scan->columns = scan->stream->GetColumns();
+    ReadNextBatch(std::move(scan));
+  };
+}
+
+void ScanWorkload::ReadNextToken(std::unique_ptr<RunningScan> scan) {
+  ClientSession& session = scan->session;
+  if (scan->unread_tokens.empty()) {
+    session.context().ReportFailure(RecordResult(*scan));
+    return scan->on_done(absl::OkStatus());
+  }
+  const std::string token = std::move(scan->unread_tokens.back());
+  scan->unread_tokens.pop_back();
+  session.core().OpenScanToken(token, session.GenerateTimeout(), MakeOpenCallback(std::move(scan)));
 }
 
 void ScanWorkload::ReadNextBatch(std::unique_ptr<RunningScan> scan) {
@@ -116,10 +148,9 @@ void ScanWorkload::ReadNextBatch(std::unique_ptr<RunningScan> scan) {
                                   context.ReportFailure(AddBatch(*scan, **batch));
                                   return ReadNextBatch(std::move(scan));
                                 }
-                                if (batch.ok()) context.ReportFailure(RecordResult(*scan));
                                 scan->session.RemoveScanStream(*scan->stream);
                                 if (!batch.ok()) return FinishWithError(*scan, batch.status());
-                                scan->on_done(absl::OkStatus());
+                                ReadNextToken(std::move(scan));
                               });
       });
 }
@@ -132,7 +163,7 @@ absl::Status ScanWorkload::AddBatch(RunningScan& scan, const ColumnBatch& batch)
     for (const schema::ColumnData& column : batch.columns()) {
       values.push_back(schema::DecodeCell(column.kind, column.GetCell(row_index)));
     }
-    NYALA_ASSIGN_OR_RETURN(const auto row, table_.DecodeRow(scan.stream->GetColumns(), values));
+    NYALA_ASSIGN_OR_RETURN(const auto row, table_.DecodeRow(scan.columns, values));
     const auto make_error = [&](const char* problem) {
       return absl::InternalError(
           absl::StrCat("a scan of ", table_.name(), " returned key ", row.key, " ", problem));
@@ -151,11 +182,11 @@ absl::Status ScanWorkload::RecordResult(RunningScan& scan) {
   SimulationContext& context = scan.session.context();
   Result& result = scan.result;
   Query& query = result.query;
-  if (query.timestamp.value_or(scan.stream->GetTimestamp()) != scan.stream->GetTimestamp()) {
+  if (query.timestamp.value_or(scan.timestamp) != scan.timestamp) {
     return absl::InternalError("a scan used another timestamp than the requested one");
   }
-  query.timestamp = scan.stream->GetTimestamp();
-  result.extra_generation = WorkloadTable::GetExtraGeneration(scan.stream->GetColumns());
+  query.timestamp = scan.timestamp;
+  result.extra_generation = WorkloadTable::GetExtraGeneration(scan.columns);
   if (!query.projection && !result.rows.empty() &&
       !table_.history().MayHaveHadGeneration(result.extra_generation, scan.start_time)) {
     return absl::InternalError(absl::StrCat("a scan of ", table_.name(),

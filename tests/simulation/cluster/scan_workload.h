@@ -46,6 +46,10 @@ class ScanWorkload {
   static ScanOptions MakeOptions(const Query& query);
   void Scan(ClientSession& session, const Query& query, const Result* earlier_result,
             client::StatusCallback on_done);
+  client::ResultCallback<std::shared_ptr<client::ScanStream>> MakeOpenCallback(
+      std::unique_ptr<RunningScan> scan);
+  // Finishes a scan that has no unread token.
+  void ReadNextToken(std::unique_ptr<RunningScan> scan);
   void ReadNextBatch(std::unique_ptr<RunningScan> scan);
   absl::Status AddBatch(RunningScan& scan, const ColumnBatch& batch) const;
   absl::Status RecordResult(RunningScan& scan);

@@ -80,6 +80,7 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
     cluster_.context_.logger().LogDebug("%s applies entry %d of tablet %d: type %d, timestamp %d",
                                         process_name_, index, tablet_id.value(),
                                         static_cast<int>(entry.type), entry.timestamp);
+    if (entry.type == raft::EntryType::kCommand) cluster_.used_tablet_ids_.insert(tablet_id);
     cluster_.context_.ReportFailure(cluster_.raft_checker_.RecordAppliedEntry(
         process_name_, tablet_id, index, entry.term, entry.timestamp, entry.payload.view()));
   }

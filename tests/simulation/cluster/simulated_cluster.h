@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,9 @@ class SimulatedCluster {
   const std::vector<SimulatedServer*>& tservers() const { return tservers_; }
   std::vector<std::string> GetMasterAddresses() const;
 
+  // Such a tablet's creation is complete.
+  bool HasAppliedCommand(TabletId tablet_id) const { return used_tablet_ids_.contains(tablet_id); }
+
   // Inspects the hosts directly. Succeeds if each tablet that has a replica anywhere, the catalog
   // included, has a leader and exactly its full number of voters, all on active servers.
   absl::Status CheckFullyReplicated() const;
@@ -70,6 +74,7 @@ class SimulatedCluster {
   SimulationContext& context_;
   const Scenario& scenario_;
   RaftInvariantChecker raft_checker_;
+  std::set<TabletId> used_tablet_ids_;
   std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;
   std::vector<SimulatedServer*> servers_;
   std::vector<SimulatedServer*> masters_;
