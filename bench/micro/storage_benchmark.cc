@@ -1,6 +1,7 @@
 // Measures the storage engine of one server, without replication. Every rate is per CPU-second of
 // the whole process, system time included. A run writes up to 2 GB under $TMPDIR.
 #include <benchmark/benchmark.h>
+#include <malloc.h>
 
 #include "base/check.h"
 #include "storage_server.h"
@@ -64,7 +65,8 @@ enum class Residence {
   kMemtableUnderWrites,  // 1% more rows arrive before each scan.
   kCachedSegments,
   kSegmentsUnderWrites,
-  kUncachedSegments,  // Only in the kernel's page cache, and without marks.
+  kCachedMarks,       // The pages are only in the kernel's page cache.
+  kUncachedSegments,  // The first scan after a restart.
 };
 
 // The rate counts the rows that exist at the scan's timestamp, matching or not. The argument is the
@@ -74,6 +76,7 @@ void Scan(benchmark::State& state, FreightTable table, Residence residence, bool
   // The smaller budget leaves about six overlapping segments in each tablet.
   storage::StorageOptions options = MakeOptions(is_flushed ? 200 : 4096);
   if (!is_flushed) options.max_memtable_bytes = options.memtable_budget_bytes;
+  if (residence == Residence::kCachedMarks) options.cache_bytes = 32 * kMiB;
   Fixture fixture(table, state.range(0), kScanRowCount, options);
   StorageServer& server = fixture.server;
   server.WriteRows(kScanRowCount,
@@ -142,11 +145,15 @@ void RegisterBenchmarks(const std::string& table_name, FreightTable table) {
       {"MemtableUnderWrites", Residence::kMemtableUnderWrites},
       {"Cached", Residence::kCachedSegments},
       {"CachedUnderWrites", Residence::kSegmentsUnderWrites},
+      {"CachedMarks", Residence::kCachedMarks},
       {"Uncached", Residence::kUncachedSegments}};
   for (const auto& [name, residence] : residences) {
-    add("SelectiveScan" + name, Scan, table, residence, false)->Arg(24)->Arg(667)->Iterations(5);
+    add("SelectiveScan" + name, Scan, table, residence, false)
+        ->Arg(24)
+        ->Arg(667)
+        ->Iterations(residence == Residence::kCachedSegments ? 200 : 10);
     if (!name.ends_with("UnderWrites"))
-      add("FullScan" + name, Scan, table, residence, true)->Arg(24)->Iterations(3);
+      add("FullScan" + name, Scan, table, residence, true)->Arg(24)->Iterations(5);
   }
 }
 
@@ -155,6 +162,9 @@ void RegisterBenchmarks(const std::string& table_name, FreightTable table) {
 
 int main(int argument_count, char** arguments) {
   using nyala::bench::FreightTable;
+  // As in nyalad, freed buffers are reused instead of being returned to the kernel.
+  mallopt(M_MMAP_THRESHOLD, 32 * nyala::kMiB);
+  mallopt(M_TRIM_THRESHOLD, 64 * nyala::kMiB);
   benchmark::Initialize(&argument_count, arguments);
   if (benchmark::ReportUnrecognizedArguments(argument_count, arguments)) return 1;
   nyala::bench::RegisterBenchmarks("sensor_events", FreightTable::kSensorEvents);
