@@ -24,6 +24,23 @@ std::shared_ptr<const void> Cache::FindObject(CacheKey key) {
   return found->second.object;
 }
 
+void Cache::Prefetch(std::span<const CacheKey> keys) {
+  constexpr ptrdiff_t kControlBlockBytes = 16;
+  constexpr size_t kObjectBytes = 128;
+  for (const CacheKey& key : keys) {
+    Shard& shard = GetShard(key);
+    const std::lock_guard lock(shard.mutex);
+    shard.entries.prefetch(key);
+  }
+  for (const CacheKey& key : keys) {
+    Shard& shard = GetShard(key);
+    const std::lock_guard lock(shard.mutex);
+    const auto found = shard.entries.find(key);
+    if (found == shard.entries.end()) continue;
+    PrefetchBytes(found->second.object.get(), kObjectBytes, -kControlBlockBytes);
+  }
+}
+
 void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes) {
   const uint64_t bytes = object_bytes + kEntryOverheadBytes;
   if (bytes > shard_capacity_bytes_) return;

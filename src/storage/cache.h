@@ -6,14 +6,18 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 
 namespace nyala::storage {
 
 // A segment's cache ID, and a number that identifies the object, and its type, within the segment.
 using CacheKey = std::pair<uint64_t, uint64_t>;
+
+using CacheKeys = absl::InlinedVector<CacheKey, 16>;
 
 // Thread-safe. Evicts by the second-chance algorithm. The entries of a segment that no longer
 // exists are evicted like any others.
@@ -33,6 +37,10 @@ class Cache {
     InsertObject(key, shared, shared->GetAllocatedBytes());
     return shared;
   }
+
+  // Prepares for a Find() of each of `keys`. Each Find() alone waits for three dependent loads from
+  // memory; this makes the loads of all keys overlap.
+  void Prefetch(std::span<const CacheKey> keys);
 
   uint64_t GetUsedBytes();
 

@@ -45,6 +45,14 @@ struct ColumnVector {
 
   bool IsNull(size_t row) const { return !nulls.empty() && nulls[row] != 0; }
 
+  void PrefetchRow(size_t row) const {
+    if (!codes.empty()) {
+      __builtin_prefetch(codes.data() + row * code_width);
+    } else {
+      __builtin_prefetch(offsets.data() + row);
+    }
+  }
+
   // Calls `visitor` with a pointer to the codes, typed by their width.
   template <typename Visitor>
   decltype(auto) VisitCodes(Visitor&& visitor) const {

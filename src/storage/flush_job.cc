@@ -8,8 +8,6 @@ namespace {
 
 // The rows of a batch stay in the processor's first-level cache while their columns are transposed.
 constexpr size_t kBatchRowCount = 64;
-constexpr size_t kMaxPrefetchedBytes = 1024;
-constexpr size_t kCacheLineBytes = 64;
 
 // Feeds memtable rows to a SegmentWriter.
 class RowAppender {
@@ -21,10 +19,7 @@ class RowAppender {
 
   void AppendRow(const SortedVersion& row, Timestamp span) {
     const Version& version = *row.version;
-    const size_t prefetched_bytes = std::min<size_t>(version.value_size, kMaxPrefetchedBytes);
-    for (size_t offset = 0; offset < prefetched_bytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(row.value + offset);
-    }
+    PrefetchBytes(row.value, version.value_size);
     rows_[row_count_] = &row;
     spans_[row_count_++] = static_cast<int64_t>(span);
     const bool is_block_full = writer_.ReserveRow(version.key_size + version.value_size);

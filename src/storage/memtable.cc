@@ -12,6 +12,7 @@ namespace {
 // Below malloc's mmap threshold, so that chunks are recycled without page faults.
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
+constexpr ptrdiff_t kReadAheadBytes = 768;
 constexpr size_t kIndexBytesPerVersion = sizeof(SortedVersion) + 2 * sizeof(const Version*);
 
 size_t GetRecordSize(size_t key_size) {
@@ -88,6 +89,8 @@ void Memtable::Append(Timestamp timestamp, std::string_view key,
     AddChunk(record_size + value_size);
   }
   free_end_ -= value_size;
+  // The processor's own prefetcher does not follow the descending values.
+  PrefetchBytes(free_end_, value_size, -2 * static_cast<ptrdiff_t>(value_size));
   if (value) value->copy(free_end_, value_size);
   new (free_begin_) Version{timestamp, value ? free_end_ : nullptr,
                             static_cast<uint32_t>(value_size), static_cast<uint32_t>(key.size())};
@@ -109,6 +112,7 @@ const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
   }
   const auto* version = reinterpret_cast<const Version*>(
       reinterpret_cast<const char*>(cursor.chunk + 1) + cursor.offset);
+  PrefetchBytes(version, 1, kReadAheadBytes);
   cursor.offset += GetRecordSize(version->key_size);
   ++cursor.count;
   return version;

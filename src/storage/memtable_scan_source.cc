@@ -43,10 +43,10 @@ void MemtableScanSource::SelectVisibleRows(size_t begin, size_t end) {
 }
 
 const ColumnVector& MemtableScanSource::TransposeSelectedRows(size_t column_index) {
-  vector_.Clear();
-  vector_.is_integer = IsStoredAsInteger(schema_.column(column_index).type);
-  TransposeColumn(schema_, column_index, rows_, vector_);
-  return vector_;
+  context_.vector.Clear();
+  context_.vector.is_integer = IsStoredAsInteger(schema_.column(column_index).type);
+  TransposeColumn(schema_, column_index, rows_, context_.vector);
+  return context_.vector;
 }
 
 void MemtableScanSource::RemoveUnmatchedRows(const ColumnFilter& filter) {
@@ -90,10 +90,10 @@ void MemtableScanSource::ProjectRows() {
     }
   }
   if (context_.sink.NeedsKeys()) {
-    vector_.Clear();
-    vector_.is_integer = false;
-    TransposeKeys(rows_, vector_);
-    context_.sink.AppendCells(column_count, vector_, selection);
+    context_.vector.Clear();
+    context_.vector.is_integer = false;
+    TransposeKeys(rows_, context_.vector);
+    context_.sink.AppendCells(column_count, context_.vector, selection);
   }
   context_.sink.AddRows(rows_.size());
 }

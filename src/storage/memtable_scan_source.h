@@ -43,7 +43,6 @@ class MemtableScanSource final : public ScanSource {
   std::vector<std::shared_ptr<const Memtable::SortedIndex>> newer_indexes_;
   size_t position_;
   PodBuffer<const SortedVersion*> rows_;  // Those of the current block that are still selected.
-  ColumnVector vector_{true};
 };
 
 }  // namespace nyala::storage

@@ -17,6 +17,8 @@ constexpr uint8_t kHasNulls = 0x80;
 
 constexpr size_t kMinCompressedBytes = 128;
 constexpr size_t kMaxLz4Ratio = 255;
+// Compresses 30% to 60% faster than the default, into 1% to 7% more. See journal/segment-format.md.
+constexpr int kLz4Acceleration = 4;
 
 // The rows [begin, end) of a column.
 struct RowRange {
@@ -43,8 +45,8 @@ void EncodeBytes(std::string_view bytes, PodBuffer<char>& output) {
     const int size = static_cast<int>(bytes.size());
     const int capacity = LZ4_compressBound(size);
     char* target = output.Extend(sizeof(uint32_t) + capacity);
-    const int compressed_size =
-        LZ4_compress_default(bytes.data(), target + sizeof(uint32_t), size, capacity);
+    const int compressed_size = LZ4_compress_fast(bytes.data(), target + sizeof(uint32_t), size,
+                                                  capacity, kLz4Acceleration);
     if (compressed_size > 0 && compressed_size <= size - size / 8) {
       StoreFixed<uint32_t>(target, compressed_size);
       output.Resize(start + sizeof(uint32_t) + compressed_size);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <memory>
 #include <span>
@@ -77,6 +78,19 @@ class PodBuffer {
 
 inline std::string_view AsStringView(const PodBuffer<char>& buffer) {
   return {buffer.data(), buffer.size()};
+}
+
+inline constexpr size_t kCacheLineBytes = 64;
+
+// Starts to load the first KiB of a range. Its addresses need not be valid.
+inline void PrefetchBytes(const void* start, size_t size, ptrdiff_t offset = 0) {
+  constexpr size_t kMaxPrefetchedBytes = 1024;
+  const uintptr_t begin = reinterpret_cast<uintptr_t>(start) + offset;
+  const uintptr_t end = begin + std::min(size, kMaxPrefetchedBytes);
+  for (uintptr_t line = begin / kCacheLineBytes * kCacheLineBytes; line < end;
+       line += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line));
+  }
 }
 
 // Both `source` and `target` are followed by kPaddingBytes of accessible memory, and the padded

@@ -38,15 +38,23 @@ absl::StatusOr<RowLocation> FindRow(SegmentReader& reader, std::string_view key,
   return location;
 }
 
-// Encodes row values from the pages of their columns.
+// Encodes row values from the pages of their columns. Each step is done for all columns before the
+// next, so that their cache misses overlap.
 class RowAssembler {
  public:
   explicit RowAssembler(const schema::Schema& schema)
-      : schema_(schema), cells_(schema.column_count()), storage_(schema.column_count()) {}
+      : schema_(schema), cells_(schema.column_count()) {
+    stored_cells_.reserve(schema.column_count());
+  }
 
   absl::StatusOr<std::string> AssembleRow(SegmentReader& reader, const RowLocation& location) {
-    for (const uint32_t column_index : schema_.value_column_indexes()) {
-      NYALA_ASSIGN_OR_RETURN(cells_[column_index], ReadCell(reader, location, column_index));
+    NYALA_RETURN_IF_ERROR(LocateCells(reader, location));
+    for (StoredCell& cell : stored_cells_) {
+      NYALA_ASSIGN_OR_RETURN(cell.vector, reader.GetPage(cell.position, *cell.page));
+      cell.vector->PrefetchRow(cell.row);
+    }
+    for (StoredCell& cell : stored_cells_) {
+      NYALA_ASSIGN_OR_RETURN(cells_[cell.column_index], ReadCell(reader, cell));
     }
     std::string value;
     schema::AppendRowValue(schema_, cells_, value);
@@ -54,39 +62,55 @@ class RowAssembler {
   }
 
  private:
-  struct CellStorage {
-    SegmentReader::PageRef page;
+  struct StoredCell {
+    uint32_t column_index;
+    uint32_t position;  // In the segment's columns.
+    const PageEntry* page;
+    uint32_t row;  // In the page.
+    SegmentReader::PageRef vector;
     std::array<char, sizeof(schema::Int128)> bytes;
   };
 
-  absl::StatusOr<schema::Cell> ReadCell(SegmentReader& reader, const RowLocation& location,
-                                        uint32_t column_index) {
-    const schema::Column& column = schema_.column(column_index);
-    NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> position, reader.FindColumn(column));
-    if (!position) return column.GetDefaultCell();
-    const std::span<const PageEntry> pages = location.directory->GetPages(*position);
-    const PageEntry& page =
-        *(std::ranges::upper_bound(pages, location.row, {}, &PageEntry::first_row) - 1);
-    CellStorage& storage = storage_[column_index];
-    NYALA_ASSIGN_OR_RETURN(storage.page, reader.GetPage(*position, page));
-    const uint32_t row = location.row - page.first_row;
-    if (storage.page->IsNull(row)) return schema::Cell::MakeNull();
+  absl::Status LocateCells(SegmentReader& reader, const RowLocation& location) {
+    stored_cells_.clear();
+    CacheKeys page_keys;
+    for (const uint32_t column_index : schema_.value_column_indexes()) {
+      const schema::Column& column = schema_.column(column_index);
+      NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> position, reader.FindColumn(column));
+      if (!position) {
+        cells_[column_index] = column.GetDefaultCell();
+        continue;
+      }
+      const std::span<const PageEntry> pages = location.directory->GetPages(*position);
+      const PageEntry& page =
+          *(std::ranges::upper_bound(pages, location.row, {}, &PageEntry::first_row) - 1);
+      stored_cells_.push_back({column_index, *position, &page, location.row - page.first_row});
+      page_keys.push_back(reader.GetCacheKey(page.bytes));
+    }
+    reader.caches().pages.Prefetch(page_keys);
+    return absl::OkStatus();
+  }
 
-    const size_t width = schema::GetFixedWidth(column.type.kind);
-    if (storage.page->is_integer) {
-      ConvertIntegerToCell(column.type.kind, storage.page->GetInteger(row), storage.bytes.data());
-      return schema::Cell::FromBytes({storage.bytes.data(), width});
+  absl::StatusOr<schema::Cell> ReadCell(const SegmentReader& reader, StoredCell& cell) const {
+    const ColumnVector& vector = *cell.vector;
+    if (vector.IsNull(cell.row)) return schema::Cell::MakeNull();
+    const schema::TypeKind kind = schema_.column(cell.column_index).type.kind;
+    const size_t width = schema::GetFixedWidth(kind);
+    if (vector.is_integer) {
+      ConvertIntegerToCell(kind, vector.GetInteger(cell.row), cell.bytes.data());
+      return schema::Cell::FromBytes({cell.bytes.data(), width});
     }
-    const std::string_view bytes = storage.page->GetString(row);
+    const std::string_view bytes = vector.GetString(cell.row);
     if (width != 0 && bytes.size() != width) {
-      return reader.MakeDataLossError("decimal cell of the wrong size", page.bytes.offset);
+      return reader.MakeDataLossError("decimal cell of the wrong size", cell.page->bytes.offset);
     }
+    PrefetchBytes(bytes.data(), bytes.size());
     return schema::Cell::FromBytes(bytes);
   }
 
   const schema::Schema& schema_;
   std::vector<schema::Cell> cells_;
-  std::vector<CellStorage> storage_;
+  std::vector<StoredCell> stored_cells_;
 };
 
 }  // namespace
@@ -99,6 +123,7 @@ absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
   for (size_t index = segments.size(); index-- > 0;) {
     newest_first.emplace_back(*segments[index], contents.resources->caches);
   }
+  PrefetchIndexes(newest_first);
   RowAssembler assembler(*contents.schema);
   std::vector<std::optional<std::string>> values(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {

@@ -10,7 +10,8 @@ namespace {
 
 using Rows = std::span<const SortedVersion* const>;
 
-constexpr size_t kPrefetchDistance = 24;
+constexpr size_t kPrefetchDistance = 32;
+constexpr size_t kStringPrefetchDistance = 8;
 constexpr char kPaddedEmptyString[kPaddingBytes] = {};
 
 // Calls visit(index) for each row, after it has prefetched get_address(row) of a later one.
@@ -29,7 +30,6 @@ void VisitWithPrefetch(Rows rows, GetAddress get_address, Visit visit) {
 
 // The address may be invalid; it is only prefetched.
 const void* AddOffset(const void* pointer, size_t offset) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
   return reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(pointer) + offset);
 }
 
@@ -69,9 +69,13 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Row
       strings[index] = row.value == nullptr
                            ? std::string_view(kPaddedEmptyString, 0)
                            : schema::RowView(schema, {row.value, 0}).GetBytes(slot);
-      __builtin_prefetch(strings[index].data());
     });
-    output.AppendPaddedStrings(rows.size(), [&](size_t index) { return strings[index]; });
+    output.AppendPaddedStrings(rows.size(), [&](size_t index) {
+      const std::string_view later =
+          strings[std::min(index + kStringPrefetchDistance, rows.size() - 1)];
+      PrefetchBytes(later.data(), later.size());
+      return strings[index];
+    });
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     const char* value = rows[index]->value;

@@ -36,6 +36,7 @@ struct ScanContext {
   PodBuffer<uint8_t> mask;
   PodBuffer<uint32_t> selected_rows;
   PodBuffer<uint32_t> leading_rows;
+  ColumnVector vector{true};
 };
 
 // A sequence of blocks in key order, from the first that reaches the scan's start key. The rows

@@ -65,6 +65,9 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
                                                         uint64_t max_bytes) {
   if (!end_key.empty() && context.start_key >= end_key) return std::nullopt;
   SharedResources& resources = *contents.resources;
+  for (const auto* list : {&contents.segments->live, &contents.segments->history}) {
+    for (const SegmentRef& segment : *list) PrefetchBytes(segment.get(), sizeof(Segment));
+  }
   std::vector<SegmentReader> readers;
   readers.reserve(contents.segments->live.size());
   for (const SegmentRef& segment : contents.segments->live) {
@@ -75,6 +78,7 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
       readers.emplace_back(*segment, resources.caches);
     }
   }
+  PrefetchIndexes(readers);
   MarkFinder mark_finder(contents, std::span(readers).first(contents.segments->live.size()));
 
   Sources sources;

@@ -7,9 +7,6 @@
 namespace nyala::storage {
 namespace {
 
-// Distinguishes the cache key of a block's marks from those of the bytes at the block's offset.
-constexpr uint64_t kMarksKeyFlag = uint64_t{1} << 63;
-
 // Two segments share no key if the ranges of any key column are disjoint, as those of an event time
 // often are.
 bool MayShareKeys(const schema::Schema& schema, const SegmentIndex& left,
@@ -108,7 +105,7 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
   if (segment_index + 1 == live_readers_.size() && contents_.memtables.empty()) return nullptr;
 
   Cache& cache = contents_.resources->caches.metadata;
-  const CacheKey key(reader.segment().cache_id, block.offset | kMarksKeyFlag);
+  const CacheKey key = reader.GetMarksKey(block);
   std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key);
   if (known && known->complete_through >= timestamp) return known;
   const Timestamp complete_through = known ? known->complete_through : segment_timestamp;

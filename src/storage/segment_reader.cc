@@ -46,10 +46,13 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
 absl::Status SegmentReader::LoadIndex() {
   if (index_) return absl::OkStatus();
   const SegmentSummary& summary = segment_->summary;
-  // No other object of the segment can start at its end.
-  const CacheKey key(segment_->cache_id, segment_->GetSize());
+  const CacheKey key = GetIndexKey();
   index_ = caches_->metadata.Find<SegmentIndex>(key);
-  if (index_) return absl::OkStatus();
+  if (index_) {
+    PrefetchBytes(index_->columns.data(), index_->columns.size() * sizeof(StoredColumn));
+    PrefetchBytes(index_->blocks.data(), sizeof(BlockEntry));
+    return absl::OkStatus();
+  }
   const ByteRange range{segment_->GetSize() - summary.index_size, summary.index_size,
                         summary.index_checksum};
   NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(range));
@@ -77,7 +80,11 @@ absl::StatusOr<BlockDirectory> SegmentReader::ReadDirectory(const BlockEntry& bl
 
 absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
   const CacheKey key = GetCacheKey(block.directory);
-  if (auto cached = caches_->metadata.Find<BlockDirectory>(key)) return cached;
+  if (auto cached = caches_->metadata.Find<BlockDirectory>(key)) {
+    PrefetchBytes(cached->columns.data(), cached->columns.size() * sizeof(BlockDirectory::Column));
+    PrefetchBytes(cached->pages.data(), cached->columns.size() * sizeof(PageEntry));
+    return cached;
+  }
   NYALA_ASSIGN_OR_RETURN(BlockDirectory directory, ReadDirectory(block));
   return caches_->metadata.Insert(key, std::move(directory));
 }
@@ -111,6 +118,16 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
   return caches_->pages.Insert(key, std::move(vector));
 }
 
+absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPageWithoutCaching(uint32_t column,
+                                                                            const PageEntry& page,
+                                                                            ColumnVector& scratch) {
+  if (auto cached = caches_->pages.Find<ColumnVector>(GetCacheKey(page.bytes))) return cached;
+  scratch.Clear();
+  scratch.is_integer = index_->columns[column].is_integer;
+  NYALA_RETURN_IF_ERROR(AppendPage(column, page, scratch));
+  return PageRef(PageRef(), &scratch);
+}
+
 absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t column,
                                        ColumnVector& output) {
   output.Clear();
@@ -119,6 +136,13 @@ absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t
     NYALA_RETURN_IF_ERROR(AppendPage(column, page, output));
   }
   return absl::OkStatus();
+}
+
+void PrefetchIndexes(std::span<const SegmentReader> readers) {
+  if (readers.size() < 2) return;
+  CacheKeys keys;
+  for (const SegmentReader& reader : readers) keys.push_back(reader.GetIndexKey());
+  readers[0].caches().metadata.Prefetch(keys);
 }
 
 }  // namespace nyala::storage

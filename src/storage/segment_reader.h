@@ -49,6 +49,11 @@ class SegmentReader {
     return GetPage(column, directory.GetPages(column)[0]);
   }
 
+  // Returns the page if it is cached, and otherwise decodes it into `scratch` only. The result does
+  // not own `scratch`.
+  absl::StatusOr<PageRef> GetPageWithoutCaching(uint32_t column, const PageEntry& page,
+                                                ColumnVector& scratch);
+
   // These bypass the caches. `output` is replaced, and is not narrowed.
   absl::StatusOr<BlockDirectory> ReadDirectory(const BlockEntry& block);
   absl::Status ReadColumn(const BlockDirectory& directory, uint32_t column, ColumnVector& output);
@@ -59,6 +64,13 @@ class SegmentReader {
     read_ahead_end_ = end;
   }
 
+  CacheKey GetCacheKey(const ByteRange& range) const { return {segment_->cache_id, range.offset}; }
+  CacheKey GetIndexKey() const { return {segment_->cache_id, ~uint64_t{0}}; }
+  CacheKey GetMarksKey(const BlockEntry& block) const {
+    return {segment_->cache_id, ~(block.offset + 1)};
+  }
+  SegmentCaches& caches() const { return *caches_; }
+
   // The result is valid until the next read.
   absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range);
 
@@ -66,7 +78,6 @@ class SegmentReader {
 
  private:
   absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output);
-  CacheKey GetCacheKey(const ByteRange& range) const { return {segment_->cache_id, range.offset}; }
 
   const Segment* segment_;
   SegmentCaches* caches_;
@@ -76,5 +87,8 @@ class SegmentReader {
   uint64_t buffer_offset_ = 0;
   PodBuffer<char> buffer_;
 };
+
+// Prepares for the LoadIndex() of each of `readers`, which share their caches.
+void PrefetchIndexes(std::span<const SegmentReader> readers);
 
 }  // namespace nyala::storage

@@ -8,6 +8,8 @@
 namespace nyala::storage {
 namespace {
 
+constexpr size_t kMinBulkPageCount = 8;
+
 bool HasSelectedRow(std::span<const uint8_t> mask) {
   return std::memchr(mask.data(), 1, mask.size()) != nullptr;
 }
@@ -50,13 +52,22 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
       (is_history() && block.max_timestamp <= context_.timestamp)) {
     return absl::OkStatus();
   }
+  reader_.caches().metadata.Prefetch(
+      {{reader_.GetCacheKey(block.directory), reader_.GetMarksKey(block)}});
   NYALA_ASSIGN_OR_RETURN(const auto directory, reader_.GetDirectory(block));
+  CacheKeys page_keys;
   absl::InlinedVector<const BoundFilter*, 4> undecided_filters;
   for (const BoundFilter& bound : filters_) {
     const RangeMatch match = bound.filter->MatchRange(directory->columns[bound.column].range);
     if (match == RangeMatch::kNoRows) return absl::OkStatus();
-    if (match == RangeMatch::kSomeRows) undecided_filters.push_back(&bound);
+    if (match == RangeMatch::kAllRows) continue;
+    undecided_filters.push_back(&bound);
+    page_keys.push_back(reader_.GetCacheKey(directory->GetPages(bound.column)[0].bytes));
   }
+  for (const std::optional<uint32_t>& column : projected_columns_) {
+    if (column) page_keys.push_back(reader_.GetCacheKey(directory->GetPages(*column)[0].bytes));
+  }
+  reader_.caches().pages.Prefetch(page_keys);
 
   context_.examined_row_count += block.row_count;
   NYALA_RETURN_IF_ERROR(MaskKeyRange(block, *directory, end_key));
@@ -139,7 +150,9 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
                                               size_t output_column) {
   std::span<const uint32_t> rows = context_.selected_rows;
   const std::span<const PageEntry> pages = directory.GetPages(column);
-  if (rows.size() >= pages.size()) {
+  // Long strings decompress about as fast as they load from memory, and would displace much else.
+  const bool is_bulk_read = pages.size() >= kMinBulkPageCount && rows.size() >= pages.size();
+  if (is_bulk_read) {
     reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
   }
   for (const PageEntry& page : pages) {
@@ -148,7 +161,9 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
                              ? rows.size()
                              : std::ranges::lower_bound(rows, end_row) - rows.begin();
     if (count == 0) continue;
-    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(column, page));
+    NYALA_ASSIGN_OR_RETURN(const auto vector, is_bulk_read ? reader_.GetPageWithoutCaching(
+                                                                 column, page, context_.vector)
+                                                           : reader_.GetPage(column, page));
     context_.sink.AppendCells(
         output_column, *vector,
         {rows.first(count), page.first_row, rows[count - 1] - rows[0] == count - 1});
