@@ -1,8 +1,9 @@
 #include "storage/integer_encoding.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <limits>
+#include <utility>
 
 #include "storage/cpu_dispatch.h"
 #include "storage/dictionary_builder.h"
@@ -97,6 +98,28 @@ NYALA_VECTORIZED void EncodeBitPacked(std::span<const int64_t> values, const Pro
   }
 }
 
+// Unpacks groups of eight values, each of which takes `kBitCount` bytes. With constant offsets and
+// shifts this is faster than the general loop.
+template <size_t kBitCount>
+void UnpackGroups(const char* packed, size_t group_count, uint64_t base,
+                  int64_t* __restrict values) {
+  constexpr uint64_t kMask = (uint64_t{1} << kBitCount) - 1;
+  for (; group_count > 0; --group_count, packed += kBitCount, values += 8) {
+#pragma GCC unroll 8
+    for (size_t index = 0; index < 8; ++index) {
+      const size_t bit = index * kBitCount;
+      values[index] = static_cast<int64_t>(
+          base + ((LoadFixed<uint64_t>(packed + bit / 8) >> (bit % 8)) & kMask));
+    }
+  }
+}
+
+template <size_t... kBitCounts>
+constexpr auto ListUnpackers(std::index_sequence<kBitCounts...> /*bit_counts*/) {
+  return std::array{&UnpackGroups<kBitCounts>...};
+}
+constexpr auto kUnpackers = ListUnpackers(std::make_index_sequence<kMaxPackedBits + 1>());
+
 NYALA_VECTORIZED void DecodeBitPacked(ByteReader& reader, std::span<int64_t> values) {
   const size_t bit_count = reader.ReadFixed<uint8_t>();
   const uint64_t base = ReadSigned(reader);
@@ -106,19 +129,26 @@ NYALA_VECTORIZED void DecodeBitPacked(ByteReader& reader, std::span<int64_t> val
     std::ranges::fill(values, base);
     return;
   }
-  const uint64_t mask = ~uint64_t{0} >> (64 - bit_count);
-  // The leading values whose eight-byte loads stay inside `packed`.
-  const size_t full_load_count =
-      packed.size() < 8 ? 0 : std::min(values.size(), (packed.size() - 8) * 8 / bit_count + 1);
-  size_t index = 0;
-  for (size_t bit = 0; index < full_load_count; ++index, bit += bit_count) {
-    const auto word = LoadFixed<uint64_t>(packed.data() + bit / 8);
-    values[index] = static_cast<int64_t>(base + ((word >> (bit % 8)) & mask));
+  if (bit_count == 64) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = static_cast<int64_t>(base + LoadFixed<uint64_t>(packed.data() + 8 * index));
+    }
+    return;
   }
-  for (size_t bit = index * bit_count; index < values.size(); ++index, bit += bit_count) {
-    uint64_t word = 0;
-    packed.copy(reinterpret_cast<char*>(&word), sizeof(word), bit / 8);
-    values[index] = static_cast<int64_t>(base + ((word >> (bit % 8)) & mask));
+  // The leading groups whose eight-byte loads stay inside `packed`.
+  const size_t group_count = packed.size() < 8 ? 0 : (packed.size() - 8) / bit_count;
+  kUnpackers[bit_count](packed.data(), group_count, base, values.data());
+  // The remaining values load at most the last eight bytes, or a padded copy if there are fewer.
+  char padded[8] = {};
+  if (packed.size() < 8) packed.copy(padded, packed.size());
+  const char* words = packed.size() < 8 ? padded : packed.data();
+  const size_t last_offset = std::max<size_t>(packed.size(), 8) - 8;
+  const uint64_t mask = (uint64_t{1} << bit_count) - 1;
+  for (size_t index = 8 * group_count; index < values.size(); ++index) {
+    const size_t bit = index * bit_count;
+    const size_t offset = std::min(bit / 8, last_offset);
+    const auto word = LoadFixed<uint64_t>(words + offset);
+    values[index] = static_cast<int64_t>(base + ((word >> (bit - 8 * offset)) & mask));
   }
 }
 

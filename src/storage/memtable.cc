@@ -1,6 +1,7 @@
 #include "storage/memtable.h"
 
 #include <algorithm>
+#include <bit>
 #include <new>
 
 #include "base/units.h"
@@ -54,27 +55,35 @@ PodBuffer<SortedVersion> MergeVersions(std::span<const SortedVersion> older,
 
 }  // namespace
 
-// The chunk's contents follow it.
+// The chunk's contents follow it. A reader dereferences only what was published to it before its
+// task started, so the fields need no ordering.
 struct Memtable::Chunk {
-  Chunk* next = nullptr;
-  // A reader only asks whether a version that was published to it is in this chunk, so it needs no
-  // ordering.
+  std::atomic<Chunk*> next = nullptr;
   std::atomic<uint32_t> record_bytes = 0;
 };
 
 Memtable::~Memtable() {
   if (memory_counter_) *memory_counter_ -= memory_bytes_;
   while (first_chunk_ != nullptr)
-    ::operator delete(std::exchange(first_chunk_, first_chunk_->next));
+    ::operator delete(std::exchange(first_chunk_, first_chunk_->next.load()));
 }
 
 void Memtable::AddChunk(size_t version_bytes) {
-  // A multiple of the version's size wastes nothing if the next versions are like it.
-  const size_t target_bytes = std::clamp<size_t>(memory_bytes_ / 4, kMinChunkBytes, kMaxChunkBytes);
-  const size_t content_bytes = std::max<size_t>(target_bytes / version_bytes, 1) * version_bytes;
-  const size_t chunk_bytes = sizeof(Chunk) + content_bytes + kPaddingBytes;
+  constexpr size_t kOverheadBytes = sizeof(Chunk) + kPaddingBytes;
+  // A power of two is quick to allocate and to reuse. A chunk for few versions is a multiple of
+  // their size instead, which wastes nothing if the next ones are alike.
+  const size_t target_bytes =
+      std::bit_floor(std::clamp<size_t>(memory_bytes_ / 2, kMinChunkBytes, kMaxChunkBytes));
+  const size_t fitting_count = std::max<size_t>(target_bytes / version_bytes, 1);
+  const size_t content_bytes =
+      fitting_count >= 8 ? target_bytes - kOverheadBytes : fitting_count * version_bytes;
+  const size_t chunk_bytes = content_bytes + kOverheadBytes;
   auto* chunk = new (::operator new(chunk_bytes)) Chunk;
-  (last_chunk_ == nullptr ? first_chunk_ : last_chunk_->next) = chunk;
+  if (last_chunk_ == nullptr) {
+    first_chunk_ = chunk;
+  } else {
+    last_chunk_->next.store(chunk, std::memory_order_relaxed);
+  }
   last_chunk_ = chunk;
   free_begin_ = reinterpret_cast<char*>(chunk + 1);
   free_end_ = free_begin_ + content_bytes;
@@ -107,8 +116,9 @@ const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
   if (cursor.chunk == nullptr) {
     cursor.chunk = first_chunk_;
   } else if (cursor.offset == cursor.chunk->record_bytes.load(std::memory_order_relaxed)) {
-    cursor.chunk = cursor.chunk->next;
+    cursor.chunk = cursor.chunk->next.load(std::memory_order_relaxed);
     cursor.offset = 0;
+    PrefetchBytes(cursor.chunk->next.load(std::memory_order_relaxed), kReadAheadBytes);
   }
   const auto* version = reinterpret_cast<const Version*>(
       reinterpret_cast<const char*>(cursor.chunk + 1) + cursor.offset);

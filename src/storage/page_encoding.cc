@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/checksum.h"
 #include "storage/dictionary_builder.h"
@@ -198,7 +199,8 @@ void DecodeSortedStrings(ByteReader& reader, uint32_t row_count, ColumnVector& c
     const size_t shared_size = shared_sizes[row];
     const size_t suffix_size = sizes[row] - shared_size;
     if (shared_size <= kPaddingBytes) {
-      std::memmove(target, previous, kPaddingBytes);
+      // The ranges overlap, so the bytes go through registers.
+      StoreFixed(target, LoadFixed<std::array<char, kPaddingBytes>>(previous));
     } else {
       std::memcpy(target, previous, shared_size);
     }

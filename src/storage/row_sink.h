@@ -19,6 +19,9 @@ class RowSink {
   virtual void AppendCells(size_t column, const ColumnVector& source, RowSelection selection) = 0;
   virtual void AddRows(size_t row_count) = 0;
   virtual size_t GetByteCount() const = 0;
+
+  // A hint that the sink will grow to about `factor` times its size.
+  virtual void ExpectGrowth(double /*factor*/) {}
 };
 
 // Writes straight into Arrow buffers.
@@ -32,6 +35,14 @@ class BatchSink final : public RowSink {
   }
   void AddRows(size_t row_count) override { output_.AddRows(row_count); }
   size_t GetByteCount() const override { return output_.GetByteCount(); }
+  void ExpectGrowth(double factor) override {
+    for (size_t index = 0; index < output_.column_count(); ++index) {
+      schema::ColumnBuilder& column = output_.column(index);
+      for (schema::ByteBuffer* buffer : {&column.values(), &column.end_offsets()}) {
+        buffer->Reserve(static_cast<size_t>(static_cast<double>(buffer->size()) * factor));
+      }
+    }
+  }
 
  private:
   schema::ColumnBatchBuilder& output_;

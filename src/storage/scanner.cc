@@ -15,6 +15,8 @@ using Sources = std::vector<std::unique_ptr<ScanSource>>;
 
 // The rows of one block stay in the processor's cache while their columns are transposed.
 constexpr uint64_t kMaxMemtableBlockRows = 512;
+constexpr uint64_t kMinSampleBytes = 32 * kKiB;
+constexpr uint64_t kMaxReservedBytes = 8 * kMiB;
 
 size_t ChooseBlockRowCount(const MemtablePrefix& prefix, const SegmentOptions& options) {
   const uint64_t row_bytes = prefix.memory_bytes / prefix.version_count;
@@ -26,13 +28,34 @@ bool HasBlockBelow(const ScanSource& source, std::string_view end_key) {
   return source.HasBlock() && (end_key.empty() || source.GetFirstKey() < end_key);
 }
 
+struct PageLimits {
+  std::string_view end_key;
+  uint64_t max_bytes;
+  uint64_t max_row_count;
+  uint64_t stored_row_count;  // Of all sources.
+};
+
+// Extrapolates the page's size from its first rows, so that the output is not copied as it grows.
+void ReserveOutput(const ScanContext& context, const PageLimits& limits) {
+  constexpr double kRowCountMargin = 1.1;
+  constexpr double kByteCountMargin = 2;  // The blocks that straddle the resume key add to a page.
+  const auto divide = [](uint64_t total, uint64_t part) {
+    return static_cast<double>(total) / static_cast<double>(part);
+  };
+  context.sink.ExpectGrowth(std::min(
+      kRowCountMargin * divide(limits.stored_row_count, context.examined_row_count),
+      kByteCountMargin *
+          divide(std::min(limits.max_bytes, kMaxReservedBytes), context.sink.GetByteCount())));
+}
+
 // Scans whole blocks in the order of their last keys. After any block, the rows up to its last key
 // that were not scanned are therefore in blocks that straddle that key, and only those need to be
 // cut by comparing keys.
 absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const ScanContext& context,
-                                                       std::string_view end_key, uint64_t max_bytes,
-                                                       uint64_t max_row_count) {
+                                                       const PageLimits& limits) {
+  const std::string_view end_key = limits.end_key;
   std::erase_if(sources, [&](const auto& source) { return !HasBlockBelow(*source, end_key); });
+  bool is_output_reserved = false;
   while (!sources.empty()) {
     const auto next = std::ranges::min_element(sources, {}, &ScanSource::GetLastKey);
     const std::string_view last_key = (*next)->GetLastKey();
@@ -42,15 +65,21 @@ absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const S
       exhausted = std::move(*next);
       sources.erase(next);
     }
-    const bool is_full =
-        context.sink.GetByteCount() >= max_bytes || context.examined_row_count >= max_row_count;
-    if (!is_full || sources.empty()) continue;
+    if (sources.empty()) break;
+    const size_t byte_count = context.sink.GetByteCount();
+    if (byte_count < limits.max_bytes && context.examined_row_count < limits.max_row_count) {
+      if (byte_count >= kMinSampleBytes && !std::exchange(is_output_reserved, true)) {
+        ReserveOutput(context, limits);
+      }
+      continue;
+    }
 
     std::string resume_key = std::string(last_key) + '\0';
     if (!end_key.empty() && resume_key >= end_key) continue;
     for (const auto& source : sources) {
-      while (HasBlockBelow(*source, resume_key))
+      while (HasBlockBelow(*source, resume_key)) {
         NYALA_RETURN_IF_ERROR(source->ScanBlock(resume_key));
+      }
     }
     return resume_key;
   }
@@ -81,21 +110,24 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
   PrefetchIndexes(readers);
   MarkFinder mark_finder(contents, std::span(readers).first(contents.segments->live.size()));
 
+  PageLimits limits{end_key, max_bytes, resources.options.max_scan_page_row_count, 0};
   Sources sources;
   sources.reserve(readers.size() + contents.memtables.size());
   for (size_t index = 0; index < readers.size(); ++index) {
-    if (readers[index].segment().summary.min_timestamp > context.timestamp) continue;
+    const SegmentSummary& summary = readers[index].segment().summary;
+    if (summary.min_timestamp > context.timestamp) continue;
+    limits.stored_row_count += summary.row_count;
     auto source = std::make_unique<SegmentScanSource>(context, readers[index], mark_finder, index);
     NYALA_RETURN_IF_ERROR(source->Open());
     sources.push_back(std::move(source));
   }
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
+    limits.stored_row_count += memtables[0].version_count;
     sources.push_back(std::make_unique<MemtableScanSource>(
         context, memtables, ChooseBlockRowCount(memtables[0], resources.options.segment)));
   }
-  return ScanSources(sources, context, end_key, max_bytes,
-                     resources.options.max_scan_page_row_count);
+  return ScanSources(sources, context, limits);
 }
 
 }  // namespace nyala::storage

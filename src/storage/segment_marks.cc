@@ -1,6 +1,7 @@
 #include "storage/segment_marks.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -20,13 +21,43 @@ bool MayShareKeys(const schema::Schema& schema, const SegmentIndex& left,
   });
 }
 
+// Removes the other elements without a branch, which would be unpredictable.
+template <typename T, typename Predicate>
+void KeepIf(PodBuffer<T>& elements, Predicate predicate) {
+  T* next = elements.data();
+  for (const T element : elements) {
+    *next = element;
+    next += predicate(element) ? 1 : 0;
+  }
+  elements.Resize(next - elements.data());
+}
+
 }  // namespace
 
 // Looks up newer keys in one block, and collects the ends of the rows that it finds. It reads the
 // key filter and the keys only once they are needed.
 class MarkFinder::BlockProbe {
  public:
-  BlockProbe(SegmentReader& reader, const BlockEntry& block) : reader_(reader), block_(block) {}
+  BlockProbe(SegmentReader& reader, const BlockEntry& block, const schema::Schema& schema)
+      : reader_(reader), block_(block) {
+    const uint32_t last_key_column = schema.key_column_indexes().back();
+    const std::optional<uint32_t> position = index().FindColumn(schema.column(last_key_column).id);
+    if (position && schema.slot(last_key_column).width == sizeof(int64_t)) {
+      const ValueRange& range = index().columns[*position].range;
+      min_suffix_ = static_cast<uint64_t>(range.minimum) ^ (uint64_t{1} << 63);
+      suffix_span_ = static_cast<uint64_t>(range.maximum) - static_cast<uint64_t>(range.minimum);
+    }
+  }
+
+  // A test that is cheaper than hashing: whether the last key column, if it has eight bytes, is in
+  // the segment's range. It rejects every event that is later than the segment's events.
+  bool IsSuffixInRange(std::string_view key) const {
+    if (key.size() < sizeof(uint64_t)) return true;
+    const auto suffix = LoadFixed<uint64_t>(key.data() + key.size() - sizeof(uint64_t));
+    return __builtin_bswap64(suffix) - min_suffix_ <= suffix_span_;
+  }
+
+  bool has_marks() const { return !ends_.empty(); }
 
   const BlockEntry& block() const { return block_; }
   const SegmentIndex& index() const { return reader_.index(); }
@@ -79,6 +110,8 @@ class MarkFinder::BlockProbe {
  private:
   SegmentReader& reader_;
   const BlockEntry& block_;
+  uint64_t min_suffix_ = 0;  // As encoded in a key.
+  uint64_t suffix_span_ = std::numeric_limits<uint64_t>::max();
   std::shared_ptr<const KeyFilter> filter_;
   SegmentReader::PageRef keys_;
   PodBuffer<Timestamp> ends_;  // Of every row, once one is marked.
@@ -107,10 +140,10 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
   Cache& cache = contents_.resources->caches.metadata;
   const CacheKey key = reader.GetMarksKey(block);
   std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key);
-  if (known && known->complete_through >= timestamp) return known;
-  const Timestamp complete_through = known ? known->complete_through : segment_timestamp;
+  const Timestamp complete_through = known ? known->GetCompleteThrough() : segment_timestamp;
+  if (complete_through >= timestamp) return known;
 
-  BlockProbe probe(reader, block);
+  BlockProbe probe(reader, block, *contents_.schema);
   for (size_t newer_index = segment_index + 1; newer_index < live_readers_.size(); ++newer_index) {
     if (live_readers_[newer_index].segment().summary.max_timestamp <= complete_through) continue;
     NYALA_RETURN_IF_ERROR(ProbeSegment(newer_index, probe));
@@ -118,6 +151,10 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
   for (const MemtablePrefix& prefix : contents_.memtables) {
     if (prefix.last_timestamp <= complete_through) continue;
     NYALA_RETURN_IF_ERROR(ProbeMemtable(prefix, complete_through, probe));
+  }
+  if (known && !probe.has_marks()) {
+    std::atomic_ref(known->complete_through).store(contents_.last_timestamp);
+    return known;
   }
   return cache.Insert(key, probe.CollectMarks(known.get(), contents_.last_timestamp));
 }
@@ -142,9 +179,7 @@ absl::Status MarkFinder::ProbeBlock(size_t newer_index, const BlockEntry& newer_
     NYALA_ASSIGN_OR_RETURN(hashed.directory, newer.GetDirectory(newer_block));
     NYALA_ASSIGN_OR_RETURN(hashed.keys, newer.GetSystemPage(*hashed.directory, kKeyColumn));
     hashed.hashes.Resize(newer_block.row_count);
-    for (size_t row = 0; row < newer_block.row_count; ++row) {
-      hashed.hashes[row] = HashKey(hashed.keys->GetEntry(row));
-    }
+    std::ranges::fill(hashed.hashes, 0);
     hashed.block = &newer_block;
   }
   const ColumnVector& keys = *hashed.keys;
@@ -152,17 +187,17 @@ absl::Status MarkFinder::ProbeBlock(size_t newer_index, const BlockEntry& newer_
   // This may include one key above the block, which is then not found.
   const uint32_t end =
       std::min(keys.FindLowerBound(probe.block().last_key, begin) + 1, keys.row_count);
-  if (begin == end) return absl::OkStatus();
+  PodBuffer<uint32_t> candidates(end - begin);
+  std::iota(candidates.begin(), candidates.end(), begin);
+  KeepIf(candidates, [&](uint32_t row) { return probe.IsSuffixInRange(keys.GetEntry(row)); });
+  if (candidates.empty()) return absl::OkStatus();
 
   NYALA_ASSIGN_OR_RETURN(const KeyFilter* filter, probe.GetKeyFilter());
-  PodBuffer<uint32_t> candidates(end - begin);
-  size_t candidate_count = 0;
-  for (uint32_t row = begin; row < end; ++row) {
-    candidates[candidate_count] = row;
-    candidate_count += filter->MayContain(hashed.hashes[row]) ? 1 : 0;
+  for (const uint32_t row : candidates) {
+    if (hashed.hashes[row] == 0) hashed.hashes[row] = HashKey(keys.GetEntry(row));
   }
-  if (candidate_count == 0) return absl::OkStatus();
-  candidates.Resize(candidate_count);
+  KeepIf(candidates, [&](uint32_t row) { return filter->MayContain(hashed.hashes[row]); });
+  if (candidates.empty()) return absl::OkStatus();
 
   NYALA_RETURN_IF_ERROR(probe.LoadKeys());
   SegmentReader::PageRef begins;
@@ -196,18 +231,25 @@ absl::Status MarkFinder::ProbeMemtable(const MemtablePrefix& prefix, Timestamp c
     added[added_count] = &sorted;
     added_count += is_first && sorted.begin > complete_through ? 1 : 0;
   }
-  if (added_count == 0) return absl::OkStatus();
+  added.Resize(added_count);
+  KeepIf(added, [&, position = size_t{0}](const SortedVersion* sorted) mutable {
+    if (++position + kPrefetchDistance < added_count) {
+      PrefetchBytes(added[position + kPrefetchDistance]->version, 2 * sizeof(Version));
+    }
+    return probe.IsSuffixInRange(sorted->version->key());
+  });
+  if (added.empty()) return absl::OkStatus();
 
   NYALA_ASSIGN_OR_RETURN(const KeyFilter* filter, probe.GetKeyFilter());
+  KeepIf(added, [&](const SortedVersion* sorted) {
+    return filter->MayContain(HashKey(sorted->version->key()));
+  });
+  if (added.empty()) return absl::OkStatus();
+
+  NYALA_RETURN_IF_ERROR(probe.LoadKeys());
   uint32_t older_row = 0;
-  for (size_t position = 0; position < added_count; ++position) {
-    if (position + kPrefetchDistance < added_count) {
-      __builtin_prefetch(added[position + kPrefetchDistance]->version + 1);
-    }
-    const std::string_view key = added[position]->version->key();
-    if (!filter->MayContain(HashKey(key))) continue;
-    NYALA_RETURN_IF_ERROR(probe.LoadKeys());
-    if (probe.SeekKey(key, older_row)) probe.MarkRow(older_row, added[position]->begin);
+  for (const SortedVersion* sorted : added) {
+    if (probe.SeekKey(sorted->version->key(), older_row)) probe.MarkRow(older_row, sorted->begin);
   }
   return absl::OkStatus();
 }

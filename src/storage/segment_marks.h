@@ -7,6 +7,7 @@
 // that nobody scans, never compute any. See journal/merge-on-first-read.md.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -25,7 +26,11 @@ struct BlockMarks {
     return sizeof(*this) + rows.allocated_bytes() + ends.allocated_bytes();
   }
 
-  Timestamp complete_through = 0;  // No mark with an end at or below this is missing.
+  Timestamp GetCompleteThrough() const { return std::atomic_ref(complete_through).load(); }
+
+  // No mark with an end at or below this is missing. A scan that finds no new mark raises it in the
+  // cached object; any of the values that concurrent scans store is true.
+  mutable Timestamp complete_through = 0;
   Timestamp max_end = 0;
   PodBuffer<uint16_t> rows;
   PodBuffer<Timestamp> ends;  // Of each of `rows`.
@@ -51,7 +56,7 @@ class MarkFinder {
     const BlockEntry* block = nullptr;
     SegmentReader::DirectoryRef directory;
     SegmentReader::PageRef keys;
-    PodBuffer<uint64_t> hashes;
+    PodBuffer<uint64_t> hashes;  // Zero until needed.
   };
 
   absl::Status ProbeSegment(size_t newer_index, BlockProbe& probe);

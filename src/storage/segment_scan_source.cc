@@ -149,12 +149,12 @@ absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
 absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, uint32_t column,
                                               size_t output_column) {
   std::span<const uint32_t> rows = context_.selected_rows;
-  const std::span<const PageEntry> pages = directory.GetPages(column);
+  std::span<const PageEntry> pages = directory.GetPages(column);
   // Long strings decompress about as fast as they load from memory, and would displace much else.
   const bool is_bulk_read = pages.size() >= kMinBulkPageCount && rows.size() >= pages.size();
-  if (is_bulk_read) {
+  while (pages.back().first_row > rows.back()) pages = pages.first(pages.size() - 1);
+  if (rows.size() >= pages.size())
     reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
-  }
   for (const PageEntry& page : pages) {
     const uint32_t end_row = page.first_row + page.row_count;
     const size_t count = &page == &pages.back()
