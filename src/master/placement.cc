@@ -176,7 +176,8 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
     const bool exceeds_peer_bound = target->excess_peer_count != 0;
     const std::pair rank(exceeds_peer_bound, -table.counts[source_index].replica_count);
     if (!best_move || rank < best_rank) {
-      best_move = {source.server->id, nodes_[target->node_index].server->id, exceeds_peer_bound};
+      const Node& node = nodes_[target->node_index];
+      best_move = {source.server->id, node.server->id, exceeds_peer_bound, IsSaturated(node)};
       best_rank = rank;
     }
   }

@@ -21,6 +21,7 @@ struct BalancingMove {
   ServerId source_id;
   ServerId target_id;
   bool exceeds_peer_bound = false;
+  bool is_target_at_peer_bound = false;
 };
 
 // A working copy of the servers' load, for one batch of decisions. In order of precedence, a choice

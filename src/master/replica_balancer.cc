@@ -30,6 +30,7 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
   if (!sampler_) {
     sampler_.emplace(catalog_, random_);
     needs_round_ = !pending_.empty();
+    is_stalled_ = !std::exchange(has_round_moved_, false);
   }
 
   Placer placer(catalog_, view_, pending_, options_, random_);
@@ -64,13 +65,18 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
       add_move(tablet_id, *move);
     }
   }
-  // A server gets new peers beyond the bound only when it has no other move, and one set at a time.
-  // Later moves reuse them.
+  // A move that exceeds the peer bound is the last resort of both servers, and later moves reuse
+  // its new peers. A target that is at the bound itself first uses up the peers that it has.
   for (const auto& [tablet_id, move] : deferred_moves) {
     if (!busy_server_ids.contains(move.source_id) && !busy_server_ids.contains(move.target_id) &&
-        placer.GetIncomingCount(move.target_id) == 0) {
+        placer.GetIncomingCount(move.target_id) == 0 &&
+        (is_stalled_ || !move.is_target_at_peer_bound)) {
       add_move(tablet_id, move);
     }
+  }
+  if (!moves.empty()) {
+    has_round_moved_ = true;
+    is_stalled_ = false;
   }
   if (sampler_->IsFinished()) sampler_.reset();
   return moves;

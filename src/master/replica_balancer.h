@@ -31,6 +31,8 @@ class ReplicaBalancer {
   const MasterOptions& options_;
   Random& random_;
   bool needs_round_ = true;
+  bool has_round_moved_ = true;
+  bool is_stalled_ = false;  // No move since the start of the previous round.
   std::optional<TabletSampler> sampler_;
   Duration next_batch_time_;
 };

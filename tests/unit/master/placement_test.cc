@@ -84,6 +84,16 @@ TEST(BalancingTest, NewServersFillToWithinATenthOfTheMean) {
   EXPECT_EQ(BalanceLeaders(model), 0);
 }
 
+TEST(BalancingTest, NewServerStaysNearThePeerBound) {
+  ClusterModel model({.max_peer_count = 8, .batch_tablet_count = 32});
+  model.AddServers(200);
+  model.CreateTable("events", 20'000);
+  model.AddServer();
+  BalanceReplicas(model);
+  EXPECT_GE(model.GetReplicaCountRange().minimum, 300 * 8 / 10);
+  EXPECT_LE(model.GetPeerCountRange().maximum, 16);
+}
+
 TEST(BalancingTest, NewServerGetsItsShareOfTheLatestRange) {
   ClusterModel model;
   model.AddServers(5);
