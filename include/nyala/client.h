@@ -116,6 +116,17 @@ class Client {
     return ChangeMastersAsync(change, std::move(address), timeout).Get();
   }
 
+  // Declares the tablet servers at `lost_addresses` lost for good, and rebuilds each tablet that
+  // has no majority without them from one survivor. Acknowledged writes may be lost.
+  Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> RecoverTabletsAsync(
+      std::vector<std::string> lost_addresses, bool is_dry_run,
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<std::vector<TabletRecoveryResult>> RecoverTablets(
+      std::vector<std::string> lost_addresses, bool is_dry_run,
+      Duration timeout = kDefaultTimeout) const {
+    return RecoverTabletsAsync(std::move(lost_addresses), is_dry_run, timeout).Get();
+  }
+
   // Checks once. A cluster that cannot be reached is reported as unhealthy.
   Future<ClusterHealth> CheckClusterAsync(ClusterCheckOptions options = {}) const;
   ClusterHealth CheckCluster(ClusterCheckOptions options = {}) const {

@@ -157,6 +157,18 @@ struct ServerModeProgress {
   uint32_t leader_count = 0;
 };
 
+// A tablet that has lost its majority for good.
+struct TabletRecoveryResult {
+  uint64_t tablet_id = 0;
+  std::string table_name;
+  std::string survivor_address;
+  std::string refusal;  // Empty if the tablet was rebuilt, or could be in a dry run.
+  // Writes that were acknowledged after this timestamp may be lost.
+  uint64_t last_timestamp = 0;
+  // Log entries that were not known to be committed, and are now applied.
+  uint64_t uncommitted_entry_count = 0;
+};
+
 enum class MasterChange : uint8_t { kAdd, kRemove };
 
 struct TabletServerStatus {

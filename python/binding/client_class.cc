@@ -51,6 +51,21 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
   return result;
 }
 
+nb::list ExportRecoveryResults(const std::vector<TabletRecoveryResult>& results) {
+  nb::list tablets;
+  for (const TabletRecoveryResult& result : results) {
+    nb::dict tablet;
+    tablet["tablet_id"] = result.tablet_id;
+    tablet["table"] = result.table_name;
+    tablet["survivor"] = result.survivor_address;
+    tablet["refusal"] = result.refusal;
+    tablet["last_timestamp"] = result.last_timestamp;
+    tablet["uncommitted_entry_count"] = result.uncommitted_entry_count;
+    tablets.append(tablet);
+  }
+  return tablets;
+}
+
 nb::dict ExportClusterHealth(const ClusterHealth& health) {
   nb::list unhealthy_tablets;
   for (const ClusterHealth::UnhealthyTablet& unhealthy : health.unhealthy_tablets) {
@@ -131,6 +146,12 @@ void DefineClientClass(nb::module_& module) {
              return GetValueOrRaise(AwaitResult(self.get().ChangeMastersAsync(
                  is_addition ? MasterChange::kAdd : MasterChange::kRemove, address,
                  ConvertSeconds(timeout))));
+           })
+      .def("recover_tablets",
+           [](Self self, const std::vector<std::string>& addresses, bool is_dry_run,
+              double timeout) {
+             return ExportRecoveryResults(GetValueOrRaise(AwaitResult(
+                 self.get().RecoverTabletsAsync(addresses, is_dry_run, ConvertSeconds(timeout)))));
            })
       .def("check_cluster",
            [](Self self, bool verify_checksums, double master_timeout) {

@@ -148,6 +148,15 @@ class Client:
         """Starts to remove the master at `address`. Repeat it until it returns True."""
         return self._native.change_masters(False, address, timeout)
 
+    def recover_tablets(
+        self, lost_addresses: Sequence[str], dry_run: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[dict[str, Any]]:
+        """Declares tablet servers lost for good, and rebuilds the tablets without a majority.
+
+        Acknowledged writes may be lost. Returns the "tablets" of `nyala cluster recover --json`.
+        """
+        return self._native.recover_tablets(list(lost_addresses), dry_run, timeout)
+
     def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
         """Asks every server, and returns the document of `nyala cluster check --json`.
 

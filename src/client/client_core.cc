@@ -245,6 +245,27 @@ void ClientCore::ChangeMasters(MasterChange change, const std::string& address, 
       });
 }
 
+void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,
+                                Duration timeout,
+                                ResultCallback<std::vector<TabletRecoveryResult>> on_done) {
+  Components& core = *components_;
+  proto::RecoverTabletsRequest request;
+  for (const std::string& address : lost_addresses) request.add_lost_addresses(address);
+  request.set_is_dry_run(is_dry_run);
+  core.masters.Call<proto::RecoverTabletsResponse>(
+      proto::METHOD_RECOVER_TABLETS, std::move(request), core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        if (!response.ok()) return on_done(response.status());
+        std::vector<TabletRecoveryResult> results;
+        for (const auto& tablet : response->tablets()) {
+          results.push_back({tablet.tablet_id(), tablet.table_name(), tablet.survivor_address(),
+                             tablet.refusal(), tablet.last_timestamp(),
+                             tablet.uncommitted_entry_count()});
+        }
+        on_done(std::move(results));
+      });
+}
+
 void ClientCore::CheckCluster(const ClusterCheckOptions& options,
                               absl::AnyInvocable<void(ClusterHealth)> on_done) {
   Components& core = *components_;

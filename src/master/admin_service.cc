@@ -5,7 +5,7 @@
 namespace nyala::master {
 
 bool IsServerListed(const Catalog& catalog, const ServerView& server) {
-  return server.state != ServerState::kReplaced ||
+  return server.state != ServerState::kLost ||
          catalog.load().GetServerLoad(server.id).member_count != 0;
 }
 
@@ -75,7 +75,7 @@ void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& reques
       context_.RedirectCall<Response>(*confirmed);
       return;
     }
-    context_.runtime.logger.LogInfo("tablet server %s changes to mode %s", request.address(),
+    context_.runtime.logger.LogInfo("Tablet server %s changes to mode %s", request.address(),
                                     proto::ServerMode_Name(request.mode()));
     context_.FindCatalogReplica()->WaitUntilApplied(
         index, AnswerOnSuccess<Response>(std::move(confirmed),

@@ -116,6 +116,12 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       }
       break;
     }
+    case proto::CatalogCommand::kDeclareLosses:
+      DeclareLosses(command.declare_losses());
+      for (const auto& [server_id, record] : servers_) {
+        if (lost_server_ids_.contains(server_id)) observer_->OnServerRecordChanged(server_id);
+      }
+      break;
     case proto::CatalogCommand::COMMAND_NOT_SET:
       return absl::DataLossError("catalog command has an unknown type");
   }
@@ -256,10 +262,24 @@ absl::Status Catalog::UpdateConfigurations(std::string_view bytes) {
     if (tablet == nullptr || configuration.index <= tablet->configuration.index) continue;
     load_.RemoveTablet(tablet->table_id, tablet->configuration);
     load_.AddTablet(tablet->table_id, configuration);
+    if (CountLostMembers(configuration) == 0) survivor_ids_.erase(tablet_id);
     std::swap(tablet->configuration, configuration);
     observer_->OnTabletChanged(tablet_id, configuration, &tablet->configuration);
   }
   return absl::OkStatus();
+}
+
+void Catalog::DeclareLosses(const proto::Losses& losses) {
+  for (const uint64_t server_id : losses.server_ids()) lost_server_ids_.emplace(server_id);
+  for (const proto::Losses::Survivor& survivor : losses.survivors()) {
+    const TabletId tablet_id(survivor.tablet_id());
+    const Tablet* tablet = tablets_.Find(tablet_id);
+    if (tablet == nullptr || CountLostMembers(tablet->configuration) == 0) continue;
+    ServerId& survivor_id = survivor_ids_[tablet_id];
+    if (!survivor_id || lost_server_ids_.contains(survivor_id)) {
+      survivor_id = ServerId(survivor.server_id());
+    }
+  }
 }
 
 void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {
@@ -270,6 +290,7 @@ void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {
 void Catalog::RemoveTablet(TabletId tablet_id) {
   const Tablet tablet = std::move(*tablets_.Find(tablet_id));
   tablets_.Erase(tablet_id);
+  survivor_ids_.erase(tablet_id);
   load_.RemoveTablet(tablet.table_id, tablet.configuration);
   observer_->OnTabletChanged(tablet_id, tablet.configuration, nullptr);
 }
@@ -312,6 +333,17 @@ uint64_t Catalog::CountPlannedTablets() const {
 bool Catalog::IsTabletDropped(TabletId tablet_id) const {
   return tablet_id > kCatalogTabletId && tablet_id.value() < next_tablet_id_ &&
          tablets_.Find(tablet_id) == nullptr;
+}
+
+ServerId Catalog::FindSurvivor(TabletId tablet_id) const {
+  const auto entry = survivor_ids_.find(tablet_id);
+  return entry == survivor_ids_.end() ? ServerId() : entry->second;
+}
+
+size_t Catalog::CountLostMembers(const Configuration& configuration) const {
+  return std::ranges::count_if(configuration.members, [&](const Member& member) {
+    return lost_server_ids_.contains(member.server_id);
+  });
 }
 
 bool Catalog::IsRequestRunning(uint64_t request_id) const {

@@ -76,6 +76,7 @@ class Catalog {
   const std::map<ServerId, proto::ServerRecord>& servers() const { return servers_; }
   const ReplicaLoad& load() const { return load_; }
   const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
+  const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
@@ -91,6 +92,10 @@ class Catalog {
   // this is proof that its replicas may be deleted. An ID that was never assigned proves nothing.
   bool IsTabletDropped(TabletId tablet_id) const;
 
+  // The replica from which the tablet is being recovered, or zero.
+  ServerId FindSurvivor(TabletId tablet_id) const;
+  size_t CountLostMembers(const Configuration& configuration) const;
+
   bool IsRequestRunning(uint64_t request_id) const;
   const proto::RequestRecord* FindFinishedRequest(uint64_t request_id) const;
   // The table's current description, or its last one while the record of its drop is kept.
@@ -104,6 +109,7 @@ class Catalog {
   void PublishTarget(Table& table, Timestamp timestamp);
   void FinishOperation(TableId table_id);
   absl::Status UpdateConfigurations(std::string_view bytes);
+  void DeclareLosses(const proto::Losses& losses);
   void AddTablet(TabletId tablet_id, Tablet tablet);
   void RemoveTablet(TabletId tablet_id);
   void RecordRequest(proto::RequestRecord record);
@@ -115,6 +121,8 @@ class Catalog {
   std::map<TableId, Table> tables_;
   TabletMap<Tablet> tablets_;
   std::map<ServerId, proto::ServerRecord> servers_;
+  absl::btree_set<ServerId> lost_server_ids_;
+  std::map<TabletId, ServerId> survivor_ids_;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
 

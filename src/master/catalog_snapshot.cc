@@ -50,6 +50,15 @@ std::string Catalog::EncodeSnapshot() const {
     if (table.operation) *output.mutable_operation() = *table.operation;
   }
 
+  for (const ServerId server_id : lost_server_ids_) {
+    snapshot.mutable_losses()->add_server_ids(server_id.value());
+  }
+  for (const auto& [tablet_id, server_id] : survivor_ids_) {
+    proto::Losses::Survivor& survivor = *snapshot.mutable_losses()->add_survivors();
+    survivor.set_tablet_id(tablet_id.value());
+    survivor.set_server_id(server_id.value());
+  }
+
   std::string& output = *snapshot.mutable_tablets();
   ConfigurationEncoder encoder;
   TabletId previous_id;
@@ -112,6 +121,8 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
           absl::StrCat("catalog snapshot is malformed at table ", table_id.value()));
     }
   }
+
+  restored.DeclareLosses(snapshot.losses());
 
   *this = std::move(restored);
   observer_->OnCatalogRestored();

@@ -33,7 +33,7 @@ void CatalogWriter::WriteServers() {
   const auto& records = context_.catalog.servers();
   for (const auto& [server_id, server] : context_.view.servers()) {
     const auto record = records.find(server_id);
-    if (server.state == ServerState::kReplaced &&
+    if (server.state == ServerState::kLost &&
         context_.catalog.load().GetServerLoad(server_id).member_count == 0) {
       if (record == records.end()) continue;
       proto::CatalogCommand command;

@@ -86,7 +86,7 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
   NYALA_RETURN_IF_ERROR(
       host.CreateReplica(kCatalogTabletId, configuration.ToProto(), Catalog().EncodeSnapshot()));
   host.JoinCluster(cluster_id);
-  context_.runtime.logger.LogInfo("initialized cluster %016x with %d masters", cluster_id.value(),
+  context_.runtime.logger.LogInfo("Initialized cluster %016x with %d masters", cluster_id.value(),
                                   masters.size());
   return absl::OkStatus();
 }
@@ -101,7 +101,7 @@ void ClusterInitializer::SearchForCluster() {
       if (!reply.ok() || !HasRunningCatalog(reply->message) || context_.host.GetClusterId()) return;
       context_.host.JoinCluster(ClusterId(reply->message.cluster_id()));
       context_.runtime.metrics.CountEvent("master_cluster_adoptions_total");
-      context_.runtime.logger.LogInfo("joined cluster %016x of master %s; waiting for its catalog",
+      context_.runtime.logger.LogInfo("Joined cluster %016x of master %s; waiting for its catalog",
                                       reply->message.cluster_id(), address);
     });
   }

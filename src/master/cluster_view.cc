@@ -14,8 +14,8 @@ const char* DescribeServerState(ServerState state) {
       return "silent";
     case ServerState::kDead:
       return "dead";
-    case ServerState::kReplaced:
-      return "replaced";
+    case ServerState::kLost:
+      return "lost";
   }
   return "";
 }
@@ -72,8 +72,9 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
 
 ServerState ClusterView::ComputeState(const ServerView& server) const {
   const auto holder = address_holders_.find(server.address);
-  if (holder != address_holders_.end() && holder->second != server.id) {
-    return ServerState::kReplaced;
+  if ((holder != address_holders_.end() && holder->second != server.id) ||
+      catalog_.lost_server_ids().contains(server.id)) {
+    return ServerState::kLost;
   }
   const Duration silence = running_time_ - server.silence_start_time;
   if (silence < options_.liveness_timeout) {
@@ -186,7 +187,7 @@ const ServerView* ClusterView::FindServer(ServerId server_id) const {
 
 const ServerView* ClusterView::FindServerByAddress(const std::string& address) const {
   for (const auto& [server_id, server] : servers_) {
-    if (server.address == address && ComputeState(server) != ServerState::kReplaced) return &server;
+    if (server.address == address && ComputeState(server) != ServerState::kLost) return &server;
   }
   return nullptr;
 }

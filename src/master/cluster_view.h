@@ -16,11 +16,11 @@
 namespace nyala::master {
 
 enum class ServerState {
-  kUnknown,   // Not yet heard from, and this master has not waited for the liveness timeout.
-  kLive,      // Active, and heard from within the liveness timeout.
-  kSilent,    // Not live, for less than the repair delay.
-  kDead,      // Not live for the repair delay.
-  kReplaced,  // Another server ID has appeared at its address.
+  kUnknown,  // Not yet heard from, and this master has not waited for the liveness timeout.
+  kLive,     // Active, and heard from within the liveness timeout.
+  kSilent,   // Not live, for less than the repair delay.
+  kDead,     // Not live for the repair delay.
+  kLost,     // Another server ID has appeared at its address, or an operator declared it lost.
 };
 
 const char* DescribeServerState(ServerState state);

@@ -1,5 +1,7 @@
 #include "master/heartbeat_service.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_format.h"
 
 namespace nyala::master {
@@ -37,7 +39,8 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   }
   response.set_cluster_id(cluster_id.value());
 
-  if (!context_.host.WitnessServer(server_id, request.boot_history())) {
+  if (context_.catalog.lost_server_ids().contains(server_id) ||
+      !context_.host.WitnessServer(server_id, request.boot_history())) {
     context_.runtime.metrics.CountEvent("master_rolled_back_heartbeats_total");
     response.set_is_rolled_back(true);
     return response;
@@ -49,12 +52,21 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   if (request.is_full_report()) context_.runtime.metrics.CountEvent("master_full_reports_total");
   response.set_needs_full_report(!context_.view.ApplyHeartbeat(request));
   if (context_.view.has_changes()) context_.request_step();
+  response.set_is_cluster_healthy(HasClusterStayedHealthy(*context_.view.FindServer(server_id)));
 
   for (proto::ServerAddress& master : context_.ListMasters()) {
     *response.add_masters() = std::move(master);
   }
   AddDirectoryChanges(request.directory_version(), response);
   return response;
+}
+
+// The period outlasts the liveness timeout, so it shows the loss of the server's earlier identity.
+bool HeartbeatService::HasClusterStayedHealthy(const ServerView& server) const {
+  if (!context_.healthy_since_time || !server.IsLive()) return false;
+  const Duration start_time = std::max(*context_.healthy_since_time, server.state_start_time);
+  return context_.view.running_time() - start_time >=
+         std::max(context_.options.repair_delay, 2 * context_.options.liveness_timeout);
 }
 
 void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,

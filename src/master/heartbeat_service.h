@@ -13,6 +13,7 @@ class HeartbeatService {
 
  private:
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
+  bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddDirectoryChanges(const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
 

@@ -8,6 +8,7 @@
 #include "master/master_membership.h"
 #include "master/operation_driver.h"
 #include "master/replica_manager.h"
+#include "master/tablet_recovery.h"
 
 namespace nyala::master {
 
@@ -22,6 +23,7 @@ struct Leader {
         replica_manager(context),
         garbage_collector(context),
         master_membership(context),
+        tablet_recovery(context, replica_manager.repair_planner()),
         admin_service(context, catalog_writer, replica_manager.repair_planner()) {}
 
   // Each component does a bounded amount of work, and requests another step if it has more.
@@ -45,6 +47,7 @@ struct Leader {
   ReplicaManager replica_manager;
   GarbageCollector garbage_collector;
   MasterMembership master_membership;
+  TabletRecovery tablet_recovery;
   AdminService admin_service;
 };
 

@@ -55,7 +55,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
 
   absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(
       replication::Replica& replica, replication::Snapshot snapshot) override {
-    leader_.reset();
+    UpdateLeader();
     NYALA_RETURN_IF_ERROR(catalog_.RestoreSnapshot(snapshot.state));
     return std::make_unique<CatalogStateMachine>(context_, catalog_, replica,
                                                  [this] { UpdateLeader(); });
@@ -97,6 +97,11 @@ class MasterServer final : public Master, public replication::HostDelegate {
         [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
           leader.admin_service.HandleSetServerMode(request, std::move(call));
         });
+    RegisterLeaderMethod<proto::RecoverTabletsRequest, proto::RecoverTabletsResponse>(
+        proto::METHOD_RECOVER_TABLETS,
+        [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
+          leader.tablet_recovery.HandleRecoverTablets(request, std::move(call));
+        });
     RegisterLeaderMethod<proto::ChangeMastersRequest, proto::ChangeMastersResponse>(
         proto::METHOD_CHANGE_MASTERS,
         [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
@@ -108,12 +113,13 @@ class MasterServer final : public Master, public replication::HostDelegate {
     const replication::Replica* replica = context_.FindCatalogReplica();
     const Term term = replica != nullptr && replica->IsReadyLeader() ? replica->GetTerm() : Term();
     if (leader_ && leader_->term != term) {
-      runtime_.logger.LogInfo("stopped leading the masters");
+      runtime_.logger.LogInfo("Stopped leading the masters");
+      context_.healthy_since_time.reset();
       leader_->ddl_service.RedirectCalls();
       leader_.reset();
     }
     if (!leader_ && term) {
-      runtime_.logger.LogInfo("leading the masters in term %d, with %d tablets", term.value(),
+      runtime_.logger.LogInfo("Leading the masters in term %d, with %d tablets", term.value(),
                               catalog_.tablets().size());
       if (!catalog_.changing_table_ids().empty()) {
         runtime_.metrics.CountEvent("master_resumed_operations_total");
@@ -151,14 +157,25 @@ class MasterServer final : public Master, public replication::HostDelegate {
     cluster_initializer_.SearchForCluster();
     RunStep();
     UpdateGauges();
+    if (host_->HasDiscardedData() && IsSettledVoter()) host_->RemoveDiscardedData();
     tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
+  }
+
+  // A master becomes a voter only after it has caught up with a majority.
+  bool IsSettledVoter() const {
+    const replication::Replica* replica = context_.FindCatalogReplica();
+    if (replica == nullptr || !replica->GetLeaderId()) return false;
+    const Configuration configuration =
+        Configuration::FromProto(replica->GetStatus().committed_configuration());
+    return configuration.FindMember(host_->GetServerId()) != nullptr &&
+           !configuration.HasPendingChange();
   }
 
   void LogServerStates() {
     for (const auto& [server_id, server] : view_.servers()) {
       ServerState& logged_state = logged_states_[server_id];
       if (server.state == std::exchange(logged_state, server.state)) continue;
-      runtime_.logger.LogInfo("tablet server %s (%s) is %s, and is a member of %d tablets",
+      runtime_.logger.LogInfo("Tablet server %s (%s) is %s, and is a member of %d tablets",
                               server.address, FormatServerId(server_id),
                               DescribeServerState(server.state),
                               catalog_.load().GetServerLoad(server_id).member_count);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -65,6 +66,8 @@ struct MasterContext {
   ClusterView& view;
   Task request_step;           // Makes the leader's components run soon.
   LogIndex applied_index = 0;  // Of the last command that this process applied.
+  // Set while this master leads and every tablet has a leader and all its voters on live servers.
+  std::optional<Duration> healthy_since_time;
 };
 
 // Lets a component that is destroyed with the loss of leadership pass `this` to callbacks.

@@ -41,7 +41,7 @@ void MasterMembership::RunStep() {
           }
           context_.runtime.metrics.CountEvent("master_replaced_masters_total");
           context_.runtime.logger.LogWarning(
-              "master %s has returned without its data; copying the catalog to it", address);
+              "Master %s has returned without its data; copying the catalog to it", address);
         }));
   }
 }

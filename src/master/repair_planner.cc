@@ -130,9 +130,9 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
     if (server->IsLive()) {
       ++live_count;
     } else if (server->mode == proto::SERVER_MODE_MAINTENANCE &&
-               server->state != ServerState::kReplaced) {
+               server->state != ServerState::kLost) {
       has_voter_in_maintenance = true;
-    } else if (server->state == ServerState::kDead || server->state == ServerState::kReplaced) {
+    } else if (server->state == ServerState::kDead || server->state == ServerState::kLost) {
       lost_id = server->id;
     }
   }

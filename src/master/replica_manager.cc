@@ -123,11 +123,16 @@ void ReplicaManager::SendTransfers(const std::vector<LeadershipTransfer>& transf
 }
 
 void ReplicaManager::RecordProgress() {
+  if (repair_planner_.under_replicated_count() + repair_planner_.CountUnavailableTablets() != 0) {
+    context_.healthy_since_time.reset();
+  } else if (!context_.healthy_since_time && !repair_planner_.HasBacklog()) {
+    context_.healthy_since_time = context_.view.running_time();
+  }
   if (repair_planner_.HasBacklog()) return;
   Logger& logger = context_.runtime.logger;
   const bool is_active = repair_planner_.IsRepairActive();
   if (is_active != std::exchange(was_repair_active_, is_active)) {
-    logger.LogInfo("repair has %s; %d tablets are under-replicated",
+    logger.LogInfo("Repair has %s; %d tablets are under-replicated",
                    is_active ? "started" : "stopped", repair_planner_.under_replicated_count());
   }
   const bool is_blocked = repair_planner_.CountTablets(TabletCondition::kNoTarget) != 0;

@@ -16,13 +16,19 @@ bool TabletAlterer::RunStep(const Table& /*table*/) {
     ready_ids_.pop_back();
     if (const ServerId leader_id = context_.view.FindLiveLeader(tablet_id)) {
       ids_by_leader[leader_id].insert(tablet_id);
-    } else {
+    } else if (!HasOnlyLostMembers(tablet_id)) {
       deferred_ids_.push_back(tablet_id);
     }
   }
   for (auto& [leader_id, tablet_ids] : ids_by_leader) SendChange(leader_id, std::move(tablet_ids));
   if (!ready_ids_.empty()) context_.request_step();
   return ready_ids_.empty() && deferred_ids_.empty() && open_call_count_ == 0;
+}
+
+bool TabletAlterer::HasOnlyLostMembers(TabletId tablet_id) const {
+  const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
+  return context_.catalog.CountLostMembers(configuration) == configuration.members.size() &&
+         !context_.view.newer_configurations().contains(tablet_id);
 }
 
 void TabletAlterer::SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids) {

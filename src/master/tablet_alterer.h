@@ -20,6 +20,8 @@ class TabletAlterer final : public StageTask {
   bool RunStep(const Table& table) override;
 
  private:
+  // An operator has given up such a tablet, so it needs no change and its table can be dropped.
+  bool HasOnlyLostMembers(TabletId tablet_id) const;
   void SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids);
 
   MasterContext& context_;

@@ -22,6 +22,7 @@ PeerRole GetRequiredRole(proto::Method method) {
     case proto::METHOD_CHECKSUM_REPLICAS:
     case proto::METHOD_SET_SERVER_MODE:
     case proto::METHOD_CHANGE_MASTERS:
+    case proto::METHOD_RECOVER_TABLETS:
       return PeerRole::kAdmin;
     default:  // Copies, reports, replica commands, and any method that is not listed above.
       return PeerRole::kNode;

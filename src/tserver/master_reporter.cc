@@ -153,6 +153,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
   }
   host_.GetHybridClock().ObserveTimestamp(response.timestamp());
+  if (response.is_cluster_healthy() && host_.HasDiscardedData()) host_.RemoveDiscardedData();
   link.state = Link::State::kConfirmed;
   link.needs_full_report |= response.needs_full_report();
   link.directory_version = response.directory_version();

@@ -1,6 +1,7 @@
 """Drain, maintenance mode, changes to the master group and the status page, on real processes."""
 
 import threading
+import time
 import urllib.request
 from contextlib import contextmanager
 
@@ -91,3 +92,25 @@ def test_status_page_shows_names_as_text(shared_cluster, client):
     assert "&lt;script&gt;alert(1)&lt;/script&gt;" in page
     assert "<script" not in page
     assert "Live tablet servers" in page
+
+
+def test_tablets_without_a_majority_are_recovered_on_request(start_cluster, run_nyala):
+    cluster = start_cluster(tserver_count=5)
+    lost = [each.address for each in cluster.list_processes("tserver")[:2]]
+    with cluster.connect() as client:
+        table = create_table(client)
+        table.insert([{"id": row_id, "value": row_id} for row_id in range(1000)])
+        run_nyala("cluster", "check", "--checksum", "--wait", 60, masters=cluster.masters)
+        refusal = run_nyala("cluster", "recover", *lost, masters=cluster.masters, exit_code=1)
+        assert "is live" in refusal.stderr
+        for address in lost:
+            cluster.kill(address)
+        while sum(each["live"] for each in client.get_cluster_status()["tservers"]) != 3:
+            time.sleep(0.1)
+
+        run_nyala("cluster", "recover", *lost, masters=cluster.masters, input="n", exit_code=1)
+        assert client.check_cluster()["unavailable_count"] > 0
+        result = run_nyala("cluster", "recover", *lost, "--yes", masters=cluster.masters)
+        assert "may be lost" in result.stdout
+        run_nyala("cluster", "check", "--checksum", "--wait", 60, masters=cluster.masters)
+        assert table.scan().to_arrow().num_rows == 1000

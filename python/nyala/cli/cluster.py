@@ -7,6 +7,7 @@ import click
 
 from nyala.cli.options import client_option, json_option
 from nyala.cli.output import escape_control_characters, print_json, print_table
+from nyala.cli.recovery import recover_tablets
 from nyala.cli.server_modes import drain_server, maintenance
 from nyala.client import Client
 
@@ -21,6 +22,7 @@ def cluster() -> None:
 
 cluster.add_command(drain_server)
 cluster.add_command(maintenance)
+cluster.add_command(recover_tablets)
 
 
 @cluster.command("init")

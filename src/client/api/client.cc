@@ -131,6 +131,15 @@ Future<absl::StatusOr<bool>> Client::ChangeMastersAsync(MasterChange change, std
       });
 }
 
+Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> Client::RecoverTabletsAsync(
+    std::vector<std::string> lost_addresses, bool is_dry_run, Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<std::vector<TabletRecoveryResult>>>(
+      [lost_addresses = std::move(lost_addresses), is_dry_run, timeout](ClientCore& core,
+                                                                        auto promise) {
+        core.RecoverTablets(lost_addresses, is_dry_run, timeout, std::move(promise));
+      });
+}
+
 Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {
   return host_->StartOperation<ClusterHealth>([options](ClientCore& core, auto promise) {
     core.CheckCluster(options, std::move(promise));

@@ -64,7 +64,7 @@ TEST_F(ClusterViewTest, NewIdAtAKnownAddressReplacesTheOldServer) {
   const std::string address = view_.FindServer(follower_id_)->address;
   const ServerId new_id = model_.AddServer("", address);
   model_.AdvanceTime(100ms);
-  EXPECT_EQ(GetState(follower_id_), ServerState::kReplaced);
+  EXPECT_EQ(GetState(follower_id_), ServerState::kLost);
   EXPECT_EQ(view_.FindServerByAddress(address)->id, new_id);
 }
 

@@ -91,7 +91,7 @@ TEST(BalancingTest, NewServerStaysNearThePeerBound) {
   model.AddServer();
   BalanceReplicas(model);
   EXPECT_GE(model.GetReplicaCountRange().minimum, 300 * 8 / 10);
-  EXPECT_LE(model.GetPeerCountRange().maximum, 16);
+  EXPECT_LE(model.GetPeerCountRange().maximum, 3 * model.options.max_peer_count);
 }
 
 TEST(BalancingTest, NewServerGetsItsShareOfTheLatestRange) {

@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/master/model/table_requests.h"
+#include "unit/master_cluster/test_cluster.h"
+
+namespace nyala::master {
+namespace {
+
+using simulation::CrashKind;
+using ::testing::HasSubstr;
+
+// Names the first `lost_count` tablet servers as lost.
+absl::StatusOr<proto::RecoverTabletsResponse> RecoverTablets(TestCluster& cluster, int lost_count,
+                                                             bool is_dry_run = false) {
+  proto::RecoverTabletsRequest request;
+  for (int index = 0; index < lost_count; ++index) {
+    request.add_lost_addresses(cluster.tservers[index].GetAddress());
+  }
+  request.set_is_dry_run(is_dry_run);
+  return cluster.CallLeader<proto::RecoverTabletsResponse>(proto::METHOD_RECOVER_TABLETS, request);
+}
+
+void CrashServers(TestCluster& cluster, int count) {
+  for (int index = 0; index < count; ++index) {
+    cluster.tservers[index].node.Crash(CrashKind::kPowerLoss);
+  }
+  cluster.world.RunFor(5s);
+}
+
+TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
+  TestCluster cluster(5);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 40)).ok());
+  EXPECT_THAT(RecoverTablets(cluster, 2).status().ToString(), HasSubstr("is live"));
+  const ServerId old_id = cluster.tservers[0].GetHost().GetServerId();
+  CrashServers(cluster, 2);
+  const int unavailable_count = RecoverTablets(cluster, 2, /*is_dry_run=*/true)->tablets_size();
+  ASSERT_GT(unavailable_count, 0);
+  cluster.world.RunFor(2min);
+  EXPECT_EQ(cluster.GetClusterStatus().unavailable_count(), unavailable_count);
+
+  const proto::RecoverTabletsResponse response = RecoverTablets(cluster, 2).value();
+  EXPECT_EQ(response.tablets_size(), unavailable_count);
+  for (const auto& tablet : response.tablets()) EXPECT_EQ(tablet.refusal(), "");
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(40); }, 10s));
+
+  cluster.WaitForLeaderMaster().node.Crash(CrashKind::kPowerLoss);
+  cluster.tservers[0].node.Start();
+  cluster.tservers[1].node.Start();
+  cluster.world.RunFor(5s);
+  EXPECT_NE(cluster.tservers[0].GetHost().GetServerId(), old_id);
+  EXPECT_TRUE(cluster.tservers[0].GetHost().HasDiscardedData());
+  cluster.world.RunFor(1min);
+  EXPECT_FALSE(cluster.tservers[0].GetHost().HasDiscardedData());
+  EXPECT_TRUE(cluster.HasHealthyTablets(40));
+}
+
+TEST(RecoveryTest, ServersThatReturnedWithEmptyDisksAreNamedByTheirAddresses) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
+  cluster.tservers[0].RestartWithEmptyDisk();
+  cluster.tservers[1].RestartWithEmptyDisk();
+  cluster.world.RunFor(5s);
+  EXPECT_EQ(RecoverTablets(cluster, 2)->tablets_size(), 4);
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(4); }, 10s));
+}
+
+TEST(RecoveryTest, OnlyTheLongestOfTwoSurvivingLogsFoundsAGroupAcrossAFailover) {
+  TestCluster cluster(5);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 10, 1, 5)).value();
+  cluster.tservers[3].node.Crash(CrashKind::kKill);
+  proto::AlterTableRequest alteration;
+  alteration.set_table_id(table.table_id());
+  alteration.set_schema_alteration(EncodeColumnAddition("note"));
+  ASSERT_TRUE(cluster.AlterTable(alteration).ok());
+  CrashServers(cluster, 3);
+  EXPECT_THAT(RecoverTablets(cluster, 3, true)->tablets(0).refusal(), HasSubstr("does not answer"));
+  // Without a link, the two survivors cannot exchange entries.
+  cluster.world.network().SetLinkBlocked("tserver3", "tserver4", true);
+  cluster.world.network().SetLinkBlocked("tserver4", "tserver3", true);
+  cluster.tservers[3].node.Start();
+  cluster.world.RunFor(5s);
+
+  cluster.on_catalog_command = [&, has_crashed = false](TestServer& leader) mutable {
+    if (!std::exchange(has_crashed, true)) leader.node.Crash(CrashKind::kPowerLoss);
+  };
+  const proto::RecoverTabletsResponse response = RecoverTablets(cluster, 3).value();
+  ASSERT_EQ(response.tablets_size(), 10);
+  for (const auto& tablet : response.tablets()) EXPECT_EQ(tablet.survivor_address(), "tserver4:1");
+  cluster.world.RunFor(5s);
+  EXPECT_EQ(cluster.CountLeaderships(cluster.tservers[4]), 10);
+  EXPECT_EQ(cluster.CountLeaderships(cluster.tservers[3]), 0);
+}
+
+TEST(RecoveryTest, TableWithoutASurvivorCanBeDropped) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4, 1, 1)).ok());
+  CrashServers(cluster, 1);
+  EXPECT_TRUE(absl::IsUnavailable(cluster.DropTable("a", 1)));
+  EXPECT_THAT(RecoverTablets(cluster, 1)->tablets(0).refusal(), HasSubstr("no intact replica"));
+  EXPECT_EQ(cluster.DropTable("a", 1), absl::OkStatus());
+}
+
+TEST(RecoveryTest, DiscardedDataIsKeptWhileATabletIsUnhealthy) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  TestServer& restored = cluster.tservers[0];
+  const auto image = restored.node.disk().SaveImage();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
+  cluster.world.RunFor(2min);
+  CrashServers(cluster, 2);
+  restored.node.disk().RestoreImage(image);
+  restored.node.Start();
+  cluster.world.RunFor(5min);
+  EXPECT_TRUE(restored.GetHost().HasDiscardedData());
+  cluster.tservers[1].node.Start();
+  cluster.world.RunFor(1min);
+  EXPECT_TRUE(cluster.HasHealthyTablets(4));
+  EXPECT_FALSE(restored.GetHost().HasDiscardedData());
+}
+
+}  // namespace
+}  // namespace nyala::master
