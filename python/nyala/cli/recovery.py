@@ -26,7 +26,12 @@ def _print_tablets(tablets: list[dict[str, Any]], is_dry_run: bool) -> None:
     print_table(
         ["Tablet", "Table", "Survivor", "Outcome"],
         (
-            [each["tablet_id"], each["table"], each["survivor"], _describe_outcome(each, is_dry_run)]
+            [
+                each["tablet_id"],
+                each["table"],
+                each["survivor"],
+                _describe_outcome(each, is_dry_run),
+            ]
             for each in tablets
         ),
     )
