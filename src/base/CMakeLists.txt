@@ -1,2 +1,5 @@
 nyala_add_library(base)
 target_include_directories(nyala_base PUBLIC ${PROJECT_SOURCE_DIR}/src)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(checksum_avx2.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-O3")
+endif()
