@@ -1,6 +1,8 @@
 // Where a scan puts the rows that it selects.
 #pragma once
 
+#include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "schema/column_batch.h"
@@ -19,6 +21,7 @@ class RowSink {
   virtual void AppendCells(size_t column, const ColumnVector& source, RowSelection selection) = 0;
   virtual void AddRows(size_t row_count) = 0;
   virtual size_t GetByteCount() const = 0;
+  virtual void Clear() = 0;
 
   // A hint that the sink will grow to about `factor` times its size.
   virtual void ExpectGrowth(double /*factor*/) {}
@@ -35,6 +38,12 @@ class BatchSink final : public RowSink {
   }
   void AddRows(size_t row_count) override { output_.AddRows(row_count); }
   size_t GetByteCount() const override { return output_.GetByteCount(); }
+  void Clear() override {
+    std::vector<schema::TypeKind> types(output_.column_count());
+    for (size_t index = 0; index < types.size(); ++index)
+      types[index] = output_.column(index).kind();
+    output_ = schema::ColumnBatchBuilder(types);
+  }
   void ExpectGrowth(double factor) override {
     for (size_t index = 0; index < output_.column_count(); ++index) {
       schema::ColumnBuilder& column = output_.column(index);
@@ -70,9 +79,19 @@ class VectorSink final : public RowSink {
     return byte_count;
   }
 
-  void Clear() {
+  void Clear() override {
     for (ColumnVector& column : columns_) column.Clear();
     row_count_ = 0;
+  }
+
+  // Returns the indexes of the rows in key order. Requires NeedsKeys().
+  std::vector<uint32_t> SortRows() const {
+    std::vector<uint32_t> order(row_count_);
+    std::iota(order.begin(), order.end(), 0);
+    const auto get_key = [&](uint32_t row) { return columns_.back().GetEntry(row); };
+    // A merge sort is the faster one on the sorted runs that blocks produce.
+    if (!std::ranges::is_sorted(order, {}, get_key)) std::ranges::stable_sort(order, {}, get_key);
+    return order;
   }
 
   const std::vector<ColumnVector>& columns() const { return columns_; }

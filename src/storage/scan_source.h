@@ -1,6 +1,7 @@
 // One segment or memtable, as a scan sees it.
 #pragma once
 
+#include <limits>
 #include <string_view>
 #include <vector>
 
@@ -19,7 +20,13 @@ struct ScanContext {
     return {.rows = {leading_rows.data(), row_count}, .is_consecutive = true};
   }
 
+  // A default takes no space in a block, so the block's size does not bound its copies.
   void AppendDefaultCells(size_t output_column, size_t row_count) {
+    const size_t default_bytes =
+        row_count * projection[output_column]->GetDefaultCell().bytes.size();
+    if (default_bytes > 0 && sink.GetByteCount() + default_bytes > max_sink_bytes)
+      has_overflowed = true;
+    if (has_overflowed) return;
     sink.AppendCells(output_column,
                      ColumnVector::MakeDefault(*projection[output_column], row_count),
                      SelectLeadingRows(row_count));
@@ -31,6 +38,8 @@ struct ScanContext {
   std::string_view start_key;
   RowSink& sink;
   uint64_t examined_row_count = 0;
+  uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
+  bool has_overflowed = false;  // The sink's contents are then incomplete.
 
   // Scratch space.
   PodBuffer<uint8_t> mask;

@@ -48,10 +48,16 @@ void ReserveOutput(const ScanContext& context, const PageLimits& limits) {
           divide(std::min(limits.max_bytes, kMaxReservedBytes), context.sink.GetByteCount())));
 }
 
+absl::Status ScanBlock(ScanSource& source, std::string_view end_key, ScanContext& context) {
+  NYALA_RETURN_IF_ERROR(source.ScanBlock(end_key));
+  context.has_overflowed |= context.sink.GetByteCount() > context.max_sink_bytes;
+  return context.has_overflowed ? absl::AbortedError("scan page overflow") : absl::OkStatus();
+}
+
 // Scans whole blocks in the order of their last keys. After any block, the rows up to its last key
 // that were not scanned are therefore in blocks that straddle that key, and only those need to be
 // cut by comparing keys.
-absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const ScanContext& context,
+absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, ScanContext& context,
                                                        const PageLimits& limits) {
   const std::string_view end_key = limits.end_key;
   std::erase_if(sources, [&](const auto& source) { return !HasBlockBelow(*source, end_key); });
@@ -59,7 +65,7 @@ absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const S
   while (!sources.empty()) {
     const auto next = std::ranges::min_element(sources, {}, &ScanSource::GetLastKey);
     const std::string_view last_key = (*next)->GetLastKey();
-    NYALA_RETURN_IF_ERROR((*next)->ScanBlock(end_key));
+    NYALA_RETURN_IF_ERROR(ScanBlock(**next, end_key, context));
     std::unique_ptr<ScanSource> exhausted;  // Owns `last_key`.
     if (!HasBlockBelow(**next, end_key)) {
       exhausted = std::move(*next);
@@ -78,7 +84,7 @@ absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const S
     if (!end_key.empty() && resume_key >= end_key) continue;
     for (const auto& source : sources) {
       while (HasBlockBelow(*source, resume_key)) {
-        NYALA_RETURN_IF_ERROR(source->ScanBlock(resume_key));
+        NYALA_RETURN_IF_ERROR(ScanBlock(*source, resume_key, context));
       }
     }
     return resume_key;
@@ -86,12 +92,11 @@ absl::StatusOr<std::optional<std::string>> ScanSources(Sources& sources, const S
   return std::nullopt;
 }
 
-}  // namespace
-
-absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& contents,
-                                                        ScanContext& context,
-                                                        std::string_view end_key,
-                                                        uint64_t max_bytes) {
+// Fails, and sets context.has_overflowed, if the sink exceeds context.max_sink_bytes.
+absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents& contents,
+                                                           ScanContext& context,
+                                                           std::string_view end_key,
+                                                           uint64_t max_bytes) {
   if (!end_key.empty() && context.start_key >= end_key) return std::nullopt;
   SharedResources& resources = *contents.resources;
   for (const auto* list : {&contents.segments->live, &contents.segments->history}) {
@@ -128,6 +133,40 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
         context, memtables, ChooseBlockRowCount(memtables[0], resources.options.segment)));
   }
   return ScanSources(sources, context, limits);
+}
+
+// Lists the keys of the next matching rows, and scans a shorter prefix of them until it fits.
+absl::StatusOr<std::optional<std::string>> ScanFewerRows(const TabletContents& contents,
+                                                         ScanContext& context,
+                                                         std::string_view end_key,
+                                                         uint64_t max_bytes) {
+  VectorSink keys({}, true);
+  ScanContext key_context{context.timestamp, {}, context.filters, context.start_key, keys};
+  NYALA_ASSIGN_OR_RETURN(std::optional<std::string> next_key,
+                         TryScanKeyRange(contents, key_context, end_key, 1));
+  const std::vector<uint32_t> order = keys.SortRows();
+  for (size_t row_count = order.size();; row_count /= 2) {
+    if (row_count < order.size()) next_key = keys.columns()[0].GetEntry(order[row_count]);
+    if (row_count <= 1) context.max_sink_bytes = std::numeric_limits<uint64_t>::max();
+    context.sink.Clear();
+    context.has_overflowed = false;
+    context.examined_row_count = 0;
+    auto resume_key = TryScanKeyRange(contents, context, next_key ? *next_key : end_key, max_bytes);
+    if (context.has_overflowed) continue;
+    if (resume_key.ok() && !resume_key->has_value()) return next_key;
+    return resume_key;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& contents,
+                                                        ScanContext& context,
+                                                        std::string_view end_key,
+                                                        uint64_t max_bytes) {
+  context.max_sink_bytes = max_bytes + contents.resources->options.max_scan_page_excess_bytes;
+  auto resume_key = TryScanKeyRange(contents, context, end_key, max_bytes);
+  return context.has_overflowed ? ScanFewerRows(contents, context, end_key, max_bytes) : resume_key;
 }
 
 }  // namespace nyala::storage

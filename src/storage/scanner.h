@@ -12,8 +12,8 @@
 namespace nyala::storage {
 
 // Gives context.sink the matching rows from context.start_key on, until `end_key` (empty is
-// unbounded) or until the sink holds `max_bytes`, which it may exceed by one block per source.
-// Returns the key from which to continue, or nullopt if no rows remain.
+// unbounded) or until the sink holds `max_bytes`, which it usually exceeds by part of a block per
+// source. Returns the key from which to continue, or nullopt if no rows remain.
 absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& contents,
                                                         ScanContext& context,
                                                         std::string_view end_key,

@@ -44,6 +44,8 @@ struct StorageOptions {
 
   // A scan keeps the history that it reads, in all tablets of its table, for at least this long.
   Duration scan_pin_duration = 60s;
+  // A scan page of more than one row exceeds its requested size by at most this much.
+  uint64_t max_scan_page_excess_bytes = 32 * kMiB;
   // A scan page ends after about this many rows, even if few of them matched.
   uint64_t max_scan_page_row_count = 8'000'000;
 };

@@ -24,15 +24,9 @@ absl::StatusOr<T> ReportIfDataLoss(const TabletContents& contents, absl::StatusO
   return result;
 }
 
-// The last column of `sink` holds the keys.
 void GatherInKeyOrder(const VectorSink& sink, schema::ColumnBatchBuilder& output) {
-  const ColumnVector& keys = sink.columns().back();
-  std::vector<uint32_t> order(sink.row_count());
-  std::iota(order.begin(), order.end(), 0);
-  const auto get_key = [&](uint32_t row) { return keys.GetEntry(row); };
-  const bool is_sorted = std::ranges::is_sorted(order, {}, get_key);
-  // A merge sort is the faster one on the sorted runs that blocks produce.
-  if (!is_sorted) std::ranges::stable_sort(order, {}, get_key);
+  const std::vector<uint32_t> order = sink.SortRows();
+  const bool is_sorted = std::ranges::is_sorted(order);
   for (size_t column = 0; column < output.column_count(); ++column) {
     GatherRows(sink.columns()[column], {.rows = order, .is_consecutive = is_sorted},
                output.column(column));

@@ -1,1 +1,1 @@
-nyala_add_test(storage nyala_storage nyala_simulated_runtime)
+nyala_add_test(storage nyala_storage nyala_posix_runtime nyala_simulated_runtime)

@@ -26,6 +26,7 @@ StorageOptions GenerateOptions(SeededRandom& random) {
   options.compaction_step_bytes = random.GenerateLogUniform(1, 1 * kMiB);
   options.maintenance_interval = random.GenerateDuration(20ms, 2s);
   options.scan_pin_duration = random.GenerateDuration(1ms, 200ms);
+  options.max_scan_page_excess_bytes = random.GenerateLogUniform(1, 32 * kMiB);
   options.max_scan_page_row_count = random.GenerateLogUniform(8, 8192);
   return options;
 }

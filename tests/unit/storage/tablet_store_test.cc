@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "schema/schema_alteration.h"
 #include "unit/storage/test_server.h"
 
 namespace nyala::storage {
@@ -170,6 +171,24 @@ TEST(TabletStoreTest, DroppedColumnGivesItsSpaceBack) {
   server.world().RunFor(1min);
   EXPECT_LT(server.GetDiskBytes(), 2000 * 8);
   EXPECT_EQ(CountRows(tablet), 2000);
+}
+
+TEST(TabletStoreTest, LargeDefaultsDoNotMakeAScanPageUnbounded) {
+  TestServer server({.max_scan_page_excess_bytes = 1 * kMiB});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  WriteRows(server, tablet, 0, 300);
+  server.CheckpointAll();
+  const schema::SchemaAlteration alteration{
+      .add_columns = {{"note", {schema::TypeKind::kString}, false, std::string(64 * kKiB, 'x')}}};
+  tablet.store->SetSchema(alteration.ApplyTo(*tablet.store->GetSchema()).value());
+  const TabletView view = tablet.store->CreateScanView(tablet.last_timestamp).value();
+  const schema::ScanSpec spec = ProjectAllColumns(*view.schema());
+  size_t row_count = 0;
+  for (ResultPage page{.resume_key = ""}; page.resume_key; row_count += page.rows.size()) {
+    page = ReadPage(view, {*view.schema(), spec, *page.resume_key, 1 * kMiB}).value();
+    ASSERT_LE(page.rows.size(), 32);
+  }
+  EXPECT_EQ(row_count, 300);
 }
 
 TEST(TabletStoreTest, SparseFileIsRewritten) {
