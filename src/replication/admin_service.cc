@@ -37,9 +37,6 @@ void GetServerStatus(HostContext& context, const proto::GetServerStatusRequest& 
   response.set_cluster_id(state.cluster_id().value());
   response.set_is_master(state.is_master());
   response.set_is_active(context.transport->is_serving());
-  for (const auto& [name, value] : context.runtime.metrics.GetValues()) {
-    (*response.mutable_metrics())[name] = value;
-  }
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : context.replicas->replicas()) {
       *response.add_replicas() = GetDetailedStatus(*replica);
