@@ -180,8 +180,6 @@ absl::Status SimulatedCluster::CheckEmpty() const {
         server->is_master ? scenario_.master.host : scenario_.tserver.host;
     uint64_t log_bytes = 0;
     for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
-      // A server that rejoins keeps its old data for the operator.
-      if (absl::StartsWith(path, absl::StrCat(kDataDirectory, "/discarded-"))) continue;
       if (!absl::StartsWith(path, absl::StrCat(kStateDirectory, "/log/"))) {
         return make_error(absl::StrCat("the file ", path));
       }

@@ -1,0 +1,1 @@
+nyala_add_test(simulation nyala_simulated_cluster)

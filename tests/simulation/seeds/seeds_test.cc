@@ -1,0 +1,33 @@
+// A fixed set of seeds. `nyala-simulate --seed N --log info` replays one.
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/cluster_simulation.h"
+
+namespace nyala::simulation {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 10;
+
+class SeedRangeTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SeedRangeTest, KeepsEveryPromise) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    EXPECT_EQ(SimulateCluster(seed).status, absl::OkStatus()) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, SeedRangeTest, testing::Range<uint64_t>(1, 201, kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
+// Abseil's hash containers and the allocator give other orders and addresses in the second run.
+TEST(DeterminismTest, SameSeedGivesSameTrace) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const SimulationResult first = SimulateCluster(seed);
+    const SimulationResult second = SimulateCluster(seed);
+    EXPECT_EQ(first.trace_hash, second.trace_hash) << "seed " << seed;
+    EXPECT_EQ(first.counters, second.counters) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace nyala::simulation
