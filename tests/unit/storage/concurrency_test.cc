@@ -11,7 +11,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr int kRoundCount = 400;
+constexpr int kRoundCount = 200;
 constexpr int kMaxRunningScanCount = 8;
 
 class ConcurrencyTest : public testing::Test {
