@@ -156,8 +156,7 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
     std::atomic_ref(known->complete_through).store(contents_.last_timestamp);
     return known;
   }
-  return std::make_shared<const BlockMarks>(
-      probe.CollectMarks(known.get(), contents_.last_timestamp));
+  return cache.Insert(key, probe.CollectMarks(known.get(), contents_.last_timestamp));
 }
 
 absl::Status MarkFinder::ProbeSegment(size_t newer_index, BlockProbe& probe) {
