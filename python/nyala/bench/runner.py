@@ -230,7 +230,7 @@ class Runner:
             except Error as error:
                 verification = {"row_count": None, "violations": {}, "error": str(error)}
         verification = {"error": None} | verification | {"seconds": time.monotonic() - start_time}
-        self._observer.show_step("Comparing the checksums of all replicas")
+        self._observer.show_step("Comparing replica checksums")
         self._wait_until_healthy()
         return verification | {"cluster_check": self._cluster.check_health(checksum=True)}
 

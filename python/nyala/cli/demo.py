@@ -59,7 +59,7 @@ def build_demo_workload(core_count: int) -> Workload:
             "cluster": {
                 "tserver_count": 6 if core_count >= 8 else 4,
                 "memory_limit": "256MiB",
-                "copy_rate": f"{5 * scale}MiB",
+                "copy_rate": f"{600 + 250 * scale}KiB",  # Slow enough to watch.
                 "repair_delay": REPAIR_DELAY_SECONDS,
             },
             "tables": {
@@ -100,8 +100,8 @@ class DemoObserver(RunObserver):
         assert self._step is not None
         self._display.update(
             self._step,
-            description="Writing, reading and scanning",
-            detail=f"{progress.row_count:,} rows, {progress.failure_count} failed requests",
+            description="Writes, reads and scans",
+            detail=f"{progress.row_count:,} rows, {progress.failure_count} failed",
         )
         if progress.unhealthy_tablet_count is None:
             return
@@ -114,7 +114,7 @@ class DemoObserver(RunObserver):
             self._repair,
             total=max(total, 1),
             completed=repaired_count,
-            detail=f"{repaired_count:,} of {total:,} tablets back to 3 copies",
+            detail=f"{repaired_count:,} of {total:,} tablets",
         )
 
 
@@ -173,7 +173,7 @@ def _print_figures(console: Console, result: dict[str, Any]) -> None:
     table.add_row("Longest write outage", f"{fault['longest_write_outage_seconds']:.2f} s")
     table.add_row(
         "Back to 3 copies after",
-        f"{fault['recovery_seconds']:.1f} s, including the {REPAIR_DELAY_SECONDS} s repair delay",
+        f"{fault['recovery_seconds']:.1f} s, with a {REPAIR_DELAY_SECONDS} s delay and throttled copies",
     )
     table.add_row("Failed requests", "0")
     table.add_row(
