@@ -8,9 +8,10 @@
 
 namespace nyala::tserver {
 
-// A write's rows are held twice until they are applied: in the request and in the log entry.
+// For the writes in flight, whose rows are held twice (in the request and in the log entry), and
+// again for those that wait for admission.
 inline uint64_t GetWriteBudgetBytes(const TabletServerOptions& options) {
-  return options.memory_limit_bytes / 16;
+  return options.memory_limit_bytes / 20;
 }
 
 inline int64_t GetRetryRecordBudgetBytes(const TabletServerOptions& options) {

@@ -29,6 +29,8 @@ struct TabletServerOptions {
   Duration master_heartbeat_interval = 500ms;
   // After a replica changes, the next heartbeat waits this long in order to carry more changes.
   Duration report_delay = 10ms;
+  // How long a write waits for memory before it is refused.
+  Duration admission_timeout = 1s;
   // How long a request waits at a follower for an election to end.
   Duration election_hold_timeout = 1s;
   // The retry record of a writer that has vanished is dropped after this long.

@@ -11,19 +11,21 @@
 
 namespace nyala::tserver {
 
-// Counts its request in `*bytes_in_flight` until it is destroyed.
 class WriteCall : public TabletCall<proto::WriteResponse> {
  public:
-  WriteCall(Executor& executor, replication::HybridClock& clock, rpc::ServerCallPtr call,
-            size_t write_count, std::shared_ptr<uint64_t> bytes_in_flight, uint64_t byte_count)
-      : TabletCall(executor, clock, std::move(call), write_count),
-        bytes_in_flight_(std::move(bytes_in_flight)),
-        byte_count_(byte_count) {
-    *bytes_in_flight_ += byte_count_;
-  }
+  using TabletCall::TabletCall;
   WriteCall(const WriteCall&) = delete;
   WriteCall& operator=(const WriteCall&) = delete;
-  ~WriteCall() { *bytes_in_flight_ -= byte_count_; }
+  ~WriteCall() {
+    if (bytes_in_flight_) *bytes_in_flight_ -= byte_count_;
+  }
+
+  // Adds `byte_count` to `*bytes_in_flight` until the call is destroyed. Called at most once.
+  void CountBytesInFlight(std::shared_ptr<uint64_t> bytes_in_flight, uint64_t byte_count) {
+    bytes_in_flight_ = std::move(bytes_in_flight);
+    byte_count_ = byte_count;
+    *bytes_in_flight_ += byte_count;
+  }
 
   void AddOutcome(uint32_t write_index, Timestamp timestamp, std::string_view row_errors) {
     Result& result = StartResult();
@@ -48,7 +50,7 @@ class WriteCall : public TabletCall<proto::WriteResponse> {
 
  private:
   std::shared_ptr<uint64_t> bytes_in_flight_;
-  uint64_t byte_count_;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace nyala::tserver

@@ -29,15 +29,55 @@ absl::Status ValidateRequest(const proto::WriteRequest& request, size_t attachme
 
 WriteService::WriteService(ServerContext& context, rpc::RpcServer& rpc_server)
     : context_(context),
-      request_counter_(context.runtime.metrics.GetMetric("write_requests_total")),
-      overloaded_counter_(context.runtime.metrics.GetMetric("write_requests_overloaded_total")) {
+      admission_(context),
+      request_counter_(context.runtime.metrics.GetMetric("write_requests_total")) {
   rpc_server.RegisterMethod<proto::WriteRequest>(
       proto::METHOD_WRITE, [this](const proto::WriteRequest& request, rpc::ServerCallPtr call) {
         HandleWrite(request, std::move(call));
       });
 }
 
-std::optional<proto::TabletError> WriteService::CheckAdmission(const proto::WriteRequest& request) {
+void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call) {
+  request_counter_.Add();
+  const std::string_view attachment = rpc_call->attachment().view();
+  if (const absl::Status status = ValidateRequest(request, attachment.size()); !status.ok()) {
+    return rpc_call->RespondWithError(status);
+  }
+  const auto call =
+      std::make_shared<WriteCall>(context_.runtime.executor, context_.GetHybridClock(),
+                                  std::move(rpc_call), request.writes_size());
+  std::vector<TabletWrite> writes;
+  writes.reserve(request.writes_size());
+  ByteReader rows(attachment);
+  for (const auto& write : request.writes()) {
+    const WriteIdentity identity{WriterId(request.writer_id()), write.sequence_number(),
+                                 request.watermark(), write.issue_timestamp()};
+    writes.push_back({TabletId(write.tablet_id()),
+                      {call, static_cast<uint32_t>(writes.size()), write.schema_version(), identity,
+                       rows.ReadBytes(write.rows_size())}});
+  }
+  if (const std::optional<proto::TabletError> error = CheckRequest(request)) {
+    return RefuseWrites(writes, *error);
+  }
+  const uint64_t byte_count = attachment.size() + kOverheadBytesPerWrite * writes.size();
+  const ServerId suspect_server_id(request.header().suspect_server_id());
+  if (admission_.TryAdmit(byte_count)) {
+    call->CountBytesInFlight(admission_.bytes_in_flight(), byte_count);
+    return SubmitWrites(writes, suspect_server_id);
+  }
+  // A server that does not lead says so even when it is busy, or the client would stay with it.
+  RedirectWrites(writes);
+  if (writes.empty()) return;
+  admission_.WaitForAdmission(
+      byte_count, [this, call, byte_count, suspect_server_id,
+                   writes = std::move(writes)](const proto::TabletError* refusal) mutable {
+        if (refusal != nullptr) return RefuseWrites(writes, *refusal);
+        call->CountBytesInFlight(admission_.bytes_in_flight(), byte_count);
+        SubmitWrites(writes, suspect_server_id);
+      });
+}
+
+std::optional<proto::TabletError> WriteService::CheckRequest(const proto::WriteRequest& request) {
   Timestamp timestamp = request.header().observed_timestamp();
   for (const auto& write : request.writes()) {
     timestamp = std::max(timestamp, write.issue_timestamp());
@@ -46,58 +86,41 @@ std::optional<proto::TabletError> WriteService::CheckAdmission(const proto::Writ
       !status.ok()) {
     return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
   }
-  const auto refuse = [&](absl::string_view reason, Duration retry_after) {
-    overloaded_counter_.Add();
-    return MakeOverloadedError(reason, context_.runtime.random.AddJitter(retry_after));
-  };
-  if (context_.storage->IsOverMemoryBudget()) return refuse("the memtables are full", 20ms);
-  // A request of any size is admitted below the budget, so that large ones do not starve.
-  if (*bytes_in_flight_ >= GetWriteBudgetBytes(context_.options)) {
-    return refuse("too many bytes of writes are in flight", 10ms);
-  }
   if (context_.writers.GetMemoryBytes() > 2 * GetRetryRecordBudgetBytes(context_.options) &&
       !context_.writers.HasWriter(WriterId(request.writer_id()))) {
-    return refuse("the retry records of other writers fill their memory budget", 500ms);
+    context_.runtime.metrics.CountEvent("new_writers_refused_total");
+    return MakeOverloadedError("the retry records of other writers fill their memory budget",
+                               context_.runtime.random.AddJitter(500ms));
   }
   return std::nullopt;
 }
 
-void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call) {
-  request_counter_.Add();
-  const std::string_view attachment = rpc_call->attachment().view();
-  if (const absl::Status status = ValidateRequest(request, attachment.size()); !status.ok()) {
-    rpc_call->RespondWithError(status);
-    return;
-  }
-  const std::optional<proto::TabletError> refusal = CheckAdmission(request);
-  const auto write_count = static_cast<uint32_t>(request.writes_size());
-  const auto call = std::make_shared<WriteCall>(
-      context_.runtime.executor, context_.GetHybridClock(), std::move(rpc_call), write_count,
-      bytes_in_flight_, attachment.size() + kOverheadBytesPerWrite * write_count);
+void WriteService::RedirectWrites(std::vector<TabletWrite>& writes) {
+  std::erase_if(writes, [&](const TabletWrite& write) {
+    if (context_.tablets.FindReadyLeader(write.tablet_id) != nullptr) return false;
+    write.attempt.call->AddRefusal(write.attempt.write_index,
+                                   context_.tablets.MakeRoutingError(write.tablet_id));
+    return true;
+  });
+}
+
+void WriteService::RefuseWrites(std::vector<TabletWrite>& writes, const proto::TabletError& error) {
+  RedirectWrites(writes);
+  for (const auto& [tablet_id, attempt] : writes)
+    attempt.call->AddRefusal(attempt.write_index, error);
+}
+
+void WriteService::SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id) {
   TabletDirectory& tablets = context_.tablets;
-  ByteReader rows(attachment);
-  for (uint32_t index = 0; index < write_count; ++index) {
-    const auto& write = request.writes(static_cast<int>(index));
-    const TabletId tablet_id(write.tablet_id());
-    Tablet* tablet = tablets.FindReadyLeader(tablet_id);
-    if (refusal) {
-      // A server that does not lead says so even when it is busy, or the client would stay.
-      call->AddRefusal(index, tablet != nullptr ? *refusal : tablets.MakeRoutingError(tablet_id));
-      continue;
-    }
-    WriteAttempt attempt{call,
-                         index,
-                         write.schema_version(),
-                         {WriterId(request.writer_id()), write.sequence_number(),
-                          request.watermark(), write.issue_timestamp()},
-                         rows.ReadBytes(write.rows_size())};
-    if (tablet != nullptr) {
-      tablet->pipeline().SubmitWrite(std::move(attempt));
+  for (TabletWrite& write : writes) {
+    const TabletId tablet_id = write.tablet_id;
+    if (Tablet* tablet = tablets.FindReadyLeader(tablet_id)) {
+      tablet->pipeline().SubmitWrite(std::move(write.attempt));
       continue;
     }
     tablets.WaitForLeader(
-        tablet_id, ServerId(request.header().suspect_server_id()),
-        [&tablets, tablet_id, attempt = std::move(attempt)](Tablet* leader) mutable {
+        tablet_id, suspect_server_id,
+        [&tablets, tablet_id, attempt = std::move(write.attempt)](Tablet* leader) mutable {
           if (leader != nullptr) {
             leader->pipeline().SubmitWrite(std::move(attempt));
           } else {

@@ -1,12 +1,14 @@
 // Serves Write: admits requests, and hands each tablet's rows to its WritePipeline.
 #pragma once
 
-#include <memory>
 #include <optional>
+#include <vector>
 
 #include "proto/tserver.pb.h"
 #include "rpc/rpc_server.h"
 #include "tserver/server_context.h"
+#include "tserver/write_admission.h"
+#include "tserver/write_pipeline.h"
 
 namespace nyala::tserver {
 
@@ -14,18 +16,27 @@ class WriteService {
  public:
   WriteService(ServerContext& context, rpc::RpcServer& rpc_server);
 
-  uint64_t GetBytesInFlight() const { return *bytes_in_flight_; }
+  uint64_t GetBytesInFlight() const { return *admission_.bytes_in_flight(); }
 
  private:
+  struct TabletWrite {
+    TabletId tablet_id;
+    WriteAttempt attempt;
+  };
+
   void HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call);
 
-  // Returns the error for every tablet of `request` that this server leads, if there is one.
-  std::optional<proto::TabletError> CheckAdmission(const proto::WriteRequest& request);
+  // Returns the error for a request that waiting cannot help.
+  std::optional<proto::TabletError> CheckRequest(const proto::WriteRequest& request);
+
+  // Answers and removes the writes to tablets that this server does not lead.
+  void RedirectWrites(std::vector<TabletWrite>& writes);
+  void RefuseWrites(std::vector<TabletWrite>& writes, const proto::TabletError& error);
+  void SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id);
 
   ServerContext& context_;
-  std::shared_ptr<uint64_t> bytes_in_flight_ = std::make_shared<uint64_t>(0);
+  WriteAdmission admission_;
   Metric& request_counter_;
-  Metric& overloaded_counter_;
 };
 
 }  // namespace nyala::tserver

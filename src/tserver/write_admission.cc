@@ -1,0 +1,92 @@
+#include "tserver/write_admission.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "tserver/memory_budget.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kPollInterval = 1ms;
+constexpr Seconds kRateWindow = 1s;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 3s;
+
+}  // namespace
+
+WriteAdmission::WriteAdmission(ServerContext& context)
+    : context_(context),
+      budget_bytes_(GetWriteBudgetBytes(context.options)),
+      poll_timer_(context.runtime.executor),
+      decay_time_(context.runtime.clock.GetMonotonicTime()),
+      delayed_counter_(context.runtime.metrics.GetMetric("write_requests_delayed_total")),
+      refused_counter_(context.runtime.metrics.GetMetric("write_requests_overloaded_total")) {}
+
+// A request of any size is admitted below the budget, so that large ones do not starve.
+const char* WriteAdmission::FindExhaustedResource() const {
+  if (context_.storage->IsOverMemoryBudget()) return "the memtables are full";
+  return *bytes_in_flight_ >= budget_bytes_ ? "too many bytes of writes are in flight" : nullptr;
+}
+
+bool WriteAdmission::TryAdmit(uint64_t byte_count) {
+  if (!queue_.empty() || FindExhaustedResource() != nullptr) return false;
+  RecordAdmission(byte_count);
+  return true;
+}
+
+void WriteAdmission::WaitForAdmission(uint64_t byte_count, Callback on_done) {
+  if (queued_bytes_ >= budget_bytes_) return Refuse(byte_count, on_done);
+  delayed_counter_.Add();
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  queue_.push_back({byte_count, now + context_.options.admission_timeout, std::move(on_done)});
+  queued_bytes_ += byte_count;
+  if (!poll_timer_.is_pending()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
+}
+
+void WriteAdmission::ProcessQueue() {
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  while (!queue_.empty()) {
+    const bool has_room = FindExhaustedResource() == nullptr;
+    if (!has_room && now < queue_.front().deadline) {
+      poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
+      return;
+    }
+    Waiter waiter = std::move(queue_.front());
+    queue_.pop_front();
+    queued_bytes_ -= waiter.byte_count;
+    if (has_room) {
+      RecordAdmission(waiter.byte_count);
+      waiter.on_done(nullptr);
+    } else {
+      Refuse(waiter.byte_count, waiter.on_done);
+    }
+  }
+}
+
+void WriteAdmission::RecordAdmission(uint64_t byte_count) {
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  recent_bytes_ *= std::exp((std::exchange(decay_time_, now) - now) / kRateWindow);
+  recent_bytes_ += static_cast<double>(byte_count);
+}
+
+void WriteAdmission::Refuse(uint64_t byte_count, Callback& on_done) {
+  refused_counter_.Add();
+  RecordAdmission(0);
+  const Seconds service_time = kRateWindow * static_cast<double>(byte_count) /
+                               std::max(recent_bytes_, static_cast<double>(budget_bytes_));
+  const MonotonicTime now = decay_time_;
+  next_retry_time_ = std::min(std::max(next_retry_time_, now + kMinRetryDelay) +
+                                  std::chrono::duration_cast<Duration>(service_time),
+                              now + kMaxRetryDelay);
+  const char* reason = FindExhaustedResource();
+  const proto::TabletError error = MakeOverloadedError(
+      reason != nullptr ? reason : "too many writes are waiting", next_retry_time_ - now);
+  on_done(&error);
+}
+
+}  // namespace nyala::tserver
