@@ -21,7 +21,7 @@ inline int64_t GetRetryRecordBudgetBytes(const TabletServerOptions& options) {
 // Lowers each limit in `options` to its share of the memory. About a tenth is left for replicas,
 // connections and the allocator.
 inline void FitToMemoryLimit(TabletServerOptions& options) {
-  constexpr uint64_t kBytesPerRetainedEntry = 32;
+  constexpr uint64_t kBytesPerRetainedEntry = 64;
   const uint64_t memory = options.memory_limit_bytes;
   const auto lower_to = [](uint64_t& limit, uint64_t share) { limit = std::min(limit, share); };
 
@@ -32,12 +32,13 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(options.max_scan_response_bytes, memory / 32);
 
   replication::HostOptions& host = options.host;
-  lower_to(host.max_retained_entry_count, memory / 20 / kBytesPerRetainedEntry);
+  lower_to(host.max_retained_entry_count, memory / 10 / kBytesPerRetainedEntry);
   lower_to(host.peer_window_bytes, memory / 64);
   lower_to(host.copy_chunk_bytes, memory / 64);
-  // The log is on disk, but a server with little memory shares its disk with many others.
+  // The log is on disk, but a server with little memory shares its disk with many others. A short
+  // log would turn a brief lag of a follower into copies.
   lower_to(host.log_file_bytes, std::max(memory / 64, 64 * kKiB));
-  lower_to(host.max_log_bytes, std::max(memory, 8 * host.log_file_bytes));
+  lower_to(host.max_log_bytes, std::max(memory, kGiB));
 }
 
 }  // namespace nyala::tserver

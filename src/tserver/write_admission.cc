@@ -12,6 +12,7 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
+constexpr uint64_t kSmallRequestDivisor = 256;  // Of the budget.
 constexpr Duration kPollInterval = 1ms;
 constexpr Seconds kRateWindow = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
@@ -34,7 +35,12 @@ const char* WriteAdmission::FindExhaustedResource() const {
 }
 
 bool WriteAdmission::TryAdmit(uint64_t byte_count) {
-  if (!queue_.empty() || FindExhaustedResource() != nullptr) return false;
+  // Small requests have a reserve, so that they do not wait behind bulk writes.
+  const bool has_room =
+      byte_count <= budget_bytes_ / kSmallRequestDivisor
+          ? !context_.storage->IsOverMemoryBudget() && *bytes_in_flight_ < 2 * budget_bytes_
+          : queue_.empty() && FindExhaustedResource() == nullptr;
+  if (!has_room) return false;
   RecordAdmission(byte_count);
   return true;
 }
