@@ -8,21 +8,27 @@
 
 namespace nyala::tserver {
 
+// The rest is for what no budget covers: the program, replicas, connections, the buffers of running
+// compactions and scans, and the allocator's free memory. See journal/memory-limit.md.
+inline uint64_t GetDivisibleBytes(const TabletServerOptions& options) {
+  const uint64_t limit = options.memory_limit_bytes;
+  return limit - std::min(limit / 2, 64 * kMiB);
+}
+
 // For the writes in flight, whose rows are held twice (in the request and in the log entry), and
 // again for those that wait for admission.
 inline uint64_t GetWriteBudgetBytes(const TabletServerOptions& options) {
-  return options.memory_limit_bytes / 20;
+  return GetDivisibleBytes(options) / 20;
 }
 
 inline int64_t GetRetryRecordBudgetBytes(const TabletServerOptions& options) {
-  return static_cast<int64_t>(options.memory_limit_bytes / 20);
+  return static_cast<int64_t>(GetDivisibleBytes(options) / 20);
 }
 
-// Lowers each limit in `options` to its share of the memory. About a tenth is left for replicas,
-// connections and the allocator.
+// Lowers each limit in `options` to its share of the memory.
 inline void FitToMemoryLimit(TabletServerOptions& options) {
   constexpr uint64_t kBytesPerRetainedEntry = 64;
-  const uint64_t memory = options.memory_limit_bytes;
+  const uint64_t memory = GetDivisibleBytes(options);
   const auto lower_to = [](uint64_t& limit, uint64_t share) { limit = std::min(limit, share); };
 
   storage::StorageOptions& storage = options.storage;

@@ -164,7 +164,7 @@ TEST_F(ExactlyOnceTest, DuplicateCheckPrecedesSchemaAndSealChecks) {
 }
 
 TEST_F(ExactlyOnceTest, VanishedWritersCostBoundedMemory) {
-  options_.memory_limit_bytes = 256 * kKiB;
+  options_.memory_limit_bytes = 512 * kKiB;
   StartCluster();
   int accepted_count = 0;
   for (uint64_t writer_id = 1; writer_id <= 3000; ++writer_id) {

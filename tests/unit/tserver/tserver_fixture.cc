@@ -17,7 +17,7 @@ TserverFixture::TserverFixture()
       partition_schema_(*schema::PartitionSchema::Create(*schema_, {}, 0, {"id"})) {
   options_.host.data_directory = "/data";
   options_.master_addresses = {"master:1"};
-  options_.memory_limit_bytes = 4 * kMiB;
+  options_.memory_limit_bytes = 8 * kMiB;
   heartbeat_response_.set_cluster_id(kClusterId);
   heartbeat_response_.add_masters()->set_address("master:1");
 

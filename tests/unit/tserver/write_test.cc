@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "simulation/runtime/seeded_random.h"
+#include "tserver/memory_budget.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
@@ -151,32 +152,70 @@ TEST_F(WriteTest, OneSlowTabletDelaysNoOtherResult) {
   EXPECT_FALSE(result.was_not_logged());
 }
 
-TEST_F(WriteTest, BusyServerStillSaysWhereTheLeaderIs) {
-  StartCluster();
-  const int leader = WaitForLeader();
-  const int follower = (leader + 1) % kServerCount;
-  // A request that is held at the follower, and one that cannot commit, fill both budgets.
-  WriteMessage large_write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, std::string(kMiB, 'x')));
-  const uint64_t leader_id = GetHost(leader).GetServerId().value();
-  large_write.request.mutable_header()->set_suspect_server_id(leader_id);
-  const WriteMessage small_write = MakeWrite(EncodeRow(Operation::kUpsert, 2, 2, "b"), 2);
-  for (simulation::SimulatedNode* node : nodes_) node->SetDiskHanging(true);
-  StartWrite(leader, large_write);
-  StartWrite(follower, large_write);
-  world_.RunFor(100ms);
+// While the disks hang, one large write fills the leader's budget for bytes in flight.
+class AdmissionTest : public TserverFixture {
+ protected:
+  void SetUp() override {
+    options_.host.disk_stall_timeout = 1min;
+    StartCluster();
+    leader_ = WaitForLeader();
+    SetDisksHanging(true);
+    StartSizedWrite(leader_, budget_bytes_);
+  }
 
-  const WriteResult from_leader = WaitForResult(StartWrite(leader, small_write));
-  EXPECT_EQ(from_leader.error().code(), TabletError::OVERLOADED);
-  EXPECT_GT(from_leader.error().retry_after_ms(), 0);
-  EXPECT_TRUE(from_leader.was_not_logged());
-  const WriteResult from_follower = WaitForResult(StartWrite(follower, small_write));
-  EXPECT_EQ(GetMetric(follower, "write_requests_overloaded_total"), 1);
-  EXPECT_EQ(from_follower.error().code(), TabletError::NOT_LEADER);
-  EXPECT_EQ(from_follower.error().hint().leader_id(), leader_id);
+  void SetDisksHanging(bool is_hanging) {
+    for (simulation::SimulatedNode* node : nodes_) node->SetDiskHanging(is_hanging);
+  }
 
-  for (simulation::SimulatedNode* node : nodes_) node->SetDiskHanging(false);
-  world_.RunFor(2s);
-  EXPECT_FALSE(SendWrite(small_write).has_error());
+  // Returns once the request has arrived. A follower holds it, since it names the leader as
+  // suspect.
+  CallRef<proto::WriteResponse> StartSizedWrite(int server, size_t byte_count) {
+    WriteMessage write =
+        MakeWrite(EncodeRow(Operation::kUpsert, 1, 1, std::string(byte_count, 'x')), ++writer_id_);
+    write.request.mutable_header()->set_suspect_server_id(GetHost(leader_).GetServerId().value());
+    CallRef<proto::WriteResponse> call = StartWrite(server, write);
+    world_.RunFor(20ms);
+    return call;
+  }
+
+  const size_t budget_bytes_ = GetWriteBudgetBytes(options_);
+  int leader_ = 0;
+  uint64_t writer_id_ = 0;
+};
+
+TEST_F(AdmissionTest, WriteWaitsForRoomAndASmallOneDoesNot) {
+  const auto large_call = StartSizedWrite(leader_, budget_bytes_);
+  const auto small_call = StartSizedWrite(leader_, 10);
+  EXPECT_EQ(GetMetric(leader_, "write_requests_delayed_total"), 1);
+  SetDisksHanging(false);
+  EXPECT_FALSE(WaitForResult(large_call).has_error());
+  EXPECT_FALSE(WaitForResult(small_call).has_error());
+  EXPECT_LT(WaitForResult(small_call).timestamp(), WaitForResult(large_call).timestamp());
+}
+
+TEST_F(AdmissionTest, RefusedWritesAreToldToReturnOneAfterAnother) {
+  const auto queued_call = StartSizedWrite(leader_, budget_bytes_);
+  uint32_t previous_delay_ms = 0;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const WriteResult result = WaitForResult(StartSizedWrite(leader_, budget_bytes_ / 2));
+    EXPECT_EQ(result.error().code(), TabletError::OVERLOADED);
+    EXPECT_TRUE(result.was_not_logged());
+    EXPECT_GT(result.error().retry_after_ms(), previous_delay_ms + 200);
+    previous_delay_ms = result.error().retry_after_ms();
+  }
+  EXPECT_FALSE(queued_call->is_done);
+  EXPECT_EQ(WaitForResult(queued_call).error().code(), TabletError::OVERLOADED);
+}
+
+TEST_F(AdmissionTest, BusyServerStillSaysWhereTheLeaderIs) {
+  const int follower = (leader_ + 1) % kServerCount;
+  const auto held_call = StartSizedWrite(follower, budget_bytes_);
+  const auto call = StartSizedWrite(follower, budget_bytes_);
+  EXPECT_FALSE(held_call->is_done);
+  ASSERT_TRUE(call->is_done);
+  const TabletError error = WaitForResult(call).error();
+  EXPECT_EQ(error.code(), TabletError::NOT_LEADER);
+  EXPECT_EQ(error.hint().leader_id(), GetHost(leader_).GetServerId().value());
 }
 
 TEST_F(WriteTest, FollowersHoldARequestUntilTheElectionEnds) {
