@@ -46,4 +46,5 @@ One new server among 300 takes 1,870 moves, all of them to that server.
 such a move whenever one batch of sampled tablets had no other. That held at 300 servers (34 peers at
 most), but at 3,000 a batch rarely contains a suitable tablet, and the new server ended with 177
 peers. Now a server that is at the bound takes more only after a whole round without a move. In the
-scaled-down regression test (bound 8), the maximum fell from 45 to 17.
+scaled-down regression test (bound 8), the maximum fell from 45 to 17. The 3,000-server run
+with the new rule had not settled when it was stopped after 15 minutes: a round takes 4,800 steps there.

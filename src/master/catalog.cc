@@ -118,6 +118,7 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
     }
     case proto::CatalogCommand::kDeclareLosses:
       DeclareLosses(command.declare_losses());
+      RepeatTabletChanges(command.declare_losses());
       for (const auto& [server_id, record] : servers_) {
         if (lost_server_ids_.contains(server_id)) observer_->OnServerRecordChanged(server_id);
       }
@@ -186,7 +187,10 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
   Table* table = FindTableInStage(command.table_id(), command.stage());
   if (table == nullptr) return;
   Operation& operation = *table->operation;
-  if (std::ranges::count(operation.tablet_ids(), 0U) != 0) return;
+  if (operation.attempt_number() != command.attempt_number() ||
+      std::ranges::count(operation.tablet_ids(), 0U) != 0) {
+    return;
+  }
   if (operation.stage() == Operation::CREATING) observer_->OnCreationFinished();
 
   if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
@@ -248,7 +252,7 @@ void Catalog::FinishOperation(TableId table_id) {
   } else {
     table.operation.reset();
   }
-  RecordRequest(std::move(record));
+  if (record.request_id() != 0) RecordRequest(std::move(record));
 }
 
 absl::Status Catalog::UpdateConfigurations(std::string_view bytes) {
@@ -279,6 +283,29 @@ void Catalog::DeclareLosses(const proto::Losses& losses) {
     if (!survivor_id || lost_server_ids_.contains(survivor_id)) {
       survivor_id = ServerId(survivor.server_id());
     }
+  }
+}
+
+// A survivor may lack a schema or a seal that the lost majority had confirmed.
+void Catalog::RepeatTabletChanges(const proto::Losses& losses) {
+  absl::btree_set<TableId> table_ids;
+  for (const proto::Losses::Survivor& survivor : losses.survivors()) {
+    if (const Tablet* tablet = tablets_.Find(TabletId(survivor.tablet_id()))) {
+      table_ids.insert(tablet->table_id);
+    }
+  }
+  for (const TableId table_id : table_ids) {
+    Table& table = tables_.at(table_id);
+    if (!table.operation) {
+      Operation& operation = table.operation.emplace();
+      *operation.mutable_target() = table.info;
+      operation.set_stage(Operation::ALTERING);
+      operation.set_first_new_tablet_id(next_tablet_id_);
+      for (const TabletId tablet_id : table.tablet_ids) operation.add_tablet_ids(tablet_id.value());
+      changing_table_ids_.insert(table_id);
+    }
+    table.operation->set_has_new_schema(!table.operation->is_drop());
+    table.operation->set_attempt_number(table.operation->attempt_number() + 1);
   }
 }
 

@@ -110,6 +110,7 @@ class Catalog {
   void FinishOperation(TableId table_id);
   absl::Status UpdateConfigurations(std::string_view bytes);
   void DeclareLosses(const proto::Losses& losses);
+  void RepeatTabletChanges(const proto::Losses& losses);
   void AddTablet(TabletId tablet_id, Tablet tablet);
   void RemoveTablet(TabletId tablet_id);
   void RecordRequest(proto::RequestRecord record);

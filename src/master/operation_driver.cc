@@ -12,6 +12,7 @@ void OperationDriver::RunStep() {
     if (!catalog.changing_table_ids().contains(table_id)) return true;
     const proto::TableOperation& operation = *catalog.GetTable(table_id).operation;
     return operation.request_id() != running.request_id || operation.stage() != running.stage ||
+           operation.attempt_number() != running.attempt_number ||
            (running.has_proposed && running.advance_index <= context_.applied_index);
   });
 
@@ -20,13 +21,15 @@ void OperationDriver::RunStep() {
     const auto [entry, is_new] = stages_.try_emplace(table_id);
     RunningStage& running = entry->second;
     if (is_new) {
-      running = {table.operation->request_id(), table.operation->stage(), CreateTask(table)};
+      running = {table.operation->request_id(), table.operation->stage(),
+                 table.operation->attempt_number(), CreateTask(table)};
     }
     if (running.has_proposed || (running.task && !running.task->RunStep(table))) continue;
     proto::CatalogCommand command;
     command.mutable_advance_operation()->set_table_id(table_id.value());
     command.mutable_advance_operation()->set_stage(running.stage);
     command.mutable_advance_operation()->set_max_removal_count(context_.options.batch_tablet_count);
+    command.mutable_advance_operation()->set_attempt_number(running.attempt_number);
     running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));
     running.task.reset();

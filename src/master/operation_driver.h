@@ -27,6 +27,7 @@ class OperationDriver {
   struct RunningStage {
     uint64_t request_id = 0;
     proto::TableOperation::Stage stage = proto::TableOperation::CREATING;
+    uint64_t attempt_number = 0;
     std::unique_ptr<StageTask> task;  // Null if only the catalog has work left.
     bool has_proposed = false;
     LogIndex advance_index = 0;

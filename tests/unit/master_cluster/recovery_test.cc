@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "proto/tserver.pb.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
@@ -93,6 +94,34 @@ TEST(RecoveryTest, OnlyTheLongestOfTwoSurvivingLogsFoundsAGroupAcrossAFailover) 
   cluster.world.RunFor(5s);
   EXPECT_EQ(cluster.CountLeaderships(cluster.tservers[4]), 10);
   EXPECT_EQ(cluster.CountLeaderships(cluster.tservers[3]), 0);
+}
+
+TEST(RecoveryTest, SurvivorThatMissedAlterationsGetsTheCurrentSchema) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 1)).value();
+  TestServer& survivor = cluster.tservers[2];
+  survivor.node.Crash(CrashKind::kKill);
+  for (const char* column_name : {"first", "second"}) {
+    proto::AlterTableRequest alteration;
+    alteration.set_table_id(table.table_id());
+    alteration.set_schema_alteration(EncodeColumnAddition(column_name));
+    ASSERT_TRUE(cluster.AlterTable(alteration).ok());
+  }
+  CrashServers(cluster, 2);
+  survivor.node.Start();
+  cluster.world.RunFor(5s);
+  const uint64_t tablet_id = RecoverTablets(cluster, 2)->tablets(0).tablet_id();
+  cluster.world.RunFor(5s);
+
+  proto::GetRequest request;
+  request.add_reads()->set_tablet_id(tablet_id);
+  request.mutable_reads(0)->set_schema_version(3);
+  const auto response =
+      cluster.CallServer<proto::GetResponse>(survivor, proto::METHOD_GET, request);
+  EXPECT_FALSE(response.value().results(0).has_error());
+  EXPECT_EQ(cluster.GetTable("a").value().version(), 3);
+  EXPECT_EQ(cluster.DropTable("a"), absl::OkStatus());
 }
 
 TEST(RecoveryTest, TableWithoutASurvivorCanBeDropped) {
