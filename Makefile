@@ -38,7 +38,7 @@ endef
 # $(call install_requirements,EXTRA) installs what pyproject.toml requires, without building the
 # package, so that the C++ code is compiled once.
 define install_requirements
-$(VENV)/bin/python -c 'import tomllib; file = tomllib.load(open("pyproject.toml", "rb")); \
+@$(VENV)/bin/python -c 'import tomllib; file = tomllib.load(open("pyproject.toml", "rb")); \
 print(*file["build-system"]["requires"], *file["project"]["dependencies"], \
 *file["project"]["optional-dependencies"].get("$(1)", []), sep="\n")' > $@.txt
 $(VENV)/bin/python -m pip install --quiet --disable-pip-version-check --requirement $@.txt

@@ -274,6 +274,25 @@ def test_json_lines(open_text, monkeypatch, chunk_bytes):
     assert sorted(rejections) == [5, 6, 7, 9]
 
 
+@pytest.mark.parametrize("first_line", ["", "\n"], ids=["fast path", "slow path"])
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        (["1", "null"], pa.int64()),
+        (["1", "2.5"], pa.float64()),
+        (['"nan"', "2.5"], pa.float64()),
+        (['"1"'], pa.string()),
+        (['"2024-01-13"'], pa.date32()),
+        (["null", '"2024-01-13"'], pa.date32()),
+        (["9007199254740993", "0.5"], pa.string()),
+        (["0.1234567890123456789"], pa.string()),
+    ],
+)
+def test_inferred_json_type_loses_nothing(open_text, first_line, texts, expected):
+    text = first_line + "".join(f'{{"id": 1, "value": {text}}}\n' for text in texts)
+    assert infer_schema([open_text(text, "rows.jsonl")], ["id"], {}) == create_schema(expected)
+
+
 def test_json_strings_stay_text(open_text):
     text = '{"id": 1, "code": "123", "day": "2024-01-13", "ok": true, "tags": [1, {"a": 2.5}]}\n'
     source = open_text(text, "rows.jsonl")

@@ -19,7 +19,9 @@ from nyala.files.source import (
     find_matching_name,
     map_in_parallel,
 )
-from nyala.files.text_columns import list_possible_types
+from nyala.files.text_columns import MAX_FLOAT64_DIGIT_COUNT, list_possible_types
+
+TOO_MANY_DIGITS = rf"[1-9](\.?\d){{{MAX_FLOAT64_DIGIT_COUNT}}}"
 
 
 class Lines(NamedTuple):
@@ -50,10 +52,14 @@ class JsonSource(Source):
         return map_in_parallel(convert_lines, self._read_lines())
 
     def list_column_types(self) -> Iterator[dict[str, Any]]:
-        for lines in self._read_lines():
+        def list_types(lines: Lines) -> dict[str, Any]:
+            if (types_by_name := _list_regular_types(lines.data)) is not None:
+                return types_by_name
             rows = self._parse_lines(lines)[0].values()
             names = dict.fromkeys(name for row in rows for name in row)
-            yield {name: _list_json_types([row.get(name) for row in rows]) for name in names}
+            return {name: _list_json_types([row.get(name) for row in rows]) for name in names}
+
+        return map_in_parallel(list_types, self._read_lines())
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         for lines in self._read_lines():
@@ -130,16 +136,8 @@ def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, An
     json_schema = pa.schema(
         (field.name, pa.string() if _is_json_string(field.type) else field.type) for field in schema
     )
-    try:
-        table = pyarrow.json.read_json(
-            pa.BufferReader(lines.data),
-            pyarrow.json.ReadOptions(use_threads=False, block_size=len(lines.data) + 1),
-            pyarrow.json.ParseOptions(
-                explicit_schema=json_schema, unexpected_field_behavior="error"
-            ),
-        )
-        table.validate(full=True)
-    except pa.ArrowInvalid:
+    table = _read_table(lines.data, json_schema, "error")
+    if table is None:
         return None
     has_possible_default = any(table[name].null_count for name in defaults)
     may_have_overflowed = any(
@@ -149,6 +147,50 @@ def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, An
     if table.num_rows != len(lines.positions) or has_possible_default or may_have_overflowed:
         return None
     return Chunk(combine_batches(table), lines.positions, lines.progress)
+
+
+def _list_regular_types(data: bytes) -> dict[str, Any] | None:
+    """The fast path of type inference, for blocks in which pyarrow rounds no number."""
+    if pc.match_substring_regex(pa.scalar(data, pa.binary()), TOO_MANY_DIGITS).as_py():
+        return None
+    try:
+        first_row = dict(json.loads(data.partition(b"\n")[0]))
+        string_names = [name for name, value in first_row.items() if isinstance(value, str)]
+        table = _read_table(data, pa.schema(dict.fromkeys(string_names, pa.string())), "infer")
+    except (ValueError, TypeError, RecursionError):
+        return None
+    if table is None:
+        return None
+    batch = combine_batches(table)
+    types_by_name: dict[str, Any] = {}
+    for name in dict.fromkeys([*first_row, *batch.schema.names]):
+        values = batch[name]
+        if values.null_count == len(values):
+            types_by_name[name] = None
+        elif values.type == pa.string():
+            types_by_name[name] = _restrict_quoted_types(list_possible_types(values), values)
+        elif values.type in (pa.int64(), pa.bool_()):
+            types_by_name[name] = list_possible_types(values.cast(pa.string()))
+        elif values.type == pa.float64() and pc.max(pc.abs(values)).as_py() < 1e15:
+            types_by_name[name] = {pa.float64()}
+        else:
+            return None
+    return types_by_name
+
+
+def _read_table(data: bytes, schema: pa.Schema, unexpected_field_behavior: str) -> pa.Table | None:
+    try:
+        table = pyarrow.json.read_json(
+            pa.BufferReader(data),
+            pyarrow.json.ReadOptions(use_threads=False, block_size=len(data) + 1),
+            pyarrow.json.ParseOptions(
+                explicit_schema=schema, unexpected_field_behavior=unexpected_field_behavior
+            ),
+        )
+        table.validate(full=True)
+    except pa.ArrowInvalid:
+        return None
+    return table
 
 
 def _is_json_string(data_type: pa.DataType) -> bool:
@@ -164,7 +206,14 @@ def _format_value(value: Any) -> str | None:
 
 def _list_json_types(values: list[Any]) -> set[pa.DataType] | None:
     types = list_possible_types(pa.array(map(_format_value, values), pa.string()))
-    quoted_texts = {value for value in values if type(value) is str} - {"nan", "inf", "-inf"}
-    if not quoted_texts:
+    quoted_texts = pa.array([value for value in values if type(value) is str], pa.string())
+    return _restrict_quoted_types(types, quoted_texts)
+
+
+def _restrict_quoted_types(
+    types: set[pa.DataType] | None, quoted_texts: pa.Array
+) -> set[pa.DataType] | None:
+    """A JSON string is text, a date, a time, or a float that JSON has no number for."""
+    if pc.is_in(quoted_texts.drop_null(), pa.array(["nan", "inf", "-inf"])).false_count == 0:
         return types
     return {each for each in types or () if pa.types.is_temporal(each)}
