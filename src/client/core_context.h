@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -50,24 +49,23 @@ class CoreContext {
   ClusterId cluster_id() const { return cluster_id_; }  // Zero until a master has named it.
   void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
 
-  // The highest timestamp from any server. Every request carries it.
+  // The highest durable timestamp from any server. Every request carries it. A server's bare clock
+  // never enters it: if that had jumped, the other servers would refuse this client for good.
   Timestamp observed_timestamp() const { return observed_timestamp_; }
 
   void ObserveTimestamp(Timestamp timestamp) {
     observed_timestamp_ = std::max(observed_timestamp_, timestamp);
   }
 
-  // `timestamp` is a tablet server's current clock.
-  void ObserveServerClock(Timestamp timestamp) {
-    if (timestamp == 0) return;
-    ObserveTimestamp(timestamp);
-    clock_observation_time_ = scheduler_.GetTime();
+  // Learns the age of the observed timestamp from a tablet server's current clock.
+  void ObserveServerClock(Timestamp clock) {
+    const Timestamp age = clock - std::min(clock, observed_timestamp_);
+    const auto max_age = static_cast<Timestamp>(options_.max_issue_timestamp_age.count());
+    if (clock == 0 || age >= max_age) return;
+    timestamp_expiry_time_ = scheduler_.GetTime() + Duration(max_age - age);
   }
 
-  bool HasRecentTimestamp() const {
-    return clock_observation_time_ &&
-           scheduler_.GetTime() - *clock_observation_time_ <= options_.max_issue_timestamp_age;
-  }
+  bool HasRecentTimestamp() const { return scheduler_.GetTime() < timestamp_expiry_time_; }
 
  private:
   const Runtime runtime_;
@@ -76,7 +74,7 @@ class CoreContext {
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   ClusterId cluster_id_;
   Timestamp observed_timestamp_ = 0;
-  std::optional<MonotonicTime> clock_observation_time_;
+  MonotonicTime timestamp_expiry_time_ = MonotonicTime::min();
 };
 
 }  // namespace nyala::client

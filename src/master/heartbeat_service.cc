@@ -58,6 +58,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
     *response.add_masters() = std::move(master);
   }
   AddDirectoryChanges(request.directory_version(), response);
+  AddSuspectServers(response);
   return response;
 }
 
@@ -67,6 +68,25 @@ bool HeartbeatService::HasClusterStayedHealthy(const ServerView& server) const {
   const Duration start_time = std::max(*context_.healthy_since_time, server.state_start_time);
   return context_.view.running_time() - start_time >=
          std::max(context_.options.repair_delay, 2 * context_.options.liveness_timeout);
+}
+
+// The list is made once per tick, so that a heartbeat's cost does not follow the number of servers.
+void HeartbeatService::AddSuspectServers(proto::HeartbeatResponse& response) {
+  constexpr size_t kMaxSuspectCount = 64;
+  const replication::Replica* replica = context_.FindCatalogReplica();
+  if (replica == nullptr || !replica->IsReadyLeader()) return;
+  const Duration now = context_.view.running_time();
+  if (std::exchange(suspect_list_time_, now) != now) {
+    std::vector<const ServerView*> servers;
+    for (const auto& [server_id, server] : context_.view.servers()) {
+      if (!server.IsLive() && server.state != ServerState::kUnknown) servers.push_back(&server);
+    }
+    std::ranges::stable_sort(servers, std::greater(), &ServerView::silence_start_time);
+    servers.resize(std::min(servers.size(), kMaxSuspectCount));
+    suspect_server_ids_.clear();
+    for (const ServerView* server : servers) suspect_server_ids_.push_back(server->id);
+  }
+  for (const ServerId id : suspect_server_ids_) response.add_suspect_server_ids(id.value());
 }
 
 void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,

@@ -1,6 +1,8 @@
 // Receives tablet servers' heartbeats, on every master.
 #pragma once
 
+#include <vector>
+
 #include "master/master_context.h"
 #include "rpc/rpc_server.h"
 
@@ -14,10 +16,13 @@ class HeartbeatService {
  private:
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
+  void AddSuspectServers(proto::HeartbeatResponse& response);
   void AddDirectoryChanges(const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;
+  std::vector<ServerId> suspect_server_ids_;
+  Duration suspect_list_time_{-1};  // The running time at which that list was made.
 };
 
 }  // namespace nyala::master

@@ -188,6 +188,7 @@ class AssembledHost final : public Host {
   }
 
   void AllowActivation() override { transport_.AllowActivation(); }
+  std::vector<ServerId> ListSuspectPeers() const override { return transport_.ListSuspectPeers(); }
   bool IsActive() const override { return transport_.is_serving(); }
   proto::BootHistory GetBootHistory() const override { return server_state_->GetBootHistory(); }
 

@@ -74,6 +74,9 @@ class Host {
   virtual void SetServerAddress(ServerId server_id, const std::string& address) = 0;
   virtual std::string GetServerAddress(ServerId server_id) const = 0;  // Empty if unknown.
 
+  // The servers that share a tablet with this one, and are silent or refuse connections.
+  virtual std::vector<ServerId> ListSuspectPeers() const = 0;
+
   // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
   // has confirmed its boot history and the role has called AllowActivation().
 

@@ -70,6 +70,7 @@ void HostedReplica::Process() {
 void HostedReplica::ApplyCommittedEntries() {
   while (group_.applied_index() < group_.commit_index() && !is_apply_paused_) {
     raft::Entry entry = group_.TakeNextCommittedEntry();
+    context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
     if (HostObserver* observer = context_.options.observer) {
       observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
     }
@@ -145,7 +146,8 @@ void HostedReplica::FenceTimestamp(Timestamp timestamp, IndexCallback on_done) {
 void HostedReplica::WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done) {
   raft::Group& group = GetGroupForInput();
   const uint64_t round = IsReadyLeader() ? group.RequestConfirmation(fence) : 1;
-  waiters_.push_back({index, round, IsReadyLeader() ? group.term() : Term(), std::move(on_done)});
+  waiters_.push_back(
+      {index, round, IsReadyLeader() ? group.term() : Term(), fence, std::move(on_done)});
 }
 
 void HostedReplica::WaitUntilApplied(LogIndex index, IndexCallback on_done) {
@@ -162,6 +164,7 @@ void HostedReplica::CompleteWaiters() {
       waiter.on_done(MakeNotLeaderStatus());
     } else if (waiter.index <= group_.applied_index() &&
                (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
+      context_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
       waiter.on_done(waiter.index);
     } else {
       waiters_.push_back(std::move(waiter));

@@ -77,6 +77,7 @@ class HostedReplica final : public Replica, private raft::Environment {
     LogIndex index = 0;
     uint64_t round = 0;  // Zero if the waiter needs no leadership.
     Term term;           // In which the round was requested.
+    Timestamp fence = 0;
     IndexCallback on_done;
   };
 

@@ -27,6 +27,11 @@ class HybridClock {
   // Adopts a timestamp from another server or from the log.
   void ObserveTimestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
 
+  // The highest timestamp of an applied entry or a confirmed fence. No restart makes the cluster
+  // forget it.
+  Timestamp GetDurableTimestamp() const { return durable_; }
+  void RecordDurableTimestamp(Timestamp timestamp) { durable_ = std::max(durable_, timestamp); }
+
   // Adopts a timestamp from a client, or gives OutOfRange if it is far in the future.
   absl::Status ObserveClientTimestamp(Timestamp timestamp);
 
@@ -39,6 +44,7 @@ class HybridClock {
 
   const Clock& clock_;
   Timestamp latest_ = 0;
+  Timestamp durable_ = 0;
   std::optional<Duration> peer_clock_offset_;
 };
 

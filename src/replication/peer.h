@@ -28,6 +28,8 @@ class Peer {
   // Both servers may vote, and the peer is not suspect.
   bool is_reachable() const { return is_reachable_; }
 
+  bool is_suspect() const { return is_suspect_; }
+
   // The peer has accepted this server's boot history, or is suspect.
   bool is_settled() const { return has_confirmed_history_ || is_suspect_; }
 

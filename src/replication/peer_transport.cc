@@ -75,6 +75,14 @@ bool PeerTransport::IsPeer(ServerId server_id) const {
   return peer != nullptr && peer->is_referenced();
 }
 
+std::vector<ServerId> PeerTransport::ListSuspectPeers() const {
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer->is_referenced() && peer->is_suspect()) server_ids.push_back(server_id);
+  }
+  return server_ids;
+}
+
 void PeerTransport::BanServer(ServerId server_id) {
   context_.server_state->BanServer(server_id);
   // A paused server could otherwise resume a connection whose handshake is long past.

@@ -27,6 +27,7 @@ class PeerTransport {
   void AddReference(ServerId server_id) { GetOrAddPeer(server_id).AddReference(); }
   void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
   bool IsPeer(ServerId server_id) const;
+  std::vector<ServerId> ListSuspectPeers() const;
 
   // See Host::BanServer().
   void BanServer(ServerId server_id);

@@ -63,8 +63,7 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
   const absl::StatusOr<schema::SchemaRef> schema = DecodeChange(request);
   if (!schema.ok()) return rpc_call->RespondWithError(schema.status());
   const auto call = std::make_shared<TabletCall<proto::AlterTabletsResponse>>(
-      context.runtime.executor, context.GetHybridClock(), std::move(rpc_call),
-      request.tablet_ids_size());
+      context, std::move(rpc_call), request.tablet_ids_size());
   for (const uint64_t id : request.tablet_ids()) {
     auto add_result = [call, id](std::optional<proto::TabletError> error) {
       auto& result = call->StartResult();

@@ -22,8 +22,7 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
  public:
   ChecksumCall(ServerContext& context, proto::ChecksumReplicasRequest request,
                rpc::ServerCallPtr call)
-      : TabletCall(context.runtime.executor, context.GetHybridClock(), std::move(call),
-                   request.replicas_size()),
+      : TabletCall(context, std::move(call), request.replicas_size()),
         context_(context),
         request_(std::move(request)),
         is_catching_up_(request_.replicas_size()) {}

@@ -16,11 +16,13 @@ constexpr int kStartupSpeedup = 5;
 }  // namespace
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                               replication::Host& host, rpc::RpcClient& rpc_client)
+                               replication::Host& host, rpc::RpcClient& rpc_client,
+                               SuspectList& suspects)
     : runtime_(runtime),
       options_(options),
       host_(host),
       rpc_client_(rpc_client),
+      suspects_(suspects),
       heartbeat_timer_(runtime.executor),
       report_timer_(runtime.executor) {
   UpdateLinks();
@@ -131,6 +133,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
         }
         reply.ok() ? OnResponse(*link, reply->message) : OnFailure(*link, reply.status());
         UpdateLinks();
+        UpdateSuspects();
         UpdateActivation();
         if (link->is_heartbeat_due || HasNews(*link)) ScheduleReport();
       });
@@ -160,6 +163,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   for (const proto::ServerAddress& server : response.changed_servers()) {
     host_.SetServerAddress(ServerId(server.server_id()), server.address());
   }
+  link.suspect_server_ids.assign(response.suspect_server_ids().begin(),
+                                 response.suspect_server_ids().end());
   link.listed_addresses.clear();
   for (const proto::ServerAddress& master : response.masters()) {
     if (!master.address().empty()) link.listed_addresses.push_back(master.address());
@@ -195,6 +200,16 @@ void MasterReporter::UpdateLinks() {
       links_.push_back(std::make_shared<Link>(Link{address}));
     }
   }
+}
+
+void MasterReporter::UpdateSuspects() {
+  std::vector<uint64_t> server_ids;
+  for (const LinkRef& link : links_) {
+    if (link->state != Link::State::kConfirmed || IsAlias(*link)) continue;
+    server_ids.insert(server_ids.end(), link->suspect_server_ids.begin(),
+                      link->suspect_server_ids.end());
+  }
+  suspects_.SetMasterSuspects(std::move(server_ids));
 }
 
 void MasterReporter::UpdateActivation() {

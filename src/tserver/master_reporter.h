@@ -12,6 +12,7 @@
 #include "replication/host.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
+#include "tserver/suspect_list.h"
 #include "tserver/tablet_server_options.h"
 
 namespace nyala::tserver {
@@ -21,7 +22,7 @@ class MasterReporter {
  public:
   // The arguments outlive the reporter.
   MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                 replication::Host& host, rpc::RpcClient& rpc_client);
+                 replication::Host& host, rpc::RpcClient& rpc_client, SuspectList& suspects);
 
   void Start();
 
@@ -43,6 +44,7 @@ class MasterReporter {
     absl::btree_set<TabletId> changed_tablet_ids;  // Unused while a full report is needed.
     proto::DirectoryVersion directory_version;
     std::vector<std::string> listed_addresses;  // The masters in its last response.
+    std::vector<uint64_t> suspect_server_ids;   // Likewise.
   };
   using LinkRef = std::shared_ptr<Link>;
 
@@ -55,12 +57,14 @@ class MasterReporter {
   void OnResponse(Link& link, const proto::HeartbeatResponse& response);
   void OnFailure(Link& link, const absl::Status& status);
   void UpdateLinks();
+  void UpdateSuspects();
   void UpdateActivation();
 
   Runtime runtime_;
   const TabletServerOptions& options_;
   replication::Host& host_;
   rpc::RpcClient& rpc_client_;
+  SuspectList& suspects_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
   Timer heartbeat_timer_;
   Timer report_timer_;

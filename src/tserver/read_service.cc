@@ -24,8 +24,7 @@ proto::TabletError MakeResultTooLargeError() {
 class GetCall : public TabletCall<proto::GetResponse> {
  public:
   GetCall(ServerContext& context, proto::GetRequest request, rpc::ServerCallPtr call)
-      : TabletCall(context.runtime.executor, context.GetHybridClock(), std::move(call),
-                   request.reads_size()),
+      : TabletCall(context, std::move(call), request.reads_size()),
         context_(context),
         request_(std::move(request)) {}
 
@@ -112,12 +111,12 @@ class GetCall : public TabletCall<proto::GetResponse> {
 void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest& request,
                         rpc::ServerCallPtr rpc_call) {
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
-      context.runtime.executor, context.GetHybridClock(), std::move(rpc_call),
-      request.tablet_ids_size());
+      context, std::move(rpc_call), request.tablet_ids_size());
+  const Timestamp fence = request.fence() ? context.GetHybridClock().GetTimestamp() : 0;
   for (int index = 0; index < request.tablet_ids_size(); ++index) {
     const TabletId tablet_id(request.tablet_ids(index));
     context.tablets.ConfirmLeader(
-        tablet_id, ServerId(request.header().suspect_server_id()), 0,
+        tablet_id, ServerId(request.header().suspect_server_id()), fence,
         [&context, call, tablet_id, index](Tablet* tablet, LogIndex) {
           auto& result = call->StartResult();
           result.set_tablet_index(index);

@@ -46,8 +46,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
  public:
   ScanCall(ServerContext& context, const ScanMetrics& metrics, proto::ScanRequest request,
            schema::ScanSpec spec, rpc::ServerCallPtr call)
-      : TabletCall(context.runtime.executor, context.GetHybridClock(), std::move(call),
-                   request.scans_size()),
+      : TabletCall(context, std::move(call), request.scans_size()),
         context_(context),
         metrics_(metrics),
         request_(std::move(request)),

@@ -8,6 +8,7 @@
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
 #include "tserver/row_reader.h"
+#include "tserver/suspect_list.h"
 #include "tserver/table_metadata.h"
 #include "tserver/tablet_directory.h"
 #include "tserver/tablet_server_options.h"
@@ -34,6 +35,7 @@ struct ServerContext {
   WriterRegistry writers;
   TabletDirectory tablets;
   RowReader row_reader;
+  SuspectList suspects;
   Metric& applied_write_counter;
   Metric& applied_row_counter;
   bool is_stopping = false;  // The server is being destroyed, so no call is answered.

@@ -8,9 +8,8 @@
 #include "base/check.h"
 #include "base/shared_buffer.h"
 #include "proto/common.pb.h"
-#include "replication/hybrid_clock.h"
 #include "rpc/rpc_server.h"
-#include "runtime/executor.h"
+#include "tserver/server_context.h"
 
 namespace nyala::tserver {
 
@@ -20,10 +19,8 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
  public:
   using Result = typename Response::TabletResult;
 
-  TabletCall(Executor& executor, replication::HybridClock& clock, rpc::ServerCallPtr call,
-             size_t result_count)
-      : executor_(executor),
-        clock_(clock),
+  TabletCall(ServerContext& context, rpc::ServerCallPtr call, size_t result_count)
+      : server_(context),
         call_(std::move(call)),
         deadline_(call_->deadline()),
         remaining_count_(result_count) {
@@ -45,7 +42,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     if (--remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
     } else if (!std::exchange(is_send_scheduled_, true)) {
-      executor_.RunAfterIo([self = this->shared_from_this()] {
+      server_.runtime.executor.RunAfterIo([self = this->shared_from_this()] {
         self->is_send_scheduled_ = false;
         if (self->response_.results_size() > 0) self->SendResponse();
       });
@@ -57,7 +54,13 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
 
   void SendResponse() {
     if constexpr (requires { response_.server_timestamp(); }) {
-      response_.set_server_timestamp(clock_.GetTimestamp());
+      response_.set_server_timestamp(server_.GetHybridClock().GetTimestamp());
+    }
+    if constexpr (requires { response_.durable_timestamp(); }) {
+      response_.set_durable_timestamp(server_.GetHybridClock().GetDurableTimestamp());
+      const std::vector<uint64_t>& suspects =
+          server_.suspects.GetServerIds(*server_.host, server_.runtime.clock.GetMonotonicTime());
+      response_.mutable_suspect_server_ids()->Add(suspects.begin(), suspects.end());
     }
     if (remaining_count_ == 0) {
       call_->Respond(response_, std::exchange(attachment_, {}));
@@ -68,8 +71,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     attachment_bytes_ = 0;
   }
 
-  Executor& executor_;
-  replication::HybridClock& clock_;
+  ServerContext& server_;
   rpc::ServerCallPtr call_;
   MonotonicTime deadline_;
   size_t remaining_count_;

@@ -44,8 +44,7 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
     return rpc_call->RespondWithError(status);
   }
   const auto call =
-      std::make_shared<WriteCall>(context_.runtime.executor, context_.GetHybridClock(),
-                                  std::move(rpc_call), request.writes_size());
+      std::make_shared<WriteCall>(context_, std::move(rpc_call), request.writes_size());
   std::vector<TabletWrite> writes;
   writes.reserve(request.writes_size());
   ByteReader rows(attachment);

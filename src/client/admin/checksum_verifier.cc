@@ -39,12 +39,15 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
         context_.scheduler().GetTime() >= deadline_) {
       return Finish();
     }
+    timestamp_ = context_.observed_timestamp();
     pending_call_count_ = leaders.size();
     for (const ServerId server_id : leaders) {
       context_.rpc_client().Call<proto::GetTimestampResponse>(
           MakeCallOptions(server_id), proto::METHOD_GET_TIMESTAMP, proto::GetTimestampRequest(), {},
           [self = shared_from_this()](const auto& reply) {
-            if (reply.ok()) self->context_.ObserveServerClock(reply->message.server_timestamp());
+            if (reply.ok()) {
+              self->timestamp_ = std::max(self->timestamp_, reply->message.server_timestamp());
+            }
             if ((!reply.ok() || reply->is_last) && --self->pending_call_count_ == 0) {
               self->AskLeaders();
             }
@@ -74,7 +77,6 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
   }
 
   void AskLeaders() {
-    timestamp_ = context_.observed_timestamp();
     Requests requests;
     for (TabletState& tablet : tablets_) {
       if (tablet.HasVerdict()) continue;

@@ -29,6 +29,12 @@ struct ScanToken {
 };
 
 struct ScanQuery {
+  // Whether the caller chose a timestamp that no server is known to have reached. If one refuses it
+  // as in the future, it is wrong; any other is refused only until the clocks agree.
+  bool IsTimestampUnproven(Timestamp observed_timestamp) const {
+    return options.timestamp > observed_timestamp;
+  }
+
   ScanOptions options;
   std::optional<ScanToken> token;  // Replaces the columns and filters of `options`.
   bool confirms_schema = false;    // With the master, because no tablet will be asked.

@@ -39,8 +39,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
     bool IsAbandoned() const override { return planner == nullptr; }
     void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
-    void OnConfirmed() override {
+    void OnConfirmed(Timestamp server_clock) override {
       ScanPlanner& owner = *std::exchange(planner, nullptr);
+      owner.plan_.timestamp = std::max(owner.plan_.timestamp, server_clock);
       if (--owner.pending_call_count_ == 0) owner.FixTimestamp();
     }
 
@@ -112,19 +113,31 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
   void FixTimestamp() {
     calls_.clear();
-    plan_.timestamp = query_.options.timestamp.value_or(context_.observed_timestamp());
+    plan_.timestamp =
+        query_.options.timestamp.value_or(std::max(plan_.timestamp, context_.observed_timestamp()));
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
       return CheckDroppedRanges();
     }
-    table_.FenceDescription(
-        plan_.timestamp, deadline_, [weak = weak_from_this()](const absl::Status& status) {
-          const auto self = weak.lock();
-          if (!self) return;
-          if (!status.ok()) return self->Finish(status);
-          self->is_refreshed_ = true;
-          self->table_.description() == self->plan_.table ? self->CheckDroppedRanges()
-                                                          : self->StartRound();
-        });
+    table_.FenceDescription(plan_.timestamp, deadline_,
+                            [weak = weak_from_this()](const absl::Status& status) {
+                              if (const auto self = weak.lock()) self->HandleFence(status);
+                            });
+  }
+
+  void HandleFence(const absl::Status& status) {
+    if (status.ok()) {
+      is_refreshed_ = true;
+      return table_.description() == plan_.table ? CheckDroppedRanges() : StartRound();
+    }
+    if (!absl::IsOutOfRange(status)) return Finish(status);
+    if (query_.IsTimestampUnproven(context_.observed_timestamp())) {
+      return Finish(AddTableName(*plan_.table, absl::InvalidArgumentError(status.message())));
+    }
+    // The master's clock has yet to follow a tablet server's.
+    context_.scheduler().RecordFailure(fence_retry_);
+    context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->StartRound();
+    });
   }
 
   void CheckDroppedRanges() {
@@ -189,6 +202,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   ResultCallback<ScanPlan> on_done_;
   TaskScheduler::TimerKey timer_;
   bool is_refreshed_ = false;  // The description has been confirmed since the scan began.
+  RetryState fence_retry_;
   ScanPlan plan_;
   std::optional<schema::PartitionPruner> pruner_;
   std::vector<std::shared_ptr<Call>> calls_;

@@ -126,7 +126,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     progress.call->start_key = progress.start_key;
     progress.call->byte_count = request.byte_count;
     progress.call->group_id = group_id_;
-    progress.call->may_be_in_future = plan_.timestamp > services_.context.observed_timestamp();
+    progress.call->handles_future_timestamp = true;
     services_.pages.Dispatch(progress.call);
   }
 
@@ -147,10 +147,26 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
       tablets_[call.request.tablet_index].call.reset();
       return RefreshSchema(call.request, call.parameters->schema_version);
     }
+    if (failure.code == TabletError::TIMESTAMP_IN_FUTURE &&
+        !query_.IsTimestampUnproven(services_.context.observed_timestamp())) {
+      return WaitForClocks(call.request);
+    }
     if (failure.code != TabletError::TABLET_DROPPED) return Fail(failure.status);
     if (on_open_) return PlanAgain();
     Fail(absl::FailedPreconditionError(absl::StrCat("the scan at timestamp ", plan_.timestamp,
                                                     " cannot finish: ", failure.status.message())));
+  }
+
+  // A timestamp that no tablet has served may come from a clock that jumped and was then forgotten.
+  void WaitForClocks(const PageRequest& request) {
+    scheduler_.RecordFailure(clock_retry_);
+    scheduler_.ScheduleRetry(clock_retry_,
+                             [weak = weak_from_this(), plan_number = plan_number_, request] {
+                               const auto self = weak.lock();
+                               if (!self || !self->buffer_ || self->plan_number_ != plan_number)
+                                 return;
+                               self->on_open_ ? self->PlanAgain() : self->RequestPage(request);
+                             });
   }
 
   void PlanAgain() {
@@ -249,6 +265,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
 
   ScanPlan plan_;
   uint64_t plan_number_ = 0;
+  RetryState clock_retry_;
   schema::ScanSpec spec_;  // As sent.
   std::shared_ptr<const ScanParameters> parameters_;
   uint64_t group_id_ = 0;

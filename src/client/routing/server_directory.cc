@@ -27,7 +27,19 @@ void ServerDirectory::MarkSuspect(Server& server) {
   context_.runtime().metrics.CountEvent("servers_suspected_total");
 }
 
+void ServerDirectory::ApplySuspicionHint(ServerId server_id) {
+  Server* server = FindServer(server_id);
+  if (server == nullptr || server->is_suspect) return;
+  if (server->last_response_time && context_.scheduler().GetTime() - *server->last_response_time <
+                                        context_.options().rpc.silence_timeout) {
+    return;
+  }
+  context_.runtime().metrics.CountEvent("suspicion_hints_applied_total");
+  MarkSuspect(*server);
+}
+
 void ServerDirectory::MarkResponsive(Server& server) {
+  server.last_response_time = context_.scheduler().GetTime();
   if (!server.is_suspect) return;
   server.is_suspect = false;
   for (const auto& weak_listener : std::exchange(server.recovery_listeners, {})) {

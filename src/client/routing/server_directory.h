@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,9 +22,11 @@ class RecoveryListener {
 struct Server {
   ServerId id;
   std::string address;
-  // A call to it has failed, and none has succeeded since. Locations that name it stay cached.
+  // A call to it has failed, or another server has said so, and no call has succeeded since.
+  // Locations that name it stay cached.
   bool is_suspect = false;
   bool is_probing = false;
+  std::optional<MonotonicTime> last_response_time;
   RetryState probe_retry;
   std::vector<std::weak_ptr<RecoveryListener>> recovery_listeners;
 };
@@ -41,6 +44,10 @@ class ServerDirectory {
 
   void MarkSuspect(Server& server);
   void MarkResponsive(Server& server);
+
+  // Another server cannot reach this one. If that is wrong, the next call to it pays one round trip
+  // for the probe, and hints are then ignored while it keeps answering.
+  void ApplySuspicionHint(ServerId server_id);
 
   // Probes the suspect `server`, with rising delays, for as long as a listener is alive. So a
   // server that no call needs costs nothing.

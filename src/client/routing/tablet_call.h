@@ -29,10 +29,9 @@ struct TabletCall {
 
   CachedTable& table;
   const TabletRef tablet;
-  uint64_t byte_count = 0;  // Its share of the size limits of a request.
-  uint64_t group_id = 0;    // Only calls of one group share a request.
-  bool may_be_in_future =
-      false;  // The caller chose the timestamp, so TIMESTAMP_IN_FUTURE is final.
+  uint64_t byte_count = 0;                // Its share of the size limits of a request.
+  uint64_t group_id = 0;                  // Only calls of one group share a request.
+  bool handles_future_timestamp = false;  // TIMESTAMP_IN_FUTURE goes to OnFailure().
 
   // The dispatcher maintains the rest.
   bool is_in_flight = false;

@@ -162,7 +162,7 @@ void TabletDispatcher::HandleTabletError(Server& server, TabletCallRef call,
       context_.runtime().metrics.CountEvent("overload_retries_total");
       return RetryAfterDelay(std::move(call), std::chrono::milliseconds(error.retry_after_ms()));
     case TabletError::TIMESTAMP_IN_FUTURE:
-      if (call->may_be_in_future) return fail(StatusCode::kInvalidArgument);
+      if (call->handles_future_timestamp) return fail(StatusCode::kInvalidArgument);
       return RetryAfterDelay(std::move(call));
     case TabletError::TABLET_DROPPED:
       // The tablet checks for a duplicate before it checks its seal.
@@ -228,10 +228,10 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   ReleaseBlockedCalls(server);
 }
 
+// Every call is resent, whatever the cache says of its leader: the recovered server may have become
+// the leader since, and a follower would then hold the call until its timeout.
 void TabletDispatcher::Request::OnServerRecovered() {
   for (size_t index = 0; index < calls.size(); ++index) {
-    // Only these calls can be held; the others are being served.
-    if (!calls[index] || calls[index]->tablet->leader != destination.suspect) continue;
     if (TabletCallRef call = dispatcher.TakeCall(*this, index)) {
       call->may_have_executed = true;
       call->avoids_last_server = false;

@@ -8,9 +8,11 @@ namespace nyala::client {
 struct TimestampCall : TabletCall {
   using TabletCall::TabletCall;
 
-  // The observed timestamp now covers every write to the tablet that was acknowledged before the
-  // call was dispatched.
-  virtual void OnConfirmed() = 0;
+  // `server_clock` covers every write to the tablet that was acknowledged before the call was
+  // dispatched.
+  virtual void OnConfirmed(Timestamp server_clock) = 0;
+
+  bool needs_fence = false;  // Makes the observed timestamp recent.
 };
 
 class TimestampDispatcher : public TabletDispatcher {

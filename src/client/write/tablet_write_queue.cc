@@ -43,14 +43,16 @@ struct TabletWriteQueue::Batch : WriteBatch {
 
 struct TabletWriteQueue::ClockCall : TimestampCall {
   explicit ClockCall(TabletWriteQueue& queue)
-      : TimestampCall(queue.table_, queue.tablet_), queue(&queue) {}
+      : TimestampCall(queue.table_, queue.tablet_), queue(&queue) {
+    needs_fence = true;
+  }
 
   bool IsAbandoned() const override { return queue == nullptr; }
   void OnFailure(const CallFailure& failure) override {
     queue->clock_call_.reset();
     queue->HandleRefusal(std::exchange(queue->runs_, {}), failure);
   }
-  void OnConfirmed() override {
+  void OnConfirmed(Timestamp /*server_clock*/) override {
     queue->clock_call_.reset();
     queue->has_new_timestamp_ = true;
     queue->owner_.OnQueueReady(*queue);

@@ -16,6 +16,12 @@ class RoutingTest : public SimulatedClusterFixture {
     return world().now() - start;
   }
 
+  int64_t FindIdWithOtherLeader(int64_t id) {
+    const std::string leader = LocateId(id).leader_address;
+    while (LocateId(id).leader_address == leader) ++id;
+    return id;
+  }
+
   void SetUp() override {
     SimulatedClusterFixture::SetUp();
     CreateTable(DefineHashTable(40), MakePairs(0, 500));
@@ -47,6 +53,72 @@ TEST_F(RoutingTest, OutageAfterAPauseIsTheDetectionTimeAndNeedsNoMaster) {
   world().RunFor(10s);
   EXPECT_LT(TimeWrite(client()), 50ms);
   EXPECT_EQ(client().GetCounter("master_requests_total"), master_request_count);
+}
+
+TEST_F(RoutingTest, ClientLearnsOfASilentServerFromAnyOther) {
+  const std::string leader = LocateId(0).leader_address;
+  const int64_t other_id = FindIdWithOtherLeader(0);
+  TestClient& light = OpenOtherClient();
+  GetNode(leader).Crash(CrashKind::kPowerLoss);
+  world().RunFor(600ms);
+  const Duration start = world().now();
+  EXPECT_EQ(light.GetAmount(other_id), 1);
+  EXPECT_EQ(light.GetAmount(0), 1);
+  EXPECT_LT(world().now() - start, 20ms);
+}
+
+TEST_F(RoutingTest, WrongSuspicionHintCostsOnlyARoundTrip) {
+  const std::string victim = GetNode(LocateId(0).leader_address).name();
+  const int64_t other_id = FindIdWithOtherLeader(0);
+  for (int index = 0; index < 3; ++index) {
+    world().network().SetLinkBlocked(victim, absl::StrCat("master", index), true);
+  }
+  for (int round = 0; round < 5; ++round) {
+    world().RunFor(2s);
+    const Duration start = world().now();
+    EXPECT_EQ(client().GetAmount(other_id), 1);
+    EXPECT_EQ(client().GetAmount(0), 1);
+    EXPECT_LT(world().now() - start, 20ms);
+  }
+  EXPECT_GT(client().GetCounter("suspicion_hints_applied_total"), 0);
+}
+
+TEST_F(RoutingTest, LeadershipsMoveBackToASuspectServerWithoutAStall) {
+  simulation::SimulatedNode& node = GetNode(LocateId(0).leader_address);
+  node.Crash(CrashKind::kKill);
+  TimeWrite(client());
+  node.Start();
+  std::vector<PrimaryKey> keys;
+  for (int64_t id = 0; id < 100; ++id) keys.push_back({id});
+  for (const Duration end = world().now() + 5s; world().now() < end;) {
+    // Overlapping calls, so that some are in progress when their leader steps down.
+    std::vector<Pending<absl::StatusOr<GetResult>>> reads(10);
+    for (const auto& read : reads) {
+      client().core().GetRows(client().table(), keys, 100ms, read.MakeCallback());
+      world().RunFor(400us);
+    }
+    ASSERT_LT(TimeWrite(client()), 100ms);
+    for (const auto& read : reads) ASSERT_THAT(read.Await(world()), IsOk());
+  }
+  EXPECT_GT(std::ranges::count(client().ListTablets(), node.name() + ":7051",
+                               &TabletLocation::leader_address),
+            0);
+}
+
+TEST_F(RoutingTest, ClockThatJumpedAndWasForgottenDoesNotStopAClient) {
+  simulation::SimulatedNode& node = GetNode(LocateId(0).leader_address);
+  world().network().Partition({node.name(), client().name()});
+  world().network().SetLinkBlocked(node.name(), client().name(), false);
+  world().network().SetLinkBlocked(client().name(), node.name(), false);
+  node.Crash(CrashKind::kKill);
+  node.clock().SetWallSkew(1h);
+  node.Start();
+  EXPECT_THAT(client().GetRows({0}, 3s), HasError(StatusCode::kUnavailable, "timed out"));
+  node.Crash(CrashKind::kPowerLoss);
+  node.clock().SetWallSkew(0s);
+  world().network().Heal();
+  EXPECT_LT(TimeWrite(client()), 1s);
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 2));
 }
 
 TEST_F(RoutingTest, ConnectionResetDoesNotWaitForAnElection) {
