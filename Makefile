@@ -13,7 +13,7 @@ PYTEST_WORKER_COUNT ?= $(shell echo $$(( ($(JOB_COUNT) + 3) / 4 )))
 BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler python3-dev python3-venv \
   libabsl-dev libbenchmark-dev libboost1.81-dev libcli11-dev libgmock-dev libgtest-dev liblz4-dev \
   libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
-  libzstd-dev nlohmann-json3-dev
+  libjemalloc-dev libzstd-dev nlohmann-json3-dev
 LINT_PACKAGES := clang clang-format clang-tidy
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')

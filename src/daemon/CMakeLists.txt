@@ -4,7 +4,10 @@ add_library(nyala_daemon STATIC ${sources})
 target_link_libraries(nyala_daemon PUBLIC nyala_posix_runtime nyala_rpc)
 target_compile_definitions(nyala_daemon PRIVATE NYALA_VERSION="${PROJECT_VERSION}")
 
-if(TARGET nyala_master AND TARGET nyala_tserver)
-  nyala_add_executable(nyalad SOURCES main.cc LIBRARIES nyala_daemon nyala_master nyala_tserver)
-  install(TARGETS nyalad RUNTIME)
+if(NOT NYALA_SANITIZERS)
+  target_compile_definitions(nyala_daemon PRIVATE NYALA_USES_JEMALLOC)
+  target_link_libraries(nyala_daemon PRIVATE -l:libjemalloc_pic.a)
 endif()
+
+nyala_add_executable(nyalad SOURCES main.cc LIBRARIES nyala_daemon nyala_master nyala_tserver)
+install(TARGETS nyalad RUNTIME)

@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "daemon/allocator.h"
 #include "daemon/daemon_options.h"
 #include "daemon/http_server.h"
 #include "daemon/process_resources.h"
@@ -106,7 +107,6 @@ absl::Status RunDaemon(const DaemonOptions& options) {
   // A closed log pipe or a file size limit then gives an error instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  ConfigureAllocator(options.core_count);
   NYALA_RETURN_IF_ERROR(RaiseDescriptorLimit());
   NYALA_RETURN_IF_ERROR(posix::CreatePosixFileSystem()->CreateDirectories(options.data_directory));
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryLock> lock,

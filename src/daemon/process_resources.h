@@ -5,7 +5,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
-#include "runtime/runtime.h"
+#include "base/units.h"
 
 namespace nyala::daemon {
 
@@ -28,24 +28,5 @@ class DirectoryLock {
 
 // Raises the soft limit on open files to the hard limit, and fails if that is too low for a server.
 absl::Status RaiseDescriptorLimit();
-
-// Called before any other thread starts. See journal/process-runtime.md.
-void ConfigureAllocator(int core_count);
-
-// Returns freed memory to the kernel when the process has become idle. Under load the allocator
-// keeps it, because faulting the pages in again is expensive.
-class IdleMemoryReleaser {
- public:
-  explicit IdleMemoryReleaser(const Runtime& runtime);
-
- private:
-  void CheckActivity();
-
-  const Runtime runtime_;
-  Timer timer_;
-  Duration checked_cpu_time_{};
-  Duration released_cpu_time_{};  // At the last release.
-  int64_t released_fault_count_ = 0;
-};
 
 }  // namespace nyala::daemon

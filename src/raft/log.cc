@@ -1,5 +1,6 @@
 #include "raft/log.h"
 
+#include <algorithm>
 #include <iterator>
 
 namespace nyala::raft {
@@ -12,7 +13,9 @@ void Log::DropThrough(LogIndex index) {
   if (dropped_count_ < size()) return;
 
   const auto first_kept = entries_.begin() + static_cast<ptrdiff_t>(dropped_count_);
-  if (size() == 0 || entries_.capacity() > 16 * size()) {
+  // A few slots are kept, so that a trickle of writes does not allocate for each.
+  constexpr size_t kMaxIdleCapacity = 4;
+  if (entries_.capacity() > std::max(kMaxIdleCapacity, 16 * size())) {
     entries_ =
         std::vector(std::make_move_iterator(first_kept), std::make_move_iterator(entries_.end()));
   } else {

@@ -25,7 +25,7 @@ struct Entry {
 };
 
 // Holds the entries (base_index, last_index]. While all members keep up, that is only the entries
-// in flight, and an idle log holds no memory.
+// in flight, and an idle log holds next to no memory.
 class Log {
  public:
   Log(LogIndex base_index, Term base_term, std::vector<Entry> entries = {})

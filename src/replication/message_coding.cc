@@ -10,6 +10,8 @@ namespace nyala::replication {
 namespace {
 
 constexpr size_t kMaxCopiedPayloadBytes = 4 * kKiB;
+constexpr size_t kPieceBytes = 28 * kKiB - 1;
+constexpr size_t kPieceSlackBytes = 256;  // For the headers that follow a payload.
 
 template <typename Field>
 uint64_t ToInteger(Field field) {
@@ -69,9 +71,17 @@ void MessageWriter::Write(const MessageHeader& header, const raft::Message& mess
 }
 
 void MessageWriter::WriteEntry(const raft::Entry& entry) {
+  // Starting a new piece is cheaper than letting a long one reallocate.
+  const size_t copied_bytes =
+      entry.payload.size() <= kMaxCopiedPayloadBytes ? entry.payload.size() : 0;
+  if (tail_.size() >= kMaxCopiedPayloadBytes &&
+      tail_.size() + copied_bytes + kPieceSlackBytes > tail_.capacity()) {
+    CloseTail();
+    tail_.reserve(kPieceBytes);
+  }
   AppendFixed(tail_, entry.timestamp);
   AppendVarint(tail_, entry.type, entry.term.value(), entry.payload.size());
-  if (entry.payload.size() <= kMaxCopiedPayloadBytes) {
+  if (copied_bytes == entry.payload.size()) {
     tail_.append(entry.payload.view());
     return;
   }

@@ -1,0 +1,24 @@
+// Configures jemalloc, and returns its free memory. See journal/allocator.md.
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace nyala::daemon {
+
+// Returns freed memory to the kernel when the process has become idle. Under load the allocator
+// keeps it, because faulting the pages in again is expensive.
+class IdleMemoryReleaser {
+ public:
+  explicit IdleMemoryReleaser(const Runtime& runtime);
+
+ private:
+  void CheckActivity();
+
+  const Runtime runtime_;
+  Timer timer_;
+  Duration checked_cpu_time_{};
+  Duration released_cpu_time_{};  // At the last release.
+  int64_t released_fault_count_ = 0;
+};
+
+}  // namespace nyala::daemon
