@@ -2,8 +2,10 @@
 
 import re
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from typing import Any
 
 import duckdb
 import pyarrow as pa
@@ -16,25 +18,50 @@ from nyala.errors import Error, InvalidArgument
 # DuckDB expands PIVOT into several statements, which it calls MULTI.
 READING_STATEMENT_TYPES = ("SELECT", "EXPLAIN", "MULTI")
 BATCH_ROW_COUNT = 8192
+INTERRUPT_INTERVAL_SECONDS = 0.02
 
 
 @contextmanager
 def run_query(
     client: Client, statement: str, timestamp: int | None = None
-) -> Iterator[pa.RecordBatchReader]:
-    """Yields the result of one statement. Without `timestamp`, every table is read at one that
-    covers all writes acknowledged before the call."""
-    with tempfile.TemporaryDirectory(prefix="nyala-sql-") as spill_directory:
-        try:
-            with _connect_duckdb(spill_directory) as connection:
-                _check_statement(connection, statement)
-                _register_tables(connection, client, statement, timestamp)
-                yield connection.sql(statement).to_arrow_reader(BATCH_ROW_COUNT)
-        except (duckdb.Error, pa.ArrowException, OSError) as error:
-            if isinstance(error, BrokenPipeError):
-                raise
-            # An error that crossed the Arrow stream interface carries a Python traceback.
-            raise Error(str(error).partition(". Detail: Python exception")[0]) from None
+) -> Iterator[tuple[pa.Schema, Iterator[pa.RecordBatch]]]:
+    """Yields the schema and the batches of one statement's result.
+
+    Without `timestamp`, every table is read at one that covers all writes acknowledged before the
+    call. Ctrl-C closes `client`.
+    """
+    try:
+        with (
+            tempfile.TemporaryDirectory(prefix="nyala-sql-") as spill_directory,
+            _connect_duckdb(spill_directory) as connection,
+            ThreadPoolExecutor(1) as executor,
+        ):
+            # DuckDB ignores signals while it computes an Arrow batch, so another thread calls it.
+            def call_interruptibly(function: Callable[[], Any]) -> Any:
+                future = executor.submit(function)
+                try:
+                    return future.result()
+                except KeyboardInterrupt:
+                    client.close()
+                    while wait([future], INTERRUPT_INTERVAL_SECONDS).not_done:
+                        connection.interrupt()
+                    raise
+
+            def read_batches() -> Iterator[pa.RecordBatch]:
+                while (batch := call_interruptibly(lambda: next(reader, None))) is not None:
+                    yield batch
+
+            _check_statement(connection, statement)
+            _register_tables(connection, client, statement, timestamp)
+            reader = call_interruptibly(
+                lambda: connection.sql(statement).to_arrow_reader(BATCH_ROW_COUNT)
+            )
+            yield reader.schema, read_batches()
+    except BrokenPipeError:
+        raise
+    except (duckdb.Error, pa.ArrowException, OSError) as error:
+        # An error that crossed the Arrow stream interface carries a Python traceback.
+        raise Error(str(error).partition(". Detail: Python exception")[0]) from None
 
 
 def _connect_duckdb(spill_directory: str) -> duckdb.DuckDBPyConnection:

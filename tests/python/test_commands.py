@@ -4,8 +4,10 @@ import json
 import os
 import pty
 import random
+import signal
 import subprocess
 import sys
+import time
 from datetime import date
 
 import pyarrow as pa
@@ -126,6 +128,35 @@ def test_sql_shell_continues_after_an_error(shared_cluster):
     os.close(terminal)
     assert "syntax" in result.stderr
     assert "42" in result.stdout
+
+
+def test_ctrl_c_interrupts_a_long_query(shared_cluster):
+    script = b"SELECT 1; SELECT max(hash(range)) FROM range(1e15::bigint);"
+    command = [
+        sys.executable,
+        "-u",
+        "-m",
+        "nyala",
+        "sql",
+        "--json",
+        "--masters",
+        shared_cluster.masters,
+    ]
+    with subprocess.Popen(
+        command,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # A shell may ignore it.
+    ) as process:
+        try:
+            process.stdin.write(script)
+            process.stdin.close()
+            process.stdout.readline()
+            time.sleep(1)
+            process.send_signal(signal.SIGINT)
+            assert process.wait(timeout=60) == 1
+        finally:
+            process.kill()
 
 
 def test_import_reports_rejected_rows(run_nyala, table, tmp_path):

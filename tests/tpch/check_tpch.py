@@ -55,8 +55,8 @@ def run_nyala(masters, *arguments):
 
 
 def query_in_process(client, statement):
-    with run_query(client, statement) as reader:
-        return reader.read_all()
+    with run_query(client, statement) as (_, batches):
+        return list(batches)
 
 
 def measure_call(label, function, *arguments):

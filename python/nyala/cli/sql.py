@@ -7,9 +7,9 @@ from collections.abc import Iterator
 import click
 import duckdb
 
-from nyala.cli.options import client_option, json_option, timestamp_option
+from nyala.cli.options import certs_dir_option, json_option, masters_option, timestamp_option
 from nyala.cli.rows import print_rows
-from nyala.client import Client
+from nyala.client import connect
 from nyala.errors import Error
 from nyala.sql import run_query
 
@@ -18,12 +18,18 @@ EXIT_COMMANDS = ("exit", "quit", ".exit", ".quit", "\\q")
 
 @click.command()
 @click.argument("statement", required=False)
-@client_option
+@masters_option
+@certs_dir_option
 @json_option
 @click.option("--csv", "as_csv", is_flag=True, help="Print CSV.")
 @timestamp_option
 def sql(
-    client: Client, statement: str | None, as_json: bool, as_csv: bool, timestamp: int | None
+    masters: str,
+    certs_dir: str | None,
+    statement: str | None,
+    as_json: bool,
+    as_csv: bool,
+    timestamp: int | None,
 ) -> None:
     """Run read-only DuckDB SQL over the cluster's tables.
 
@@ -33,8 +39,11 @@ def sql(
     is_interactive = statement is None and sys.stdin.isatty()
     for text in _read_statements(is_interactive) if statement is None else [statement]:
         try:
-            with run_query(client, text, timestamp) as reader:
-                print_rows(reader.schema, reader, as_json, as_csv)
+            with (
+                connect(masters, certs_dir) as client,
+                run_query(client, text, timestamp) as result,
+            ):
+                print_rows(*result, as_json, as_csv)
         except (Error, KeyboardInterrupt) as error:
             if not is_interactive:
                 raise
