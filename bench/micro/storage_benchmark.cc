@@ -138,6 +138,8 @@ void RegisterBenchmarks(const std::string& table_name, FreightTable table) {
         ->Args({24, 128})
         ->Args({2000, 1024})
         ->Args({2000, 128})
+        ->Args({8, 8})  // The ratio of tablet size to flush size of a server with 400 GB.
+
         ->Iterations(1);
   }
   const std::pair<std::string, Residence> residences[] = {

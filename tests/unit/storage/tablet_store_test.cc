@@ -173,6 +173,29 @@ TEST(TabletStoreTest, DroppedColumnGivesItsSpaceBack) {
   EXPECT_EQ(CountRows(tablet), 2000);
 }
 
+TEST(TabletStoreTest, SnapshotKeepsAColumnThatIsDroppedAndCompactedDuringItsFlush) {
+  TestServer server({.flush_retry_interval = 10min, .compaction_fan_in = 2});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  for (int first_id = 0; first_id < 20; first_id += 10) {
+    WriteRows(server, tablet, first_id, 10);
+    server.CheckpointAll();
+  }
+  server.node().disk().SetFull(true);  // Delays the merge briefly, and the next flush for long.
+  const Timestamp timestamp = WriteRows(server, tablet, 20, 10);
+  const RowChecksum expected = ComputeChecksumAt(tablet, timestamp).value();
+  tablet.RequestCheckpoint();
+  const schema::SchemaAlteration alteration{.drop_columns = {"payload"}};
+  tablet.store->SetSchema(alteration.ApplyTo(*tablet.store->GetSchema()).value());
+  server.world().RunFor(5s);
+  ASSERT_EQ(server.GetMetric("storage_merges_total"), 0);
+  server.node().disk().SetFull(false);
+  server.world().RunFor(1min);
+  ASSERT_EQ(server.GetMetric("storage_merges_total"), 1);
+  ASSERT_TRUE(server.world().RunUntil([&] { return !tablet.is_snapshot_running; }, 20min));
+  server.Restart(CrashKind::kPowerLoss);
+  EXPECT_EQ(ComputeChecksumAt(tablet, timestamp).value(), expected);
+}
+
 TEST(TabletStoreTest, LargeDefaultsDoNotMakeAScanPageUnbounded) {
   TestServer server({.max_scan_page_excess_bytes = 1 * kMiB});
   TestTablet& tablet = server.AddTablet(MakeSchema());
