@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import resource
 import signal
 import socket
 import subprocess
@@ -26,10 +27,10 @@ def build_command(role, data_directory, *arguments):
 
 
 @contextlib.contextmanager
-def start_master(data_directory):
+def start_master(data_directory, **popen_options):
     """Yields the process, its address and its HTTP address."""
     command = build_command("master", data_directory)
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, **popen_options) as process:
         try:
             pattern = re.compile(r"listens on (\S+), and for HTTP on (\S+)")
             yield process, *next(filter(None, map(pattern.search, process.stderr))).groups()
@@ -100,3 +101,20 @@ def test_idle_and_malformed_connections_cost_little_memory(tmp_path):
             nyala.connect(address).list_tables()
         resident_bytes = read_metric(http_address, "process_resident_memory_bytes")
         assert resident_bytes - initial_bytes < 16 << 20
+
+
+def test_connections_leave_descriptors_for_the_log(tmp_path):
+    def limit_descriptors():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with (
+        start_master(tmp_path, preexec_fn=limit_descriptors) as (process, address, _),
+        contextlib.ExitStack() as stack,
+    ):
+        host, port = address.split(":")
+        for _ in range(1100):
+            connection = stack.enter_context(socket.create_connection((host, int(port)), 20))
+        assert connection.recv(1) == b""
+        assert len(os.listdir(f"/proc/{process.pid}/fd")) < 800

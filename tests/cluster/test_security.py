@@ -7,11 +7,12 @@ import socket
 import ssl
 import stat
 import threading
+from datetime import datetime
 
 import pytest
 
 import nyala
-from nyala.certificates import ROLES, create_authority, issue_certificate
+from nyala.certificates import ROLES, create_authority, describe_certificate, issue_certificate
 from nyala.local import LocalCluster, LocalClusterOptions
 from support.tables import SIMPLE_SCHEMA
 
@@ -93,7 +94,10 @@ def test_http_endpoint_needs_a_certificate(cluster, certs):
             fetch_page(address, "/metrics", create_context(name))
     status, text = fetch_page(address, "/metrics", create_context("reader"))
     assert status == 200
-    assert "nyala_tls_failed_handshakes_total" in text
+    values = dict(line.rsplit(" ", 1) for line in text.splitlines())
+    assert int(values["nyala_tls_failed_handshakes_total"]) >= 3
+    expiry = datetime.fromisoformat(describe_certificate(certs / "node")["expires_at"])
+    assert int(values["nyala_tls_certificate_expiry_time_seconds"]) == expiry.timestamp()
 
 
 def test_client_sends_nothing_to_a_server_without_the_node_role(certs, monkeypatch):

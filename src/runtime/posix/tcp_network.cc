@@ -1,6 +1,7 @@
 #include "runtime/posix/tcp_network.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -23,11 +24,20 @@ using boost::system::error_code;
 // After this many bytes from one socket, the other sockets and the timers get their turn.
 constexpr size_t kMaxReadBytesPerIteration = 1 * kMiB;
 constexpr size_t kMaxBuffersPerWrite = 128;
+constexpr int kMaxAcceptsPerIteration = 256;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
 error_code GetLastError() { return {errno, boost::system::system_category()}; }
 
 void SetCloseOnExec(int descriptor) { fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
+
+// The top quarter of the descriptors is kept for files and outgoing connections, so that a flood of
+// incoming ones cannot make a log write fail. The kernel always assigns the lowest free number.
+bool IsReservedDescriptor(int descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 4;
+}
 
 // Shared between its stream and its pending operations. Asio only reports readiness, so that a
 // connection needs a read buffer only while it has bytes to read.
@@ -275,24 +285,23 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
   }
 
   void AcceptConnections() {
-    while (acceptor_.is_open()) {
+    for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_open(); ++count) {
       error_code error;
       tcp::socket accepted = acceptor_.accept(error);
-      if (error == boost::asio::error::would_block) {
-        WaitForConnection();
-        return;
-      }
+      if (error == boost::asio::error::would_block) break;
       if (error == boost::asio::error::connection_aborted) continue;
       if (error) {  // Usually out of descriptors. The connection stays in the backlog.
         loop_.ScheduleTimer(std::chrono::steady_clock::now() + kAcceptRetryDelay,
                             [self = shared_from_this()] { self->AcceptConnections(); });
         return;
       }
+      if (IsReservedDescriptor(accepted.native_handle())) continue;
       SetCloseOnExec(accepted.native_handle());
       auto socket = std::make_shared<TcpSocket>(loop_, std::move(accepted));
       socket->HandleConnected();
       on_accept_(std::make_unique<TcpStream>(std::move(socket)));
     }
+    if (acceptor_.is_open()) WaitForConnection();
   }
 
   EventLoop& loop_;

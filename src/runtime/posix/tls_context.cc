@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include <ctime>
 #include <string_view>
 #include <system_error>
 
@@ -61,6 +62,11 @@ absl::Status ValidateNodeCertificate(SSL_CTX& context) {
         "tls.crt has the role %s, but a server needs the role node", GetRoleName(role)));
   }
   return absl::OkStatus();
+}
+
+int64_t GetExpiryTime(const X509& certificate) {
+  std::tm time{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
 }
 
 PeerRole GetCertificateRole(const X509& certificate) {

@@ -3,6 +3,7 @@
 
 #include <openssl/ssl.h>
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -27,6 +28,9 @@ absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_dire
 
 // Checks that peers will accept this process as a server.
 absl::Status ValidateNodeCertificate(SSL_CTX& context);
+
+// Seconds since the Unix epoch.
+int64_t GetExpiryTime(const X509& certificate);
 
 // The role is the organizational unit of the certificate's subject.
 PeerRole GetCertificateRole(const X509& certificate);

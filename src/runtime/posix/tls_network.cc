@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include <bit>
 #include <utility>
 #include <vector>
 
@@ -60,7 +61,8 @@ bool IsCertificateAlert(int reason) {
 // What the streams of one network share.
 struct TlsEnvironment {
   TlsContextPtr context;
-  Metrics& metrics;
+  Logger& logger;
+  Metric& failure_count;
   BioMethodPtr bio_method = CreateCiphertextBioMethod();
   std::vector<char> read_buffer = std::vector<char>(kReadBufferBytes);
 };
@@ -193,7 +195,12 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   void Refuse(const std::string& reason) {
-    environment_.metrics.CountEvent("tls_failed_handshakes_total");
+    environment_.failure_count.Add();
+    const auto failure_count = static_cast<uint64_t>(environment_.failure_count.value());
+    // Peers retry, so only the failures whose number is a power of two are logged.
+    if (std::has_single_bit(failure_count)) {
+      environment_.logger.LogInfo("TLS handshake failure %d: %s", failure_count, reason);
+    }
     OnClosed(absl::UnauthenticatedError("TLS handshake failed: " + reason));
   }
 
@@ -231,8 +238,8 @@ class TlsStream final : public Stream, private StreamHandler {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(std::unique_ptr<Network> transport, TlsContextPtr context, Metrics& metrics)
-      : transport_(std::move(transport)), environment_{std::move(context), metrics} {}
+  TlsNetwork(std::unique_ptr<Network> transport, TlsEnvironment environment)
+      : transport_(std::move(transport)), environment_(std::move(environment)) {}
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -256,9 +263,13 @@ class TlsNetwork final : public Network {
 
 absl::StatusOr<std::unique_ptr<Network>> CreateTlsNetwork(std::unique_ptr<Network> transport,
                                                           const std::string& certificate_directory,
-                                                          Metrics& metrics) {
+                                                          Logger& logger, Metrics& metrics) {
   NYALA_ASSIGN_OR_RETURN(TlsContextPtr context, LoadTlsContext(certificate_directory));
-  return std::make_unique<TlsNetwork>(std::move(transport), std::move(context), metrics);
+  metrics.GetMetric("tls_certificate_expiry_time_seconds")
+      .Set(GetExpiryTime(*SSL_CTX_get0_certificate(context.get())));
+  return std::make_unique<TlsNetwork>(
+      std::move(transport),
+      TlsEnvironment{std::move(context), logger, metrics.GetMetric("tls_failed_handshakes_total")});
 }
 
 }  // namespace nyala::posix

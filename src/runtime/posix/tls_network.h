@@ -5,6 +5,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "base/logger.h"
 #include "base/metrics.h"
 #include "runtime/network.h"
 
@@ -17,6 +18,6 @@ namespace nyala::posix {
 // GetReadBuffer().
 absl::StatusOr<std::unique_ptr<Network>> CreateTlsNetwork(std::unique_ptr<Network> transport,
                                                           const std::string& certificate_directory,
-                                                          Metrics& metrics);
+                                                          Logger& logger, Metrics& metrics);
 
 }  // namespace nyala::posix
