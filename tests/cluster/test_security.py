@@ -3,16 +3,21 @@
 import contextlib
 import http.client
 import json
+import os
+import re
 import socket
 import ssl
 import stat
+import subprocess
 import threading
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 
 import nyala
 from nyala.certificates import ROLES, create_authority, describe_certificate, issue_certificate
+from nyala.executables import find_executable
 from nyala.local import LocalCluster, LocalClusterOptions
 from support.tables import SIMPLE_SCHEMA
 
@@ -150,3 +155,16 @@ def test_cert_commands_protect_existing_keys(run_nyala, tmp_path):
     description = json.loads(run_cert("show", directory, "--json").stdout)
     assert (description["role"], description["name"]) == ("writer", "loader")
     assert description["remaining_days"] == 29
+
+
+def test_commands_of_the_manual(tmp_path):
+    text = (Path(__file__).parents[2] / "docs" / "security.md").read_text()
+    script = re.search(r"^```sh\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)[1]
+    search_path = f"{find_executable('nyala').parent}{os.pathsep}{os.environ['PATH']}"
+    with LocalCluster(tmp_path / "cluster"):
+        subprocess.run(
+            ["bash", "-exc", script],
+            cwd=tmp_path,
+            env=os.environ | {"PATH": search_path},
+            check=True,
+        )
