@@ -165,6 +165,7 @@ void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
       *this, next_connection_id_++, FrameConnection::Create(runtime_, std::move(stream))});
   connections_.emplace(connection->id, connection);
   connection_count_.Add(1);
+  runtime_.metrics.CountEvent("rpc_accepted_connections_total");
   const std::weak_ptr<Connection> weak = connection;
   connection->frames->SetCallbacks({
       .on_frame = [this, weak](

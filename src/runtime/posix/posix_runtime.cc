@@ -54,7 +54,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
     network_ = CreateTcpNetwork(loop_);
     if (!certificate_directory.empty()) {
       NYALA_ASSIGN_OR_RETURN(network_, CreateTlsNetwork(std::move(network_), certificate_directory,
-                                                        *logger_, metrics_));
+                                                        loop_, *logger_, metrics_));
     }
     runtime_.emplace(
         Runtime{clock_, loop_, *network_, *file_system_, random_, *this, *logger_, metrics_});

@@ -7,6 +7,7 @@
 #include "absl/status/statusor.h"
 #include "base/logger.h"
 #include "base/metrics.h"
+#include "runtime/executor.h"
 #include "runtime/network.h"
 
 namespace nyala::posix {
@@ -18,6 +19,7 @@ namespace nyala::posix {
 // GetReadBuffer().
 absl::StatusOr<std::unique_ptr<Network>> CreateTlsNetwork(std::unique_ptr<Network> transport,
                                                           const std::string& certificate_directory,
-                                                          Logger& logger, Metrics& metrics);
+                                                          Executor& executor, Logger& logger,
+                                                          Metrics& metrics);
 
 }  // namespace nyala::posix

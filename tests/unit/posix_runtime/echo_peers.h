@@ -35,6 +35,7 @@ class EchoServer {
   ~EchoServer() { loop_.Stop(); }
 
   const std::string& address() const { return address_; }
+  const Runtime& runtime() { return loop_.runtime(); }
 
  private:
   LoopThread loop_;
@@ -44,10 +45,10 @@ class EchoServer {
 
 class EchoClient {
  public:
-  explicit EchoClient(const std::string& certificate_directory = "")
+  // By default, a loaded test machine does not look like a silent server.
+  explicit EchoClient(const std::string& certificate_directory = "", Duration silence_timeout = 60s)
       : loop_({.certificate_directory = certificate_directory}),
-        // A loaded test machine must not look like a silent server.
-        client_(rpc::RpcClient::Create(loop_.runtime(), {.silence_timeout = 60s})) {}
+        client_(rpc::RpcClient::Create(loop_.runtime(), {.silence_timeout = silence_timeout})) {}
   ~EchoClient() { loop_.Stop(); }
 
   absl::StatusOr<std::string> Call(const std::string& address, const std::string& attachment = "",

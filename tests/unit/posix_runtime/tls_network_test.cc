@@ -72,7 +72,7 @@ class TlsNetworkTest : public testing::Test {
   int directory_count_ = 0;
   const Credentials authority_ = CreateCredentials("authority", nullptr);
   const Credentials foreign_authority_ = CreateCredentials("authority", nullptr);
-  const EchoServer server_{IssueCertificate("node")};
+  EchoServer server_{IssueCertificate("node")};
 };
 
 TEST_F(TlsNetworkTest, CarriesMessagesOfAnySize) {
@@ -139,6 +139,25 @@ TEST_F(TlsNetworkTest, ClientNeverFallsBackToPlainText) {
       EchoClient(IssueCertificate("admin")).Call(plain_server.address()).status();
   EXPECT_THAT(status.ToString(), HasSubstr("check that the peer uses --certs-dir"));
   EXPECT_TRUE(rpc::WasNeverSent(status));
+}
+
+TEST_F(TlsNetworkTest, RetriesToASilentServerContinueOneHandshakeAndDropTheirRequests) {
+  std::promise<void> resume_signal;
+  server_.runtime().executor.Post([resumed = resume_signal.get_future()] { resumed.wait(); });
+  EchoClient client(IssueCertificate("reader"), /*silence_timeout=*/300ms);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_TRUE(rpc::WasNeverSent(client.Call(server_.address()).status()));
+  }
+  resume_signal.set_value();
+  int64_t sent_request_count = 0;
+  for (bool is_answered = false; !is_answered;) {
+    const absl::Status status = client.Call(server_.address()).status();
+    is_answered = status.ok();
+    sent_request_count += rpc::WasNeverSent(status) ? 0 : 1;
+  }
+  Metrics& metrics = server_.runtime().metrics;
+  EXPECT_LE(metrics.GetMetric("rpc_requests_total").value(), sent_request_count);
+  EXPECT_LE(metrics.GetMetric("rpc_accepted_connections_total").value(), sent_request_count);
 }
 
 TEST_F(TlsNetworkTest, ServerNeedsAValidNodeCertificate) {

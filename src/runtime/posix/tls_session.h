@@ -1,0 +1,108 @@
+// One TLS connection over a transport stream.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/logger.h"
+#include "base/metrics.h"
+#include "runtime/executor.h"
+#include "runtime/network.h"
+#include "runtime/posix/tls_context.h"
+
+namespace nyala::posix {
+
+class TlsSession;
+
+// What the sessions of one loop share.
+class TlsEnvironment {
+ public:
+  TlsEnvironment(TlsContextPtr context, Executor& executor, Logger& logger, Metrics& metrics);
+
+  SSL_CTX& context() { return *context_; }
+  const BIO_METHOD& bio_method() const { return *bio_method_; }
+  std::span<char> read_buffer() { return read_buffer_; }
+  Executor& executor() { return executor_; }
+
+  // A handshake takes about a millisecond of CPU. Its steps wait in a queue that gets a bounded
+  // time per loop iteration, so thousands of new clients cannot make this process look silent.
+  void QueueHandshakeStep(std::weak_ptr<TlsSession> session);
+
+  void RecordHandshakeFailure(const std::string& reason);
+
+ private:
+  void RunHandshakeSteps();
+
+  const TlsContextPtr context_;
+  const OpenSslPtr<BIO_METHOD, BIO_meth_free> bio_method_;
+  Executor& executor_;
+  Logger& logger_;
+  Metric& failure_count_;
+  std::vector<char> read_buffer_;
+  std::deque<std::weak_ptr<TlsSession>> handshake_steps_;
+};
+
+// The ciphertext that OpenSSL reads and writes. Unlike a memory BIO, it retains no buffer.
+struct Ciphertext {
+  std::string_view input;
+  std::string output;
+};
+
+// Its methods are those of Stream. Without a handler, it only continues its handshake.
+class TlsSession final : public std::enable_shared_from_this<TlsSession>, private StreamHandler {
+ public:
+  enum class Side { kClient, kServer };
+
+  TlsSession(TlsEnvironment& environment, std::unique_ptr<Stream> transport, Side side);
+
+  void Start(StreamHandler& handler);
+  void Write(std::vector<SharedBuffer> buffers);
+  size_t GetQueuedWriteBytes() const;
+
+  // Forgets the handler, and what it wrote during the handshake. Start() may be called again.
+  void Detach();
+  void Close();
+
+  void RunHandshakeStep();
+
+  bool IsHandshakeInProgress() const {
+    return transport_ && transport_->HasConnected() && !is_established_;
+  }
+  bool is_closed() const { return transport_ == nullptr; }
+  bool is_established() const { return is_established_; }
+  PeerRole peer_role() const { return peer_role_; }
+
+ private:
+  std::span<char> GetReadBuffer() override { return environment_.read_buffer(); }
+  void OnBytesRead(size_t byte_count) override;
+  void OnWriteQueueEmpty() override;
+  void OnClosed(absl::Status status) override;
+
+  bool ContinueHandshake();
+  void DeliverPlaintext();
+  void HandleError(int result);
+  void Refuse(const std::string& reason);
+  void Fail(absl::Status status);
+  void SendPlaintext();
+  void SendCiphertext();
+
+  TlsEnvironment& environment_;
+  std::unique_ptr<Stream> transport_;  // Null once closed.
+  const Side side_;
+  Ciphertext ciphertext_;
+  const OpenSslPtr<SSL, SSL_free> ssl_;
+  StreamHandler* handler_ = nullptr;
+  std::string handshake_input_;          // Not empty while a step is queued.
+  std::vector<SharedBuffer> plaintext_;  // Waits for the handshake.
+  size_t plaintext_bytes_ = 0;
+  absl::Status failure_;
+  PeerRole peer_role_ = PeerRole::kNone;
+  bool is_transport_started_ = false;
+  bool is_established_ = false;
+};
+
+}  // namespace nyala::posix
