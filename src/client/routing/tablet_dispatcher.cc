@@ -205,7 +205,7 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   const bool is_overload = absl::IsResourceExhausted(status);
   const bool is_refusal = !IsTransient(status) && !is_overload;
   const bool was_not_executed = rpc::WasNeverSent(status) || absl::IsPermissionDenied(status) ||
-                                absl::IsInvalidArgument(status);
+                                absl::IsUnauthenticated(status) || absl::IsInvalidArgument(status);
   // A server that answers pings is not suspect, but a call that timed out still tries another one.
   if (absl::IsUnavailable(status) || absl::IsPermissionDenied(status)) servers_.MarkSuspect(server);
   for (size_t index = 0; index < request.calls.size(); ++index) {

@@ -61,18 +61,19 @@ TlsEnvironment::TlsEnvironment(TlsContextPtr context, Executor& executor, Logger
       failure_count_(metrics.GetMetric("tls_failed_handshakes_total")),
       read_buffer_(kReadBufferBytes) {}
 
-void TlsEnvironment::QueueHandshakeStep(std::weak_ptr<TlsSession> session) {
-  if (handshake_steps_.empty()) executor_.RunAfterIo([this] { RunHandshakeSteps(); });
-  handshake_steps_.push_back(std::move(session));
+void TlsEnvironment::QueueHandshakeStep(std::weak_ptr<TlsSession> session, bool is_first_step) {
+  if (!HasQueuedSteps()) executor_.RunAfterIo([this] { RunHandshakeSteps(); });
+  (is_first_step ? first_steps_ : later_steps_).push_back(std::move(session));
 }
 
 void TlsEnvironment::RunHandshakeSteps() {
   const MonotonicTime end_time = std::chrono::steady_clock::now() + kHandshakeTimePerIteration;
   do {
-    if (const auto session = handshake_steps_.front().lock()) session->RunHandshakeStep();
-    handshake_steps_.pop_front();
-  } while (!handshake_steps_.empty() && std::chrono::steady_clock::now() < end_time);
-  if (!handshake_steps_.empty()) executor_.RunAfterIo([this] { RunHandshakeSteps(); });
+    auto& steps = later_steps_.empty() ? first_steps_ : later_steps_;
+    if (const auto session = steps.front().lock()) session->RunHandshakeStep();
+    steps.pop_front();
+  } while (HasQueuedSteps() && std::chrono::steady_clock::now() < end_time);
+  if (HasQueuedSteps()) executor_.RunAfterIo([this] { RunHandshakeSteps(); });
 }
 
 void TlsEnvironment::RecordHandshakeFailure(const std::string& reason) {
@@ -141,7 +142,8 @@ void TlsSession::OnBytesRead(size_t byte_count) {
     DeliverPlaintext();
     return;
   }
-  if (handshake_input_.empty()) environment_.QueueHandshakeStep(self);
+  if (handshake_input_.empty())
+    environment_.QueueHandshakeStep(self, SSL_in_before(ssl_.get()) == 1);
   handshake_input_.append(input);
   if (handshake_input_.size() > kMaxQueuedInputBytes) RunHandshakeStep();
 }

@@ -30,11 +30,14 @@ class TlsEnvironment {
 
   // A handshake takes about a millisecond of CPU. Its steps wait in a queue that gets a bounded
   // time per loop iteration, so thousands of new clients cannot make this process look silent.
-  void QueueHandshakeStep(std::weak_ptr<TlsSession> session);
+  // Later steps precede first ones: a client that has sent its last handshake message also sends
+  // its request, and cannot keep the connection if that times out.
+  void QueueHandshakeStep(std::weak_ptr<TlsSession> session, bool is_first_step);
 
   void RecordHandshakeFailure(const std::string& reason);
 
  private:
+  bool HasQueuedSteps() const { return !first_steps_.empty() || !later_steps_.empty(); }
   void RunHandshakeSteps();
 
   const TlsContextPtr context_;
@@ -43,7 +46,8 @@ class TlsEnvironment {
   Logger& logger_;
   Metric& failure_count_;
   std::vector<char> read_buffer_;
-  std::deque<std::weak_ptr<TlsSession>> handshake_steps_;
+  std::deque<std::weak_ptr<TlsSession>> first_steps_;
+  std::deque<std::weak_ptr<TlsSession>> later_steps_;
 };
 
 // The ciphertext that OpenSSL reads and writes. Unlike a memory BIO, it retains no buffer.
