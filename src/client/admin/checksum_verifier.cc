@@ -93,7 +93,7 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
       ++pending_call_count_;
       context_.rpc_client().Call<proto::ChecksumReplicasResponse>(
           MakeCallOptions(server_id), proto::METHOD_CHECKSUM_REPLICAS, request, {},
-          [self = shared_from_this(), server_id = server_id, request,
+          [self = shared_from_this(), server_id = server_id, request = request,
            is_for_leaders](const auto& reply) {
             if (reply.ok()) {
               self->HandleResponse(server_id, reply->message, is_for_leaders);
