@@ -29,6 +29,7 @@ using nlohmann::json;
 
 constexpr int kProtocolVersion = 1;
 constexpr size_t kMaxQueuedFrameCount = 16;
+constexpr std::array kWriteMethods = {"upsert", "update", "delete"};
 
 struct Frame {
   absl::Status GetStatus() const {
@@ -183,12 +184,12 @@ class AdapterTableClient : public TableClient {
       : channel_(channel), model_(model), client_id_(client_id) {}
 
   void Write(WriteKind kind, RowBuffer rows, WriteCallback callback) override {
-    channel_.Send(
-        EncodeRows(model_, MakeHeader(kind == WriteKind::kUpsert ? "upsert" : "update"), rows),
-        [callback = std::move(callback)](const Frame& response) {
-          if (absl::Status status = response.GetStatus(); !status.ok()) return callback(status);
-          callback(response.header.at("timestamp").get<uint64_t>());
-        });
+    channel_.Send(EncodeRows(model_, MakeHeader(kWriteMethods[static_cast<size_t>(kind)]), rows),
+                  [callback = std::move(callback)](const Frame& response) {
+                    if (absl::Status status = response.GetStatus(); !status.ok())
+                      return callback(status);
+                    callback(response.header.at("timestamp").get<uint64_t>());
+                  });
   }
 
   void Get(RowBuffer key, GetCallback callback) override {
@@ -212,6 +213,14 @@ class AdapterTableClient : public TableClient {
       consume_batch(DecodeRows(model_, batch));
     }));
     return response.at("timestamp").get<uint64_t>();
+  }
+
+  absl::Status DropRange(uint32_t range_index) override {
+    const std::vector<int64_t> splits = model_.GetRangeSplits();
+    json header = MakeHeader("drop_range");
+    header["upper"] = splits[range_index];
+    if (range_index > 0) header["lower"] = splits[range_index - 1];
+    return channel_.Call({header}).status();
   }
 
   absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {

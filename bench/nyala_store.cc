@@ -52,6 +52,8 @@ class NyalaTableClient : public TableClient {
       : model_(model), table_(table), writer_(table), timeout_(timeout) {}
 
   void Write(WriteKind kind, RowBuffer rows, WriteCallback callback) override {
+    static constexpr std::array kOperations = {Operation::kUpsert, Operation::kUpdate,
+                                               Operation::kDelete};
     const auto owner = std::make_shared<RowBuffer>(std::move(rows));
     std::vector<ColumnBuffers> columns;
     for (size_t index = 0; index < owner->columns.size(); ++index) {
@@ -61,7 +63,7 @@ class NyalaTableClient : public TableClient {
                          GetValueSize(spec.type) == 0 ? buffer.offsets.data() : nullptr});
     }
     writer_
-        .WriteAsync(kind == WriteKind::kUpsert ? Operation::kUpsert : Operation::kUpdate,
+        .WriteAsync(kOperations[static_cast<size_t>(kind)],
                     RowBatch::WrapColumns(owner->row_count, columns, owner), timeout_)
         .OnReady([callback = std::move(callback)](const WriteResult& result) {
           if (result.status.ok()) return callback(result.timestamp);
@@ -105,6 +107,13 @@ class NyalaTableClient : public TableClient {
       }
       consume_batch(view);
     }
+  }
+
+  absl::Status DropRange(uint32_t range_index) override {
+    const std::vector<int64_t> splits = model_.GetRangeSplits();
+    Range range{.upper = {splits[range_index]}};
+    if (range_index > 0) range.lower = {splits[range_index - 1]};
+    return table_.Alter({.drop_ranges = {range}}, timeout_);
   }
 
   absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {

@@ -19,7 +19,8 @@ void Analyst::Run() {
   const double offset = static_cast<double>(analyst_index_) / spec.count;
   for (uint64_t scan_index = 0;; ++scan_index) {
     const double start_time = spec.interval > 0
-                                  ? (static_cast<double>(scan_index) + offset) * spec.interval
+                                  ? context_.clock.first_request_time() +
+                                        (static_cast<double>(scan_index) + offset) * spec.interval
                                   : std::max(context_.clock.GetTime(), 0.0);
     if (!context_.clock.WaitUntil(start_time)) return;
     if (!context_.DropIfExpired(RequestKind::kScan, start_time)) RunScan(scan_index, start_time);

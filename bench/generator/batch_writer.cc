@@ -88,7 +88,7 @@ void BatchWriter::RunOpenLoop() {
   const WriterSpec& spec = context_.workload.writers;
   const double batches_per_second =
       rows_per_second_ / GetLogUniformMean(spec.min_batch_rows, spec.max_batch_rows);
-  for (double start_time = 0;;) {
+  for (double start_time = context_.clock.first_request_time();;) {
     start_time += random_.DrawInterval(batches_per_second);
     const uint32_t row_count = DrawRowCount();
     if (!context_.clock.WaitUntil(start_time - row_count * kBuildSecondsPerRow)) return;
@@ -116,16 +116,28 @@ uint32_t BatchWriter::DrawRowCount() {
 PreparedWrite BatchWriter::PrepareBatch(uint32_t row_count) {
   if (!keys_) return PrepareAppend(table_, owner_, row_count);
   const VersionLedger& ledger = *table_.ledger.versions[owner_];
-  // An update needs an existing key, which FindIssuedIndex() finds once key 0 exists.
-  const bool is_update = random_.DrawFraction() < table_.model.spec().update_fraction &&
-                         ledger.GetIssuedVersion(0) > 0;
+  const TableSpec& spec = table_.model.spec();
+  const double fraction = random_.DrawFraction();
+  WriteKind kind = fraction < spec.update_fraction ? WriteKind::kUpdate : WriteKind::kDelete;
+  // Updates and deletes need existing keys. Key 0 is their last resort, and is never deleted.
+  if (fraction >= spec.update_fraction + spec.delete_fraction || !ledger.WillExist(0)) {
+    kind = WriteKind::kUpsert;
+  }
   std::vector<uint32_t> indexes(row_count);
   for (uint32_t& index : indexes) {
     index = keys_->DrawIndex(random_);
-    if (is_update) index = ledger.FindIssuedIndex(index);
+    while (kind != WriteKind::kUpsert && !ledger.WillExist(index)) index /= 2;
   }
-  return PrepareOverwrite(table_, owner_, is_update ? WriteKind::kUpdate : WriteKind::kUpsert,
-                          indexes);
+  if (kind == WriteKind::kDelete) {
+    std::sort(indexes.begin(), indexes.end());
+    indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+    if (indexes.back() == 0) {
+      kind = WriteKind::kUpsert;
+    } else {
+      std::erase(indexes, 0);
+    }
+  }
+  return PrepareOverwrite(table_, owner_, kind, indexes);
 }
 
 }  // namespace nyala::bench

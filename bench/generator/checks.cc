@@ -41,7 +41,11 @@ bool CheckVersion(const TableState& table, RowId id, RowVersion version, RowVers
 void CheckPointRead(TableState& table, RowId id, RowVersion minimum, const BatchView& row,
                     ViolationLog& violations) {
   std::optional<RowVersion> version = RowVersion{};
-  if (row.row_count > 0) version = table.model.ParseVersion(id, row, 0);
+  if (row.row_count > 0) {
+    version = table.model.ParseVersion(id, row, 0);
+  } else if (table.ledger.versions[id.owner]->MayBeAbsent(id.index, minimum)) {
+    return;
+  }
   if (!version) {
     ReportCorruptRow(table, id, violations);
   } else if (CheckVersion(table, id, *version, minimum, "stale_read", violations)) {
@@ -61,7 +65,9 @@ RecentScanCheck::RecentScanCheck(const TableState& table, ViolationLog& violatio
 
 void RecentScanCheck::CheckBatch(const BatchView& batch) {
   const TableModel& model = table_.model;
-  const ColumnView& values = batch.columns[model.key_column_count()];
+  const ColumnView& times = batch.columns[1];
+  const ColumnView& values = batch.columns[2];
+  const int64_t time_limit = model.GetRecentTimeLimit();
   for (size_t row_index = 0; row_index < batch.row_count; ++row_index) {
     const std::optional<RowId> id = model.ParseKey(batch, row_index);
     if (!id) {
@@ -70,10 +76,11 @@ void RecentScanCheck::CheckBatch(const BatchView& batch) {
     }
     const uint64_t row_hash = model.HashRow(*id);
     digest_.AddRow(row_hash);
-    if (!model.IsAppendOnly(id->owner) || !model.MatchesScan(*id)) {
+    const auto value = values.GetValue<double>(row_index);
+    if (times.GetValue<int64_t>(row_index) < time_limit || value >= model.GetScanValueLimit()) {
       violations_.AddViolation(
           "wrong_scan", absl::StrCat(DescribeRow(table_, *id), " does not match the predicate"));
-    } else if (values.GetValue<double>(row_index) != TableModel::DeriveValue(row_hash, 1)) {
+    } else if (value != TableModel::DeriveValue(row_hash, 1)) {
       ReportCorruptRow(table_, *id, violations_);
     } else if (prefixes_[id->owner].IsAcknowledged(id->index)) {
       acknowledged_.AddRow(row_hash);
@@ -124,7 +131,10 @@ void FullTableCheck::CheckRow(const BatchView& batch, size_t row_index) {
   is_seen[id->index] = true;
   const std::optional<RowVersion> version = table_.model.ParseVersion(*id, batch, row_index);
   const auto& versions = table_.ledger.versions[id->owner];
-  if (!version || (!versions && version->latest != 1)) {
+  if (!versions && table_.model.GetTimeRange(*id) < table_.ledger.confirmed_drop_count) {
+    violations_.AddViolation("extra_row",
+                             absl::StrCat(DescribeRow(table_, *id), " is in a dropped range"));
+  } else if (!version || (!versions && version->latest != 1)) {
     ReportCorruptRow(table_, *id, violations_);
   } else if (versions) {
     CheckVersion(table_, *id, *version, versions->GetConfirmedVersion(id->index), "lost_write",
@@ -139,8 +149,9 @@ void FullTableCheck::Finish() {
     const ResolvedPrefix prefix = appends ? appends->GetResolvedPrefix() : ResolvedPrefix{};
     for (uint32_t index = 0; index < is_seen_[owner].size(); ++index) {
       if (is_seen_[owner][index]) continue;
-      if (versions ? versions->GetConfirmedVersion(index).latest > 0
-                   : prefix.IsAcknowledged(index)) {
+      if (versions ? !versions->MayBeAbsent(index, versions->GetConfirmedVersion(index))
+                   : prefix.IsAcknowledged(index) && table_.model.GetTimeRange({owner, index}) >=
+                                                         table_.ledger.issued_drop_count) {
         violations_.AddViolation("lost_write",
                                  absl::StrCat(DescribeRow(table_, {owner, index}), " is missing"));
       }

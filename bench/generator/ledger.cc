@@ -59,9 +59,10 @@ std::unique_ptr<AppendLedger> AppendLedger::Deserialize(const nlohmann::json& do
   return ledger;
 }
 
-RowVersion VersionLedger::IssueVersion(uint32_t index, bool is_upsert) {
+RowVersion VersionLedger::IssueVersion(uint32_t index, WriteKind kind) {
   const uint32_t version = ++keys_[index].issued;
-  return {version, is_upsert ? version : 0};
+  if (kind == WriteKind::kDelete) keys_[index].last_delete = version;
+  return {version, kind == WriteKind::kUpsert ? version : 0};
 }
 
 void VersionLedger::ConfirmVersion(uint32_t index, RowVersion version) {
@@ -69,15 +70,10 @@ void VersionLedger::ConfirmVersion(uint32_t index, RowVersion version) {
   RaiseTo(keys_[index].confirmed_base, version.base);
 }
 
-uint32_t VersionLedger::FindIssuedIndex(uint32_t index) const {
-  while (index > 0 && GetIssuedVersion(index) == 0) index /= 2;
-  return index;
-}
-
 nlohmann::json VersionLedger::Serialize() const {
   std::vector<uint32_t> words;
   for (const KeyState& key : keys_) {
-    words.insert(words.end(), {key.issued, key.confirmed, key.confirmed_base});
+    words.insert(words.end(), {key.issued, key.confirmed, key.confirmed_base, key.last_delete});
   }
   const auto* bytes = reinterpret_cast<const uint8_t*>(words.data());
   return nlohmann::json::binary({bytes, bytes + words.size() * sizeof(uint32_t)});
@@ -85,11 +81,12 @@ nlohmann::json VersionLedger::Serialize() const {
 
 std::unique_ptr<VersionLedger> VersionLedger::Deserialize(const nlohmann::json& document) {
   const std::vector<uint8_t>& bytes = document.get_binary();
-  std::array<uint32_t, 3> words;
+  std::array<uint32_t, 4> words;
   auto ledger = std::make_unique<VersionLedger>(bytes.size() / sizeof(words));
   for (size_t index = 0; index < ledger->key_count(); ++index) {
     std::memcpy(words.data(), &bytes[index * sizeof(words)], sizeof(words));
     ledger->keys_[index].issued = words[0];
+    ledger->keys_[index].last_delete = words[3];
     ledger->ConfirmVersion(index, {words[1], words[2]});
   }
   return ledger;
@@ -104,11 +101,15 @@ nlohmann::json TableLedger::Serialize() const {
       owners.push_back({{"owner", owner}, {"versions", versions[owner]->Serialize()}});
     }
   }
-  return owners;
+  return {{"owners", owners},
+          {"issued_drop_count", issued_drop_count},
+          {"confirmed_drop_count", confirmed_drop_count}};
 }
 
 void TableLedger::Merge(const nlohmann::json& document) {
-  for (const nlohmann::json& entry : document) {
+  issued_drop_count += document.at("issued_drop_count").get<uint32_t>();
+  confirmed_drop_count += document.at("confirmed_drop_count").get<uint32_t>();
+  for (const nlohmann::json& entry : document.at("owners")) {
     const size_t owner = entry.at("owner");
     if (entry.contains("appends")) {
       appends.at(owner) = AppendLedger::Deserialize(entry.at("appends"));

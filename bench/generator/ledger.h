@@ -1,5 +1,5 @@
 // What each owner has sent and what was acknowledged, in a form from which the expected contents
-// of a table follow. Append-only owners need constant space, and the others 12 bytes per key.
+// of a table follow. Append-only owners need constant space, and the others 16 bytes per key.
 #pragma once
 
 #include <atomic>
@@ -75,8 +75,8 @@ class VersionLedger {
  public:
   explicit VersionLedger(size_t key_count) : keys_(key_count) {}
 
-  // The base of the result is 0 for an update, which keeps the row's base.
-  RowVersion IssueVersion(uint32_t index, bool is_upsert);
+  // The base of the result is 0 unless `kind` is kUpsert.
+  RowVersion IssueVersion(uint32_t index, WriteKind kind);
   // Records that a write was acknowledged, or that a read returned `version`. No read that starts
   // afterwards may return less.
   void ConfirmVersion(uint32_t index, RowVersion version);
@@ -86,8 +86,12 @@ class VersionLedger {
   RowVersion GetConfirmedVersion(uint32_t index) const {
     return {keys_[index].confirmed, keys_[index].confirmed_base};
   }
-  // Halves `index` until it names a key that has been written, or is 0.
-  uint32_t FindIssuedIndex(uint32_t index) const;
+  // Whether the key has no row at some issued version that is at least `minimum`.
+  bool MayBeAbsent(uint32_t index, RowVersion minimum) const {
+    return keys_[index].last_delete >= minimum.latest;
+  }
+  // Whether the key has a row once every issued write is applied.
+  bool WillExist(uint32_t index) const { return keys_[index].issued > keys_[index].last_delete; }
 
   nlohmann::json Serialize() const;
   static std::unique_ptr<VersionLedger> Deserialize(const nlohmann::json& document);
@@ -97,6 +101,7 @@ class VersionLedger {
     std::atomic<uint32_t> issued = 0;
     std::atomic<uint32_t> confirmed = 0;
     std::atomic<uint32_t> confirmed_base = 0;
+    std::atomic<uint32_t> last_delete = 0;  // Issued. Version 0 has no row either.
   };
 
   std::vector<KeyState> keys_;
@@ -112,6 +117,9 @@ struct TableLedger {
 
   std::vector<std::unique_ptr<AppendLedger>> appends;
   std::vector<std::unique_ptr<VersionLedger>> versions;
+  // The first ranges whose drop was requested, and those whose drop was acknowledged.
+  uint32_t issued_drop_count = 0;
+  uint32_t confirmed_drop_count = 0;
 };
 
 }  // namespace nyala::bench

@@ -8,12 +8,13 @@
 #include "base/check.h"
 #include "generator/analyst.h"
 #include "generator/checks.h"
+#include "generator/range_dropper.h"
 #include "generator/small_clients.h"
 
 namespace nyala::bench {
 namespace {
 
-constexpr int kLedgerFormatVersion = 1;
+constexpr int kLedgerFormatVersion = 2;
 
 absl::StatusOr<uint64_t> VerifyTable(Store& store, const TableState& table,
                                      ViolationLog& violations) {
@@ -53,6 +54,11 @@ absl::Status LoadGenerator::Connect() {
       writers_.push_back(writer.get());
       sources_.push_back(std::move(writer));
     }
+  }
+  for (TableState& table : context_.tables) {
+    if (table.model.spec().rows_per_range == 0) continue;
+    NYALA_ASSIGN_OR_RETURN(auto client, store.OpenTable(table.model, ClientRole::kAppendWriter));
+    sources_.push_back(std::make_unique<RangeDropper>(context_, table, std::move(client)));
   }
   if (context_.workload.small_clients.count > 0) {
     NYALA_ASSIGN_OR_RETURN(auto small_clients, SmallClients::Connect(context_));

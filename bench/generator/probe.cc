@@ -103,12 +103,14 @@ void Probe::SendSingleRow(double start_time) {
 void Probe::Run() {
   const ProbeSpec& spec = context_.workload.probe;
   if (kind_ == ProbeKind::kVictim) {
-    for (double time = 0; context_.clock.WaitUntil(time); time += spec.interval) SendRound(time);
+    for (double time = context_.clock.first_request_time(); context_.clock.WaitUntil(time);
+         time += spec.interval)
+      SendRound(time);
   } else {
     const double rate =
         spec.unaffected_writes_per_second / static_cast<double>(context_.tables.size());
-    for (double time = 0; rate > 0 && context_.clock.WaitUntil(time);
-         time += random_.DrawInterval(rate)) {
+    for (double time = context_.clock.first_request_time();
+         rate > 0 && context_.clock.WaitUntil(time); time += random_.DrawInterval(rate)) {
       SendSingleRow(time);
     }
   }

@@ -10,8 +10,8 @@
 namespace nyala::bench {
 namespace {
 
-constexpr std::array kOperationNames = {"write", "small_write", "point_read",
-                                        "scan",  "probe_write", "unaffected_write"};
+constexpr std::array kOperationNames = {"write",       "small_write",      "point_read", "scan",
+                                        "probe_write", "unaffected_write", "drop_range"};
 constexpr int kSignificantBits = 7;
 constexpr size_t kMaxExampleCount = 5;
 

@@ -15,7 +15,15 @@
 
 namespace nyala::bench {
 
-enum class RequestKind { kWrite, kSmallWrite, kPointRead, kScan, kProbeWrite, kUnaffectedWrite };
+enum class RequestKind {
+  kWrite,
+  kSmallWrite,
+  kPointRead,
+  kScan,
+  kProbeWrite,
+  kUnaffectedWrite,
+  kDropRange
+};
 
 // Thread-safe. Times are seconds since the start of the run.
 class LatencyRecorder {
@@ -30,7 +38,7 @@ class LatencyRecorder {
   nlohmann::json GetTimeline() const;
 
  private:
-  static constexpr size_t kOperationCount = 6;
+  static constexpr size_t kOperationCount = 7;
 
   struct Interval {
     std::map<uint64_t, uint32_t> histogram;  // Microseconds, rounded up by less than 1/64.

@@ -9,6 +9,8 @@
 
 namespace nyala::bench {
 
+enum class WriteKind { kUpsert, kUpdate, kDelete };
+
 enum class ColumnType { kInt32, kInt64, kFloat64, kTimestamp, kString, kBinary };
 
 // Returns 0 for a type of variable size.

@@ -26,13 +26,14 @@ PreparedWrite PrepareOverwrite(TableState& table, uint32_t owner, WriteKind kind
                                std::span<const uint32_t> indexes) {
   const TableModel& model = table.model;
   VersionLedger& ledger = *table.ledger.versions[owner];
-  const bool is_upsert = kind == WriteKind::kUpsert;
-  RowBuffer rows = model.NewBatch(is_upsert ? model.columns().size() : model.update_column_count(),
-                                  indexes.size());
+  size_t column_count = model.columns().size();
+  if (kind == WriteKind::kUpdate) column_count = model.update_column_count();
+  if (kind == WriteKind::kDelete) column_count = model.key_column_count();
+  RowBuffer rows = model.NewBatch(column_count, indexes.size());
   std::vector<std::pair<uint32_t, RowVersion>> versions;
   versions.reserve(indexes.size());
   for (const uint32_t index : indexes) {
-    versions.emplace_back(index, ledger.IssueVersion(index, is_upsert));
+    versions.emplace_back(index, ledger.IssueVersion(index, kind));
     model.AppendRow({owner, index}, versions.back().second, rows);
   }
   return {kind, std::move(rows),

@@ -21,6 +21,7 @@ std::chrono::nanoseconds ToDuration(double seconds) {
 void RunClock::SetStartTime(double unix_seconds) {
   const Seconds now = std::chrono::system_clock::now().time_since_epoch();
   start_time_ = std::chrono::steady_clock::now() + ToDuration(unix_seconds - now.count());
+  first_request_time_ = std::max(now.count() - unix_seconds, 0.0);
 }
 
 double RunClock::GetTime() const {

@@ -22,6 +22,8 @@ class RunClock {
   // Processes agree on the start by the wall clock, and measure by the monotonic clock.
   void SetStartTime(double unix_seconds);
   double GetTime() const;
+  // The time at which this process's traffic begins: 0, unless the process was late.
+  double first_request_time() const { return first_request_time_; }
 
   // Returns false, without waiting any longer, if the run stops before `time`.
   bool WaitUntil(double time);
@@ -29,6 +31,7 @@ class RunClock {
 
  private:
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  double first_request_time_ = 0;
   std::mutex mutex_;
   std::condition_variable stopped_;
   std::optional<double> stop_time_;

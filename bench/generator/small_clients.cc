@@ -48,7 +48,7 @@ void SmallClients::Run() {
   const SmallClientSpec& spec = context_.workload.small_clients;
   const double total_rate = spec.reads_per_second + spec.writes_per_second;
   const double local_rate = total_rate * static_cast<double>(clients_.size()) / spec.count;
-  for (double start_time = 0; local_rate > 0;) {
+  for (double start_time = context_.clock.first_request_time(); local_rate > 0;) {
     start_time += random_.DrawInterval(local_rate);
     if (!context_.clock.WaitUntil(start_time)) break;
     Client& client = clients_[random_.DrawBelow(clients_.size())];
@@ -73,7 +73,8 @@ RowId SmallClients::DrawReadKey() {
     id.owner = source.owner;
     id.index = source.keys.DrawIndex(random_);
   }
-  id.index = table_.ledger.versions[id.owner]->FindIssuedIndex(id.index);
+  const VersionLedger& ledger = *table_.ledger.versions[id.owner];
+  while (id.index > 0 && ledger.GetIssuedVersion(id.index) == 0) id.index /= 2;
   return id;
 }
 

@@ -15,8 +15,6 @@
 
 namespace nyala::bench {
 
-enum class WriteKind { kUpsert, kUpdate };
-
 // Callbacks run exactly once, on any thread, within about the workload's request timeout.
 using WriteCallback = std::function<void(const absl::StatusOr<uint64_t>& timestamp)>;
 // `row` has every column, and no rows if the key does not exist.
@@ -47,6 +45,8 @@ class TableClient {
   // Blocks, calls `consume_batch` on the calling thread, and returns the snapshot's timestamp.
   virtual absl::StatusOr<uint64_t> Scan(
       const ScanRequest& request, const std::function<void(const BatchView&)>& consume_batch) = 0;
+  // Blocks. Every earlier range has been dropped, and `range_index` is not the last.
+  virtual absl::Status DropRange(uint32_t range_index) = 0;
   // Blocks, and returns the current location of each key.
   virtual absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) = 0;
 };

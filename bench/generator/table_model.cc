@@ -88,6 +88,7 @@ TableModel::TableModel(const Workload& workload, TableSpec spec)
                                                                      : 0),
       preload_rows_per_writer_(spec_.preload_row_count / std::max(spec_.writer_count, 1U)),
       sensors_per_writer_(std::max(spec_.sensor_count / std::max(spec_.writer_count, 1U), 1U)),
+      range_rows_per_writer_(spec_.rows_per_range / std::max(spec_.writer_count, 1U)),
       scan_value_limit_(std::round(workload.analysts.selectivity * kValueCount) / 100) {
   if (spec_.kind == TableKind::kEvents) {
     columns_ = {{"sensor_id", ColumnType::kInt64}, {"event_time", ColumnType::kTimestamp}};
@@ -145,13 +146,22 @@ bool TableModel::MatchesScan(RowId id) const {
          DeriveTimeRange(id, row_hash) == spec_.time_ranges - 1;
 }
 
+uint32_t TableModel::GetCurrentRange(uint32_t index) const {
+  const uint32_t last_range = spec_.time_ranges - 1;
+  if (range_rows_per_writer_ == 0) return last_range;
+  return std::min<uint64_t>(index / range_rows_per_writer_, last_range);
+}
+
 uint32_t TableModel::DeriveTimeRange(RowId id, uint64_t row_hash) const {
   const uint64_t bits = MixBits(row_hash, kTimeSalt);
   if (id.index < preload_rows_per_writer_) return ToBounded(bits, spec_.time_ranges);
-  const uint32_t latest_range = spec_.time_ranges - 1;
-  if (ToFraction(bits) >= spec_.late_fraction) return latest_range;
+  const uint32_t current_range = GetCurrentRange(id.index);
+  if (ToFraction(bits) >= spec_.late_fraction) return current_range;
   // Each earlier range gets half as many late rows as the one after it.
-  return latest_range - std::min<uint32_t>(latest_range, 1 + std::countr_zero(bits));
+  const uint32_t max_lateness = range_rows_per_writer_ == 0
+                                    ? current_range
+                                    : std::min(current_range, spec_.retained_range_count);
+  return current_range - std::min<uint32_t>(max_lateness, 1 + std::countr_zero(bits));
 }
 
 TableModel::EventKey TableModel::DeriveEventKey(RowId id, uint64_t row_hash) const {
@@ -159,7 +169,8 @@ TableModel::EventKey TableModel::DeriveEventKey(RowId id, uint64_t row_hash) con
     return {int64_t{id.index / spec_.time_ranges} << kOwnerBits | id.owner,
             GetRangeStart(id.index % spec_.time_ranges)};
   }
-  const uint64_t run_hash = HashRow({id.owner, id.index / spec_.rows_per_sensor});
+  const uint64_t run_hash =
+      spec_.rows_per_sensor == 1 ? row_hash : HashRow({id.owner, id.index / spec_.rows_per_sensor});
   const double fraction = ToFraction(MixBits(run_hash, kSensorSalt));
   double position = fraction;
   for (uint32_t power = 1; power < spec_.sensor_skew; ++power) position *= fraction;
@@ -223,23 +234,23 @@ void TableModel::AppendRow(RowId id, RowVersion version, RowBuffer& batch) const
   column->AppendBytes(DerivePayload(base_hash, buffer.data()));
 }
 
-std::optional<RowId> TableModel::ParseKey(const BatchView& batch, size_t row_index) const {
-  std::optional<RowId> id;
+[[gnu::flatten]] std::optional<RowId> TableModel::ParseKey(const BatchView& batch,
+                                                           size_t row_index) const {
   if (spec_.kind == TableKind::kShipments) {
-    id = ParseShipmentId(batch.columns[0].GetBytes(row_index));
-  } else {
-    const EventKey key{batch.columns[0].GetValue<int64_t>(row_index),
-                       batch.columns[1].GetValue<int64_t>(row_index)};
-    const auto sensor_id = static_cast<uint64_t>(key.sensor_id);
-    const uint64_t elapsed = static_cast<uint64_t>(key.event_time) - kFirstTime;
-    const auto owner = static_cast<uint32_t>(sensor_id & ((1 << kOwnerBits) - 1));
-    const uint64_t index = IsAppendOnly(owner) ? (elapsed >> kTimeStepBits) - 1
-                                               : (sensor_id >> kOwnerBits) * spec_.time_ranges +
-                                                     (elapsed >> kTimeRangeBits);
-    id = RowId{owner, static_cast<uint32_t>(index)};
-    if (DeriveEventKey(*id, HashRow(*id)) != key) return std::nullopt;
+    const std::optional<RowId> id = ParseShipmentId(batch.columns[0].GetBytes(row_index));
+    return id && id->owner < GetOwnerCount() ? id : std::nullopt;
   }
-  return id && id->owner < GetOwnerCount() ? id : std::nullopt;
+  const EventKey key{batch.columns[0].GetValue<int64_t>(row_index),
+                     batch.columns[1].GetValue<int64_t>(row_index)};
+  const auto sensor_id = static_cast<uint64_t>(key.sensor_id);
+  const uint64_t elapsed = static_cast<uint64_t>(key.event_time) - kFirstTime;
+  const auto owner = static_cast<uint32_t>(sensor_id & ((1 << kOwnerBits) - 1));
+  const uint64_t index = IsAppendOnly(owner) ? (elapsed >> kTimeStepBits) - 1
+                                             : (sensor_id >> kOwnerBits) * spec_.time_ranges +
+                                                   (elapsed >> kTimeRangeBits);
+  const RowId id{owner, static_cast<uint32_t>(index)};
+  if (owner >= GetOwnerCount() || DeriveEventKey(id, HashRow(id)) != key) return std::nullopt;
+  return id;
 }
 
 std::optional<RowVersion> TableModel::ParseVersion(RowId id, const BatchView& batch,

@@ -56,6 +56,11 @@ class TableModel {
   }
   uint32_t GetPreloadRowsPerWriter() const { return preload_rows_per_writer_; }
 
+  // The range that an append-only owner's row goes to unless it is late. It is the last range,
+  // or with rows_per_range, one that advances with `index`.
+  uint32_t GetCurrentRange(uint32_t index) const;
+  uint32_t GetTimeRange(RowId id) const { return DeriveTimeRange(id, HashRow(id)); }
+
   // Event times, in microseconds since 1970.
   std::vector<int64_t> GetRangeSplits() const;
   // Rows of writers in the latest range have at least this time, and rows of probes do not.
@@ -96,6 +101,7 @@ class TableModel {
   uint32_t small_client_count_;
   uint32_t preload_rows_per_writer_;
   uint32_t sensors_per_writer_;
+  uint64_t range_rows_per_writer_;
   uint32_t mean_payload_bytes_;
   double scan_value_limit_;
   std::vector<ColumnSpec> columns_;

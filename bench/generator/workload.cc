@@ -9,7 +9,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(TableKind,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, kind, hash_buckets, time_ranges, row_bytes,
                                    history_retention, preload_row_count, writer_count, row_share,
                                    sensor_count, rows_per_sensor, sensor_skew, late_fraction,
-                                   key_count, zipf_exponent, update_fraction)
+                                   rows_per_range, retained_range_count, key_count, zipf_exponent,
+                                   update_fraction, delete_fraction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterSpec, rows_per_second, closed_loop, min_batch_rows,
                                    max_batch_rows, max_pending_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_second,

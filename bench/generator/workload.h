@@ -28,10 +28,13 @@ struct TableSpec {
   uint32_t rows_per_sensor = 1;
   uint32_t sensor_skew = 2;
   double late_fraction = 0;
+  uint64_t rows_per_range = 0;
+  uint32_t retained_range_count = 1;
 
   uint64_t key_count = 1'000'000;
   double zipf_exponent = 0.99;
   double update_fraction = 0;
+  double delete_fraction = 0;
 };
 
 struct WriterSpec {

@@ -46,6 +46,8 @@ def build_run_arguments(name, output_directory, overrides=None):
         ("pause", {"faults.0.duration": 2}, ["pause", "resume"]),
         ("master-kill", {"faults.0.duration": 1}, ["kill", "start"]),
         ("full-restart", {}, ["restart", "start"]),
+        ("hung-disk", {"faults.0.duration": 4}, ["hang_disk", "end"]),
+        ("blocked-inbound", {"faults.0.duration": 3}, ["block_inbound", "end"]),
         (
             "master-failover-mid-repair",
             {"cluster.repair_delay": 2, "cluster.copy_rate": "1MiB"},
@@ -62,12 +64,25 @@ def test_freight_survives_fault(run_nyala, tmp_path, name, overrides, expected_a
     assert result["verification"]["after_run"]["row_count"] > 20_000
     assert (result["servers"]["copy_count"] > 0) == ("cluster.repair_delay" in overrides)
     assert not [path for path in (tmp_path / "output" / "cluster").iterdir() if path.is_dir()]
+    run_nyala("bench", "plot", tmp_path / "output" / "result.json", tmp_path / "a.svg", masters="")
+    assert "<svg" in (tmp_path / "a.svg").read_text()
+
+
+def test_deletes_and_dropped_ranges_are_verified(run_nyala, tmp_path):
+    overrides = {
+        "tables.rolling_events.hash_buckets": 2,
+        "tables.rolling_events.writer_count": 2,
+        "tables.rolling_events.rows_per_range": 500,
+    }
+    arguments = build_run_arguments("sustained", tmp_path / "output", overrides)
+    result = json.loads(run_nyala(*arguments, masters="").stdout)
+    assert result["operations"]["drop_range"]["request_count"] > 0
 
 
 def test_shards_merge_and_verification_detects_changes(run_nyala, start_cluster, tmp_path):
     cluster = start_cluster(tserver_count=3)
     directories = [tmp_path / "shard-0", tmp_path / "shard-1"]
-    shard_options = ["--shard-count=2", f"--start-at={time.time() + 15}"]
+    shard_options = ["--shard-count=2", f"--start-at={time.time()}"]  # Both start late.
 
     def run_shard(index):
         arguments = build_run_arguments("freight", directories[index])

@@ -44,6 +44,7 @@ def make_record(timeline=(), unhealthy_counts=(), **fields):
         "core_count": 2,
         "setup": {},
         "start_unix_time": 1e9,
+        "late_seconds": 0.0,
         "start_time": 1.0,
         "end_time": 11.0,
         "start_totals": make_totals(100),

@@ -16,7 +16,8 @@ def test_workload_file_has_its_shape(path):
     tablet_count = sum(table.hash_buckets * table.time_ranges for table in workload.tables.values())
     assert workload.description
     assert workload.cluster.tserver_count == (300 if path.parent.name == "customer" else 6)
-    assert tablet_count == 24 or 3 * tablet_count == 2000 * workload.cluster.tserver_count
+    replica_count = 4000 if "4000-replicas" in path.stem else 2000
+    assert tablet_count == 24 or 3 * tablet_count == replica_count * workload.cluster.tserver_count
 
 
 def test_overrides_replace_inherited_values():

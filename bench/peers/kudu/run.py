@@ -204,6 +204,7 @@ def _is_running(process: ServerProcess) -> bool:
     help="Seconds after which the adapter looks up the locations and sends a request again.",
 )
 @click.option("--flag", "flags", multiple=True, metavar="NAME=VALUE", help="For every server.")
+@click.option("--skip-build", is_flag=True, help="Use build-kudu/ as it is, without Maven.")
 @bench_command.compact_json_option
 def run(
     workload_path: Path,
@@ -212,6 +213,7 @@ def run(
     fsync: bool,
     attempt_timeout: float,
     flags: tuple[str, ...],
+    skip_build: bool,
     as_json: bool,
 ) -> None:
     """Run a workload against Kudu, with the load generator and checks of `nyala bench run`."""
@@ -220,7 +222,8 @@ def run(
     try:
         workload = load_workload(workload_path, overrides)
         build_command = ["mvn", "--quiet", "--batch-mode", "--file", SOURCE_DIRECTORY, "compile"]
-        subprocess.run(build_command, stdout=2, check=True)
+        if not skip_build:
+            subprocess.run(build_command, stdout=2, check=True)
         output_directory = bench_command.create_output_directory(output_directory, workload)
         cluster_directory = output_directory.resolve() / "cluster"
         with KuduCluster(

@@ -85,7 +85,9 @@ class NyalaCluster(Cluster):
     def wait_for_tables(self, table_names: Sequence[str], unix_deadline: float) -> None:
         while missing_names := set(table_names) - set(self._client.list_tables()):
             if time.time() > unix_deadline:
-                raise Error(f"shard 0 has not created {sorted(missing_names)} by --start-at")
+                raise Error(
+                    f"shard 0 has not created {sorted(missing_names)} within recovery_timeout"
+                )
             time.sleep(0.2)
 
     def get_leader_master(self) -> str:

@@ -9,6 +9,7 @@ from typing import Any
 
 from nyala.bench.cluster import Cluster
 from nyala.bench.generator import GeneratorProcess
+from nyala.bench.interference import DiskHang, InboundBlock
 from nyala.bench.resources import ResourceMonitor
 from nyala.bench.workload import ALL_PROCESSES, LEADER_MASTER, FaultSpec, Workload
 from nyala.errors import Error
@@ -45,6 +46,7 @@ class FaultDriver:
         self._injection: Future[None] | None = None
         self._watch: Future[None] | None = None
         self._peak_unhealthy_count = 0
+        self._interferences: dict[tuple[str, str], DiskHang | InboundBlock] = {}
         self.events: list[dict[str, Any]] = []
         self.health_samples: list[dict[str, Any]] = []
         self.probed_tablet_count = 0
@@ -122,7 +124,7 @@ class FaultDriver:
         while True:
             if fault.target == LEADER_MASTER:
                 target = self._cluster.get_leader_master()
-            if targets := [each for each in processes if target in (each.name, each.address)]:
+            if targets := [each for each in processes if _is_target(each, target)]:
                 return targets
             if fault.target != LEADER_MASTER or self._get_time() > deadline:
                 raise Error(f"the fault's target {fault.target} is not running")
@@ -134,13 +136,21 @@ class FaultDriver:
             self._resources.paused_addresses.update(process.address for process in processes)
         start_time = self._get_time()
         for process in processes:
-            process.send_signal(signal.SIGSTOP if fault.action == "pause" else signal.SIGKILL)
+            key, pid = (fault.action, process.name), process.pid
+            if fault.action == "hang_disk" and pid:
+                self._interferences[key] = DiskHang(pid)
+            elif fault.action == "block_inbound" and pid:
+                self._interferences[key] = InboundBlock(
+                    pid, int(process.address.rpartition(":")[2])
+                )
+            else:
+                process.send_signal(signal.SIGSTOP if fault.action == "pause" else signal.SIGKILL)
         self._add_event(fault.action, fault, processes, start_time, is_start=True)
         self._probe.call("send_probe_round", time=start_time)
 
     def _end_fault(self, fault: FaultSpec, processes: list[ServerProcess], end_time: float) -> None:
         self._sleep_until(end_time)
-        if fault.action != "pause":
+        if fault.action in ("kill", "restart"):
             for process in processes:
                 process.wait_for_exit()
         end_time = self._get_time()
@@ -148,9 +158,11 @@ class FaultDriver:
             if fault.action == "pause":
                 process.send_signal(signal.SIGCONT)
                 self._resources.paused_addresses.discard(process.address)
+            elif interference := self._interferences.pop((fault.action, process.name), None):
+                interference.release()
             else:
                 self._cluster.spawn_process(process)
-        action = {"pause": "resume", "observe": "end"}.get(fault.action, "start")
+        action = {"pause": "resume", "kill": "start", "restart": "start"}.get(fault.action, "end")
         self._add_event(action, fault, processes, end_time, is_start=False)
 
     def _add_event(
@@ -182,8 +194,9 @@ class FaultDriver:
             # Without a leader master, the check lists no tablets.
             if health["tablet_count"] > 0:
                 self._add_health_sample(health)
-            # A fault that another program injects may begin late.
-            has_begun = self._peak_unhealthy_count > 0 or self.events[-1]["action"] != "observe"
+            # The check passes for a while after these faults begin.
+            is_gradual = self.events[-1]["action"] in ("observe", "hang_disk", "block_inbound")
+            has_begun = self._peak_unhealthy_count > 0 or not is_gradual
             deadline = self.events[-1]["time"] + self._workload.recovery_timeout
             if have_faults_ended and (
                 (health["healthy"] and has_begun) or self._get_time() > deadline
@@ -202,6 +215,10 @@ class FaultDriver:
         self._peak_unhealthy_count = max(self._peak_unhealthy_count, unhealthy_count)
 
 
+def _is_target(process: ServerProcess, target: str) -> bool:
+    return target in (process.name, process.address) or f"--location={target}" in process.arguments
+
+
 def _list_victims(faults: Sequence[FaultSpec], cluster: Cluster) -> list[str]:
     """Returns the addresses of the tablet servers to probe; none means every tablet."""
     victims = []
@@ -213,7 +230,7 @@ def _list_victims(faults: Sequence[FaultSpec], cluster: Cluster) -> list[str]:
             )
         if fault.target in (ALL_PROCESSES, LEADER_MASTER):
             continue
-        matches = [p for p in cluster.list_processes() if fault.target in (p.name, p.address)]
+        matches = [p for p in cluster.list_processes() if _is_target(p, fault.target)]
         if matches:
             victims += [process.address for process in matches if process.role == "tserver"]
         elif fault.action == "observe":

@@ -6,7 +6,15 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-OPERATIONS = ["write", "small_write", "point_read", "scan", "probe_write", "unaffected_write"]
+OPERATIONS = [
+    "write",
+    "small_write",
+    "point_read",
+    "scan",
+    "probe_write",
+    "unaffected_write",
+    "drop_range",
+]
 QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999, "max_ms": 1.0}
 
 

@@ -49,6 +49,7 @@ def build_result(
     )
     operations = add_totals([process["operations"] for process in processes])
     fault = _summarize_faults(first_record, timeline)
+    late_seconds = max(record["late_seconds"] for record in records)
     result = {
         "format_version": RESULT_FORMAT_VERSION,
         "system": first_record["system"],
@@ -57,7 +58,7 @@ def build_result(
         "problems": [],
         "core_count": first_record["core_count"],
         "start_unix_time": first_record["start_unix_time"],
-        "setup": first_record["setup"],
+        "setup": first_record["setup"] | {"late_seconds": late_seconds},
         **_summarize_rates(records),
         "fault": fault,
         "latency": {
@@ -65,7 +66,7 @@ def build_result(
                 operation: timeline.merge_period(operation, *period).summarize_latency()
                 for operation in OPERATIONS
             }
-            for phase, period in _list_phases(first_record, fault).items()
+            for phase, period in _list_phases(workload, late_seconds, fault).items()
         },
         "operations": operations,
         "violations": add_totals([process["violations"] for process in processes]),
@@ -75,6 +76,8 @@ def build_result(
         "timeline": timeline.list_rows(),
     }
     problems = _list_problems(result)
+    if fault and fault["events"][0]["time"] < late_seconds:
+        problems.append("a shard started after the first fault; choose a later --start-at")
     if fault and first_record["end_time"] < _get_recovery_time(fault) < math.inf:
         problems.append("the traffic ended before the recovery; raise duration or row_limit")
     converted: dict[str, Any] = _convert_numbers(result)
@@ -118,8 +121,20 @@ def _summarize_rates(records: Sequence[dict[str, Any]]) -> dict[str, Any]:
     start, end = (add_totals([r[key] for r in records]) for key in ("start_totals", "end_totals"))
     workload, servers = records[0]["workload"], records[0]["servers"]
 
-    def count_increase(operations: Sequence[str], field: str) -> int:
-        return sum(end["operations"][o][field] - start["operations"][o][field] for o in operations)
+    def count_increase(operations: Sequence[str], field: str) -> float:
+        """Scales each shard's count to `seconds`, since their periods can differ."""
+        return float(
+            sum(
+                (
+                    r["end_totals"]["operations"][o][field]
+                    - r["start_totals"]["operations"][o][field]
+                )
+                * seconds
+                / (r["end_time"] - r["start_time"])
+                for r in records
+                for o in operations
+            )
+        )
 
     def summarize_clients(group: str) -> dict[str, float | None]:
         counters = {
@@ -194,14 +209,14 @@ def _get_recovery_time(fault: dict[str, Any]) -> float:
 
 
 def _list_phases(
-    record: dict[str, Any], fault: dict[str, Any] | None
+    workload: dict[str, Any], late_seconds: float, fault: dict[str, Any] | None
 ) -> dict[str, tuple[float, float]]:
-    workload = record["workload"]
-    phases = {"all": (workload["warmup"], math.inf)}
+    start_time = late_seconds + workload["warmup"]
+    phases = {"all": (start_time, math.inf)}
     if fault:
         fault_time = fault["events"][0]["time"]
         end_time = _get_recovery_time(fault) + workload["timeline_interval"]
-        phases["before"] = (workload["warmup"], fault_time - FAULT_MARGIN_SECONDS)
+        phases["before"] = (start_time, fault_time - FAULT_MARGIN_SECONDS)
         phases["during"] = (fault_time - FAULT_MARGIN_SECONDS, end_time)
         if fault["repair_seconds"] is not None:
             phases["repair"] = (fault_time + workload["cluster"]["repair_delay"], end_time)
@@ -215,7 +230,7 @@ def _list_problems(result: dict[str, Any]) -> list[str]:
     problems += [
         f"{totals['failure_count']} {name} requests failed, such as: {totals['first_errors'][0]}"
         for name, totals in result["operations"].items()
-        if totals["failure_count"]
+        if totals["failure_count"] and not result["workload"]["allow_failed_requests"]
     ]
     if result["fault"] and math.isinf(result["fault"]["recovery_seconds"]):
         problems.append("some tablets did not recover within recovery_timeout")

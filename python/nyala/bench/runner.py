@@ -121,7 +121,8 @@ class Runner:
             setup["create_tables_seconds"] = time.monotonic() - start_time
         else:
             self._observer.show_step("Waiting for shard 0 to create the tables")
-            self._cluster.wait_for_tables(list(self._workload.tables), shard.start_time or 0)
+            deadline = (shard.start_time or 0) + self._workload.recovery_timeout
+            self._cluster.wait_for_tables(list(self._workload.tables), deadline)
         self._observer.show_step("Connecting clients")
         generators.call_all("connect")
         start_time = time.monotonic()
@@ -138,13 +139,16 @@ class Runner:
         faults: FaultDriver | None,
     ) -> dict[str, Any]:
         unix_time = shard.start_time or time.time() + START_DELAY_SECONDS
-        if unix_time < time.time():
-            raise Error(f"setup ended {time.time() - unix_time:.1f} s after --start-at")
         self._start_time = time.monotonic() + unix_time - time.time()
-        self._observer.show_step("Running")
+        # A late shard keeps the common time origin, and runs its whole warmup and duration.
+        late_seconds = max(0.0, self._get_time())
+        warmup_end_time = late_seconds + self._workload.warmup
+        self._observer.show_step(
+            f"Running, {late_seconds:.1f} s late" if late_seconds else "Running"
+        )
         generators.call_all("start", unix_time=unix_time)
-        while self._get_time() < self._workload.warmup:
-            self._run_tick(generators, faults, self._workload.warmup)
+        while self._get_time() < warmup_end_time:
+            self._run_tick(generators, faults, warmup_end_time)
 
         if resources:
             resources.sample_metrics(is_baseline=True)
@@ -153,7 +157,9 @@ class Runner:
         start_totals = add_totals(generators.call_all("get_progress"))
         if faults:
             faults.start(self._get_time)
-        self._run_until_end(generators, shard, resources, faults)
+        self._run_until_end(
+            generators, shard, resources, faults, warmup_end_time + self._workload.duration
+        )
         if resources:
             resources.sample_processes()
         end_time, end_cpu_seconds = self._get_time(), _read_cpu_seconds(generators)
@@ -166,6 +172,7 @@ class Runner:
             time.sleep(TICK_SECONDS)
         return {
             "start_unix_time": unix_time,
+            "late_seconds": late_seconds,
             "start_time": start_time,
             "end_time": end_time,
             "start_totals": start_totals,
@@ -184,9 +191,9 @@ class Runner:
         shard: Shard,
         resources: ResourceMonitor | None,
         faults: FaultDriver | None,
+        end_time: float,
     ) -> None:
         workload = self._workload
-        end_time = workload.warmup + workload.duration
         next_sample_time = 0.0
         while self._get_time() < end_time:
             progress = self._run_tick(generators, faults, end_time)

@@ -48,10 +48,13 @@ class TableSpec(Section):
     sensor_skew: Annotated[int, Field(ge=1, le=8)] = 2
     rows_per_sensor: PositiveCount = 1
     late_fraction: Fraction = 0
+    rows_per_range: Count = 0
+    retained_range_count: PositiveCount = 1
 
     key_count: PositiveCount = 1_000_000
     zipf_exponent: Annotated[float, Field(ge=0, lt=1)] = 0.99
     update_fraction: Fraction = 0
+    delete_fraction: Fraction = 0
 
     @model_validator(mode="after")
     def check_consistency(self) -> Self:
@@ -59,6 +62,16 @@ class TableSpec(Section):
             raise ValueError("time_ranges applies only to kind 'events'")
         if self.kind == "shipments" and self.preload_row_count > self.key_count:
             raise ValueError(f"preload_row_count exceeds key_count {self.key_count}")
+        if self.update_fraction + self.delete_fraction > 1:
+            raise ValueError("update_fraction and delete_fraction add up to more than 1")
+        if self.rows_per_range and (
+            self.kind != "events"
+            or self.preload_row_count
+            or not 0 < self.writer_count <= self.rows_per_range
+        ):
+            raise ValueError(
+                "rows_per_range needs kind 'events', no preload, and 1 to rows_per_range writers"
+            )
         if self.preload_row_count and not self.writer_count:
             raise ValueError("preload_row_count needs a writer_count above 0")
         return self
@@ -99,7 +112,7 @@ class ProbeSpec(Section):
 
 
 class FaultSpec(Section):
-    action: Literal["kill", "pause", "restart", "observe"]
+    action: Literal["kill", "pause", "restart", "hang_disk", "block_inbound", "observe"]
     target: str
     after: Literal["warmup", "previous_fault", "repair_halfway"] = "warmup"
     delay: NonNegative = 0
@@ -119,6 +132,7 @@ class Workload(Section):
     timeline_interval: Annotated[float, Field(ge=0.01)] = 0.1
     process_count: Annotated[int, Field(gt=0, le=10000)] = 1
     verify_after_restart: bool = False
+    allow_failed_requests: bool = False
     cluster: ClusterSpec = ClusterSpec()
     tables: Annotated[dict[str, TableSpec], Field(min_length=1)]
     writers: WriterSpec = WriterSpec()
@@ -136,12 +150,21 @@ class Workload(Section):
             table = self.tables.get(table_name)
             if count and (table is None or table.kind != kind):
                 raise ValueError(f"{name}.table {table_name!r} is not a table of kind {kind!r}")
+        for name, table in self.tables.items():
+            is_scanned = self.analysts.count and self.analysts.table == name
+            if table.rows_per_range and (is_scanned or self.faults or self.process_count > 1):
+                raise ValueError(
+                    f"tables.{name}.rows_per_range excludes analysts on that table, faults, "
+                    "and a process_count above 1"
+                )
         if self.faults and self.faults[0].after != "warmup":
             raise ValueError("faults.0.after must be 'warmup', since no fault precedes it")
         return self
 
     def build_generator_input(self, shard_count: int) -> dict[str, Any]:
         """Returns the document that `nyala-bench --workload` reads."""
+        if shard_count > 1 and any(table.rows_per_range for table in self.tables.values()):
+            raise Error("a workload with rows_per_range cannot run as several shards")
         document = self.model_dump()
         document["tables"] = [{"name": name} | spec for name, spec in document["tables"].items()]
         document["process_count"] *= shard_count

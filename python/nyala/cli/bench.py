@@ -121,6 +121,27 @@ def verify(directories: tuple[Path, ...], masters: str, as_json: bool) -> None:
     report_result(result, directories[0], as_json)
 
 
+@bench.command()
+@click.argument(
+    "result_path",
+    metavar="RESULT.json",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+)
+@click.argument(
+    "image_path", metavar="IMAGE.svg|png", type=click.Path(dir_okay=False, path_type=Path)
+)
+def plot(result_path: Path, image_path: Path) -> None:
+    """Draw the timeline of a run's result.json."""
+    try:
+        from nyala.bench.plot import save_plot
+    except ImportError:
+        raise Error("plots need matplotlib: pip install matplotlib") from None
+    try:
+        save_plot(json.loads(result_path.read_text()), image_path)
+    except (KeyError, ValueError) as error:
+        raise Error(f"cannot plot {result_path} as {image_path}: {error!r}") from None
+
+
 def create_output_directory(directory: Path | None, workload: Workload) -> Path:
     directory = directory or Path("bench-results", time.strftime(f"{workload.name}-%Y%m%d-%H%M%S"))
     directory.mkdir(parents=True, exist_ok=True)

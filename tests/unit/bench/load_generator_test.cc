@@ -97,7 +97,7 @@ TEST(LoadGeneratorTest, AcceptsCorrectStore) {
     EXPECT_THAT(outcome.final_violations, IsEmpty());
     EXPECT_EQ(outcome.probed_tablet_count, 2 * 3 + 2);
     for (const auto& [name, totals] : outcome.operations.items()) {
-      EXPECT_GT(totals["row_count"], 0) << name;
+      EXPECT_EQ(totals["row_count"] > 0, name != "drop_range") << name;
       EXPECT_EQ(totals["failure_count"], 0) << name;
     }
   }
@@ -132,6 +132,39 @@ TEST(LoadGeneratorTest, DetectsDroppedWrite) {
 
 TEST(LoadGeneratorTest, DetectsDroppedUpdates) {
   EXPECT_THAT(RunWorkload(Defect::kDropUpdates).final_violations, Contains("lost_write"));
+}
+
+// Runs deletes and range drops, starting late, and returns the kinds of violation.
+std::vector<std::string> RunRetentionWorkload(Defect defect) {
+  Workload workload = MakeWorkload(1);
+  workload.analysts.count = 0;
+  workload.tables[0].preload_row_count = 0;
+  workload.tables[0].time_ranges = 6;
+  workload.tables[0].rows_per_range = 500;
+  workload.tables[1].delete_fraction = 0.2;
+  MemoryStore store(defect);
+  LoadGenerator generator(workload, 0, store);
+  EXPECT_EQ(generator.Connect(), absl::OkStatus());
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  generator.Start(now.count() - 100);
+  while (generator.GetProgress()["operations"]["drop_range"]["request_count"] < 4) {
+    std::this_thread::sleep_for(10ms);
+  }
+  generator.Stop();
+  EXPECT_EQ(generator.GetProgress()["operations"]["write"]["failure_count"], 0);
+  std::vector<std::string> violations;
+  AppendKeys(generator.GetProgress()["violations"], violations);
+  AppendKeys(LoadGenerator(workload, 0, store)
+                 .Verify({generator.SerializeLedgers()})
+                 .value()["violations"],
+             violations);
+  return violations;
+}
+
+TEST(LoadGeneratorTest, ChecksDeletesAndDroppedRanges) {
+  EXPECT_THAT(RunRetentionWorkload(Defect::kNone), IsEmpty());
+  EXPECT_THAT(RunRetentionWorkload(Defect::kDropDeletes), Contains("lost_write"));
+  EXPECT_THAT(RunRetentionWorkload(Defect::kKeepDroppedRange), Contains("extra_row"));
 }
 
 TEST(LoadGeneratorTest, DetectsReorderedWrites) {

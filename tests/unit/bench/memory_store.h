@@ -21,6 +21,8 @@ enum class Defect {
   kSlowTablet,      // Not a wrong answer: writes to tablet "0/0" of each table take 200 ms.
   kDropWrite,
   kDropUpdates,
+  kDropDeletes,
+  kKeepDroppedRange,
   kReorderWrites,
   kFlipPayloadBit,
   kStaleReads,
@@ -103,6 +105,16 @@ class MemoryStore : public Store {
       return timestamp;
     }
 
+    absl::Status DropRange(uint32_t range_index) override {
+      const std::scoped_lock lock(store_.mutex_);
+      const int64_t upper = model_.GetRangeSplits()[range_index];
+      std::erase_if(table_, [&](const Table::value_type& row) {
+        return !HasDefect(Defect::kKeepDroppedRange) &&
+               ColumnView{row.first[1].data()}.GetValue<int64_t>(0) < upper;
+      });
+      return absl::OkStatus();
+    }
+
     absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {
       const std::vector<int64_t> splits = model_.GetRangeSplits();
       std::vector<RowLocation> locations;
@@ -129,15 +141,20 @@ class MemoryStore : public Store {
       const bool is_failed = HasDefect(Defect::kFailSomeWrites) && timestamp % 5 == 0;
       const bool is_dropped = (is_failed && timestamp % 10 == 0) ||
                               (HasDefect(Defect::kDropWrite) && timestamp == 1) ||
-                              (HasDefect(Defect::kDropUpdates) && kind == WriteKind::kUpdate);
+                              (HasDefect(Defect::kDropUpdates) && kind == WriteKind::kUpdate) ||
+                              (HasDefect(Defect::kDropDeletes) && kind == WriteKind::kDelete);
       absl::Status status = is_failed ? absl::UnavailableError("injected") : absl::OkStatus();
       for (size_t index = 0; index < rows.row_count && !is_dropped; ++index) {
         Cells cells =
             ReadCells(rows, HasDefect(Defect::kReorderWrites) ? rows.row_count - 1 - index : index);
         const Cells key(cells.begin(), cells.begin() + model_.key_column_count());
-        if (kind == WriteKind::kUpdate) {
+        if (kind != WriteKind::kUpsert) {
           if (!table_.contains(key)) {
             status = absl::NotFoundError("the updated key does not exist");
+            continue;
+          }
+          if (kind == WriteKind::kDelete) {
+            table_.erase(key);
             continue;
           }
           const Cells& previous = table_[key].back().second;

@@ -59,7 +59,7 @@ public final class KuduAdapter {
 
   private void dispatchRequest(Request request) {
     String method = request.header().get("method").getAsString();
-    if (method.equals("upsert") || method.equals("update")) {
+    if (List.of("upsert", "update", "delete").contains(method)) {
       // Queued on this thread, which keeps their order.
       writeQueues.get(request.getLong("client_id")).addWrite(request);
       return;
@@ -73,6 +73,7 @@ public final class KuduAdapter {
               case "get" -> clients.get(request.getLong("client_id")).getRow(request);
               case "scan" -> clients.get(request.getLong("client_id")).scanTable(request);
               case "locate" -> clients.get(request.getLong("client_id")).locateRows(request);
+              case "drop_range" -> clients.get(request.getLong("client_id")).dropRange(request);
               default -> throw new IllegalArgumentException("unknown method " + method);
             }
           } catch (Exception error) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kudu.Schema;
+import org.apache.kudu.client.AlterTableOptions;
 import org.apache.kudu.client.AsyncKuduClient;
 import org.apache.kudu.client.AsyncKuduScanner;
 import org.apache.kudu.client.AsyncKuduSession;
@@ -77,10 +79,10 @@ final class TableClient {
   long writeRows(List<Request> writes) throws Exception {
     List<Operation> operations = new ArrayList<>();
     for (Request write : writes) {
-      boolean isUpsert = write.header().get("method").getAsString().equals("upsert");
+      String method = write.header().get("method").getAsString();
       RowDecoder rows = new RowDecoder(schema, write);
       for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
-        Operation operation = isUpsert ? table.newUpsert() : table.newUpdate();
+        Operation operation = newOperation(method);
         rows.fillRow(rowIndex, operation.getRow());
         operations.add(operation);
       }
@@ -122,9 +124,16 @@ final class TableClient {
     }
   }
 
+  private Operation newOperation(String method) {
+    return switch (method) {
+      case "upsert" -> table.newUpsert();
+      case "update" -> table.newUpdate();
+      default -> table.newDeleteIgnore(); // A resent delete may have been applied.
+    };
+  }
+
   private Operation copyOperation(Operation operation) {
-    boolean isUpsert = operation.getRow().isSet(schema.getColumnCount() - 1);
-    Operation copy = isUpsert ? table.newUpsert() : table.newUpdate();
+    Operation copy = newOperation(operation.getClass().getSimpleName().toLowerCase(Locale.ROOT));
     copy.setRow(operation.getRow());
     return copy;
   }
@@ -220,6 +229,17 @@ final class TableClient {
     batches.stream()
         .filter(rows -> rows.getRowCount() > 0)
         .forEach(rows -> request.sendRows(rows, true));
+  }
+
+  void dropRange(Request request) throws KuduException {
+    PartialRow lower = schema.newPartialRow();
+    PartialRow upper = schema.newPartialRow();
+    if (request.header().has("lower")) {
+      lower.addLong("event_time", request.getLong("lower"));
+    }
+    upper.addLong("event_time", request.getLong("upper"));
+    client.alterTable(table.getName(), new AlterTableOptions().dropRangePartition(lower, upper));
+    request.sendResponse(new JsonObject());
   }
 
   @SuppressWarnings("deprecation") // No other call lists the replicas of every tablet.
