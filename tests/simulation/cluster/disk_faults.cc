@@ -21,6 +21,7 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"lost_machine", 2, [this] { return LoseMachine(); }},
       {"bit_flip", 4, [this] { return FlipBitWhileRunning(); }},
       {"bit_flip_while_down", 1, [this] { return DamageWhileDown(/*restores_image=*/false); }},
+      {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
       {"restored_disk", 2, [this] { return DamageWhileDown(/*restores_image=*/true); }},
   };
 }
@@ -91,21 +92,60 @@ std::string DiskFaults::FlipBitWhileRunning() {
 // A restored disk, or a damaged end of the log, can be detected only by a reachable witness. So no
 // other fault is active from before the crash until the server has passed or failed its check.
 std::string DiskFaults::DamageWhileDown(bool restores_image) {
-  SimulationContext& context = environment_.context();
-  const SimulatedCluster& cluster = environment_.cluster();
-  environment_.RecoverFromAllFaults();
-  context.RunFor(2s + cluster.scenario().network.max_retransmission_delay).IgnoreError();
-  if (!WaitForRepairUnderLoad()) return "";
-  UpdateState();
-  SimulatedServer* server = ChooseVictim();
+  SimulatedServer* server = ChooseVictimInHealthyCluster();
   if (server == nullptr) return "";
-
   server->node.Crash(CrashKind::kKill);
   std::string description = restores_image ? RestoreOldImage(*server) : FlipRandomBit(*server);
-  context.logger().LogInfo("damaged while down: %s", description);
-  const auto is_active = [&] { return server->GetHost() && server->GetHost()->IsActive(); };
-  context.WaitUntil(is_active, kRepairTimeout, server->node.name() + " to rejoin").IgnoreError();
+  environment_.context().logger().LogInfo("damaged while down: %s", description);
+  WaitUntilActive(*server);
   return description;
+}
+
+// The victim forgets writes that only it and one other tablet server hold, and returns while that
+// server is down. If it voted, it would elect a peer that never had them. The masters are the
+// witnesses.
+std::string DiskFaults::RestoreDiskWithLaggingPeer() {
+  SimulationContext& context = environment_.context();
+  SimulatedServer* victim = ChooseVictimInHealthyCluster();
+  if (victim == nullptr || victim->is_master) return "";
+  std::vector<SimulatedServer*> peers = environment_.cluster().tservers();
+  std::erase(peers, victim);
+  SimulatedServer& lagging_peer = *context.random().ChooseElement(peers);
+  std::erase(peers, &lagging_peer);
+  SimulatedServer& current_peer = *context.random().ChooseElement(peers);
+
+  const DiskImage image = victim->node.disk().SaveImage();
+  for (SimulatedServer* peer : {&lagging_peer, &current_peer}) {
+    ++peer->restart_block_count;
+    peer->node.Crash(CrashKind::kKill);
+    context.RunFor(3 * environment_.cluster().scenario().tserver.master_heartbeat_interval)
+        .IgnoreError();
+  }
+  victim->node.Crash(CrashKind::kKill);
+  victim->node.disk().RestoreImage(image);
+  --lagging_peer.restart_block_count;
+  WaitUntilActive(*victim);
+  return absl::StrCat(
+      victim->node.name(), " with ", lagging_peer.node.name(), " lagging and ",
+      current_peer.node.name(), " down",
+      environment_.ScheduleRecovery([&current_peer] { --current_peer.restart_block_count; }));
+}
+
+void DiskFaults::WaitUntilActive(const SimulatedServer& server) {
+  const auto is_active = [&] { return server.GetHost() && server.GetHost()->IsActive(); };
+  environment_.context()
+      .WaitUntil(is_active, kRepairTimeout, server.node.name() + " to rejoin")
+      .IgnoreError();
+}
+
+SimulatedServer* DiskFaults::ChooseVictimInHealthyCluster() {
+  environment_.RecoverFromAllFaults();
+  environment_.context()
+      .RunFor(2s + environment_.cluster().scenario().network.max_retransmission_delay)
+      .IgnoreError();
+  if (!WaitForRepairUnderLoad()) return nullptr;
+  UpdateState();
+  return ChooseVictim();
 }
 
 // A copy can finish only if the log may hold what is written meanwhile. With a shrunken log, the
@@ -130,6 +170,7 @@ SimulatedServer* DiskFaults::ChooseVictim() {
   const bool is_only_master = server.is_master && environment_.cluster().masters().size() == 1;
   if (server.is_lost || is_only_master) return nullptr;
   if (server.is_master && !environment_.ReserveMasters(MasterFaultKind::kDataLoss)) return nullptr;
+  server.has_lost_data = true;
   return damaged_server_ = &server;
 }
 

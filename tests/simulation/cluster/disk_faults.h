@@ -28,8 +28,12 @@ class DiskFaults {
   std::string LoseMachine();
   std::string FlipBitWhileRunning();
   std::string DamageWhileDown(bool restores_image);
+  std::string RestoreDiskWithLaggingPeer();
 
+  void WaitUntilActive(const SimulatedServer& server);
   bool WaitForRepairUnderLoad();
+  // Ends all faults, and waits for the repair, before it calls ChooseVictim().
+  SimulatedServer* ChooseVictimInHealthyCluster();
   // Returns null if no server may lose data now.
   SimulatedServer* ChooseVictim();
   std::string FlipRandomBit(SimulatedServer& server);

@@ -46,8 +46,29 @@ std::string MembershipFaults::MoveReplicas() {
     replacement.mutable_new_server()->set_address(target.address);
   }
   if (request.replacements().empty()) return "";
-  SendRequest<proto::ReplaceReplicaResponse>(server, proto::METHOD_REPLACE_REPLICA, request);
+  if (random.GenerateBool(90)) {
+    SendRequest<proto::ReplaceReplicaResponse>(server, proto::METHOD_REPLACE_REPLICA, request);
+  } else {
+    SendStaleReplacements(server, request);
+  }
   return absl::StrCat(request.replacements_size(), " tablets of ", server.node.name());
+}
+
+void MembershipFaults::SendStaleReplacements(const SimulatedServer& server,
+                                             proto::ReplaceReplicaRequest request) {
+  // An index below a committed configuration never becomes current again. Index 1 is a no-op's.
+  for (auto& replacement : *request.mutable_replacements()) {
+    const LogIndex index = replacement.expected_configuration_index();
+    replacement.set_expected_configuration_index(index == 0 ? 1 : index - 1);
+  }
+  rpc_client_.Call<proto::ReplaceReplicaResponse>(
+      {.address = server.address}, proto::METHOD_REPLACE_REPLICA, request, {},
+      [this, count = request.replacements_size()](
+          const absl::StatusOr<rpc::Reply<proto::ReplaceReplicaResponse>>& reply) {
+        if (reply.ok() && reply->message.refusals_size() != count) {
+          environment_.context().ReportFailure("a leader accepted a stale configuration index");
+        }
+      });
 }
 
 std::string MembershipFaults::TransferLeaderships() {

@@ -24,6 +24,7 @@ class MembershipFaults {
 
  private:
   std::string MoveReplicas();
+  void SendStaleReplacements(const SimulatedServer& server, proto::ReplaceReplicaRequest request);
   std::string TransferLeaderships();
   std::string SetServerMode(proto::ServerMode mode);
   std::string RemoveAndAddMaster();

@@ -15,6 +15,7 @@ std::vector<Fault> NetworkFaults::ListFaults() {
       {"partial_partition", 8, [this] { return CutRandomLinks(); }},
       {"minority_with_client", 6, [this] { return IsolateClientWithMinority(); }},
       {"staggered_partitions", 2, [this] { return IsolateServersInSequence(); }},
+      {"joint_partition", 8, [this] { return SplitNextJointConfiguration(); }},
       {"delay", 6, [this] { return DelayLinks(); }},
       {"connection_reset", 8, [this] { return ResetConnections(); }},
   };
@@ -63,6 +64,25 @@ std::string NetworkFaults::IsolateServersInSequence() {
     environment_.context().RunFor(environment_.random().GenerateDuration(1ms, 1s)).IgnoreError();
   }
   return description;
+}
+
+// Leaves a majority of the new half on one side, and a majority of the old half on the other.
+std::string NetworkFaults::SplitNextJointConfiguration() {
+  SimulatedCluster& cluster = environment_.cluster();
+  cluster.SetJointCallback([this, &cluster](const std::string& node_name,
+                                            const raft::Configuration& configuration) {
+    NameList side = {node_name,
+                     environment_.random().ChooseElement(environment_.clients()).node.name()};
+    for (const SimulatedServer* server : cluster.servers()) {
+      const replication::Host* host = server->GetHost();
+      const raft::Member* member = host ? configuration.FindMember(host->GetServerId()) : nullptr;
+      if (member && member->role == raft::Role::kIncoming) side.push_back(server->node.name());
+    }
+    environment_.context().CountEvent("split_joint_configurations");
+    environment_.context().logger().LogInfo("joint partition: %s%s", absl::StrJoin(side, ","),
+                                            BlockLinks(ListLinks(side, Direction::kBoth)));
+  });
+  return "armed" + environment_.ScheduleRecovery([&cluster] { cluster.SetJointCallback(nullptr); });
 }
 
 std::string NetworkFaults::DelayLinks() {

@@ -27,6 +27,7 @@ class NetworkFaults {
   std::string CutRandomLinks();
   std::string IsolateClientWithMinority();
   std::string IsolateServersInSequence();
+  std::string SplitNextJointConfiguration();
   std::string DelayLinks();
   std::string ResetConnections();
 

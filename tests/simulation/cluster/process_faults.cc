@@ -38,6 +38,23 @@ std::string CutPowerOfManyServers(FaultEnvironment& environment) {
   return description;
 }
 
+// A scan leaves no entry in a log, and yet every later write must land above its timestamp.
+std::string RestartWithOldClocksAfterScan(FaultEnvironment& environment) {
+  SimulationContext& context = environment.context();
+  const Metric& scan_count = context.GetCounter("current_scans");
+  const int64_t previous_count = scan_count.value();
+  if (!context.world().RunUntil([&] { return scan_count.value() > previous_count; }, 1s)) return "";
+  const Duration skew = -environment.random().GenerateDuration(1s, 1min);
+  const std::vector<SimulatedServer*>& servers = environment.cluster().servers();
+  for (SimulatedServer* server : servers) {
+    server->node.Crash(CrashKind::kPowerLoss);
+    server->node.clock().SetWallSkew(skew);
+  }
+  return absl::StrCat("by ", skew / 1ms, " ms", environment.ScheduleRecovery([&servers] {
+    for (SimulatedServer* server : servers) server->node.clock().SetWallSkew(0s);
+  }));
+}
+
 // With `during_recovery`, the operations counted are those of the next start.
 std::string CrashAtFileOperation(FaultEnvironment& environment, bool during_recovery) {
   SeededRandom& random = environment.random();
@@ -90,6 +107,7 @@ std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
       {"client_crash", 2, [&] { return CrashClient(environment); }},
       {"pause", 6, [&] { return PauseNode(environment, /*freeze_clock=*/false); }},
       {"pause_with_frozen_clock", 4, [&] { return PauseNode(environment, /*freeze_clock=*/true); }},
+      {"restart_with_old_clocks", 2, [&] { return RestartWithOldClocksAfterScan(environment); }},
       {"clock_skew", 4, [&] { return SkewClock(environment, 2s); }},
       {"clock_jump", 4, [&] { return SkewClock(environment, 1h); }},
   };

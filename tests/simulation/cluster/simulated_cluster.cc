@@ -65,8 +65,10 @@ absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configu
 
 class SimulatedCluster::RaftObserver final : public replication::HostObserver {
  public:
-  RaftObserver(SimulatedCluster& cluster, std::string process_name)
-      : cluster_(cluster), process_name_(std::move(process_name)) {}
+  RaftObserver(SimulatedCluster& cluster, const std::string& node_name)
+      : cluster_(cluster),
+        node_name_(node_name),
+        process_name_(absl::StrCat(node_name, "@", cluster.context_.now() / 1ms)) {}
 
   void OnLeaderElected(ServerId /*server_id*/, TabletId tablet_id, Term term) override {
     cluster_.context_.logger().LogDebug("%s leads tablet %d in term %d", process_name_,
@@ -83,10 +85,18 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
     if (entry.type == raft::EntryType::kCommand) cluster_.used_tablet_ids_.insert(tablet_id);
     cluster_.context_.ReportFailure(cluster_.raft_checker_.RecordAppliedEntry(
         process_name_, tablet_id, index, entry.term, entry.timestamp, entry.payload.view()));
+    if (entry.type == raft::EntryType::kConfiguration && cluster_.joint_callback_) {
+      ByteReader reader(entry.payload.view());
+      const raft::Configuration configuration = raft::DecodeConfiguration(reader);
+      if (configuration.IsJoint()) {
+        std::exchange(cluster_.joint_callback_, nullptr)(node_name_, configuration);
+      }
+    }
   }
 
  private:
   SimulatedCluster& cluster_;
+  std::string node_name_;
   std::string process_name_;
 };
 
@@ -231,8 +241,8 @@ void SimulatedCluster::AddServer(const std::string& name, bool is_master) {
 }
 
 absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t location_index) {
-  RaftObserver& observer = server.node.Own(std::make_unique<RaftObserver>(
-      *this, absl::StrCat(server.node.name(), "@", context_.now() / 1ms)));
+  RaftObserver& observer =
+      server.node.Own(std::make_unique<RaftObserver>(*this, server.node.name()));
   const auto start = [&]<typename Role>(auto options) -> absl::Status {
     options.listen_address = options.host.advertised_address = server.address;
     options.master_addresses = GetMasterAddresses();
@@ -253,7 +263,10 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
 void SimulatedCluster::SuperviseProcesses() {
   for (SimulatedServer* server : servers_) {
     SimulatedNode& node = server->node;
-    if (node.is_running()) continue;
+    if (node.is_running()) {
+      CheckDataIsIntact(*server);
+      continue;
+    }
     if (!node.termination_reason().ok() && !server->may_see_disk_error) {
       context_.ReportFailure(absl::StrCat(
           node.name(), " terminated without a disk fault: ", node.termination_reason().ToString()));
@@ -262,6 +275,19 @@ void SimulatedCluster::SuperviseProcesses() {
   }
   context_.world().events().ScheduleAfter(context_.random().AddJitter(kSupervisionInterval),
                                           [this] { SuperviseProcesses(); });
+}
+
+// Repair would hide that a crash or a disk error has damaged synced data.
+void SimulatedCluster::CheckDataIsIntact(SimulatedServer& server) {
+  if (server.has_lost_data) return;
+  const replication::Host& host = *server.GetHost();
+  if (!server.durable_server_id && host.GetBootHistory().positions().rbegin()->offset() != 0) {
+    server.durable_server_id = host.GetServerId();
+  }
+  if ((server.durable_server_id && server.durable_server_id != host.GetServerId()) ||
+      server.node.metrics().GetMetric("corrupt_replicas_total").value() != 0) {
+    context_.ReportFailure(server.node.name() + " found its data damaged, but no fault damaged it");
+  }
 }
 
 }  // namespace nyala::simulation

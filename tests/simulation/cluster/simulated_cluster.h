@@ -1,9 +1,11 @@
 // Production masters and tablet servers on simulated nodes.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -30,10 +32,13 @@ struct SimulatedServer {
   // A disk error was injected since the process started, so it may terminate or fail to start.
   bool may_see_disk_error = false;
   int active_disk_fault_count = 0;
+  // A fault has destroyed data, so the server may find corruption or become a new server.
+  bool has_lost_data = false;
+  ServerId durable_server_id;  // Zero until the first boot's log has been synced.
 };
 
-// Restarts the processes that end, and reports those that end without a cause. Checks Raft's
-// invariants as the servers run.
+// Restarts the processes that end, and reports those that end or lose data without a cause. Checks
+// Raft's invariants as the servers run.
 class SimulatedCluster {
  public:
   SimulatedCluster(SimulationContext& context, const Scenario& scenario);
@@ -49,6 +54,12 @@ class SimulatedCluster {
 
   // Such a tablet's creation is complete.
   bool HasAppliedCommand(TabletId tablet_id) const { return used_tablet_ids_.contains(tablet_id); }
+
+  // `callback` runs inside the next task in which a server applies a joint configuration. A null
+  // `callback` cancels the previous one.
+  using JointCallback =
+      std::function<void(const std::string& node_name, const raft::Configuration&)>;
+  void SetJointCallback(JointCallback callback) { joint_callback_ = std::move(callback); }
 
   // Inspects the hosts directly. Succeeds if each tablet that has a replica anywhere, the catalog
   // included, has a leader and exactly its full number of voters, all on active servers.
@@ -70,11 +81,13 @@ class SimulatedCluster {
   void AddServer(const std::string& name, bool is_master);
   absl::Status StartProcess(SimulatedServer& server, size_t location_index);
   void SuperviseProcesses();
+  void CheckDataIsIntact(SimulatedServer& server);
 
   SimulationContext& context_;
   const Scenario& scenario_;
   RaftInvariantChecker raft_checker_;
   std::set<TabletId> used_tablet_ids_;
+  JointCallback joint_callback_;
   std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;
   std::vector<SimulatedServer*> servers_;
   std::vector<SimulatedServer*> masters_;

@@ -4,8 +4,8 @@
 
 namespace nyala::simulation {
 
-void SimulationContext::CountEvent(std::string_view name) {
-  node_.metrics().CountEvent(absl::StrCat("simulator_", std::string(name), "_total"));
+Metric& SimulationContext::GetCounter(std::string_view name) {
+  return node_.metrics().GetMetric(absl::StrCat("simulator_", std::string(name), "_total"));
 }
 
 void SimulationContext::ReportFailure(const absl::Status& status) { failure_.Update(status); }

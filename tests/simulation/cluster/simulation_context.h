@@ -22,7 +22,8 @@ class SimulationContext {
   Logger& logger() { return node_.runtime().logger; }
 
   // Counts under the name "simulator_<name>_total".
-  void CountEvent(std::string_view name);
+  void CountEvent(std::string_view name) { GetCounter(name).Add(); }
+  Metric& GetCounter(std::string_view name);
 
   // A positive number that no other call returns.
   int64_t GenerateToken() { return ++last_token_; }
