@@ -97,11 +97,15 @@ void ClusterView::UpdateState(ServerView& server) {
 void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status) {
   const TabletId tablet_id(status.tablet_id());
   const auto [entry, is_new] = server.inventory.try_emplace(tablet_id, status.added_index());
+  const Tablet* tablet = catalog_.tablets().Find(tablet_id);
   if (is_new || entry->second != status.added_index()) {
     entry->second = status.added_index();
-    changes_.inventory_server_ids.insert(server.id);
+    const Member* member =
+        tablet == nullptr ? nullptr : tablet->configuration.FindMember(server.id);
+    if (member == nullptr || member->added_index != status.added_index()) {
+      changes_.inventory_server_ids.insert(server.id);
+    }
   }
-  const Tablet* tablet = catalog_.tablets().Find(tablet_id);
   if (tablet == nullptr && catalog_.IsTabletDropped(tablet_id)) return;
 
   if (!status.is_leader()) {

@@ -86,6 +86,7 @@ class ClusterView final : public CatalogObserver {
   bool HasUnknownServer() const;
   size_t CountServersAcceptingReplicas() const;
 
+  void PrefetchLeader(TabletId tablet_id) const { leaders_.Prefetch(tablet_id); }
   TabletLeader GetLeader(TabletId tablet_id) const;
   ServerId FindLiveLeader(TabletId tablet_id) const;  // Zero if there is none.
 

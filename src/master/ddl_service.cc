@@ -1,6 +1,5 @@
 #include "master/ddl_service.h"
 
-#include "absl/strings/str_format.h"
 #include "master/ddl_validation.h"
 
 namespace nyala::master {
@@ -35,10 +34,7 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
     return;
   }
   if (waiting_calls_.size() >= context_.options.max_waiting_request_count) {
-    proto::TabletError error;
-    error.set_code(proto::TabletError::OVERLOADED);
-    error.set_message(absl::StrFormat("%d DDL calls are already waiting", waiting_calls_.size()));
-    error.set_retry_after_ms(static_cast<uint32_t>(context_.options.tick_interval / 1ms));
+    const proto::TabletError error = context_.MakeOverloadedError();
     SendResponse(request, *call, &error, nullptr);
     return;
   }

@@ -44,7 +44,7 @@ void GarbageCollector::RunStep() {
   next_step_time_ = now + context_.options.tick_interval / 2;
 
   // Servers take turns, so that one with a changing inventory delays no other.
-  size_t budget = size_t{16} * context_.options.batch_tablet_count;
+  size_t budget = size_t{4} * context_.options.batch_tablet_count;
   for (size_t count = scan_times_.size(); count > 0 && budget > 0; --count) {
     auto entry = scan_times_.upper_bound(last_scanned_id_);
     if (entry == scan_times_.end()) entry = scan_times_.begin();

@@ -2,66 +2,47 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
+#include "master/encoded_field.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {
 namespace {
 
-void AddLocation(const Catalog& catalog, const ClusterView& view, TabletId tablet_id,
-                 schema::KeyRange partition, proto::GetLocationsResponse& response,
-                 absl::btree_set<ServerId>& named_server_ids) {
+// Neighbors in partition key order have distant IDs, so each would be a cache miss.
+constexpr size_t kPrefetchDistance = 8;
+
+// Overwrites every field of `location` except the partition.
+void FillLocation(const Catalog& catalog, const ClusterView& view, TabletId tablet_id,
+                  proto::TabletLocation& location) {
   const auto newer = view.newer_configurations().find(tablet_id);
   const Configuration& configuration = newer != view.newer_configurations().end()
                                            ? newer->second
                                            : catalog.tablets().Find(tablet_id)->configuration;
-  proto::TabletLocation& location = *response.add_tablets();
   location.set_tablet_id(tablet_id.value());
-  location.set_partition_start(std::move(partition.lower));
-  location.set_partition_end(std::move(partition.upper));
   location.set_configuration_index(configuration.index);
+  location.clear_voter_ids();
   for (const Member& member : configuration.members) {
-    if (!member.IsVoter()) continue;
-    location.add_voter_ids(member.server_id.value());
-    named_server_ids.insert(member.server_id);
+    if (member.IsVoter()) location.add_voter_ids(member.server_id.value());
   }
   const TabletLeader leader = view.GetLeader(tablet_id);
+  const Member* member = configuration.FindMember(leader.server_id);
   location.set_term(leader.term.value());
-  const Member* leading_member = configuration.FindMember(leader.server_id);
-  if (leading_member != nullptr && leading_member->IsVoter()) {
-    location.set_leader_id(leader.server_id.value());
-  }
+  location.set_leader_id(member != nullptr && member->IsVoter() ? leader.server_id.value() : 0);
 }
 
-}  // namespace
-
-schema::KeyRange GetSlotPartition(const proto::TableInfo& info, uint32_t bucket_count,
-                                  size_t slot) {
-  const proto::KeyRange& range = info.ranges(static_cast<int>(slot / bucket_count));
-  const auto bucket = static_cast<uint32_t>(slot % bucket_count);
-  const auto encode_bucket = [](uint32_t value) {
-    std::string bytes;
-    AppendFixed(bytes, __builtin_bswap32(value));
-    return bytes;
-  };
-  schema::KeyRange partition{encode_bucket(bucket) + range.lower()};
-  if (!range.upper().empty()) {
-    partition.upper = encode_bucket(bucket) + range.upper();
-  } else if (bucket + 1 < bucket_count) {
-    partition.upper = encode_bucket(bucket + 1);
-  }
-  return partition;
+void SetPartitionKey(size_t bucket, const std::string& range_key, std::string& partition_key) {
+  partition_key.resize(schema::kBucketBytes + range_key.size());
+  StoreFixed(partition_key.data(), __builtin_bswap32(static_cast<uint32_t>(bucket)));
+  range_key.copy(partition_key.data() + schema::kBucketBytes, range_key.size());
 }
 
-proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,
-                                          const Table& table,
-                                          const proto::GetLocationsRequest& request,
-                                          size_t max_tablet_count) {
-  proto::GetLocationsResponse response;
-  response.set_table_version(table.info.version());
-  response.set_table_timestamp(table.info.timestamp());
+// The slots of at most `max_count` tablets from request.partition_start() on, in partition key
+// order.
+std::vector<size_t> ListSlots(const Table& table, const proto::GetLocationsRequest& request,
+                              size_t max_count) {
   const auto& ranges = table.info.ranges();
-  if (ranges.empty()) return response;
-
+  if (ranges.empty()) return {};
   // A start that is shorter than a bucket number sorts before that number padded with zeros.
   std::string start = request.partition_start();
   start.resize(std::max(start.size(), schema::kBucketBytes));
@@ -72,36 +53,82 @@ proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterV
                              return !range.upper().empty() && range.upper() <= start_range_key;
                            }) -
       ranges.begin();
-
   size_t bucket = schema::PartitionSchema::GetBucket(start);
   if (bucket >= table.bucket_count && ranges.rbegin()->upper().empty()) {
     bucket = table.bucket_count - 1;  // The last tablet's interval is unbounded.
     range_index = ranges.size() - 1;
   }
 
-  absl::btree_set<ServerId> named_server_ids;
-  while (bucket < table.bucket_count) {
+  std::vector<size_t> slots;
+  while (bucket < table.bucket_count && slots.size() < max_count) {
     if (std::cmp_equal(range_index, ranges.size())) {
       range_index = 0;
       ++bucket;
-      continue;
+    } else {
+      slots.push_back(range_index++ * table.bucket_count + bucket);
     }
-    const size_t slot = range_index++ * table.bucket_count + bucket;
-    schema::KeyRange partition = GetSlotPartition(table.info, table.bucket_count, slot);
-    if (!request.partition_end().empty() && partition.lower >= request.partition_end()) break;
-    if (std::cmp_equal(response.tablets_size(), max_tablet_count)) {
+  }
+  return slots;
+}
+
+}  // namespace
+
+void GetSlotPartition(const proto::TableInfo& info, uint32_t bucket_count, size_t slot,
+                      std::string& start, std::string& end) {
+  const proto::KeyRange& range = info.ranges(static_cast<int>(slot / bucket_count));
+  const size_t bucket = slot % bucket_count;
+  SetPartitionKey(bucket, range.lower(), start);
+  if (!range.upper().empty()) {
+    SetPartitionKey(bucket, range.upper(), end);
+  } else if (bucket + 1 < bucket_count) {
+    SetPartitionKey(bucket + 1, {}, end);
+  } else {
+    end.clear();
+  }
+}
+
+proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& view,
+                                    const Table& table, const proto::GetLocationsRequest& request,
+                                    size_t max_tablet_count, bool is_confirmed) {
+  proto::GetLocationsResponse response;
+  response.set_is_confirmed(is_confirmed);
+  response.set_table_version(table.info.version());
+  response.set_table_timestamp(table.info.timestamp());
+  const std::vector<size_t> slots = ListSlots(table, request, max_tablet_count + 1);
+  std::vector<TabletId> tablet_ids(slots.size());
+  std::ranges::transform(slots, tablet_ids.begin(),
+                         [&](size_t slot) { return table.tablet_ids[slot]; });
+
+  std::string encoded_tablets;
+  proto::TabletLocation location;
+  absl::flat_hash_set<uint64_t> named_ids;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (index + kPrefetchDistance < slots.size()) {
+      catalog.tablets().Prefetch(tablet_ids[index + kPrefetchDistance]);
+      view.PrefetchLeader(tablet_ids[index + kPrefetchDistance]);
+    }
+    GetSlotPartition(table.info, table.bucket_count, slots[index],
+                     *location.mutable_partition_start(), *location.mutable_partition_end());
+    if (!request.partition_end().empty() && location.partition_start() >= request.partition_end()) {
+      break;
+    }
+    if (index == max_tablet_count) {
       response.set_has_more(true);
       break;
     }
-    AddLocation(catalog, view, table.tablet_ids[slot], std::move(partition), response,
-                named_server_ids);
+    FillLocation(catalog, view, tablet_ids[index], location);
+    AppendEncodedField(encoded_tablets, proto::GetLocationsResponse::kTabletsFieldNumber, location);
+    if (index == 0) encoded_tablets.reserve((encoded_tablets.size() + 24) * slots.size());
+    for (const uint64_t server_id : location.voter_ids()) {
+      if (!named_ids.insert(server_id).second) continue;
+      proto::ServerAddress& address = *response.add_servers();
+      address.set_server_id(server_id);
+      if (const ServerView* server = view.FindServer(ServerId(server_id))) {
+        address.set_address(server->address);
+      }
+    }
   }
-  for (const ServerId server_id : named_server_ids) {
-    proto::ServerAddress& address = *response.add_servers();
-    address.set_server_id(server_id.value());
-    if (const ServerView* server = view.FindServer(server_id)) address.set_address(server->address);
-  }
-  return response;
+  return AddEncodedFields(response, std::move(encoded_tablets));
 }
 
 }  // namespace nyala::master

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "absl/strings/str_join.h"
 #include "base/check.h"
 #include "master/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
@@ -143,7 +144,6 @@ class MasterServer final : public Master, public replication::HostDelegate {
     step_timer_.Cancel();
     const ClusterChanges changes = view_.TakeChanges();
     if (!leader_) return;
-    if (changes.has_server_changed) LogServerStates();
     is_in_step_ = true;
     leader_->RunStep(changes);
     is_in_step_ = false;
@@ -157,6 +157,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
     cluster_initializer_.SearchForCluster();
     RunStep();
     UpdateGauges();
+    LogServerStates();
     if (host_->HasDiscardedData() && IsSettledVoter()) host_->RemoveDiscardedData();
     tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
   }
@@ -171,14 +172,24 @@ class MasterServer final : public Master, public replication::HostDelegate {
            !configuration.HasPendingChange();
   }
 
+  // One line per state and second, however many servers have entered that state.
   void LogServerStates() {
+    constexpr size_t kMaxNamedServerCount = 3;
+    if (view_.running_time() < next_log_time_) return;
+    std::map<ServerState, std::vector<std::string>> addresses_by_state;
     for (const auto& [server_id, server] : view_.servers()) {
-      ServerState& logged_state = logged_states_[server_id];
-      if (server.state == std::exchange(logged_state, server.state)) continue;
-      runtime_.logger.LogInfo("Tablet server %s (%s) is %s, and is a member of %d tablets",
-                              server.address, FormatServerId(server_id),
-                              DescribeServerState(server.state),
-                              catalog_.load().GetServerLoad(server_id).member_count);
+      if (server.state != std::exchange(logged_states_[server_id], server.state)) {
+        addresses_by_state[server.state].push_back(server.address);
+      }
+    }
+    next_log_time_ = view_.running_time() + 1s;
+    for (auto& [state, addresses] : addresses_by_state) {
+      const size_t count = addresses.size();
+      addresses.resize(std::min(count, kMaxNamedServerCount));
+      runtime_.logger.LogInfo(
+          "Tablet servers that are now %s: %s%s", DescribeServerState(state),
+          absl::StrJoin(addresses, ", "),
+          count > addresses.size() ? absl::StrCat(" and ", count - addresses.size(), " more") : "");
     }
     std::erase_if(logged_states_,
                   [&](const auto& entry) { return view_.FindServer(entry.first) == nullptr; });
@@ -215,6 +226,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   MetadataService metadata_service_;
   std::optional<Leader> leader_;
   std::map<ServerId, ServerState> logged_states_;
+  Duration next_log_time_{};
 
   Timer tick_timer_;
   Timer step_timer_;

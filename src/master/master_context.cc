@@ -1,5 +1,7 @@
 #include "master/master_context.h"
 
+#include "absl/strings/str_cat.h"
+
 namespace nyala::master {
 
 proto::TabletError MasterContext::MakeNotLeaderError() const {
@@ -11,6 +13,14 @@ proto::TabletError MasterContext::MakeNotLeaderError() const {
   error.set_message(host.GetClusterId()
                         ? "this master has not received the catalog yet"
                         : "this master belongs to no cluster; run 'nyala cluster init' once");
+  return error;
+}
+
+proto::TabletError MasterContext::MakeOverloadedError() const {
+  proto::TabletError error;
+  error.set_code(proto::TabletError::OVERLOADED);
+  error.set_message(absl::StrCat(options.max_waiting_request_count, " calls are already waiting"));
+  error.set_retry_after_ms(static_cast<uint32_t>(options.tick_interval / 1ms));
   return error;
 }
 

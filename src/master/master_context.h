@@ -20,6 +20,7 @@ struct MasterContext {
   replication::Replica* FindCatalogReplica() const { return host.FindReplica(kCatalogTabletId); }
 
   proto::TabletError MakeNotLeaderError() const;
+  proto::TabletError MakeOverloadedError() const;
 
   // The members of the catalog's committed configuration.
   std::vector<proto::ServerAddress> ListMasters() const;

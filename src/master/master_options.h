@@ -42,7 +42,8 @@ struct MasterOptions {
   uint64_t max_tablet_count = 2'000'000;
   // The number of tablets in one command, catalog write, response or step of background work.
   uint32_t batch_tablet_count = 4096;
-  // The number of DDL calls that may wait for their outcome.
+  // The number of DDL calls that may wait for their outcome, and of reads that may wait for the
+  // loop.
   uint32_t max_waiting_request_count = 1024;
   // The size of the applied commands after which the catalog is checkpointed.
   uint64_t checkpoint_interval_bytes = 16 * kMiB;

@@ -6,6 +6,11 @@
 #include "master/locations.h"
 
 namespace nyala::master {
+namespace {
+
+constexpr Duration kMaxAnswerTimePerIteration = 2ms;
+
+}  // namespace
 
 MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_server)
     : context_(context) {
@@ -24,6 +29,32 @@ MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_ser
       });
 }
 
+void MetadataService::QueueAnswer(Task answer) {
+  if (queued_answers_.empty()) context_.runtime.executor.RunAfterIo([this] { RunQueuedAnswers(); });
+  queued_answers_.push_back(std::move(answer));
+}
+
+void MetadataService::RunQueuedAnswers() {
+  const Clock& clock = context_.runtime.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kMaxAnswerTimePerIteration;
+  do {
+    queued_answers_.front()();
+    queued_answers_.pop_front();
+  } while (!queued_answers_.empty() && clock.GetMonotonicTime() < deadline);
+  if (!queued_answers_.empty())
+    context_.runtime.executor.RunAfterIo([this] { RunQueuedAnswers(); });
+}
+
+template <typename Response>
+bool MetadataService::ShedCall(rpc::ServerCall& call) {
+  if (queued_answers_.size() < context_.options.max_waiting_request_count) return false;
+  context_.runtime.metrics.CountEvent("master_shed_reads_total");
+  Response response;
+  *response.mutable_error() = context_.MakeOverloadedError();
+  call.Respond(response);
+  return true;
+}
+
 template <typename Response, typename ReadCatalog>
 void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallPtr call,
                                      ReadCatalog read_catalog) {
@@ -38,15 +69,18 @@ void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallP
     call->RespondWithError(status);
     return;
   }
-  auto on_confirmed = [this, call = std::move(call),
-                       read_catalog = std::move(read_catalog)](absl::StatusOr<LogIndex> index) {
-    if (!index.ok()) {
-      context_.RedirectCall<Response>(*call);
-    } else if (const absl::StatusOr<Response> response = read_catalog(); response.ok()) {
-      call->Respond(*response);
-    } else {
-      call->RespondWithError(response.status());
-    }
+  if (ShedCall<Response>(*call)) return;
+  auto on_confirmed = [this, call = std::move(call), read_catalog = std::move(read_catalog)](
+                          const absl::StatusOr<LogIndex>& index) mutable {
+    if (!index.ok()) return context_.RedirectCall<Response>(*call);
+    QueueAnswer([this, call = std::move(call), read_catalog = std::move(read_catalog)] {
+      if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
+      if (const auto response = read_catalog(); response.ok()) {
+        call->Respond(*response);
+      } else {
+        call->RespondWithError(response.status());
+      }
+    });
   };
   if (fence_timestamp == 0) {
     replica->ConfirmRead(std::move(on_confirmed));
@@ -56,13 +90,14 @@ void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallP
 }
 
 void MetadataService::HandleListTables(rpc::ServerCallPtr call) {
-  AnswerAsLeader<proto::ListTablesResponse>(0, std::move(call), [this] {
-    proto::ListTablesResponse response;
-    for (const auto& [table_id, table] : context_.catalog.tables()) {
-      if (table.IsVisible()) *response.add_tables() = table.info;
-    }
-    return response;
-  });
+  AnswerAsLeader<proto::ListTablesResponse>(
+      0, std::move(call), [this]() -> absl::StatusOr<proto::ListTablesResponse> {
+        proto::ListTablesResponse response;
+        for (const auto& [table_id, table] : context_.catalog.tables()) {
+          if (table.IsVisible()) *response.add_tables() = table.info;
+        }
+        return response;
+      });
 }
 
 void MetadataService::HandleGetTable(proto::GetTableRequest request, rpc::ServerCallPtr call) {
@@ -91,23 +126,28 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
   const size_t limit = request.max_tablet_count() == 0
                            ? batch_count
                            : std::min(request.max_tablet_count(), batch_count);
-  if (request.allow_stale() && context_.host.IsActive()) {
-    if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
-      call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit));
-      return;
-    }
+  if (request.allow_stale() && context_.host.IsActive() &&
+      context_.catalog.FindVisibleTable(table_id) != nullptr) {
+    if (ShedCall<proto::GetLocationsResponse>(*call)) return;
+    QueueAnswer([this, table_id, limit, request = std::move(request), call = std::move(call)] {
+      if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
+        call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit,
+                                    /*is_confirmed=*/false));
+      } else {
+        context_.RedirectCall<proto::GetLocationsResponse>(*call);
+      }
+    });
+    return;
   }
   const Timestamp fence_timestamp = request.fence_timestamp();
   AnswerAsLeader<proto::GetLocationsResponse>(
       fence_timestamp, std::move(call),
       [this, table_id, limit,
-       request = std::move(request)]() -> absl::StatusOr<proto::GetLocationsResponse> {
+       request = std::move(request)]() -> absl::StatusOr<proto::EncodedMessage> {
         const Table* table = context_.catalog.FindVisibleTable(table_id);
         if (table == nullptr) return MakeTableNotFoundError(table_id);
-        proto::GetLocationsResponse response =
-            ListLocations(context_.catalog, context_.view, *table, request, limit);
-        response.set_is_confirmed(true);
-        return response;
+        return ListLocations(context_.catalog, context_.view, *table, request, limit,
+                             /*is_confirmed=*/true);
       });
 }
 

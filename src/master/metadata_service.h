@@ -1,6 +1,8 @@
 // Serves ListTables, GetTable and GetLocations.
 #pragma once
 
+#include <deque>
+
 #include "master/master_context.h"
 #include "rpc/rpc_server.h"
 
@@ -14,16 +16,26 @@ class MetadataService {
   MetadataService(MasterContext& context, rpc::RpcServer& rpc_server);
 
  private:
-  // Answers `call` with the absl::StatusOr<Response> that `read_catalog` returns once leadership is
-  // confirmed. `fence_timestamp` may be zero.
+  // Answers `call` with the absl::StatusOr of a message that `read_catalog` returns once leadership
+  // is confirmed. `fence_timestamp` may be zero.
   template <typename Response, typename ReadCatalog>
   void AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallPtr call, ReadCatalog read_catalog);
+
+  // Runs `answer` in a later loop iteration. One quorum round can confirm thousands of calls, and
+  // answering them together would delay the heartbeats that keep this master the leader.
+  void QueueAnswer(Task answer);
+  void RunQueuedAnswers();
+
+  // Answers with OVERLOADED, and returns true, if too many calls are waiting.
+  template <typename Response>
+  bool ShedCall(rpc::ServerCall& call);
 
   void HandleListTables(rpc::ServerCallPtr call);
   void HandleGetTable(proto::GetTableRequest request, rpc::ServerCallPtr call);
   void HandleGetLocations(proto::GetLocationsRequest request, rpc::ServerCallPtr call);
 
   MasterContext& context_;
+  std::deque<Task> queued_answers_;
 };
 
 }  // namespace nyala::master

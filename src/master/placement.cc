@@ -27,7 +27,7 @@ int32_t GetTolerance(int32_t mean_count, int32_t minimum) {
 }  // namespace
 
 size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options) {
-  constexpr size_t kMaxServerVisitCount = 1'250'000;
+  constexpr size_t kMaxServerVisitCount = 600'000;
   return std::min<size_t>(options.batch_tablet_count,
                           kMaxServerVisitCount / (view.servers().size() + 1) + 1);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "master/encoded_field.h"
 #include "master/locations.h"
 #include "master/placement.h"
 #include "proto/tserver.pb.h"
@@ -140,33 +141,35 @@ void TabletCreator::ConfirmAndSend(Batch& batch) {
 void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
                                        const std::map<ServerId, BootId>& boot_ids) {
   struct Recipient {
-    proto::CreateReplicasRequest request;
+    std::string encoded_tablets;
     absl::btree_set<ServerId> member_ids;
   };
   const proto::TableInfo& target = table.operation->target();
   std::map<ServerId, Recipient> recipients;
+  proto::CreateReplicasRequest::Tablet tablet;
+  std::string encoded_tablet;
   for (const Slot slot : batch.slots) {
     const TabletId tablet_id = GetSlotTablet(table, slot);
     const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
-    const schema::KeyRange partition = GetSlotPartition(target, table.bucket_count, slot);
-    proto::CreateReplicasRequest::Tablet tablet;
     tablet.set_tablet_id(tablet_id.value());
     *tablet.mutable_configuration() = configuration.ToProto();
-    tablet.set_partition_start(partition.lower);
-    tablet.set_partition_end(partition.upper);
+    GetSlotPartition(target, table.bucket_count, slot, *tablet.mutable_partition_start(),
+                     *tablet.mutable_partition_end());
+    encoded_tablet.clear();
+    AppendEncodedField(encoded_tablet, proto::CreateReplicasRequest::kTabletsFieldNumber, tablet);
     for (const Member& member : configuration.members) {
       if (!boot_ids.contains(member.server_id) ||
           batch.finished_server_ids.contains(member.server_id)) {
         continue;
       }
       Recipient& recipient = recipients[member.server_id];
-      *recipient.request.add_tablets() = tablet;
+      recipient.encoded_tablets += encoded_tablet;
       for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
     }
   }
 
   for (auto& [server_id, recipient] : recipients) {
-    proto::CreateReplicasRequest& request = recipient.request;
+    proto::CreateReplicasRequest request;
     request.set_boot_id(boot_ids.at(server_id).value());
     request.set_table_id(table_id_.value());
     request.set_schema(target.schema());
@@ -177,7 +180,8 @@ void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
     }
     ++batch.open_call_count;
     context_.CallTabletServer<proto::CreateReplicasResponse>(
-        server_id, proto::METHOD_CREATE_REPLICAS, request,
+        server_id, proto::METHOD_CREATE_REPLICAS,
+        AddEncodedFields(request, std::move(recipient.encoded_tablets)),
         guard_.Wrap([this, &batch, recipient_id = server_id](const auto& reply) {
           if (reply.ok() && !reply->is_last) return;
           if (reply.ok()) {

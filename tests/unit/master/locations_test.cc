@@ -43,8 +43,11 @@ TEST(LocationsTest, PagesAgreeWithThePartitionSchemaForAnyInterval) {
       request.set_partition_end(end);
       std::vector<schema::KeyRange> actual;
       for (bool has_more = true; has_more;) {
-        const proto::GetLocationsResponse response =
-            ListLocations(model.catalog, model.view, model.catalog.GetTable(table_id), request, 2);
+        proto::GetLocationsResponse response;
+        ASSERT_TRUE(response.ParseFromString(ListLocations(model.catalog, model.view,
+                                                           model.catalog.GetTable(table_id),
+                                                           request, 2, /*is_confirmed=*/true)
+                                                 .SerializeAsString()));
         for (const proto::TabletLocation& location : response.tablets()) {
           actual.push_back({location.partition_start(), location.partition_end()});
           request.set_partition_start(location.partition_end());

@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "master/garbage_collector.h"
+#include "master/locations.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -93,6 +94,21 @@ TableId MeasureCreation(ClusterModel& model, size_t tablet_count) {
   return table_id;
 }
 
+void MeasureLookups(ClusterModel& model, const Table& table) {
+  StepTimer timer("encode a page of locations");
+  for (int count = 0; count < 200; ++count) {
+    proto::GetLocationsRequest request;
+    std::string end;
+    GetSlotPartition(table.info, table.bucket_count, model.random.GenerateBelow(kBucketCount / 2),
+                     *request.mutable_partition_start(), end);
+    timer.RunStep([&] {
+      ListLocations(model.catalog, model.view, table, request, model.options.batch_tablet_count,
+                    /*is_confirmed=*/true)
+          .SerializeAsString();
+    });
+  }
+}
+
 void MeasureRepair(ClusterModel& model) {
   RepairPlanner planner(model.catalog, model.view, model.pending, model.options, model.random);
   model.StopServer(ServerId(1));
@@ -135,6 +151,7 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
     FindGarbageReplicas(model.catalog, *model.view.FindServer(ServerId(1)), 1);
   });
 
+  MeasureLookups(model, model.catalog.GetTable(table_id));
   MeasureRepair(model);
   PrintBalance(model, "repaired");
   model.AddServer(location_count == 0 ? "" : "zone0");
