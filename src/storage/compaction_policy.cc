@@ -14,6 +14,8 @@ constexpr size_t kMaxMergedSegmentCount = 32;
 // Returns the longest suffix whose first segment is at most 1 / `fan_in` of its size. Merging only
 // such suffixes rewrites a byte about log(tablet size / flush size) / log(fan_in) times.
 Segments FindTier(Segments segments, uint64_t fan_in, uint64_t min_tier_bytes) {
+  // With a higher fan-in, segments of unequal size would rarely reach it within one merge.
+  fan_in = std::min<uint64_t>(fan_in, kMaxMergedSegmentCount / 2);
   Segments tier;
   uint64_t total_bytes = 0;
   for (size_t count = 1; count <= std::min(segments.size(), kMaxMergedSegmentCount); ++count) {

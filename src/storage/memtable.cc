@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 768;
-constexpr size_t kIndexBytesPerVersion = sizeof(SortedVersion) + 2 * sizeof(const Version*);
+constexpr size_t kIndexBytesPerVersion = sizeof(SortedVersion) + 2 * sizeof(uintptr_t);
 
 size_t GetRecordSize(size_t key_size) {
   return (sizeof(Version) + key_size + alignof(Version) - 1) / alignof(Version) * alignof(Version);

@@ -20,6 +20,7 @@ inline constexpr size_t kPaddingBytes = 32;
 template <typename T>
 class PodBuffer {
   static_assert(std::is_trivially_copyable_v<T>);
+  static constexpr size_t kElementBytes = sizeof(T);  // NOLINT(bugprone-sizeof-expression)
 
  public:
   PodBuffer() = default;
@@ -37,7 +38,7 @@ class PodBuffer {
   const T* data() const { return reinterpret_cast<const T*>(bytes_.get()); }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  size_t allocated_bytes() const { return bytes_ ? capacity_ * sizeof(T) + kPaddingBytes : 0; }
+  size_t allocated_bytes() const { return bytes_ ? capacity_ * kElementBytes + kPaddingBytes : 0; }
 
   T* begin() { return data(); }
   T* end() { return data() + size_; }
@@ -65,8 +66,8 @@ class PodBuffer {
 
  private:
   [[gnu::noinline]] void Reallocate(size_t capacity) {
-    auto bytes = std::make_unique_for_overwrite<char[]>(capacity * sizeof(T) + kPaddingBytes);
-    if (size_ != 0) std::memcpy(bytes.get(), bytes_.get(), size_ * sizeof(T));
+    auto bytes = std::make_unique_for_overwrite<char[]>(capacity * kElementBytes + kPaddingBytes);
+    if (size_ != 0) std::memcpy(bytes.get(), bytes_.get(), size_ * kElementBytes);
     bytes_ = std::move(bytes);
     capacity_ = capacity;
   }

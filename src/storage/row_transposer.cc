@@ -66,9 +66,10 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Row
     PodBuffer<std::string_view> strings(rows.size());
     VisitWithPrefetch(rows, get_address, [&](size_t index) {
       const SortedVersion& row = *rows[index];
-      strings[index] = row.value == nullptr
-                           ? std::string_view(kPaddedEmptyString, 0)
-                           : schema::RowView(schema, {row.value, 0}).GetBytes(slot);
+      strings[index] =
+          row.value == nullptr
+              ? std::string_view(kPaddedEmptyString)
+              : schema::RowView(schema, {row.value, schema.fixed_bytes()}).GetBytes(slot);
     });
     output.AppendPaddedStrings(rows.size(), [&](size_t index) {
       const std::string_view later =

@@ -30,7 +30,8 @@ struct StorageOptions {
   uint64_t packed_file_bytes = 64 * kMiB;
   Duration flush_retry_interval = 1s;
 
-  // A segment is rewritten once the newer ones together are (fan-in - 1) times its size.
+  // A segment is rewritten once the newer ones together are (fan-in - 1) times its size. Between
+  // 2 and 16.
   uint32_t compaction_fan_in = 8;
   // Segments below this size count as being of this size when a compaction is chosen.
   uint64_t min_tier_bytes = 64 * kKiB;
