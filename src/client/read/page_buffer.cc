@@ -11,13 +11,16 @@
 namespace nyala::client {
 namespace {
 
-constexpr uint64_t kMinPageBytes = 8 * kKiB;
+// The tablets of an unordered request share their bytes, so each needs few. With more, the first
+// pages of a large table would not fit the buffer together, and would be requested a few at a time.
+constexpr uint64_t kMinSharedPageBytes = 256;
+constexpr uint64_t kMinMergedPageBytes = 8 * kKiB;
 constexpr uint64_t kPageGrowthFactor = 4;
 constexpr size_t kMaxMergedRowCount = 65'536;
 
-uint64_t DividePageBytes(uint64_t buffer_bytes, size_t page_count, uint64_t page_bytes) {
-  return std::min(std::max(buffer_bytes / std::max<size_t>(page_count, 1), kMinPageBytes),
-                  page_bytes);
+uint64_t DividePageBytes(uint64_t buffer_bytes, size_t page_count, uint64_t min_bytes,
+                         uint64_t page_bytes) {
+  return std::min(std::max(buffer_bytes / std::max<size_t>(page_count, 1), min_bytes), page_bytes);
 }
 
 void AppendRow(const ColumnBatch& source, size_t row_index, schema::ColumnBatchBuilder& builder) {
@@ -47,7 +50,8 @@ class UnorderedPageBuffer : public PageBuffer {
       : tablet_count_(tablet_count),
         buffer_bytes_(buffer_bytes),
         page_bytes_(std::min(page_bytes, buffer_bytes)),
-        first_page_bytes_(DividePageBytes(buffer_bytes, tablet_count, page_bytes_)),
+        first_page_bytes_(
+            DividePageBytes(buffer_bytes, tablet_count, kMinSharedPageBytes, page_bytes_)),
         unfinished_tablet_count_(tablet_count) {}
 
   std::optional<PageRequest> TakeRequest() override {
@@ -56,7 +60,10 @@ class UnorderedPageBuffer : public PageBuffer {
     const PageRequest request = continues_tablet
                                     ? continuations_.front()
                                     : PageRequest{started_tablet_count_, first_page_bytes_};
-    if (held_bytes_ > 0 && held_bytes_ + request.byte_count > buffer_bytes_) return std::nullopt;
+    // A full buffer resumes with a quarter of it free, so that many pages share each request.
+    const uint64_t limit = is_full_ ? buffer_bytes_ - buffer_bytes_ / 4 : buffer_bytes_;
+    is_full_ = held_bytes_ > 0 && held_bytes_ + request.byte_count > limit;
+    if (is_full_) return std::nullopt;
     if (continues_tablet) {
       continuations_.pop_front();
     } else {
@@ -97,6 +104,7 @@ class UnorderedPageBuffer : public PageBuffer {
   size_t unfinished_tablet_count_;
   size_t started_tablet_count_ = 0;
   uint64_t held_bytes_ = 0;
+  bool is_full_ = false;
   std::deque<PageRequest> continuations_;
   std::deque<ColumnBatch> pages_;
 };
@@ -106,7 +114,8 @@ class MergingPageBuffer : public PageBuffer {
   MergingPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes,
                     std::vector<TypeKind> output_types, std::vector<size_t> key_positions)
       : output_bytes_(page_bytes / 4),
-        request_bytes_(DividePageBytes(buffer_bytes, 2 * tablet_count, page_bytes)),
+        request_bytes_(
+            DividePageBytes(buffer_bytes, 2 * tablet_count, kMinMergedPageBytes, page_bytes)),
         output_types_(std::move(output_types)),
         key_positions_(std::move(key_positions)),
         cursors_(tablet_count),

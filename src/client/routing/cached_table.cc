@@ -182,23 +182,48 @@ void CachedTable::StartLookup() {
   request.set_table_id(description_->id.value());
   request.set_partition_start(start_key);
   request.set_max_tablet_count(context_.options().lookup_tablet_count);
-  auto stale_request = std::make_unique<proto::GetLocationsRequest>(request);
-  stale_request->set_allow_stale(true);
+  proto::GetLocationsRequest stale_request = request;
+  stale_request.set_allow_stale(true);
+  const bool may_ask_follower = MayAskFollower(lookup_waiters_.front().partition_key);
+  auto on_done = [this, start_key, waiters = std::exchange(lookup_waiters_, {})](
+                     const absl::StatusOr<proto::GetLocationsResponse>& response) mutable {
+    const absl::Status status = RecordMasterStatus(response.status());
+    const uint64_t old_generation = generation_;
+    absl::StatusOr<LookupCoverage> coverage =
+        status.ok() ? MergeLocations(start_key, *response) : absl::StatusOr<LookupCoverage>(status);
+    FinishLookup(std::move(waiters), coverage, generation_ != old_generation);
+  };
   context_.runtime().metrics.CountEvent("location_lookups_total");
-  masters_.Call<proto::GetLocationsResponse>(
-      proto::METHOD_GET_LOCATIONS, std::move(request),
-      context_.scheduler().ComputeDeadline(context_.options().attempt_timeout),
-      [this, start_key, waiters = std::exchange(lookup_waiters_, {})](
-          const absl::StatusOr<proto::GetLocationsResponse>& response) mutable {
-        const absl::Status status = RecordMasterStatus(response.status());
-        FinishLookup(std::move(waiters), status.ok() ? MergeLocations(start_key, *response)
-                                                     : absl::StatusOr<LookupCoverage>(status));
-      },
-      std::move(stale_request));
+  const MonotonicTime deadline =
+      context_.scheduler().ComputeDeadline(context_.options().attempt_timeout);
+  if (may_ask_follower) {
+    masters_.CallAnyMaster<proto::GetLocationsResponse>(
+        proto::METHOD_GET_LOCATIONS, std::move(stale_request), deadline, std::move(on_done));
+  } else {
+    masters_.Call<proto::GetLocationsResponse>(
+        proto::METHOD_GET_LOCATIONS, std::move(request), deadline, std::move(on_done),
+        std::make_unique<proto::GetLocationsRequest>(std::move(stale_request)));
+  }
+}
+
+// Followers share the load of filling cold caches. The leader is asked about a tablet that is
+// cached but failing, a key outside the known ranges, a new version, and whatever a follower left
+// open.
+bool CachedTable::MayAskFollower(std::string_view partition_key) const {
+  if (lookup_retry_.failure_count > 0 || FindEntry(partition_key) != nullptr) return false;
+  if (absl::IsNotFound(master_status_)) return false;
+  if (entries_.empty()) return true;
+  const std::string_view range_key =
+      partition_key.substr(std::min(partition_key.size(), schema::kBucketBytes));
+  return HasCurrentLocations() &&
+         std::ranges::any_of(description_->ranges, [&](const schema::KeyRange& range) {
+           return range.Contains(range_key);
+         });
 }
 
 void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
-                               const absl::StatusOr<LookupCoverage>& result) {
+                               const absl::StatusOr<LookupCoverage>& result,
+                               bool has_cache_changed) {
   const std::string& first_key = waiters.front().partition_key;
   const bool is_resolved = result.ok() && result->is_confirmed &&
                            (FindTablet(first_key) != nullptr || IsAbsent(first_key, *result));
@@ -220,7 +245,7 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
   for (LookupWaiter& waiter : later_waiters)
     waiter.on_done(LookupCoverage{result->partition_keys, /*is_confirmed=*/false});
 
-  if (is_resolved || lookup_waiters_.empty()) {
+  if (is_resolved || has_cache_changed || lookup_waiters_.empty()) {
     lookup_retry_ = {};
     StartLookup();
   } else {

@@ -101,8 +101,9 @@ class CachedTable {
   void RefreshLocationsFrom(const std::string& partition_key);
   void FinishLocationRefresh();
   void StartLookup();
-  void FinishLookup(std::vector<LookupWaiter> waiters,
-                    const absl::StatusOr<LookupCoverage>& result);
+  void FinishLookup(std::vector<LookupWaiter> waiters, const absl::StatusOr<LookupCoverage>& result,
+                    bool has_cache_changed);
+  bool MayAskFollower(std::string_view partition_key) const;
   absl::Status RecordMasterStatus(absl::Status status);
 
   CoreContext& context_;

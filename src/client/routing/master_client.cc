@@ -11,7 +11,9 @@ namespace nyala::client {
 MasterClient::MasterClient(CoreContext& context)
     : context_(context),
       request_count_(context.runtime().metrics.GetMetric("master_requests_total")),
-      addresses_(context.options().master_addresses) {}
+      addresses_(context.options().master_addresses),
+      any_master_index_(
+          context.runtime().random.GenerateBelow(std::max<size_t>(addresses_.size(), 1))) {}
 
 void MasterClient::StartAttempt(const CallRef& call) {
   const Duration remaining = call->deadline - context_.scheduler().GetTime();
@@ -24,10 +26,10 @@ void MasterClient::StartAttempt(const CallRef& call) {
   if (call->fallback && call->retry.failure_count >= addresses_.size()) {
     call->request = std::move(call->fallback);
   }
-  call->master_index = leader_index_;
+  call->master_index = GetNextIndex(*call);
   const Duration attempt_timeout =
       context_.options().attempt_timeout * (1 + call->retry.failure_count / addresses_.size());
-  const rpc::CallOptions options{.address = addresses_[leader_index_],
+  const rpc::CallOptions options{.address = addresses_[call->master_index],
                                  .cluster_id = context_.cluster_id(),
                                  .timeout = std::min(remaining, attempt_timeout)};
   request_count_.Add();
@@ -87,6 +89,7 @@ void MasterClient::HandleRedirect(const CallRef& call, const proto::TabletError&
     if (index == addresses_.size()) addresses_.push_back(voter.address());
     if (index == call->master_index || !follows_hint) break;
     leader_index_ = index;
+    call->accepts_follower = false;  // This follower's catalog is behind.
     RetryCall(call, cause);
     return;
   }
@@ -94,7 +97,8 @@ void MasterClient::HandleRedirect(const CallRef& call, const proto::TabletError&
 }
 
 void MasterClient::RetryOnNextMaster(const CallRef& call, absl::string_view cause) {
-  if (leader_index_ == call->master_index) leader_index_ = (leader_index_ + 1) % addresses_.size();
+  size_t& index = GetNextIndex(*call);
+  if (index == call->master_index) index = (index + 1) % addresses_.size();
   RetryCall(call, cause);
 }
 

@@ -22,13 +22,16 @@ class MasterClient {
   void Call(proto::Method method, Request request, MonotonicTime deadline,
             ResultCallback<Response> on_done,
             std::unique_ptr<google::protobuf::MessageLite> fallback = nullptr) {
-    auto call = std::make_shared<TypedCall<Response>>();
-    call->method = method;
-    call->request = std::make_unique<Request>(std::move(request));
-    call->fallback = std::move(fallback);
-    call->deadline = deadline;
-    call->on_done = std::move(on_done);
-    context_.scheduler().Post([this, call = std::move(call)] { StartAttempt(call); });
+    Start<Response>(method, std::move(request), deadline, std::move(on_done)).fallback =
+        std::move(fallback);
+  }
+
+  // Like Call(), for a request that followers answer too. Each client starts at a random master.
+  template <typename Response, typename Request>
+  void CallAnyMaster(proto::Method method, Request request, MonotonicTime deadline,
+                     ResultCallback<Response> on_done) {
+    Start<Response>(method, std::move(request), deadline, std::move(on_done)).accepts_follower =
+        true;
   }
 
  private:
@@ -44,6 +47,7 @@ class MasterClient {
     std::unique_ptr<google::protobuf::MessageLite> request;
     std::unique_ptr<google::protobuf::MessageLite> fallback;
     MonotonicTime deadline;
+    bool accepts_follower = false;
     size_t master_index = 0;
     size_t uninitialized_count = 0;  // Of consecutive masters without a cluster.
     RetryState retry;
@@ -70,6 +74,22 @@ class MasterClient {
     ResultCallback<Response> on_done;
   };
 
+  template <typename Response, typename Request>
+  MasterCall& Start(proto::Method method, Request request, MonotonicTime deadline,
+                    ResultCallback<Response> on_done) {
+    const auto call = std::make_shared<TypedCall<Response>>();
+    call->method = method;
+    call->request = std::make_unique<Request>(std::move(request));
+    call->deadline = deadline;
+    call->on_done = std::move(on_done);
+    context_.scheduler().Post([this, call] { StartAttempt(call); });
+    return *call;
+  }
+
+  size_t& GetNextIndex(const MasterCall& call) {
+    return call.accepts_follower ? any_master_index_ : leader_index_;
+  }
+
   void StartAttempt(const CallRef& call);
   void DiscoverCluster(const CallRef& call, const rpc::CallOptions& options);
   void HandleStatus(const CallRef& call, const absl::Status& status);
@@ -81,6 +101,7 @@ class MasterClient {
   Metric& request_count_;
   std::vector<std::string> addresses_;  // The configured masters, then those from hints.
   size_t leader_index_ = 0;
+  size_t any_master_index_;
 };
 
 }  // namespace nyala::client

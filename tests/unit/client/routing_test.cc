@@ -168,6 +168,13 @@ TEST_F(RoutingTest, ConcurrentMissesShareLookups) {
   EXPECT_LE(other.GetCounter("location_lookups_total"), 6);
 }
 
+TEST_F(RoutingTest, EveryMasterServesLookups) {
+  for (int index = 0; index < 20; ++index) OpenOtherClient();
+  for (const std::string& address : master_addresses()) {
+    EXPECT_GT(GetNode(address).metrics().GetMetric("master_location_requests_total").value(), 1);
+  }
+}
+
 TEST_F(RoutingTest, OpeningPrefetchesEveryPage) {
   TableDefinition definition = DefineHashTable(130);
   definition.name = "wide";

@@ -54,6 +54,18 @@ TEST_F(ScanTest, ResumesOnAnotherReplicaAfterASlowConsumer) {
   EXPECT_EQ(pairs, MakePairs(0, kRowCount, 1));
 }
 
+TEST_F(ScanTest, ManySmallTabletsShareRequests) {
+  TableDefinition definition = DefineHashTable(600);
+  definition.name = "wide";
+  TestClient& analyst = AddClient({.scan_buffer_bytes = 256 * kKiB});
+  ASSERT_THAT(analyst.CreateTable(definition), IsOk());
+  ASSERT_THAT(analyst.Write(Operation::kInsert, MakePairs(0, 1200)), IsOk());
+  const int64_t request_count = analyst.GetCounter("tserver_requests_total");
+  EXPECT_EQ(analyst.ScanSorted().value(), MakePairs(0, 1200));
+  // One GetTimestamp and one Scan per server.
+  EXPECT_EQ(analyst.GetCounter("tserver_requests_total") - request_count, 10);
+}
+
 TEST_F(ScanTest, PrunesPartitions) {
   const Filter filter{"id", PredicateKind::kEqual, {int64_t{7}}};
   EXPECT_EQ(reader().ScanSorted({.filters = {filter}}).value(), (Pairs{{7, 1}}));
