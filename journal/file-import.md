@@ -1,0 +1,72 @@
+# Reading users' files
+
+All times are from a 32-core machine that other work kept at a load of 30 to 170, on TPC-H `lineitem`
+at scale factor 1 (6,001,215 rows, 766 MB as CSV). CPU seconds are more reliable than wall times.
+
+## Problem
+
+An import must give the same rows for a file as people save it, or name the cause, and run at half of
+the client's bulk rate.
+
+## Option 1: DuckDB's sniffer and casts. Rejected: it loses data silently
+
+The first plan, since it detects separators, titles and date formats. With DuckDB 2.0.1:
+
+| Input | Result, with no warning |
+|---|---|
+| A header, and four rows of which two have the wrong number of cells | Skipped four lines as a title and returned only the last row |
+| A title padded with commas, as a spreadsheet saves it | The title became the header |
+| `01/02/2024` and `03/04/2024` | Day first, by a guess |
+| `1.5` as an integer; `1.005` with a scale of 2 | 2; 1.01 |
+| `2020-01-01 10:00:00+02` as a timestamp | The offset was dropped |
+
+pyarrow's casts refuse the last two lines, but turn `1e40` into a `float32` infinity.
+
+## Option 2: pyarrow splits cells, and we give them meaning. Chosen
+
+- The primary key is always known, from the table or from `--primary-key`. The header is the row that
+  names it, which fixes the separator and the title with no heuristic.
+- A column first tries pyarrow's strict cast. Only if that fails is each distinct text parsed in
+  Python. When a text has two readings, its column is read ahead until a value decides.
+
+pyarrow's streaming reader took 3.1 s and 5.0 CPU seconds to read and convert the file, which was
+enough. It was replaced for another reason: it closes an open quote at the end of the file, so one
+stray quote in the last column swallows all later rows. Blocks are now cut at a line break after an
+even number of quotes, and each gets a sentinel row that an open quote would swallow. That costs 6.8
+CPU seconds; its gain in wall time could not be measured under that load.
+
+## Type inference reads every row
+
+A sample would give `int64` to a column whose millionth value is `00123`. The first version took 72
+CPU seconds: it ran six large patterns, and a failing integer cast, over every column of every block.
+Small patterns for the standard spellings, and skipping columns already known to be text, brought that
+to 11. The two were not measured separately.
+
+## Mistakes that tests found
+
+About 120 variants of two sample files were generated and read. All separator, line ending, title,
+header and date variants passed at once. These did not:
+
+- `id, name` with a space after each comma kept the spaces in text cells. Fixed from the header.
+- An ASCII locale crashed the output. Fixed.
+- With `--create`, one cell such as `$19.99` or a `Total` row makes its column text. No value is
+  changed, but it was silent, so the command now prints the columns that it created.
+- A file that quotes every cell gives the empty string where the clean file gives null. Not fixed:
+  `""` has to mean the empty string for an export to be read back exactly.
+
+A unit test also showed that `192.168.100.100` was inferred as a number with thousands separators.
+
+## Result
+
+Seconds for the whole command, including its start, in three alternating runs; three tablet servers.
+
+| | Runs | Median, as a share of the bulk rate |
+|---|---|---|
+| `Writer.insert` from memory | 5.5, 4.7, 5.1 | |
+| CSV | 6.0, 5.6, 7.6 | 85% |
+| Parquet | 5.9, 5.7, 6.7 | 86% |
+| JSON Lines | 5.9, 5.6, 10.6 | 86% |
+| CSV with `--create` | 8.0, 8.4, 12.9 | 61% |
+
+In the third run JSON Lines (48%) and `--create` (40%) were below half. Files whose dates or numbers
+need the Python parser are slower, and were not timed.
