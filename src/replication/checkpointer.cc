@@ -42,10 +42,9 @@ void Checkpointer::RunRound() {
   is_round_scheduled_ = false;
   const bool has_finished_snapshots = !finished_.empty();
   StoreFinishedSnapshots();
-  const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
-  const bool has_grown = end_offset - planned_offset_ >= context_.options.log_file_bytes;
-  if (has_grown) PlanRelease();
-  if (has_grown || (has_finished_snapshots && released_offset_ < release_target_)) ReleaseLog();
+  const bool is_plan_due = IsPlanDue();
+  if (is_plan_due) PlanRelease();
+  if (is_plan_due || (has_finished_snapshots && released_offset_ < release_target_)) ReleaseLog();
   StartRequestedSnapshots();
 }
 
@@ -137,8 +136,21 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
 }
 
 void Checkpointer::OnLogSynced() {
+  if (IsPlanDue()) ScheduleRound();
+}
+
+bool Checkpointer::IsPlanDue() const {
   const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
-  if (end_offset - planned_offset_ >= context_.options.log_file_bytes) ScheduleRound();
+  return end_offset - planned_offset_ >= context_.options.log_file_bytes ||
+         (release_target_ == 0 && HasTooManyFiles());
+}
+
+// Each restart leaves a partly filled file, whose unused space the offsets do not show.
+bool Checkpointer::HasTooManyFiles() const {
+  const wal::WriteAheadLog& log = context_.log->file_log();
+  const uint64_t used_bytes = log.GetAppendedOffset() - log.GetStartOffset();
+  return (log.GetFileCount() - 1) * context_.options.log_file_bytes >
+         used_bytes + context_.options.max_log_bytes;
 }
 
 // Chooses how much of the log to release. Records that are merely old are written again once that
@@ -173,6 +185,7 @@ void Checkpointer::PlanRelease() {
   if (end_offset - std::max(start_offset, release_target_) > max_bytes) {
     release_target_ = end_offset - max_bytes * 3 / 4;
   }
+  if (HasTooManyFiles()) release_target_ = end_offset;
   wal::LogOffset drop_offset = release_target_;
   if (entry_count > options.max_retained_entry_count) {
     drop_offset = std::max(drop_offset, first_entry_offset + (end_offset - first_entry_offset) / 4);
@@ -200,7 +213,8 @@ void Checkpointer::ReleaseLog() {
   }
   const wal::LogOffset previous_offset =
       std::max(released_offset_, context_.log->file_log().GetStartOffset());
-  if (offset < previous_offset + context_.options.log_file_bytes) return;
+  const uint64_t min_released_bytes = HasTooManyFiles() ? 1 : context_.options.log_file_bytes;
+  if (offset < previous_offset + min_released_bytes) return;
   released_offset_ = offset;
   context_.runtime.metrics.CountEvent("log_releases_total");
   context_.server_state->AppendFullRecord();

@@ -56,6 +56,8 @@ class Checkpointer {
   void StoreFinishedSnapshots();
   RunningSnapshot CapturePosition(HostedReplica& replica);
   void StoreCheckpoint(HostedReplica& replica, RunningSnapshot running, Snapshot snapshot);
+  bool IsPlanDue() const;
+  bool HasTooManyFiles() const;
   void PlanRelease();
   void ReleaseLog();
 

@@ -44,6 +44,7 @@ class FileLog final : public WriteAheadLog {
   LogOffset GetAppendedOffset() const override { return appended_offset_; }
   LogOffset GetSyncedOffset() const override { return synced_offset_; }
   LogOffset GetStartOffset() const override { return files_.front().start_offset; }
+  size_t GetFileCount() const override { return files_.size(); }
 
   Duration GetSyncDuration() const override {
     return sync_start_time_ ? runtime_.clock.GetMonotonicTime() - *sync_start_time_ : Duration();

@@ -71,6 +71,9 @@ class WriteAheadLog {
   // The offset at which the oldest retained file starts.
   virtual LogOffset GetStartOffset() const = 0;
 
+  // The number of retained files. Each Open() starts a new one, however little the last one holds.
+  virtual size_t GetFileCount() const = 0;
+
   // How long the running sync has taken so far, or zero. Detects a hung disk.
   virtual Duration GetSyncDuration() const = 0;
 

@@ -1,7 +1,5 @@
 #include "simulation/cluster/cluster_simulation.h"
 
-#include <algorithm>
-
 #include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "base/check.h"
@@ -33,7 +31,7 @@ class ClusterSimulation {
  private:
   absl::Status RunPhases() {
     context_.logger().LogInfo("%s", scenario_.Format());
-    NYALA_RETURN_IF_ERROR(InitializeCluster());
+    NYALA_RETURN_IF_ERROR(workloads_.InitializeCluster());
     NYALA_RETURN_IF_ERROR(workloads_.CreateTables());
     workloads_.Start();
     NYALA_RETURN_IF_ERROR(fault_injector_.RunFaultPhase(options_.fault_names));
@@ -45,28 +43,6 @@ class ClusterSimulation {
     context_.logger().LogInfo("dropping all tables");
     NYALA_RETURN_IF_ERROR(workloads_.DropAllTables());
     return context_.PollUntilOk([this] { return CheckNoGarbage(); }, 1s, kConvergenceTimeout);
-  }
-
-  absl::Status InitializeCluster() {
-    const auto cluster_id =
-        context_.WaitForResult<absl::StatusOr<uint64_t>>("InitializeCluster", [this](auto on_done) {
-          workloads_.GetFirstCore().InitializeCluster(kDefaultTimeout, on_done);
-        });
-    NYALA_RETURN_IF_ERROR(cluster_id.status());
-    return context_.PollUntilOk([this] { return CheckAllServersLive(); }, 100ms, 1min);
-  }
-
-  absl::Status CheckAllServersLive() {
-    NYALA_RETURN_IF_ERROR(cluster_.CheckFullyReplicated());
-    NYALA_ASSIGN_OR_RETURN(const ClusterStatus status,
-                           context_.WaitForResult<absl::StatusOr<ClusterStatus>>(
-                               "GetClusterStatus", [this](auto on_done) {
-                                 workloads_.GetFirstCore().GetClusterStatus(10s, on_done);
-                               }));
-    const size_t live_count =
-        std::ranges::count(status.tservers, true, &TabletServerStatus::is_live);
-    if (live_count == scenario_.tserver_count) return absl::OkStatus();
-    return absl::UnavailableError(absl::StrCat(live_count, " tablet servers are live"));
   }
 
   absl::Status VerifyRecovery() {

@@ -1,5 +1,6 @@
 #include "simulation/cluster/workloads.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -38,6 +39,26 @@ Workloads::Workloads(SimulationContext& context, const SimulatedCluster& cluster
 
 Workloads::~Workloads() {
   for (SimulatedClient& client : clients_) client.node.Crash(CrashKind::kKill);
+}
+
+absl::Status Workloads::InitializeCluster() {
+  const auto cluster_id = context_.WaitForResult<absl::StatusOr<uint64_t>>(
+      "InitializeCluster",
+      [this](auto on_done) { GetFirstCore().InitializeCluster(kDefaultTimeout, on_done); });
+  NYALA_RETURN_IF_ERROR(cluster_id.status());
+  return context_.PollUntilOk([this] { return CheckAllServersLive(); }, 100ms, 1min);
+}
+
+absl::Status Workloads::CheckAllServersLive() {
+  NYALA_RETURN_IF_ERROR(cluster_.CheckFullyReplicated());
+  NYALA_ASSIGN_OR_RETURN(const ClusterStatus status,
+                         context_.WaitForResult<absl::StatusOr<ClusterStatus>>(
+                             "GetClusterStatus", [this](auto on_done) {
+                               GetFirstCore().GetClusterStatus(10s, on_done);
+                             }));
+  const size_t live_count = std::ranges::count(status.tservers, true, &TabletServerStatus::is_live);
+  if (live_count == cluster_.scenario().tserver_count) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat(live_count, " tablet servers are live"));
 }
 
 absl::Status Workloads::CreateTables() {

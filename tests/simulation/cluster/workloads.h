@@ -25,6 +25,7 @@ class Workloads {
   std::deque<SimulatedClient>& clients() { return clients_; }
   client::ClientCore& GetFirstCore() { return clients_.front().session->core(); }
 
+  absl::Status InitializeCluster();
   absl::Status CreateTables();
   void Start();
   absl::Status Stop();
@@ -46,6 +47,7 @@ class Workloads {
     AlterationWorkload alterations;
   };
 
+  absl::Status CheckAllServersLive();
   void StartSession(SimulatedClient& client);
   void StartLoops(SimulatedClient& client);
   absl::Status RunRequiredStep(const std::string& description, const ClientSession::Step& step);

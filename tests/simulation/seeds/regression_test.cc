@@ -1,0 +1,90 @@
+// The scenarios of seeds that once failed, written out because a seed shifts with every change to
+// the product. journal/simulation-findings.md has the causes.
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/workloads.h"
+
+namespace nyala::simulation {
+namespace {
+
+Scenario MakeScenario() {
+  Scenario scenario;
+  scenario.master.host.log_file_bytes = scenario.tserver.host.log_file_bytes = 16 * kKiB;
+  return scenario;
+}
+
+struct TestCluster {
+  TestCluster(uint64_t seed, Scenario initial_scenario)
+      : context(seed, std::nullopt), scenario(std::move(initial_scenario)) {}
+
+  void WipeTabletServer(size_t index) {
+    SimulatedServer& server = *cluster.tservers().at(index);
+    server.has_lost_data = true;
+    server.node.Crash(CrashKind::kKill);
+    server.node.disk().Wipe();
+  }
+
+  absl::Status WaitUntilFullyReplicated() {
+    return context.PollUntilOk([this] { return cluster.CheckFullyReplicated(); }, 100ms, 3min);
+  }
+
+  SimulationContext context;
+  Scenario scenario;
+  SimulatedCluster cluster{context, scenario};
+  Workloads workloads{context, cluster};
+};
+
+TEST(RegressionTest, TableCreatedDuringPartitionSurvivesOneLostDisk) {
+  TestCluster test(/*seed=*/1, MakeScenario());
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  test.context.world().network().Partition({"tserver0"});
+  const TableDefinition definition{.name = "table",
+                                   .columns = {{.name = "id"}},
+                                   .primary_key = {"id"},
+                                   .hash_columns = {"id"},
+                                   .hash_bucket_count = 16};
+  const auto table = test.context.WaitForResult<absl::StatusOr<client::TableHandleRef>>(
+      "CreateTable", [&](auto on_done) {
+        test.workloads.GetFirstCore().CreateTable(definition, kDefaultTimeout, on_done);
+      });
+  ASSERT_EQ(table.status(), absl::OkStatus());
+
+  test.WipeTabletServer(1);
+  ASSERT_EQ(test.context.RunFor(1s), absl::OkStatus());
+  test.context.world().network().Heal();
+  EXPECT_EQ(test.WaitUntilFullyReplicated(), absl::OkStatus());
+}
+
+TEST(RegressionTest, SlowCopyCatchesUpUnderLoadDespiteTheEntryLimit) {
+  Scenario scenario = MakeScenario();
+  scenario.tserver_count = 3;
+  scenario.fault_phase_duration = 2s;  // Sets the request rate.
+  scenario.network.max_latency = 10ms;
+  scenario.tserver.host.max_retained_entry_count = 4;
+  scenario.tserver.host.copy_chunk_bytes = 256;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestCluster test(seed, scenario);
+    ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+    ASSERT_EQ(test.workloads.CreateTables(), absl::OkStatus());
+    test.workloads.Start();
+    ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+    test.WipeTabletServer(0);
+    EXPECT_EQ(test.WaitUntilFullyReplicated(), absl::OkStatus()) << "seed " << seed;
+  }
+}
+
+TEST(RegressionTest, RestartsDoNotGrowTheLogBeyondItsLimit) {
+  Scenario scenario = MakeScenario();
+  scenario.master_count = 1;
+  scenario.master.host.max_log_bytes = scenario.tserver.host.max_log_bytes = 512 * kKiB;
+  TestCluster test(/*seed=*/1, scenario);
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  for (int restart_count = 0; restart_count < 150; ++restart_count) {
+    for (SimulatedServer* server : test.cluster.servers()) server->node.Crash(CrashKind::kKill);
+    ASSERT_EQ(test.context.RunFor(200ms), absl::OkStatus());
+  }
+  EXPECT_EQ(test.cluster.CheckEmpty(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace nyala::simulation
