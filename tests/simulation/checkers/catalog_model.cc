@@ -6,6 +6,66 @@
 #include "absl/strings/str_join.h"
 
 namespace nyala::simulation {
+namespace {
+
+// The search is exponential in the number of unknown outcomes. This narrows them down with the
+// results of the other operations, and leaves a valid history valid and an invalid one invalid.
+class UnknownOutcomeReducer {
+ public:
+  explicit UnknownOutcomeReducer(const std::vector<CatalogOperation>& operations) {
+    for (const CatalogOperation& operation : operations) {
+      const OrderConstraints& order = operation.order;
+      if (operation.kind == Kind::kDrop && !order.is_outcome_unknown && !operation.is_not_found) {
+        last_drop_times_[operation.name] =
+            std::max(last_drop_times_[operation.name], order.end_time);
+      }
+      for (const auto& [name, table] : operation.result.tables) {
+        for (const int64_t token : table.column_tokens) {
+          Duration& time = first_seen_times_.try_emplace(token, order.end_time).first->second;
+          time = std::min(time, order.end_time);
+        }
+        Duration& time = last_read_times_[table.creation_token];
+        time = std::max(time, order.start_time);
+      }
+    }
+  }
+
+  // Takes the operations with unknown outcomes in the order of their starts. Returns false if no
+  // result can depend on `operation`.
+  bool ConstrainOperation(CatalogOperation& operation) {
+    OrderConstraints& order = operation.order;
+    if (operation.IsReadOnly()) return false;
+    if (const auto seen = first_seen_times_.find(operation.token);
+        seen != first_seen_times_.end()) {
+      order.is_outcome_unknown = false;
+      order.end_time = seen->second;
+      return true;
+    }
+    // Unseen, an alteration matters only through its rename, and after its table's last read.
+    if (operation.kind == Kind::kAlter) {
+      order.start_time = std::max(order.start_time, last_read_times_[operation.creation_token]);
+      return !operation.name.empty();
+    }
+    // The drops of one name are interchangeable, and so are its unseen creations. Those matter
+    // only as the cause of a successful drop.
+    order.sequence_id =
+        sequence_ids_.try_emplace({operation.kind, operation.name}, sequence_ids_.size() + 1)
+            .first->second;
+    order.sequence_number = ++last_sequence_number_;
+    return operation.kind == Kind::kDrop || order.start_time <= last_drop_times_[operation.name];
+  }
+
+ private:
+  using Kind = CatalogOperation::Kind;
+
+  std::map<int64_t, Duration> first_seen_times_;     // By token.
+  std::map<int64_t, Duration> last_read_times_;      // By creation token.
+  std::map<std::string, Duration> last_drop_times_;  // By name.
+  std::map<std::pair<Kind, std::string>, uint64_t> sequence_ids_;
+  uint64_t last_sequence_number_ = 0;
+};
+
+}  // namespace
 
 std::string CatalogState::Format() const {
   std::string text = "{";
@@ -48,39 +108,15 @@ std::string CatalogOperation::Format() const {
   return text;
 }
 
-// The search is exponential in the number of unknown outcomes, so those that the results of other
-// operations decide are settled first.
 absl::Status CheckCatalogHistory(std::vector<CatalogOperation> operations) {
-  std::map<int64_t, Duration> first_seen_times;       // By token.
-  std::map<int64_t, Duration> last_read_start_times;  // By creation token.
-  const auto note_token = [&](int64_t token, Duration time) {
-    Duration& first_seen_time = first_seen_times.try_emplace(token, time).first->second;
-    first_seen_time = std::min(first_seen_time, time);
-  };
-  for (const CatalogOperation& operation : operations) {
-    for (const auto& [name, table] : operation.result.tables) {
-      for (const int64_t token : table.column_tokens) note_token(token, operation.order.end_time);
-      Duration& start_time = last_read_start_times[table.creation_token];
-      start_time = std::max(start_time, operation.order.start_time);
-    }
-  }
+  std::ranges::stable_sort(
+      operations, {}, [](const CatalogOperation& operation) { return operation.order.start_time; });
+  UnknownOutcomeReducer reducer(operations);
   std::vector<const CatalogOperation*> relevant_operations;
   for (CatalogOperation& operation : operations) {
-    OrderConstraints& order = operation.order;
-    if (const auto seen = first_seen_times.find(operation.token);
-        order.is_outcome_unknown && seen != first_seen_times.end()) {
-      order.is_outcome_unknown = false;
-      order.end_time = seen->second;
-    } else if (order.is_outcome_unknown) {
-      // Unseen, an alteration matters only through its rename, and after its table's last read.
-      const bool is_alter = operation.kind == CatalogOperation::Kind::kAlter;
-      if (operation.IsReadOnly() || (is_alter && operation.name.empty())) continue;
-      if (is_alter) {
-        order.start_time =
-            std::max(order.start_time, last_read_start_times[operation.creation_token]);
-      }
+    if (!operation.order.is_outcome_unknown || reducer.ConstrainOperation(operation)) {
+      relevant_operations.push_back(&operation);
     }
-    relevant_operations.push_back(&operation);
   }
   return LinearizabilityChecker<CatalogState, CatalogOperation>(std::move(relevant_operations))
       .Check({});

@@ -6,7 +6,12 @@
 namespace nyala::simulation {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr uint64_t kSeedsPerTest = 2;  // A seed takes over ten times as long.
+#else
 constexpr uint64_t kSeedsPerTest = 10;
+#endif
+constexpr uint64_t kTestCount = 20;
 
 class SeedRangeTest : public testing::TestWithParam<uint64_t> {};
 
@@ -16,12 +21,13 @@ TEST_P(SeedRangeTest, KeepsEveryPromise) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(FirstSeed, SeedRangeTest, testing::Range<uint64_t>(1, 201, kSeedsPerTest),
+INSTANTIATE_TEST_SUITE_P(FirstSeed, SeedRangeTest,
+                         testing::Range<uint64_t>(1, kTestCount* kSeedsPerTest + 1, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
 // Abseil's hash containers and the allocator give other orders and addresses in the second run.
 TEST(DeterminismTest, SameSeedGivesSameTrace) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= kSeedsPerTest; ++seed) {
     const SimulationResult first = SimulateCluster(seed);
     const SimulationResult second = SimulateCluster(seed);
     EXPECT_EQ(first.trace_hash, second.trace_hash) << "seed " << seed;

@@ -25,5 +25,23 @@ TEST(CatalogModelTest, DetectsPartialAlteration) {
   EXPECT_FALSE(MayListAfterUnknownAlter("a", {1, {1, 2}, {1, 2}}));
 }
 
+TEST(CatalogModelTest, DecidesHistoryWithManyUnknownOutcomes) {
+  for (const int drop_count : {20, 21}) {
+    std::vector<CatalogOperation> operations;
+    for (int index = 1; index <= 20; ++index) {
+      const OrderConstraints order = {.start_time = index * 1ms, .is_outcome_unknown = true};
+      operations.push_back({.order = order, .kind = Kind::kCreate, .name = "a", .token = index});
+      operations.push_back({.order = order, .kind = Kind::kDrop, .name = "a"});
+    }
+    for (int index = 1; index <= drop_count; ++index) {
+      operations.push_back(
+          {.order = {index * 1s, index * 1s + 1ms}, .kind = Kind::kDrop, .name = "a"});
+    }
+    const absl::Status status = CheckCatalogHistory(operations);
+    EXPECT_EQ(status.ok(), drop_count == 20);
+    EXPECT_EQ(status.message().find("limit"), absl::string_view::npos);
+  }
+}
+
 }  // namespace
 }  // namespace nyala::simulation

@@ -1,0 +1,75 @@
+# What the simulator found
+
+The simulator was written from the promises and the public headers, before the servers existed.
+Seed numbers are those at the time of the finding; they shift with every change to the product, so
+each bug's scenario is written out as a test.
+
+## Product bugs
+
+No seed has given a wrong answer or lost an acknowledged write. All of these are liveness or space.
+
+| Bug | How it showed | Cause | Fix and test |
+|---|---|---|---|
+| One lost disk made a tablet unavailable for ever | Seeds 7, 50, 90; about 1% of seeds: "has no active replica" | Creation ended once a tablet had a leader, which takes 2 of 3 replicas. When one of those two was wiped, the third member had no replica, so it could not vote, and only a leader may create one. | Creation waits for every member's durable replica (bf52c99). `TableCreatedDuringPartitionSurvivesOneLostDisk` |
+| A repair never ended under write load | Seeds 34, 288; 0.3%: one learner, 24 copies in 180 s | The log limits dropped the entries after the copy's index while it was downloaded, so each copy was followed by another. The entry limit applies to all tablets as soon as a dead server pins the logs, which is exactly during a repair. | A running copy pins its entries up to twice the log limit (76be5da). `SlowCopyCatchesUpUnderLoadDespiteTheEntryLimit` |
+| A client stayed unusable for as long as a clock had jumped | Seed 935; 7 of 400 seeds with clock jumps, power losses and partitions | A server without a bound from its peers returned its jumped clock. The value was in no log, so the server forgot it at its restart, but the client kept it and every server refused it as in the future. | The client keeps only timestamps that are logged or fenced (282c8b4). `RoutingTest.ClockThatJumpedAndWasForgottenDoesNotStopAClient` |
+| A crash loop grew the log without bound | Seed 100119; 1 in 15,000: about 170 files on one master | Each start continues in a new prewritten file, and release counted only logged bytes. | The unused space of files counts towards the limit. `RestartsDoNotGrowTheLogBeyondItsLimit` |
+| Data that a rejoin moved aside was never removed | By reading, while writing the garbage check | No removal existed. | Removed once the cluster is healthy. Every seed checks it. |
+| A seed did not replay byte for byte | All 300 trace hashes differed between two processes, with equal logs | A protobuf `map` in the server status is serialized in a per-process order. | Nothing read the field, so it was removed. `DeterminismTest` |
+
+The three regression tests in `tests/simulation/seeds` were each run with their fix undone, and
+failed.
+
+## Mistakes in the simulator
+
+| Symptom | Mistake | Change |
+|---|---|---|
+| "No valid order" without any fault, on keys in dropped ranges | One operation carried both a fresh scan's real-time interval and its timestamp. A later scan may choose a lower timestamp when no tablet covers the key, which made a cycle between two equal reads. No promise orders the timestamps of scans. | The result is checked twice: once in real time and once in timestamp order. |
+| A tablet lost its majority after two wipes of one machine | I assumed that damaging the same machine again is always safe. It returns as a new server, and a move can put that one beside its old identity. | A second wipe needs a surviving majority in every configuration. |
+| An alteration never ended | `replica_move` moved a tablet that was still being created, which no master does. | Only tablets that have applied a command are moved. |
+| The final write stayed unknown | A stale client wrote to a deleted tablet over a broken connection, which is a legitimate unknown outcome. | The same client reads first, and now every client does both. |
+| "Keeps too many bytes of log files" with limits near 40 KiB | The host raises a limit that is below a multiple of its checkpoints' size. | The check takes the limit to be at least 512 KiB. |
+| The catalog search hit its limit (seeds 1002, 103848) | 20 to 37 DDL calls with unknown outcomes | Outcomes that reads decide are settled first, and interchangeable calls are ordered. |
+
+One requirement was narrowed: with a shrunken `max_log_bytes`, a repair need not finish under load,
+since no copy can outrun a log that is smaller than what is written meanwhile. It must still finish
+under load with the default log size, and always once the load stops.
+
+## Planted bugs
+
+Each was planted alone, and seeds ran from 1 upwards with all defaults. The table gives the lowest
+seed that failed. A seed takes about 0.3 CPU seconds.
+
+| Planted bug | First seed | Caught by |
+|---|---|---|
+| A follower acknowledges before its sync | 9 | Replicas applied different entries |
+| A get skips the leadership confirmation | 1 | Success on the minority side |
+| A scan skips the fence | 1 | Key history |
+| Checkpoints and copies omit the retry records | 8 | Key history |
+| No duplicate check against unapplied entries | 2 | Key history |
+| No check against the retry floor and watermarks | 78 | Key history |
+| A write ignores unapplied proposals | 1 | Key history |
+| A leader serves before it commits in its term | 1 | Key history |
+| A sealed tablet keeps serving | 19 | Key history |
+| A replacement starts while another is pending, at any index | 62 | No convergence |
+| Two votes in one term | 1 | Two leaders in a term |
+| A vote for a shorter log | 1 | No convergence (seed 2: different entries) |
+| A follower commits beyond the matched index | 2 | Different entries |
+| An extent file is not synced | 1 | No recovery |
+| Its directory is not synced | 1 | No recovery |
+| Recovery syncs the log's tail without rewriting it | 18 | No recovery |
+| Some dropped tablets are not deleted | 1 | Garbage |
+
+Four more passed all of 600 seeds, and two failed only one. Random faults rarely hit a window of a
+few milliseconds, and repair hides damage. So each got an aimed fault or a direct check:
+
+| Planted bug | Failures in 600 seeds before | Addition | First seed after |
+|---|---|---|---|
+| No witness check | 0 | `restored_disk_with_lagging_peer` | 11 |
+| A joint quorum counts only the old half | 0 | `joint_partition`, triggered when the joint entry applies | 55 |
+| The fence's clock bound is not durable | 0 | `restart_with_old_clocks`, triggered by a scan | 242 |
+| Only the configuration index is not compared | 0 | Stale replacements must be refused | 1 |
+| Old extents are released before the checkpoint is synced | 1 | Damage without a cause fails the seed | 11 |
+| A copy's checksum is not verified | 1 | The same | 816 (2 of 1,000) |
+
+The last and the fence are beyond the 200 seeds that CI runs, and need a longer run.
