@@ -64,3 +64,9 @@ into the binding gave the 59% above. Ten million rows were not timed.
 
 Most of the command's time is Python's imports. pandas, which `pyarrow.dataset` imports if it is
 installed, took 0.37 s of them.
+
+## Exit with a daemon thread in a call
+
+With nanobind's `gil_scoped_release`, a script whose daemon threads were writing aborted at exit in 5
+of 5 runs: Python 3.11 ends such a thread with `pthread_exit`, which unwinds through a destructor.
+The binding now parks that thread instead, and 8 of 8 runs exit with 0.

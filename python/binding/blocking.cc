@@ -12,6 +12,16 @@ constexpr double kMaxSeconds = 100.0 * 365 * 24 * 3600;
 
 }  // namespace
 
+ScopedGilRelease::~ScopedGilRelease() {
+  try {
+    PyEval_RestoreThread(thread_state_);
+  } catch (...) {
+    // An interpreter that is exiting ends this thread with pthread_exit(). Unwinding further would
+    // abort the process, or release Python objects without the GIL.
+    while (true) pause();
+  }
+}
+
 nb::object CreateException(const absl::Status& status) {
   const absl::string_view message = status.message();
   return nb::module_::import_("nyala.errors")

@@ -31,9 +31,21 @@ T GetValueOrRaise(absl::StatusOr<T> result) {
   return *std::move(result);
 }
 
+// Unlike nanobind's gil_scoped_release, it lets the interpreter exit while a daemon thread is here.
+class ScopedGilRelease {
+ public:
+  ScopedGilRelease() : thread_state_(PyEval_SaveThread()) {}
+  ScopedGilRelease(const ScopedGilRelease&) = delete;
+  ScopedGilRelease& operator=(const ScopedGilRelease&) = delete;
+  ~ScopedGilRelease();
+
+ private:
+  PyThreadState* thread_state_;
+};
+
 template <typename Function>
 auto CallWithoutGil(Function function) {
-  const nb::gil_scoped_release release;
+  const ScopedGilRelease release;
   return function();
 }
 

@@ -2,6 +2,8 @@
 
 import pickle
 import random
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from decimal import Decimal
@@ -181,6 +183,20 @@ def test_writer_raises_only_the_errors_that_no_future_reported(table):
         writer.insert([{"id": 1}])
         writer.insert([{"id": 2}])
     assert table.get({"id": 2}) is not None
+
+
+def test_process_exits_while_daemon_threads_write(table, shared_cluster):
+    script = """
+import sys, threading, time, nyala
+table = nyala.connect(sys.argv[1]).open_table(sys.argv[2])
+def write_forever():
+    while True:
+        table.upsert([{"id": 1}])
+for _ in range(4):
+    threading.Thread(target=write_forever, daemon=True).start()
+time.sleep(0.2)
+"""
+    subprocess.run([sys.executable, "-c", script, shared_cluster.masters, table.name], check=True)
 
 
 def test_threads_share_a_table(table):
