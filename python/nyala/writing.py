@@ -203,8 +203,9 @@ class Writer(WriteOperations[WriteFuture]):
 
 def import_arrow_rows(rows: object) -> _native.Rows | None:
     """Returns None if `rows` does not have an Arrow interface."""
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(rows, pandas.DataFrame):
+    # While another thread imports pandas, the module exists but lacks the class.
+    data_frame_class = getattr(sys.modules.get("pandas"), "DataFrame", None)
+    if data_frame_class is not None and isinstance(rows, data_frame_class):
         rows = _convert_data_frame(rows)
     if hasattr(rows, "__arrow_c_stream__") or hasattr(rows, "__arrow_c_array__"):
         return _native.Rows.import_arrow(rows)
