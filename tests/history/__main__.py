@@ -1,0 +1,61 @@
+"""Command line of the history test. See docs/guarantees.md."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import click
+
+from history.checkers import check_history
+from history.checkers.statistics import compute_statistics
+from history.faults.injector import FAULT_NAMES, record_with_faults
+from history.faults.network import enter_network_namespace
+from history.recording import load_history
+from history.session import SessionOptions, record_existing_cluster
+
+
+@click.group()
+def main():
+    pass
+
+
+@main.command("record", context_settings={"show_default": True})
+@click.argument("output_directory", type=click.Path(path_type=Path, resolve_path=True))
+@click.option("--masters", help="Use this cluster and inject no faults.")
+@click.option("--seconds", default=60.0, help="Duration of the load.")
+@click.option("--seed", default=1, help="Seeds the choices of calls and faults, not their timing.")
+@click.option("--clients", "client_count", default=4, help="Processes of 10 threads each.")
+@click.option("--tablets", "tablet_count", default=12, help="Tablets of each of three tables.")
+@click.option("--pause", "pause_seconds", default=0.015, help="Seconds between a thread's calls.")
+@click.option("--fault", "fault_names", multiple=True, type=click.Choice(FAULT_NAMES))
+@click.option("--max-fault-seconds", default=6.0, help="Longest duration of most faults.")
+def record_command(masters, fault_names, max_fault_seconds, **settings):
+    """Record a history in OUTPUT_DIRECTORY, which must not exist."""
+    options = SessionOptions(**settings)
+    if options.output_directory.exists():
+        raise click.UsageError(f"{options.output_directory} already exists")
+    has_namespace = not masters and enter_network_namespace()
+    options.output_directory.mkdir(parents=True)
+    if masters:
+        record_existing_cluster(options, masters)
+    else:
+        os.environ.pop("NYALA_CERTS_DIR", None)
+        record_with_faults(options, fault_names or FAULT_NAMES, max_fault_seconds, has_namespace)
+
+
+@main.command("check")
+@click.argument("output_directory", type=click.Path(path_type=Path, exists=True))
+def check_command(output_directory):
+    """Check the history in OUTPUT_DIRECTORY. Exits with 1 on any violation."""
+    history = load_history(output_directory)
+    print(json.dumps(compute_statistics(history)))
+    violations = check_history(history)
+    for checker_name, messages in violations.items():
+        print(f"{checker_name}: {f'{len(messages)} VIOLATIONS' if messages else 'passed'}")
+        for message in messages[:5]:
+            print("   ", message[:2000])
+    sys.exit(1 if any(violations.values()) else 0)
+
+
+main()

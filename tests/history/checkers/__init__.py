@@ -1,0 +1,25 @@
+"""Each checker takes a History, and yields one message per violation."""
+
+from history.checkers.convergence import check_bulk_rows, check_convergence, check_errors
+from history.checkers.ddl import check_ddl_atomicity
+from history.checkers.linearizability import check_linearizability
+from history.checkers.minority import check_minority_refusal
+from history.checkers.sequences import check_exactly_once_in_order
+from history.checkers.snapshots import check_snapshot_contents, check_snapshot_repetition
+from history.recording import History
+
+CHECKERS = [
+    check_errors,
+    check_linearizability,
+    check_exactly_once_in_order,
+    check_snapshot_contents,
+    check_snapshot_repetition,
+    check_minority_refusal,
+    check_ddl_atomicity,
+    check_bulk_rows,
+    check_convergence,
+]
+
+
+def check_history(history: History) -> dict[str, list[str]]:
+    return {checker.__name__: list(checker(history)) for checker in CHECKERS}

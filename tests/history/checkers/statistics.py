@@ -1,0 +1,24 @@
+"""Counts that show what a history exercised. A history without calls passes every checker."""
+
+from collections import Counter
+
+from history.checkers.minority import list_minority_calls
+from history.recording import History
+
+
+def compute_statistics(history: History) -> dict:
+    counts = Counter()
+    for event_type in ("write", "get", "scan", "bulk_write", "ddl", "ddl_write", "ddl_scan"):
+        counts.update(f"{event_type}_{e['outcome']}" for e in history.select_events(event_type))
+    writes = history.select_events("write")
+    counts["write_retried"] = sum(write["retry_count"] > 0 for write in writes)
+    scans = history.select_events("scan", outcome="ok")
+    counts["scan_at_timestamp"] = sum(scan["requested_timestamp"] is not None for scan in scans)
+    counts["catalog"] = len(history.select_events("catalog"))
+    counts["minority_call"] = len(list_minority_calls(history))
+    waits = [event["end"] - event["start"] for event in history.select_events("health")]
+    return {
+        "calls": dict(sorted(counts.items())),
+        "faults": dict(Counter(fault["name"] for fault in history.select_events("fault"))),
+        "max_seconds_until_healthy": round(max(waits, default=0) / 1e9, 1),
+    }

@@ -1,0 +1,82 @@
+"""Runs `nyalad` on the hosts of a network. `nyala local` cannot give each server its own host."""
+
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import nyala
+from history.recording import Recorder
+from nyala.executables import find_executable
+
+PORT = 7051
+# The last names of each list are spare hosts, for added servers.
+MASTER_NAMES = [f"master-{index}" for index in range(4)]
+TSERVER_NAMES = [f"tserver-{index}" for index in range(6)]
+REPAIR_DELAY_SECONDS = 3
+
+
+class Cluster:
+    def __init__(self, directory: Path, network, recorder: Recorder):
+        self.directory = directory
+        self.master_names = MASTER_NAMES[:3]
+        self.tserver_names = TSERVER_NAMES[:5]
+        self._network = network
+        self._recorder = recorder
+        self._processes: dict[str, subprocess.Popen] = {}
+        directory.mkdir()
+
+    @property
+    def server_names(self) -> list[str]:
+        return self.master_names + self.tserver_names
+
+    def get_address(self, name: str) -> str:
+        return f"{self._network.addresses[name]}:{PORT}"
+
+    def format_masters(self, names: list[str] | None = None) -> str:
+        return ",".join(map(self.get_address, names or self.master_names))
+
+    def connect_client(self) -> nyala.Client:
+        return nyala.connect(self.format_masters())
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / name
+
+    def start_server(self, name: str) -> None:
+        role = name.partition("-")[0]
+        command = [*self._network.get_command_prefix(name), find_executable("nyalad"), role]
+        command += ["--data-dir", self.get_data_directory(name), "--listen", self.get_address(name)]
+        command += ["--masters", self.format_masters(), "--insecure", "--threads", "2"]
+        if role == "master":
+            command += ["--repair-delay", f"{REPAIR_DELAY_SECONDS}s"]
+        else:
+            command += ["--memory-limit", "32MiB"]
+        with (self.directory / f"{name}.log").open("a") as log_file:
+            self._processes[name] = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+            )
+
+    def stop_servers(self, names: list[str], signal_number: int = signal.SIGKILL) -> None:
+        """Signals all of the servers before it waits for any."""
+        self.record_unexpected_exits()
+        processes = {name: self._processes.pop(name) for name in names}
+        for process in processes.values():
+            process.send_signal(signal_number)
+        for name, process in processes.items():
+            if process.wait(60) not in (0, -signal_number):
+                self._recorder.record_error(f"{name} stopped with status {process.returncode}")
+
+    def stop_all_servers(self) -> None:
+        self.stop_servers(list(self._processes))
+
+    def get_process(self, name: str) -> subprocess.Popen:
+        return self._processes[name]
+
+    def delete_data_directory(self, name: str) -> None:
+        shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
+
+    def record_unexpected_exits(self) -> None:
+        for name, process in list(self._processes.items()):
+            if process.poll() is not None:
+                self._recorder.record_error(f"{name} exited with status {process.returncode}")
+                self.start_server(name)

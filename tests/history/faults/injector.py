@@ -1,0 +1,223 @@
+"""Injects faults in rounds, within the assumptions of docs/guarantees.md.
+
+Data is destroyed on one server at a time, and only while the cluster is healthy. No other fault is
+active while a server starts on an old copy of its disk.
+"""
+
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from random import Random
+
+from history.faults.cluster import MASTER_NAMES, TSERVER_NAMES, Cluster
+from history.faults.network import LoopbackNetwork, NamespaceNetwork
+from history.faults.transient import NETWORK_FAULT_NAMES, PROCESS_FAULT_NAMES, TransientFaults
+from history.recording import Recorder, read_clock
+from history.session import (
+    CONVERGENCE_TIMEOUT_SECONDS,
+    Session,
+    SessionOptions,
+    wait_until_healthy,
+)
+from history.workloads.context import repeat_while_unavailable
+
+PROCEDURE_NAMES = [
+    "wipe_tserver",
+    "wipe_master",
+    "roll_back_tserver",
+    "roll_back_master",
+    "replace_tserver",
+    "replace_master",
+    "restart_one_by_one",
+]
+FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
+
+
+class ConvergenceError(Exception):
+    """The cluster did not become healthy, so a further fault could exceed the assumptions."""
+
+
+class Injector:
+    def __init__(self, cluster, transient_faults, recorder, random, fault_names, max_seconds):
+        self._cluster = cluster
+        self._transient_faults = transient_faults
+        self._recorder = recorder
+        self._random = random
+        self._fault_names = fault_names
+        self._transient_names = [name for name in fault_names if name not in PROCEDURE_NAMES]
+        self._max_seconds = max_seconds
+
+    def run_faults(self, seconds: float) -> None:
+        """Injects every kind once, in random order, before it repeats any."""
+        deadline = time.monotonic() + seconds
+        remaining_names = []
+        while time.monotonic() < deadline:
+            if not remaining_names:
+                remaining_names = self._random.sample(self._fault_names, len(self._fault_names))
+            name = remaining_names.pop()
+            time.sleep(self._random.uniform(0, self._max_seconds / 3))
+            if name in PROCEDURE_NAMES:
+                self.require_health(f"before {name}")
+                start = read_clock()
+                targets = getattr(self, name)()
+                self._recorder.record_event("fault", start, name=name, targets=targets)
+                self.require_health(f"after {name}")
+            else:
+                with self._inject_transient_fault(name):
+                    self._inject_overlapping_fault()
+            self._cluster.record_unexpected_exits()
+
+    def require_health(self, reason: str) -> None:
+        if not wait_until_healthy(self._cluster.format_masters(), self._recorder, reason):
+            raise ConvergenceError(reason)
+
+    def wipe_tserver(self):
+        return self._wipe_server(self._random.choice(self._cluster.tserver_names))
+
+    def wipe_master(self):
+        return self._wipe_server(self._transient_faults.choose_master())
+
+    def roll_back_tserver(self):
+        return self._roll_back_server(self._random.choice(self._cluster.tserver_names))
+
+    def roll_back_master(self):
+        return self._roll_back_server(self._transient_faults.choose_master())
+
+    def replace_tserver(self):
+        """Adds a tablet server, drains another, and deletes the drained one's disk."""
+        cluster = self._cluster
+        old_name = self._random.choice(cluster.tserver_names)
+        new_name = next(name for name in TSERVER_NAMES if name not in cluster.tserver_names)
+        cluster.start_server(new_name)
+        cluster.tserver_names.append(new_name)
+        address = cluster.get_address(old_name)
+        with cluster.connect_client() as client:
+            repeat_while_unavailable(lambda: client.set_server_mode(address, "draining"))
+        self._inject_overlapping_fault()
+        self._run_nyala("cluster", "drain", address)
+        self._remove_server(old_name, cluster.tserver_names)
+        return [old_name, new_name]
+
+    def replace_master(self):
+        cluster = self._cluster
+        old_name = self._transient_faults.choose_master()
+        new_name = next(name for name in MASTER_NAMES if name not in cluster.master_names)
+        cluster.start_server(new_name)
+        self._run_nyala("master", "add", cluster.get_address(new_name))
+        cluster.master_names.append(new_name)
+        self._run_nyala("master", "remove", cluster.get_address(old_name))
+        self._remove_server(old_name, cluster.master_names)
+        return [old_name, new_name]
+
+    def restart_one_by_one(self):
+        names = self._random.sample(self._cluster.server_names, len(self._cluster.server_names))
+        for name in names:
+            self._cluster.stop_servers([name], signal.SIGTERM)
+            self._cluster.start_server(name)
+            self.require_health(f"after the restart of {name}")
+        return names
+
+    def _wipe_server(self, name: str):
+        self._cluster.stop_servers([name])
+        self._cluster.delete_data_directory(name)
+        time.sleep(self._random.choice([0, self._choose_duration()]))
+        self._cluster.start_server(name)
+        time.sleep(self._random.uniform(0, 0.5))
+        self._inject_overlapping_fault()
+        return [name]
+
+    def _roll_back_server(self, name: str):
+        """Restores a copy made while the server was stopped, while it ran, or in an earlier round."""
+        cluster = self._cluster
+        data_directory = cluster.get_data_directory(name)
+        copy_directory = data_directory.with_suffix(".copy")
+        kind = self._random.choice(["stopped", "running"])
+        if copy_directory.exists() and self._random.random() < 0.5:
+            kind = "earlier"
+        else:
+            shutil.rmtree(copy_directory, ignore_errors=True)
+            if kind == "stopped":
+                cluster.stop_servers([name])
+            # A running server deletes files during the copy, which makes cp fail.
+            command = ["cp", "--archive", data_directory, copy_directory]
+            subprocess.run(command, stderr=subprocess.DEVNULL, check=kind == "stopped")
+            if kind == "stopped":
+                cluster.start_server(name)
+            time.sleep(self._random.choice([0, 0.05, self._choose_duration()]))
+        cluster.stop_servers([name])
+        cluster.delete_data_directory(name)
+        shutil.copytree(copy_directory, data_directory)
+        cluster.start_server(name)
+        return [name, kind]
+
+    def _remove_server(self, name: str, member_names: list[str]) -> None:
+        member_names.remove(name)
+        self._cluster.stop_servers([name])
+        self._cluster.delete_data_directory(name)
+        shutil.rmtree(self._cluster.get_data_directory(name).with_suffix(".copy"), True)
+
+    def _run_nyala(self, *arguments: str) -> None:
+        command = [sys.executable, "-m", "nyala", *arguments]
+        command += ["--masters", self._cluster.format_masters()]
+        command += ["--wait", str(CONVERGENCE_TIMEOUT_SECONDS)]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise ConvergenceError(f"nyala {' '.join(arguments)}: {result.stderr}")
+
+    def _choose_duration(self) -> float:
+        """Durations lie on both sides of the suspicion timeout and of the repair delay."""
+        scale = self._random.choices([0.1, 1, 2.7], weights=[4, 15, 1])[0]
+        return scale * self._random.uniform(0.2, 1) * self._max_seconds
+
+    def _inject_overlapping_fault(self) -> None:
+        if self._transient_names and self._random.random() < 0.5:
+            with self._inject_transient_fault(self._random.choice(self._transient_names)):
+                pass
+
+    @contextmanager
+    def _inject_transient_fault(self, name: str):
+        """The body runs at a random time during the fault."""
+        start, duration = read_clock(), self._choose_duration()
+        seconds_before_body = self._random.uniform(0, duration)
+        with getattr(self._transient_faults, name)() as targets:
+            time.sleep(seconds_before_body)
+            yield
+            time.sleep(duration - seconds_before_body)
+        self._recorder.record_event("fault", start, name=name, targets=targets)
+
+
+def record_with_faults(
+    options: SessionOptions, fault_names, max_fault_seconds: float, has_namespace: bool
+) -> None:
+    recorder = Recorder(options.output_directory, "controller")
+    recorder.record_event("clock", read_clock(), unix_time=time.time())
+    host_names = MASTER_NAMES + TSERVER_NAMES
+    host_names += [f"client-{index}" for index in range(options.client_count)]
+    network = (NamespaceNetwork if has_namespace else LoopbackNetwork)(host_names)
+    fault_names = [name for name in fault_names if has_namespace or name not in NETWORK_FAULT_NAMES]
+    cluster = Cluster(options.output_directory / "cluster", network, recorder)
+    # Clients know the spare master's address, since every master may be replaced.
+    session = Session(options, cluster.format_masters(MASTER_NAMES), recorder)
+    random = Random(options.seed)
+    transient_faults = TransientFaults(cluster, network, session.client_processes, recorder, random)
+    injector = Injector(cluster, transient_faults, recorder, random, fault_names, max_fault_seconds)
+    with ExitStack() as stack:
+        stack.callback(cluster.stop_all_servers)
+        for name in cluster.server_names:
+            cluster.start_server(name)
+        with cluster.connect_client() as client:
+            client.initialize_cluster()
+        session.start_clients(network.get_command_prefix)
+        try:
+            injector.run_faults(options.seconds)
+        except ConvergenceError as error:
+            recorder.record_error(f"fault injection ended early: {error}")
+        session.stop_clients()
+        # What the final read sees has survived a restart of every server.
+        with transient_faults.kill_everything():
+            pass
+        wait_until_healthy(cluster.format_masters(), recorder, "end")
+        session.record_final_state()

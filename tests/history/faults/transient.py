@@ -1,0 +1,170 @@
+"""Faults that destroy no data. Each is a context manager, and may overlap with another."""
+
+import signal
+from contextlib import ExitStack, contextmanager
+
+import nyala
+from history.faults.cluster import PORT, Cluster
+from history.recording import Recorder, read_clock
+
+PROCESS_FAULT_NAMES = [
+    "kill_tserver",
+    "kill_master",
+    "kill_everything",
+    "pause_tserver",
+    "pause_master",
+    "pause_client",
+    "stop_majority",
+]
+NETWORK_FAULT_NAMES = [
+    "isolate_minority",
+    "split_network",
+    "drop_outgoing",
+    "drop_incoming",
+    "block_port",
+    "cut_links",
+    "reset_connections",
+]
+
+
+class TransientFaults:
+    def __init__(self, cluster: Cluster, network, client_processes, recorder: Recorder, random):
+        self._cluster = cluster
+        self._network = network
+        self._client_processes = client_processes
+        self._recorder = recorder
+        self._random = random
+        # Servers that are killed or paused.
+        self._reserved_names: set[str] = set()
+
+    def kill_tserver(self):
+        return self._kill_servers([self._random.choice(self._cluster.tserver_names)])
+
+    def kill_master(self):
+        return self._kill_servers([self.choose_master()])
+
+    def kill_everything(self):
+        return self._kill_servers(self._cluster.server_names)
+
+    def pause_tserver(self):
+        return self._pause_servers([self._random.choice(self._cluster.tserver_names)])
+
+    def pause_master(self):
+        return self._pause_servers([self.choose_master()])
+
+    def pause_client(self):
+        return pause_processes([self._random.choice(list(self._client_processes.values()))])
+
+    @contextmanager
+    def stop_majority(self):
+        """Kills all servers but one master and one tablet server."""
+        survivors = [self.choose_master(), self._random.choice(self._cluster.tserver_names)]
+        victims = [name for name in self._cluster.server_names if name not in survivors]
+        with self._kill_servers(victims) as killed_names:
+            start = read_clock()
+            yield killed_names
+            if killed_names == victims:
+                self._recorder.record_event("minority", start, clients=list(self._client_processes))
+
+    @contextmanager
+    def isolate_minority(self):
+        """Leaves one client with one master and one tablet server, which lead some groups."""
+        client_name = self._random.choice(list(self._client_processes))
+        side = [client_name, self.choose_master(), self._random.choice(self._cluster.tserver_names)]
+        with self._partition_hosts(side):
+            start = read_clock()
+            yield side
+            self._recorder.record_event("minority", start, clients=[client_name])
+
+    def split_network(self):
+        hosts = self._list_hosts()
+        return self._partition_hosts(self._random.sample(hosts, len(hosts) // 2))
+
+    def drop_outgoing(self):
+        victim = [self._random.choice(self._cluster.server_names)]
+        return self._drop_packets([(victim, self._list_servers_except(victim))])
+
+    def drop_incoming(self):
+        victim = [self._random.choice(self._cluster.server_names)]
+        return self._drop_packets([(self._list_servers_except(victim), victim)])
+
+    def block_port(self):
+        """Connections that the victim opens still work."""
+        victim = [self._random.choice(self._cluster.server_names)]
+        return self._drop_packets([(self._list_hosts(), victim)], f"tcp dport {PORT}")
+
+    def cut_links(self):
+        """Drops one direction between random pairs of hosts, so reachability is not transitive."""
+        pairs = [self._random.sample(self._list_hosts(), 2) for _ in range(12)]
+        return self._drop_packets([([source], [destination]) for source, destination in pairs])
+
+    def reset_connections(self):
+        """Answers 2% of the packets with a TCP reset, which loses requests and replies."""
+        hosts = self._list_hosts()
+        condition = "meta l4proto tcp numgen random mod 50 == 0"
+        return self._drop_packets([(hosts, hosts)], condition, "reject with tcp reset")
+
+    def choose_master(self) -> str:
+        """Returns the leader, three times out of four, if there is one."""
+        name = self._random.choice(self._cluster.master_names)
+        if self._random.random() < 0.25:
+            return name
+        try:
+            with self._cluster.connect_client() as client:
+                leader_address = client.get_cluster_status(timeout=0.5)["leader_master"]
+        except nyala.Unavailable:
+            return name
+        names = {self._cluster.get_address(each): each for each in self._cluster.master_names}
+        return names.get(leader_address, name)
+
+    def _list_hosts(self) -> list[str]:
+        return self._cluster.server_names + list(self._client_processes)
+
+    def _list_servers_except(self, names: list[str]) -> list[str]:
+        return [name for name in self._cluster.server_names if name not in names]
+
+    def _partition_hosts(self, side: list[str]):
+        other_side = [name for name in self._network.addresses if name not in side]
+        return self._drop_packets([(side, other_side), (other_side, side)])
+
+    @contextmanager
+    def _drop_packets(self, directions, condition: str = "", verdict: str = "drop"):
+        with ExitStack() as stack:
+            for sources, destinations in directions:
+                rule = self._network.add_rule(sources, destinations, f"{condition} {verdict}")
+                stack.callback(self._network.remove_rule, rule)
+            yield directions
+
+    @contextmanager
+    def _reserve_servers(self, names: list[str]):
+        names = [name for name in names if name not in self._reserved_names]
+        self._reserved_names.update(names)
+        yield names
+        self._reserved_names.difference_update(names)
+
+    @contextmanager
+    def _kill_servers(self, names: list[str]):
+        with self._reserve_servers(names) as names:
+            self._cluster.stop_servers(names)
+            yield names
+            for name in self._random.sample(names, len(names)):
+                self._cluster.start_server(name)
+
+    @contextmanager
+    def _pause_servers(self, names: list[str]):
+        with (
+            self._reserve_servers(names) as names,
+            pause_processes([self._cluster.get_process(name) for name in names]),
+        ):
+            yield names
+
+
+@contextmanager
+def pause_processes(processes):
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        yield [process.pid for process in processes]
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGCONT)

@@ -1,0 +1,115 @@
+"""The phases of a recording: create the tables, run the clients, and read everything back."""
+
+import json
+import subprocess
+import sys
+import time
+import uuid
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import nyala
+from history.recording import Recorder, load_history, read_clock
+from history.workloads import bulk, ddl, rows
+from history.workloads.context import RESOLUTION_TIMEOUT_SECONDS, Context, RecordedTable
+
+CONVERGENCE_TIMEOUT_SECONDS = 120
+FINAL_REPETITION_COUNT = 300
+
+
+@dataclass
+class SessionOptions:
+    output_directory: Path
+    seconds: float
+    seed: int
+    client_count: int
+    tablet_count: int
+    pause_seconds: float
+
+
+def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
+    """Records whether every tablet gets its three voters, with equal rows, in time."""
+    start = read_clock()
+    deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
+    with nyala.connect(masters) as client:
+        while True:
+            report = client.check_cluster(checksum=True)
+            if report["healthy"] or report["checksum_mismatch_count"]:
+                break
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.2)
+    recorder.record_event("health", start, reason=reason, report=report)
+    return report["healthy"]
+
+
+class Session:
+    def __init__(self, options: SessionOptions, masters: str, recorder: Recorder):
+        self._options = options
+        self._recorder = recorder
+        self._settings = {
+            "masters": masters,
+            "table_prefix": f"history_{uuid.uuid4().hex[:6]}_",
+            "origin_time": read_clock(),
+            "pause_seconds": options.pause_seconds,
+        }
+        self.client_processes: dict[str, subprocess.Popen] = {}
+
+    def start_clients(self, get_command_prefix=lambda name: []) -> None:
+        options, table_prefix = self._options, self._settings["table_prefix"]
+        with nyala.connect(self._settings["masters"]) as client:
+            rows.create_tables(client, table_prefix, options.tablet_count)
+            bulk.create_table(client, table_prefix, options.tablet_count)
+        for index in range(options.client_count):
+            name = f"client-{index}"
+            arguments = self._settings | {"process_index": index, "seed": options.seed}
+            arguments["output_directory"] = str(options.output_directory)
+            command = [sys.executable, "-m", "history.client_process", json.dumps(arguments)]
+            self.client_processes[name] = subprocess.Popen(
+                get_command_prefix(name) + command, stdin=subprocess.PIPE
+            )
+
+    def stop_clients(self) -> None:
+        for process in self.client_processes.values():
+            process.stdin.close()
+        deadline = time.monotonic() + RESOLUTION_TIMEOUT_SECONDS + 30
+        for name, process in self.client_processes.items():
+            try:
+                process.wait(max(0, deadline - time.monotonic()))
+            except subprocess.TimeoutExpired:
+                process.kill()
+            if process.wait() != 0:
+                self._recorder.record_error(f"{name} ended with status {process.returncode}")
+
+    def record_final_state(self) -> None:
+        """Reads every table with a new client, and repeats a sample of the earlier scans."""
+        scans = load_history(self._options.output_directory).select_events("scan", outcome="ok")
+        random = Random(self._options.seed)
+        with nyala.connect(self._settings["masters"]) as client:
+            context = Context(
+                process_index=-1, recorder=self._recorder, client=client, **self._settings
+            )
+            start, events = read_clock(), []
+            for name in rows.TABLE_NAMES:
+                table = RecordedTable(context, name)
+                events.append(table.scan_rows([0, 2**62], None, 60))
+                candidates = [scan for scan in scans if scan["table"] == name]
+                for scan in random.sample(candidates, min(len(candidates), FINAL_REPETITION_COUNT)):
+                    events.append(table.scan_rows(scan["key_range"], scan["timestamp"], 60))
+            bulk.record_final_blocks(context)
+            is_complete = all(event["outcome"] == "ok" for event in events)
+            if ddl.record_catalog(context, client, 60) and is_complete:
+                self._recorder.record_event("final_read", start)
+
+
+def record_existing_cluster(options: SessionOptions, masters: str) -> None:
+    """Injects no faults. Those of the caller must end before `options.seconds` have passed."""
+    recorder = Recorder(options.output_directory, "controller")
+    session = Session(options, masters, recorder)
+    session.start_clients()
+    print("recording", flush=True)
+    time.sleep(options.seconds)
+    session.stop_clients()
+    wait_until_healthy(masters, recorder, "end")
+    session.record_final_state()

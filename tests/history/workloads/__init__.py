@@ -1,0 +1,1 @@
+"""The client operations of a history. Each workload runs on its own thread."""

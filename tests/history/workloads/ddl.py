@@ -1,0 +1,195 @@
+"""Takes tables through the versions of ddl_model.py, while clients with stale caches use them."""
+
+import itertools
+
+import pyarrow as pa
+
+import nyala
+from history.ddl_model import DROPPED_VERSION, get_definition, get_range, get_row
+from history.recording import read_clock
+from history.workloads.context import (
+    Context,
+    choose_timeout,
+    repeat_while_unavailable,
+    resolve_write,
+)
+
+DDL_ERRORS = (nyala.InvalidArgument, nyala.NotFound, nyala.AlreadyExists)
+
+
+def is_capacity_error(error: nyala.Error) -> bool:
+    """A new table or range needs three live servers. Without them, the call has no effect."""
+    return type(error) is nyala.Error and "live tablet servers" in str(error)
+
+
+class DdlWorkload:
+    def __init__(self, context: Context):
+        self._context = context
+        self._recorder = context.recorder
+        # These clients learn of an alteration only from the servers' refusals.
+        self._writing_client = nyala.connect(context.masters)
+        self._observing_client = nyala.connect(context.masters)
+        self._observed_table = None
+
+    def run_changes(self, random) -> None:
+        context = self._context
+        for table_index in itertools.count():
+            if not context.wait_for_next_call(random, 20):
+                return
+            table_id = f"{context.table_prefix}ddl_{context.process_index}_{table_index}"
+            table = self._create_table(table_id, random)
+            if table is not None:
+                self._run_table_versions(table_id, table, random)
+
+    def run_observer(self, random) -> None:
+        """Reads the catalog, and scans a table while it is being altered."""
+        while self._context.wait_for_next_call(random, 6):
+            record_catalog(self._context, self._observing_client, choose_timeout(random))
+            if self._observed_table is not None:
+                table_id, table = self._observed_table
+                self._record_scan(table_id, table, choose_timeout(random))
+
+    def _create_table(self, table_id: str, random) -> nyala.Table | None:
+        """A creation that timed out is not repeated: a late duplicate would be a second table."""
+        definition = get_definition(table_id, 1)
+        start, table = read_clock(), None
+        try:
+            table = self._context.client.create_table(
+                definition["name"],
+                pa.schema([(name, pa.int64()) for name in definition["columns"]]),
+                ["key"],
+                hash_buckets=2,
+                range_columns=["key"],
+                range_bounds=(get_range(1)[0], get_range(2)[1]),
+                range_splits=[get_range(2)[0]],
+                defaults={"added_1": 1},
+                timeout=random.choice([0.5, 3, 10]),
+            )
+            outcome = "ok"
+        except nyala.Unavailable:
+            outcome = "unknown"
+        except nyala.Error as error:
+            if not is_capacity_error(error):
+                raise
+            outcome = "no_capacity"
+        self._recorder.record_event("ddl", start, table_id=table_id, version=1, outcome=outcome)
+        return table
+
+    def _run_table_versions(self, table_id: str, table: nyala.Table, random) -> None:
+        name = get_definition(table_id, 1)["name"]
+        stale_table, observed_table = (
+            repeat_while_unavailable(lambda client=client: client.open_table(name, timeout=2))
+            for client in (self._writing_client, self._observing_client)
+        )
+        self._record_write(table_id, stale_table, 1, 1, 1)
+        self._record_write(table_id, stale_table, 1, 2, 1)
+        self._observed_table = (table_id, observed_table)
+        for version in range(2, DROPPED_VERSION + 1):
+            self._context.wait_for_next_call(random, 20)
+            snapshot = self._record_key_scan(table_id, table, None)
+            self._change_table(table_id, table, version, random)
+            # Without this scan, the writes are the first calls with the stale caches.
+            if snapshot["outcome"] == "ok" and random.random() < 0.5:
+                self._record_key_scan(table_id, stale_table, snapshot["timestamp"])
+            # A dropped range, a renamed column, and the added range; (range index, column version).
+            writes = [(version - 1, None), (version, version - 1), (version + 1, version)]
+            random.shuffle(writes)
+            for range_index, column_version in writes:
+                self._record_write(table_id, stale_table, version, range_index, column_version)
+
+    def _change_table(self, table_id: str, table: nyala.Table, version: int, random) -> None:
+        """Repeats the call until it has a definite outcome. A duplicate cannot be applied."""
+        old, new = get_definition(table_id, version - 1), get_definition(table_id, version)
+
+        def send_change() -> None:
+            start, timeout = read_clock(), choose_timeout(random)
+            fields = {"table_id": table_id, "version": version}
+            try:
+                if new is None:
+                    self._context.client.drop_table(old["name"], timeout=timeout)
+                else:
+                    table.alter(
+                        rename_columns={old["columns"][1]: new["columns"][1]},
+                        drop_columns=[old["columns"][2]],
+                        add_columns=[pa.field(new["columns"][2], pa.int64())],
+                        defaults={new["columns"][2]: version},
+                        drop_ranges=[tuple(old["ranges"][0])],
+                        add_ranges=[tuple(new["ranges"][1])],
+                        new_name=new["name"] if new["name"] != old["name"] else None,
+                        timeout=timeout,
+                    )
+            except nyala.Unavailable:
+                self._recorder.record_event("ddl", start, outcome="unknown", **fields)
+                raise
+            except DDL_ERRORS as error:
+                self._recorder.record_event(
+                    "ddl", start, outcome="refused", message=str(error), **fields
+                )
+            except nyala.Error as error:
+                if not is_capacity_error(error):
+                    raise
+                self._recorder.record_event("ddl", start, outcome="no_capacity", **fields)
+                raise nyala.Unavailable(str(error)) from error
+            else:
+                self._recorder.record_event("ddl", start, outcome="ok", **fields)
+
+        repeat_while_unavailable(send_change)
+
+    def _record_write(self, table_id, table, version, range_index, column_version) -> None:
+        key, value, _ = get_row(range_index, version)
+        row = {"key": key}
+        if column_version is not None:
+            row[f"renamed_{column_version}"] = value
+
+        def send_write() -> dict:
+            fields = resolve_write(lambda: table.upsert([row], timeout=2))
+            if fields["outcome"] == "unavailable":
+                raise nyala.Unavailable(f"upsert of key {key} into {table_id} timed out")
+            return fields
+
+        start = read_clock()
+        try:
+            rejections = repeat_while_unavailable(send_write)["rejections"]
+            fields = {"outcome": rejections[0][1] if rejections else "ok"}
+        except DDL_ERRORS as error:
+            fields = {"outcome": type(error).__name__, "message": str(error)}
+        fields |= {"version": version, "range_index": range_index, "column_version": column_version}
+        self._recorder.record_event("ddl_write", start, table_id=table_id, **fields)
+
+    def _record_scan(self, table_id: str, table: nyala.Table, timeout: float) -> None:
+        start = read_clock()
+        try:
+            columns = table.scan(timeout=timeout).to_arrow().to_pydict()
+            rows = sorted(zip(*columns.values(), strict=True))
+            fields = {"outcome": "ok", "columns": list(columns), "rows": rows}
+        except nyala.Error as error:
+            fields = {"outcome": type(error).__name__, "message": str(error)}
+        self._recorder.record_event("ddl_scan", start, table_id=table_id, **fields)
+
+    def _record_key_scan(self, table_id, table, timestamp: int | None) -> dict:
+        """An alteration may make the repetition of a scan fail, but not change its rows."""
+        start = read_clock()
+        try:
+            scan = table.scan(["key"], timestamp=timestamp, timeout=2)
+            rows = [[key] for key in scan.to_arrow()["key"].to_pylist()]
+            fields = {"outcome": "ok", "timestamp": scan.timestamp, "rows": rows}
+        except nyala.Error as error:
+            fields = {"outcome": type(error).__name__, "message": str(error)}
+        fields |= {"key_range": [0, 2**62], "requested_timestamp": timestamp, "ordered": False}
+        return self._recorder.record_event("scan", start, table=table_id, **fields)
+
+
+def record_catalog(context: Context, client: nyala.Client, timeout: float) -> bool:
+    """Returns whether the masters answered."""
+    start = read_clock()
+    try:
+        descriptions = client.describe_tables(timeout=timeout)
+    except nyala.Unavailable:
+        return False
+    definitions = [
+        {"name": each.name, "columns": each.schema.names, "ranges": each.ranges}
+        for each in descriptions
+        if each.name.startswith(context.table_prefix + "ddl_")
+    ]
+    context.recorder.record_event("catalog", start, definitions=definitions)
+    return True

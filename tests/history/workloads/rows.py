@@ -1,0 +1,137 @@
+"""Workloads on two tables with the columns of row_model.py.
+
+All threads share the keys of "registers", so its history needs a linearizability search. Each key
+of "sequences" has one writing thread, so its exact sequence of states is known.
+"""
+
+import pyarrow as pa
+
+from history.recording import read_clock
+from history.workloads.context import (
+    KEYS_PER_GENERATION,
+    Context,
+    RecordedTable,
+    choose_timeout,
+)
+
+TABLE_NAMES = ("registers", "sequences")
+SHARED_KEY_COUNT = 48
+ZIPF_WEIGHTS = [1 / (rank + 2) for rank in range(SHARED_KEY_COUNT)]
+KEYS_PER_SEQUENCE_WRITER = 6
+OPERATION_WEIGHTS = {"insert": 2, "upsert": 3, "update": 3, "increment": 5, "delete": 1}
+
+
+def create_tables(client, table_prefix: str, tablet_count: int) -> None:
+    schema = pa.schema(
+        [
+            ("key", pa.int64()),
+            ("number", pa.int64()),
+            ("text", pa.string()),
+            ("counter", pa.int64()),
+        ]
+    )
+    for name in TABLE_NAMES:
+        client.create_table(
+            table_prefix + name, schema, ["key"], hash_buckets=tablet_count, defaults={"counter": 0}
+        )
+
+
+def generate_write(random, keys: list[int]) -> tuple[str, list[dict]]:
+    """Values are random and wide, so a read identifies the writes that it saw."""
+    operation = random.choices(list(OPERATION_WEIGHTS), list(OPERATION_WEIGHTS.values()))[0]
+    if operation == "delete":
+        column_names = []
+    elif operation == "increment":
+        column_names = ["counter"]
+    else:
+        column_names = random.sample(["number", "text", "counter"], random.randint(1, 3))
+    rows = []
+    for key in keys:
+        values = {
+            "number": random.getrandbits(40) if random.random() < 0.95 else None,
+            "text": f"{random.getrandbits(40):x}",
+            "counter": random.getrandbits(30) + 1,
+        }
+        rows.append({"key": key} | {name: values[name] for name in column_names})
+    return operation, rows
+
+
+def choose_generation(context: Context, random) -> int:
+    generation = context.get_generation()
+    return generation if random.random() < 0.85 else random.randint(0, generation)
+
+
+def choose_shared_keys(context: Context, random) -> list[int]:
+    first_key = choose_generation(context, random) * KEYS_PER_GENERATION
+    ranks = random.choices(range(SHARED_KEY_COUNT), ZIPF_WEIGHTS, k=random.choice([1, 1, 1, 2, 4]))
+    return [first_key + rank for rank in sorted(set(ranks))]
+
+
+def get_key_range(generation: int) -> list[int]:
+    return [generation * KEYS_PER_GENERATION, (generation + 1) * KEYS_PER_GENERATION]
+
+
+def run_register_workload(context: Context, random) -> None:
+    table = RecordedTable(context, "registers")
+    while context.wait_for_next_call(random):
+        keys = choose_shared_keys(context, random)
+        if random.random() < 0.5:
+            table.get_rows(keys, choose_timeout(random))
+        else:
+            should_retry = random.random() < 0.97
+            table.write_rows(*generate_write(random, keys), choose_timeout(random), should_retry)
+
+
+def run_probe_workload(context: Context, random) -> None:
+    """Never waits long, so that calls start and end inside every fault."""
+    table = RecordedTable(context, "registers")
+    while context.wait_for_next_call(random, 5):
+        table.get_rows(choose_shared_keys(context, random)[:1], 0.1)
+        lower_key, upper_key = get_key_range(context.get_generation())
+        key = random.randrange(lower_key + SHARED_KEY_COUNT, upper_key)
+        table.write_rows("upsert", [{"key": key, "number": random.getrandbits(40)}], 0.1, False)
+
+
+def run_sequence_workload(context: Context, random, writer_index: int) -> None:
+    """Sends pipelined bursts and synchronous writes, and scans at their timestamps."""
+    table = RecordedTable(context, "sequences")
+    with table.table.writer() as writer:
+        while context.wait_for_next_call(random, 3):
+            key_range = get_key_range(choose_generation(context, random))
+            first_key = key_range[0] + writer_index * KEYS_PER_SEQUENCE_WRITER
+            own_keys = list(range(first_key, first_key + KEYS_PER_SEQUENCE_WRITER))
+            writes = [
+                generate_write(random, random.sample(own_keys, random.randint(1, 3)))
+                for _ in range(random.choice([1, 1, 4, 8, 24]))
+            ]
+            if len(writes) == 1:
+                events = [table.write_rows(*writes[0], choose_timeout(random))]
+            else:
+                pending_writes = []
+                for operation, rows in writes:
+                    start = read_clock()
+                    future = getattr(writer, operation)(rows, timeout=choose_timeout(random))
+                    pending_writes.append((start, operation, rows, future.result))
+                events = [table.finish_write(*each) for each in pending_writes]
+            timestamp = random.choice(events).get("timestamp")
+            if timestamp is not None and random.random() < 0.3:
+                table.scan_rows(key_range, timestamp, choose_timeout(random))
+            table.get_rows(own_keys, choose_timeout(random))
+
+
+def run_scan_workload(context: Context, random) -> None:
+    """Scans without a timestamp, and repeats recent and old scans."""
+    tables = [RecordedTable(context, name) for name in TABLE_NAMES]
+    earlier_scans = []
+    while context.wait_for_next_call(random, 6):
+        timeout, ordered = choose_timeout(random), random.random() < 0.3
+        if earlier_scans and random.random() < 0.5:
+            candidates = earlier_scans[-20:] if random.random() < 0.6 else earlier_scans
+            table, key_range, timestamp = random.choice(candidates)
+            table.scan_rows(key_range, timestamp, timeout, ordered)
+            continue
+        table = random.choice(tables)
+        key_range = get_key_range(choose_generation(context, random))
+        event = table.scan_rows(key_range, None, timeout, ordered)
+        if event["outcome"] == "ok":
+            earlier_scans.append((table, key_range, event["timestamp"]))
