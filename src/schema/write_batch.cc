@@ -61,7 +61,7 @@ std::string_view FinishRow(const Schema& schema, Operation operation, std::span<
   batch.resize(batch.size() + header_size + presence_size + value_size);
 
   char* key = batch.data() + row_start + header_size;
-  std::memmove(key, batch.data() + row_start, key_size);
+  std::copy_backward(key - header_size, key - header_size + key_size, key + key_size);
   std::memcpy(batch.data() + row_start, header.data(), header_size);
   char* presence = key + key_size;
   std::memset(presence, 0, presence_size);

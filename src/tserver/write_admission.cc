@@ -16,7 +16,7 @@ constexpr uint64_t kSmallRequestDivisor = 256;  // Of the budget.
 constexpr Duration kPollInterval = 1ms;
 constexpr Seconds kRateWindow = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kMaxRetryDelay = 3s;
+constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
 
@@ -45,33 +45,39 @@ bool WriteAdmission::TryAdmit(uint64_t byte_count) {
   return true;
 }
 
-void WriteAdmission::WaitForAdmission(uint64_t byte_count, Callback on_done) {
-  if (queued_bytes_ >= budget_bytes_) return Refuse(byte_count, on_done);
+void WriteAdmission::WaitForAdmission(uint64_t byte_count, Timestamp issue_timestamp,
+                                      Callback on_done) {
   delayed_counter_.Add();
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
-  queue_.push_back({byte_count, now + context_.options.admission_timeout, std::move(on_done)});
+  queue_.emplace(issue_timestamp,
+                 Waiter{byte_count, now + context_.options.admission_timeout, std::move(on_done)});
   queued_bytes_ += byte_count;
+  while (queued_bytes_ - queue_.rbegin()->second.byte_count >= budget_bytes_) {
+    Refuse(TakeWaiter(std::prev(queue_.end())));
+  }
   if (!poll_timer_.is_pending()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
 }
 
 void WriteAdmission::ProcessQueue() {
+  while (!queue_.empty() && FindExhaustedResource() == nullptr) {
+    Waiter waiter = TakeWaiter(queue_.begin());
+    RecordAdmission(waiter.byte_count);
+    waiter.on_done(nullptr);
+  }
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
-  while (!queue_.empty()) {
-    const bool has_room = FindExhaustedResource() == nullptr;
-    if (!has_room && now < queue_.front().deadline) {
-      poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
-      return;
-    }
-    Waiter waiter = std::move(queue_.front());
-    queue_.pop_front();
-    queued_bytes_ -= waiter.byte_count;
-    if (has_room) {
-      RecordAdmission(waiter.byte_count);
-      waiter.on_done(nullptr);
-    } else {
-      Refuse(waiter.byte_count, waiter.on_done);
+  if (now >= next_timeout_check_) {
+    next_timeout_check_ = now + context_.options.admission_timeout / 10;
+    for (auto next = queue_.begin(); next != queue_.end();) {
+      const auto entry = next++;
+      if (now >= entry->second.deadline) Refuse(TakeWaiter(entry));
     }
   }
+  if (!queue_.empty()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
+}
+
+WriteAdmission::Waiter WriteAdmission::TakeWaiter(Queue::iterator entry) {
+  queued_bytes_ -= entry->second.byte_count;
+  return std::move(queue_.extract(entry).mapped());
 }
 
 void WriteAdmission::RecordAdmission(uint64_t byte_count) {
@@ -80,10 +86,10 @@ void WriteAdmission::RecordAdmission(uint64_t byte_count) {
   recent_bytes_ += static_cast<double>(byte_count);
 }
 
-void WriteAdmission::Refuse(uint64_t byte_count, Callback& on_done) {
+void WriteAdmission::Refuse(Waiter waiter) {
   refused_counter_.Add();
   RecordAdmission(0);
-  const Seconds service_time = kRateWindow * static_cast<double>(byte_count) /
+  const Seconds service_time = kRateWindow * static_cast<double>(waiter.byte_count) /
                                std::max(recent_bytes_, static_cast<double>(budget_bytes_));
   const MonotonicTime now = decay_time_;
   next_retry_time_ = std::min(std::max(next_retry_time_, now + kMinRetryDelay) +
@@ -92,7 +98,7 @@ void WriteAdmission::Refuse(uint64_t byte_count, Callback& on_done) {
   const char* reason = FindExhaustedResource();
   const proto::TabletError error = MakeOverloadedError(
       reason != nullptr ? reason : "too many writes are waiting", next_retry_time_ - now);
-  on_done(&error);
+  waiter.on_done(&error);
 }
 
 }  // namespace nyala::tserver

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <map>
 #include <memory>
-#include <optional>
 
 #include "absl/functional/any_invocable.h"
 #include "proto/common.pb.h"
@@ -25,8 +24,9 @@ class WriteAdmission {
   // Admits a request if it need not wait.
   bool TryAdmit(uint64_t byte_count);
 
-  // `on_done` runs inside this call if the queue is full.
-  void WaitForAdmission(uint64_t byte_count, Callback on_done);
+  // The request with the lowest `issue_timestamp` goes first, so that a retry overtakes new writes
+  // and no tablet starves. If the queue is full, the latest requests are refused inside this call.
+  void WaitForAdmission(uint64_t byte_count, Timestamp issue_timestamp, Callback on_done);
 
   // Each admitted WriteCall counts itself here.
   const std::shared_ptr<uint64_t>& bytes_in_flight() const { return bytes_in_flight_; }
@@ -38,18 +38,22 @@ class WriteAdmission {
     Callback on_done;
   };
 
+  using Queue = std::multimap<Timestamp, Waiter>;
+
   // Null if there is room.
   const char* FindExhaustedResource() const;
   void ProcessQueue();
   void RecordAdmission(uint64_t byte_count);
-  void Refuse(uint64_t byte_count, Callback& on_done);
+  Waiter TakeWaiter(Queue::iterator entry);
+  void Refuse(Waiter waiter);
 
   ServerContext& context_;
   const uint64_t budget_bytes_;  // Applies separately to the queue and to the bytes in flight.
   std::shared_ptr<uint64_t> bytes_in_flight_ = std::make_shared<uint64_t>(0);
-  std::deque<Waiter> queue_;
+  Queue queue_;
   uint64_t queued_bytes_ = 0;
   Timer poll_timer_;
+  MonotonicTime next_timeout_check_;
 
   double recent_bytes_ = 0;  // Admitted, with exponential decay up to `decay_time_`.
   MonotonicTime decay_time_;

@@ -1,6 +1,7 @@
 #include "tserver/write_service.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "absl/strings/str_cat.h"
 #include "base/coding.h"
@@ -67,9 +68,14 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
   // A server that does not lead says so even when it is busy, or the client would stay with it.
   RedirectWrites(writes);
   if (writes.empty()) return;
+  Timestamp issue_timestamp = std::numeric_limits<Timestamp>::max();
+  for (const TabletWrite& write : writes) {
+    issue_timestamp = std::min(issue_timestamp, write.attempt.identity.issue_timestamp);
+  }
   admission_.WaitForAdmission(
-      byte_count, [this, call, byte_count, suspect_server_id,
-                   writes = std::move(writes)](const proto::TabletError* refusal) mutable {
+      byte_count, issue_timestamp,
+      [this, call, byte_count, suspect_server_id,
+       writes = std::move(writes)](const proto::TabletError* refusal) mutable {
         if (refusal != nullptr) return RefuseWrites(writes, *refusal);
         call->CountBytesInFlight(admission_.bytes_in_flight(), byte_count);
         SubmitWrites(writes, suspect_server_id);

@@ -197,14 +197,25 @@ TEST_F(AdmissionTest, RefusedWritesAreToldToReturnOneAfterAnother) {
   const auto queued_call = StartSizedWrite(leader_, budget_bytes_);
   uint32_t previous_delay_ms = 0;
   for (int attempt = 0; attempt < 3; ++attempt) {
-    const WriteResult result = WaitForResult(StartSizedWrite(leader_, budget_bytes_ / 2));
+    const WriteResult result = WaitForResult(StartSizedWrite(leader_, budget_bytes_ / 4));
     EXPECT_EQ(result.error().code(), TabletError::OVERLOADED);
     EXPECT_TRUE(result.was_not_logged());
-    EXPECT_GT(result.error().retry_after_ms(), previous_delay_ms + 200);
+    EXPECT_GT(result.error().retry_after_ms(), previous_delay_ms + 100);
     previous_delay_ms = result.error().retry_after_ms();
   }
   EXPECT_FALSE(queued_call->is_done);
   EXPECT_EQ(WaitForResult(queued_call).error().code(), TabletError::OVERLOADED);
+}
+
+TEST_F(AdmissionTest, RetryDisplacesALaterWrite) {
+  const WriteMessage earlier_write =
+      MakeWrite(EncodeRow(Operation::kUpsert, 2, 2, std::string(budget_bytes_, 'x')), ++writer_id_);
+  world_.RunFor(10ms);
+  const auto later_call = StartSizedWrite(leader_, budget_bytes_);
+  const auto earlier_call = StartWrite(leader_, earlier_write);
+  EXPECT_EQ(WaitForResult(later_call).error().code(), TabletError::OVERLOADED);
+  SetDisksHanging(false);
+  EXPECT_FALSE(WaitForResult(earlier_call).has_error());
 }
 
 TEST_F(AdmissionTest, BusyServerStillSaysWhereTheLeaderIs) {
