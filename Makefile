@@ -14,7 +14,9 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libabsl-dev libbenchmark-dev libboost1.81-dev libcli11-dev libgmock-dev libgtest-dev liblz4-dev \
   libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
-LINT_PACKAGES := clang clang-format clang-tidy
+GO_PACKAGES := $(if $(shell command -v go),,golang-go)
+HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
+LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 GO_MODULES = $(dir $(shell git ls-files '*go.mod'))
@@ -46,7 +48,7 @@ $(VENV)/bin/python -m pip install --quiet --disable-pip-version-check --requirem
 endef
 
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
-  dependencies lint-dependencies configure package clean
+  test-history history-dependencies dependencies lint-dependencies configure package clean
 .NOTPARALLEL:
 
 build: configure
@@ -55,13 +57,17 @@ build: configure
 demo: package
 	$(VENV)/bin/nyala demo
 
-test: test-cpp test-python
+test: test-cpp test-python test-history
 
 test-cpp: build
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
 test-python: package $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile
+
+# About a minute of faults on real processes. docs/guarantees.md describes longer runs.
+test-history: package history-dependencies $(VENV)/requirements-test
+	$(VENV)/bin/python -m pytest tests/history
 
 # The unit and simulation tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-sanitized: dependencies
@@ -79,7 +85,7 @@ lint: build lint-dependencies $(VENV)/requirements-test $(VENV)/requirements-lin
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/ruff check
 	env -u PYTHONPATH $(VENV)/bin/mypy
-	$(foreach module,$(GO_MODULES),go -C $(module) vet ./... &&) true
+	$(foreach module,$(GO_MODULES),(cd $(module) && go vet ./...) &&) true
 	@grep -o '"file": ".*"' $(BUILD_DIRECTORY)/compile_commands.json | cut -d '"' -f 4 | \
 	  grep -F "$$(git ls-files '*.cc')" | sort -u | \
 	  xargs -d '\n' -n 1 -P $(JOB_COUNT) clang-tidy --quiet -p $(BUILD_DIRECTORY) \
@@ -92,6 +98,9 @@ format: lint-dependencies $(VENV)/requirements-lint
 
 dependencies:
 	$(call install_packages,$(BUILD_PACKAGES))
+
+history-dependencies:
+	$(call install_packages,$(HISTORY_PACKAGES))
 
 lint-dependencies:
 	$(call install_packages,$(LINT_PACKAGES))

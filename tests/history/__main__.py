@@ -23,7 +23,7 @@ def main():
 @main.command("record", context_settings={"show_default": True})
 @click.argument("output_directory", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--masters", help="Use this cluster and inject no faults.")
-@click.option("--seconds", default=60.0, help="Duration of the load.")
+@click.option("--seconds", default=60.0, help="Shortest duration of the load.")
 @click.option("--seed", default=1, help="Seeds the choices of calls and faults, not their timing.")
 @click.option("--clients", "client_count", default=4, help="Processes of 10 threads each.")
 @click.option("--tablets", "tablet_count", default=12, help="Tablets of each of three tables.")

@@ -4,6 +4,7 @@ import pickle
 import random
 import subprocess
 import sys
+import types
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from decimal import Decimal
@@ -52,6 +53,13 @@ def test_key_types_keep_their_order(client, table_name, field):
     table.insert(keys)
     assert table.scan(ordered=True).to_arrow()["key"] == keys.sort_by("key")["key"]
     assert None not in table.get_many(keys)
+
+
+def test_write_while_another_thread_imports_pandas(table, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setitem(sys.modules, "pandas", types.ModuleType("pandas"))
+        table.insert([{"id": 1}])
+    assert table.get({"id": 1}) is not None
 
 
 def test_operations_keep_omitted_columns(table):

@@ -70,9 +70,9 @@ def check_scan(scan: dict, timeline: TableTimeline):
         definition = get_definition(timeline.table_id, version)
         # The row of the newer range is written after the alteration, and before the next one.
         rows = [get_row(version, version), get_row(version + 1, version)]
-        if definition and scan["columns"] == definition["columns"]:
-            if scan["rows"] in (rows[:1], rows):
-                return
+        has_columns = definition is not None and scan["columns"] == definition["columns"]
+        if has_columns and scan["rows"] in (rows[:1], rows):
+            return
     yield f"a scan matches none of the versions {list(versions)}: {scan}"
 
 

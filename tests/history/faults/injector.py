@@ -4,6 +4,7 @@ Data is destroyed on one server at a time, and only while the cluster is healthy
 active while a server starts on an old copy of its disk.
 """
 
+import itertools
 import shutil
 import signal
 import subprocess
@@ -51,10 +52,12 @@ class Injector:
         self._max_seconds = max_seconds
 
     def run_faults(self, seconds: float) -> None:
-        """Injects every kind once, in random order, before it repeats any."""
+        """Injects every kind at least once, even if that takes longer than `seconds`."""
         deadline = time.monotonic() + seconds
         remaining_names = []
-        while time.monotonic() < deadline:
+        for round_index in itertools.count():
+            if round_index >= len(self._fault_names) and time.monotonic() > deadline:
+                return
             if not remaining_names:
                 remaining_names = self._random.sample(self._fault_names, len(self._fault_names))
             name = remaining_names.pop()
@@ -130,7 +133,7 @@ class Injector:
         return [name]
 
     def _roll_back_server(self, name: str):
-        """Restores a copy made while the server was stopped, while it ran, or in an earlier round."""
+        """Restores a copy of the stopped or running server, or the copy of an earlier round."""
         cluster = self._cluster
         data_directory = cluster.get_data_directory(name)
         copy_directory = data_directory.with_suffix(".copy")

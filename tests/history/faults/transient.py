@@ -1,6 +1,7 @@
 """Faults that destroy no data. Each is a context manager, and may overlap with another."""
 
 import signal
+import time
 from contextlib import ExitStack, contextmanager
 
 import nyala
@@ -64,7 +65,7 @@ class TransientFaults:
             start = read_clock()
             yield killed_names
             if killed_names == victims:
-                self._recorder.record_event("minority", start, clients=list(self._client_processes))
+                self._record_minority(start, list(self._client_processes))
 
     @contextmanager
     def isolate_minority(self):
@@ -74,7 +75,7 @@ class TransientFaults:
         with self._partition_hosts(side):
             start = read_clock()
             yield side
-            self._recorder.record_event("minority", start, clients=[client_name])
+            self._record_minority(start, [client_name])
 
     def split_network(self):
         hosts = self._list_hosts()
@@ -116,6 +117,11 @@ class TransientFaults:
             return name
         names = {self._cluster.get_address(each): each for each in self._cluster.master_names}
         return names.get(leader_address, name)
+
+    def _record_minority(self, start: int, client_names: list[str]) -> None:
+        """Extends the fault, so that calls of the probe workload start and end within it."""
+        time.sleep(0.5)
+        self._recorder.record_event("minority", start, clients=client_names)
 
     def _list_hosts(self) -> list[str]:
         return self._cluster.server_names + list(self._client_processes)

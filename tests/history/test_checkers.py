@@ -1,0 +1,197 @@
+"""Every checker passes a valid history, and fails on each doctored copy of it."""
+
+import pytest
+
+from history import checkers
+from history.ddl_model import get_definition, get_row
+from history.recording import History
+
+
+def make_event(event_type, start, end=None, **fields):
+    event = {"type": event_type, "process": "client-0", "start": start, "end": end or start + 5}
+    return event | {"outcome": "ok"} | fields
+
+
+def make_write(table, start, operation, end=None, **values):
+    fields = {"operation": operation, "rows": [{"key": 1} | values], "rejections": []}
+    return make_event("write", start, end, table=table, timestamp=1000 + start, **fields)
+
+
+def make_get(table, start, state):
+    return make_event("get", start, table=table, keys=[1], states=[state])
+
+
+def make_scan(table, start, timestamp, state, requested_timestamp=None):
+    fields = {"key_range": [0, 10], "ordered": True, "rows": [[1, *state]], "timestamp": timestamp}
+    return make_event("scan", start, table=table, requested_timestamp=requested_timestamp, **fields)
+
+
+def make_ddl_write(version, range_index, column_version, outcome):
+    fields = {"version": version, "range_index": range_index, "column_version": column_version}
+    return make_event("ddl_write", 300, table_id="t", outcome=outcome, **fields)
+
+
+def make_valid_events():
+    healthy_report = {"healthy": True, "checksum_mismatch_count": 0}
+    scanned_version = {"columns": get_definition("t", 2)["columns"], "rows": [get_row(2, 2)]}
+    return {
+        "register_insert": make_write("registers", 10, "insert", number=1, text="a"),
+        "register_update": make_write("registers", 20, "update", number=2),
+        "register_increment": make_write("registers", 30, "increment", counter=5),
+        "register_get": make_get("registers", 40, [2, "a", 5]),
+        "abandoned_upsert": make_write("registers", 50, "upsert", text="b")
+        | {"outcome": "unknown"},
+        "get_before_upsert": make_get("registers", 60, [2, "a", 5]),
+        "get_after_upsert": make_get("registers", 70, [2, "b", 5]),
+        "register_scan": make_scan("registers", 80, 1080, [2, "b", 5]),
+        "repeated_scan": make_scan("registers", 90, 1080, [2, "b", 5], 1080),
+        "register_delete": make_write("registers", 100, "delete"),
+        "get_after_delete": make_get("registers", 110, None),
+        # The first three are pipelined.
+        "sequence_insert": make_write("sequences", 10, "insert", 20, number=1),
+        "sequence_update": make_write("sequences", 11, "update", 21, number=2),
+        "sequence_upsert": make_write("sequences", 12, "upsert", 22, number=3),
+        "sequence_increment": make_write("sequences", 30, "increment", 90, counter=5)
+        | {"timestamp": 1089},
+        "scan_before_increment": make_scan("sequences", 40, 1040, [3, None, 0]),
+        "scan_at_update": make_scan("sequences", 50, 1011, [2, None, 0], 1011),
+        "scan_after_increment": make_scan("sequences", 60, 1060, [3, None, 5]),
+        "later_scan": make_scan("sequences", 70, 1070, [3, None, 5]),
+        "sequence_get": make_get("sequences", 100, [3, None, 5]),
+        "minority": make_event("minority", 200, 250, clients=["client-0"]),
+        "refused_write": make_write("sequences", 210, "upsert", number=9)
+        | {"outcome": "unavailable"},
+        "final_scan": make_scan("sequences", 400, 1400, [3, None, 5]),
+        "create": make_event("ddl", 10, table_id="t", version=1),
+        "catalog_after_create": make_event("catalog", 20, definitions=[get_definition("t", 1)]),
+        "alter": make_event("ddl", 30, table_id="t", version=2, outcome="unknown"),
+        "catalog_after_alter": make_event("catalog", 40, definitions=[get_definition("t", 2)]),
+        "later_catalog": make_event("catalog", 50, definitions=[get_definition("t", 2)]),
+        "ddl_scan": make_event("ddl_scan", 60, table_id="t", **scanned_version),
+        "repeated_alter": make_event("ddl", 70, table_id="t", version=2, outcome="refused"),
+        "dropped_range_write": make_ddl_write(2, 1, None, "NO_RANGE"),
+        "renamed_column_write": make_ddl_write(2, 2, 1, "InvalidArgument"),
+        "added_range_write": make_ddl_write(2, 3, 2, "ok"),
+        "bulk_write": make_event("bulk_write", 10, block=0, version=7),
+        "bulk_scan": make_event("bulk_scan", 400, blocks=[[0, 7, 100]], row_count=100),
+        "health": make_event("health", 390, reason="end", report=healthy_report),
+        "final_read": make_event("final_read", 400),
+    }
+
+
+def define_table(version, **changes):
+    return {"definitions": [get_definition("t", version) | changes]}
+
+
+# For each checker: the name of an anomaly, the event that shows it, and the changed fields.
+ANOMALIES = {
+    checkers.check_linearizability: [
+        ("stale_read", "register_get", {"states": [[1, "a", 5]]}),
+        ("increment_applied_twice", "register_increment", {"rows": [{"key": 1, "counter": 2.5}]}),
+        ("partial_update_clears_a_column", "register_get", {"states": [[2, None, 5]]}),
+        ("read_of_a_future_write", "register_get", {"states": [[2, "b", 5]]}),
+        ("observed_write_disappears", "register_scan", {"rows": [[1, 2, "a", 5]]}),
+        ("lost_row", "register_scan", {"rows": []}),
+        ("unwritten_row", "register_scan", {"rows": [[1, 2, "b", 5], [2, 2, "b", 5]]}),
+        ("deleted_row_returns", "get_after_delete", {"states": [[2, "b", 5]]}),
+        ("unavailable_write_applied", "abandoned_upsert", {"outcome": "unavailable"}),
+        ("retry_conflicts_with_itself", "register_insert", {"rejections": [[0, "KEY_EXISTS"]]}),
+    ],
+    checkers.check_exactly_once_in_order: [
+        ("increment_applied_twice", "sequence_get", {"states": [[3, None, 10]]}),
+        ("lost_increment", "sequence_get", {"states": [[3, None, 0]]}),
+        ("pipelined_writes_swapped", "sequence_get", {"states": [[2, None, 5]]}),
+        ("update_before_insert", "sequence_update", {"rejections": [[0, "KEY_NOT_FOUND"]]}),
+        ("retry_conflicts_with_itself", "sequence_insert", {"rejections": [[0, "KEY_EXISTS"]]}),
+    ],
+    checkers.check_snapshot_contents: [
+        ("omits_the_write_at_its_timestamp", "scan_at_update", {"rows": [[1, 1, None, 0]]}),
+        (
+            "omits_an_acknowledged_write",
+            "final_scan",
+            {"timestamp": 1012, "rows": [[1, 3, None, 0]]},
+        ),
+        ("omits_a_write_of_an_earlier_snapshot", "later_scan", {"rows": [[1, 3, None, 0]]}),
+        ("later_write_below_the_snapshot", "sequence_increment", {"timestamp": 1035}),
+        ("lost_row", "final_scan", {"rows": []}),
+        ("unavailable_write_applied", "final_scan", {"rows": [[1, 9, None, 5]]}),
+    ],
+    checkers.check_snapshot_repetition: [
+        ("changed_value", "repeated_scan", {"rows": [[1, 2, "a", 5]]}),
+        ("missing_row", "repeated_scan", {"rows": []}),
+        ("duplicate_row", "repeated_scan", {"rows": [[1, 2, "b", 5]] * 2}),
+        ("other_timestamp", "repeated_scan", {"timestamp": 1081}),
+        ("row_outside_the_filter", "final_scan", {"rows": [[10, 3, None, 5]]}),
+        ("wrong_order", "final_scan", {"rows": [[2, 3, None, 5], [1, 3, None, 5]]}),
+    ],
+    checkers.check_minority_refusal: [
+        ("accepted_write", "refused_write", {"outcome": "ok"}),
+        ("answered_get", "register_get", {"start": 220, "end": 225}),
+        ("answered_scan", "register_scan", {"start": 220, "end": 225}),
+        ("accepted_ddl", "create", {"start": 220, "end": 225}),
+    ],
+    checkers.check_ddl_atomicity: [
+        (
+            "columns_without_ranges",
+            "later_catalog",
+            define_table(2, ranges=[[100, 200], [200, 300]]),
+        ),
+        ("steps_without_the_rename", "later_catalog", define_table(2, name="t.0")),
+        ("two_names", "later_catalog", {"definitions": [get_definition("t", v) for v in (1, 2)]}),
+        ("observed_alteration_undone", "later_catalog", define_table(1)),
+        ("alteration_before_its_call", "catalog_after_create", define_table(2)),
+        ("lost_table", "catalog_after_create", {"definitions": []}),
+        ("refused_creation_applied", "create", {"outcome": "no_capacity"}),
+        ("valid_change_refused", "alter", {"outcome": "refused"}),
+        ("scan_mixes_versions", "ddl_scan", {"rows": [get_row(1, 2), get_row(2, 2)]}),
+        ("scan_loses_a_kept_range", "ddl_scan", {"rows": []}),
+        ("scan_fails_without_a_change", "ddl_scan", {"outcome": "NotFound"}),
+        ("write_to_a_dropped_range", "dropped_range_write", {"outcome": "ok"}),
+        ("write_to_a_renamed_column", "renamed_column_write", {"outcome": "ok"}),
+        ("added_range_is_missing", "added_range_write", {"outcome": "NO_RANGE"}),
+        ("write_to_a_dropped_table", "added_range_write", {"version": 6}),
+    ],
+    checkers.check_bulk_rows: [
+        ("old_version", "bulk_scan", {"blocks": [[0, 6, 1], [0, 7, 99]]}),
+        ("damaged_extra_row", "bulk_scan", {"row_count": 101}),
+    ],
+    checkers.check_convergence: [
+        ("not_repaired", "health", {"report": {"healthy": False, "checksum_mismatch_count": 0}}),
+        ("unequal_copies", "health", {"report": {"healthy": True, "checksum_mismatch_count": 1}}),
+        ("not_checked_at_the_end", "health", {"reason": "after wipe_tserver"}),
+    ],
+    checkers.check_errors: [
+        ("server_exit", "minority", {"type": "error", "message": "exited with status -6"}),
+        ("no_final_read", "final_read", {"type": "clock"}),
+    ],
+}
+
+
+def test_valid_history_passes():
+    violations = checkers.check_history(History(make_valid_events().values()))
+    assert violations == {checker.__name__: [] for checker in ANOMALIES}
+
+
+@pytest.mark.parametrize(
+    ("checker", "event_name", "changes"),
+    [
+        pytest.param(checker, event_name, changes, id=f"{checker.__name__}-{anomaly_name}")
+        for checker, anomalies in ANOMALIES.items()
+        for anomaly_name, event_name, changes in anomalies
+    ],
+)
+def test_doctored_history_fails(checker, event_name, changes):
+    events = make_valid_events()
+    events[event_name] |= changes
+    assert list(checker(History(events.values())))
+
+
+def test_search_timeout_is_a_violation():
+    """No subset of these even increments gives an odd sum, and there are 2**60 subsets."""
+    events = [make_write("registers", 1, "insert")]
+    for index in range(60):
+        increment = make_write("registers", 10, "increment", counter=2 * index + 2)
+        events.append(increment | {"outcome": "unknown"})
+    events.append(make_get("registers", 20, [None, None, 1]))
+    [message] = checkers.check_linearizability(History(events), timeout="100ms")
+    assert "timed out" in message

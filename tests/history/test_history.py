@@ -1,0 +1,40 @@
+"""A short history with every kind of fault keeps every promise."""
+
+import os
+import subprocess
+import sys
+import warnings
+from pathlib import Path
+
+from history.checkers import check_history
+from history.checkers.statistics import compute_statistics
+from history.faults.injector import FAULT_NAMES
+from history.faults.transient import NETWORK_FAULT_NAMES
+from history.recording import load_history
+
+TESTS_DIRECTORY = Path(__file__).parent.parent
+
+
+def test_history_under_faults(tmp_path):
+    output_directory = tmp_path / "history"
+    client_count = 2 if len(os.sched_getaffinity(0)) < 4 else 4
+    command = [sys.executable, "-m", "history", "record", output_directory, "--seconds", "40"]
+    command += ["--clients", str(client_count), "--max-fault-seconds", "2"]
+    result = subprocess.run(command, cwd=TESTS_DIRECTORY, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stderr
+
+    history = load_history(output_directory)
+    violations = {name: each[:5] for name, each in check_history(history).items() if each}
+    assert not violations, f"the history and the server logs are in {output_directory}"
+
+    expected_fault_names = set(FAULT_NAMES)
+    if "No network faults" in result.stderr:
+        warnings.warn(result.stderr, stacklevel=1)
+        expected_fault_names -= set(NETWORK_FAULT_NAMES)
+    statistics = compute_statistics(history)
+    assert statistics["faults"].keys() == expected_fault_names
+    call_counts = statistics["calls"]
+    for name in ("write_ok", "get_ok", "scan_at_timestamp", "write_retried", "bulk_write_ok"):
+        assert call_counts[name] >= 20, call_counts
+    for name in ("ddl_ok", "ddl_scan_ok", "ddl_write_NO_RANGE", "catalog", "minority_call"):
+        assert call_counts[name] >= 1, call_counts
