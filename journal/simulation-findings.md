@@ -29,7 +29,11 @@ failed.
 | An alteration never ended | `replica_move` moved a tablet that was still being created, which no master does. | Only tablets that have applied a command are moved. |
 | The final write stayed unknown | A stale client wrote to a deleted tablet over a broken connection, which is a legitimate unknown outcome. | The same client reads first, and now every client does both. |
 | "Keeps too many bytes of log files" with limits near 40 KiB | The host raises a limit that is below a multiple of its checkpoints' size. | The check takes the limit to be at least 512 KiB. |
-| The catalog search hit its limit (seeds 1002, 103848) | 20 to 37 DDL calls with unknown outcomes | Outcomes that reads decide are settled first, and interchangeable calls are ordered. |
+| The catalog search hit its limit (seeds 1002, 103848, 108384, 1011202, 1041003) | 20 or more DDL calls with unknown outcomes | Outcomes that reads decide are settled first, and interchangeable calls are ordered. |
+| A key's search hit its limit (seed 1001454) | 30 writes with unknown outcomes, of which the history needed few | Writes whose value was read are settled first. The search allows 0, 1, 2, ... of the others to take effect, and skips one implicitly when its writer's next write is ordered. |
+
+Seeds 103848, 108384, 1001454, 1011202 and 1041003 were run again at their commits with the new
+search, and their histories are valid.
 
 One requirement was narrowed: with a shrunken `max_log_bytes`, a repair need not finish under load,
 since no copy can outrun a log that is smaller than what is written meanwhile. It must still finish

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "absl/strings/str_cat.h"
 #include "base/ids.h"
@@ -52,16 +52,20 @@ class LinearizabilityChecker {
     // Trying operations in the order of their ends finds the usual order without backtracking.
     std::ranges::stable_sort(operations_, {},
                              [](const Operation* operation) { return operation->order.end_time; });
-    smallest_remainder_ = operations_;
+    furthest_remainder_ = operations_;
     furthest_state_ = initial_state;
-    if (Search(initial_state, operations_)) return absl::OkStatus();
+    // Few unknown outcomes are needed to explain most histories, and their subsets are many.
+    for (size_t budget = 0; std::exchange(was_budget_exhausted_, false); budget += 1 + budget / 4) {
+      visited_budgets_.clear();
+      if (Search(initial_state, operations_, budget)) return absl::OkStatus();
+    }
 
     std::string message = absl::StrCat(
-        visited_.size() > kMaxStepCount ? "the search exceeded its limit" : "no valid order exists",
+        step_count_ > kMaxStepCount ? "the search exceeded its limit" : "no valid order exists",
         "; the longest valid prefix ends in state ", furthest_state_.Format(), "\n  history:");
-    const Duration stuck_time = smallest_remainder_.front()->order.end_time;
+    const Duration stuck_time = furthest_remainder_.front()->order.end_time;
     for (const Operation* operation : operations_) {
-      const bool is_ordered = std::ranges::count(smallest_remainder_, operation) == 0;
+      const bool is_ordered = std::ranges::count(furthest_remainder_, operation) == 0;
       if (!is_ordered && operation->order.start_time > stuck_time) continue;
       absl::StrAppend(&message, "\n  ", is_ordered ? "ordered   " : "unordered ",
                       FormatConstraints(operation->order), " ", operation->Format());
@@ -74,7 +78,7 @@ class LinearizabilityChecker {
 
   static constexpr size_t kMaxStepCount = 300'000;
 
-  // Returns the operations of `remainder` that no other one of it must precede.
+  // Returns the operations of `remainder` that no other one with a known outcome must precede.
   static OperationList ListMinimalOperations(const OperationList& remainder) {
     Timestamp min_write_timestamp = std::numeric_limits<Timestamp>::max();
     Timestamp min_snapshot_timestamp = std::numeric_limits<Timestamp>::max();
@@ -95,8 +99,7 @@ class LinearizabilityChecker {
         continue;
       }
       const auto precedes = [&](const Operation* other) {
-        return other->order.sequence_id == order.sequence_id &&
-               other->order.sequence_number < order.sequence_number;
+        return !other->order.is_outcome_unknown && PrecedesInSequence(*other, *operation);
       };
       if (order.sequence_id == 0 || std::ranges::none_of(started, precedes)) {
         minimal.push_back(operation);
@@ -105,58 +108,73 @@ class LinearizabilityChecker {
     return minimal;
   }
 
-  // Ordering a read as soon as `state` explains it never excludes a solution. Returns the minimal
-  // operations of what then remains.
+  static bool PrecedesInSequence(const Operation& earlier, const Operation& later) {
+    return later.order.sequence_id != 0 && earlier.order.sequence_id == later.order.sequence_id &&
+           earlier.order.sequence_number < later.order.sequence_number;
+  }
+
+  // Ordering a read as soon as `state` explains it never excludes a solution, unless that skips an
+  // unknown outcome. Returns the minimal operations of what then remains.
   static OperationList RemoveExplainedReads(State state, OperationList& remainder) {
     while (!remainder.empty()) {
       OperationList minimal = ListMinimalOperations(remainder);
       const size_t previous_size = remainder.size();
       for (const Operation* operation : minimal) {
-        if (operation->IsReadOnly() && operation->Apply(state)) std::erase(remainder, operation);
+        if (!operation->IsReadOnly() || !operation->Apply(state)) continue;
+        if (operation->order.sequence_id == 0 ||
+            std::ranges::none_of(remainder, [&](const Operation* other) {
+              return PrecedesInSequence(*other, *operation);
+            })) {
+          std::erase(remainder, operation);
+        }
       }
       if (remainder.size() == previous_size) return minimal;
     }
     return {};
   }
 
-  // NOLINTNEXTLINE(misc-no-recursion): the depth is at most the number of writes.
-  bool Search(const State& state, OperationList remainder) {
+  // At most `budget` more operations with unknown outcomes may take effect.
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is at most the number of operations.
+  bool Search(const State& state, OperationList remainder, size_t budget) {
     const OperationList minimal = RemoveExplainedReads(state, remainder);
     if (std::ranges::all_of(remainder, [](const Operation* operation) {
           return operation->order.is_outcome_unknown;
         })) {
       return true;
     }
-    if (visited_.size() > kMaxStepCount) return false;
-    if (!visited_.emplace(state, absl::Hash<OperationList>()(remainder)).second) return false;
-    if (remainder.size() < smallest_remainder_.size()) {
-      smallest_remainder_ = remainder;
+    if (step_count_ > kMaxStepCount) return false;
+    const auto [visit, is_new] =
+        visited_budgets_.try_emplace({state, absl::Hash<OperationList>()(remainder)}, budget);
+    if (!is_new && visit->second >= budget) return false;
+    visit->second = budget;
+    ++step_count_;
+    if (furthest_remainder_.front()->order.end_time <= remainder.front()->order.end_time) {
+      furthest_remainder_ = remainder;
       furthest_state_ = state;
     }
     for (const Operation* operation : minimal) {
-      if (operation->IsReadOnly()) continue;
-      OperationList next_remainder = remainder;
-      std::erase(next_remainder, operation);
+      const size_t cost = operation->order.is_outcome_unknown ? 1 : 0;
       State next_state = state;
-      const bool is_explained = operation->Apply(next_state);
-      const bool is_optional = operation->order.is_outcome_unknown;
-      // An optional operation must be skipped explicitly only if another one waits for it.
-      const bool is_awaited = is_optional && operation->order.sequence_id != 0 &&
-                              std::ranges::any_of(next_remainder, [&](const Operation* other) {
-                                return other->order.sequence_id == operation->order.sequence_id;
-                              });
-      if (is_awaited && Search(state, next_remainder)) return true;
-      if (is_explained && (!is_optional || next_state != state) &&
-          Search(next_state, std::move(next_remainder))) {
-        return true;
+      if (!operation->Apply(next_state) || (cost > 0 && next_state == state)) continue;
+      if (cost > budget) {
+        was_budget_exhausted_ = true;
+        continue;
       }
+      // The unknown outcomes that precede `operation` in its sequence had no effect.
+      OperationList next_remainder = remainder;
+      std::erase_if(next_remainder, [&](const Operation* other) {
+        return other == operation || PrecedesInSequence(*other, *operation);
+      });
+      if (Search(next_state, std::move(next_remainder), budget - cost)) return true;
     }
     return false;
   }
 
   OperationList operations_;
-  absl::flat_hash_set<std::pair<State, size_t>> visited_;
-  OperationList smallest_remainder_;
+  absl::flat_hash_map<std::pair<State, size_t>, size_t> visited_budgets_;
+  size_t step_count_ = 0;
+  bool was_budget_exhausted_ = true;
+  OperationList furthest_remainder_;
   State furthest_state_;
 };
 

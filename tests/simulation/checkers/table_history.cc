@@ -1,8 +1,32 @@
 #include "simulation/checkers/table_history.h"
 
+#include <map>
 #include <utility>
 
 namespace nyala::simulation {
+namespace {
+
+// Tags and payloads are unique, so a write whose value was read took effect before that read ended.
+void SettleObservedWrites(std::vector<KeyOperation>& operations) {
+  for (const ValueColumn column : {kTagColumn, kPayloadColumn}) {
+    std::map<std::optional<int64_t>, OrderConstraints*> unknown_writes;
+    for (KeyOperation& operation : operations) {
+      if (operation.order.is_outcome_unknown && operation.cells[column]) {
+        unknown_writes.emplace(operation.cells[column], &operation.order);
+      }
+    }
+    for (const KeyOperation& read : operations) {
+      const bool is_read =
+          read.kind == KeyOperation::Kind::kGet || read.kind == KeyOperation::Kind::kScan;
+      const auto write = unknown_writes.find(read.cells[column]);
+      if (!is_read || write == unknown_writes.end()) continue;
+      write->second->is_outcome_unknown = false;
+      write->second->end_time = std::min(write->second->end_time, read.order.end_time);
+    }
+  }
+}
+
+}  // namespace
 
 void TableHistory::BeginAlteration(Duration time, int64_t extra_generation,
                                    std::vector<bool> has_range) {
@@ -28,22 +52,24 @@ bool TableHistory::MayHaveHadGeneration(int64_t generation, Duration start_time)
 
 absl::Status TableHistory::Check() const {
   for (size_t key = 0; key < operations_by_key_.size(); ++key) {
-    std::vector<const KeyOperation*> operations;
+    std::vector<KeyOperation> operations;
     for (const OperationSlot& slot : operations_by_key_[key]) {
-      if (slot) operations.push_back(&*slot);
+      if (slot) operations.push_back(*slot);
     }
-    std::deque<KeyOperation> alter_operations;
+    SettleObservedWrites(operations);
     for (const Alteration& alteration : alterations_) {
-      operations.push_back(&alter_operations.emplace_back(
-          KeyOperation{.order = {.start_time = alteration.start_time,
-                                 .end_time = alteration.end_time,
-                                 .is_outcome_unknown = alteration.end_time == Duration::max()},
-                       .kind = KeyOperation::Kind::kAlter,
-                       .extra_generation = alteration.extra_generation,
-                       .has_range = alteration.has_range[key]}));
+      operations.push_back({.order = {.start_time = alteration.start_time,
+                                      .end_time = alteration.end_time,
+                                      .is_outcome_unknown = alteration.end_time == Duration::max()},
+                            .kind = KeyOperation::Kind::kAlter,
+                            .extra_generation = alteration.extra_generation,
+                            .has_range = alteration.has_range[key]});
     }
+    std::vector<const KeyOperation*> pointers;
+    pointers.reserve(operations.size());
+    for (const KeyOperation& operation : operations) pointers.push_back(&operation);
     const absl::Status status =
-        LinearizabilityChecker<KeyState, KeyOperation>(std::move(operations)).Check({});
+        LinearizabilityChecker<KeyState, KeyOperation>(std::move(pointers)).Check({});
     if (!status.ok()) return absl::InternalError(absl::StrCat("key ", key, ": ", status.message()));
   }
   return absl::OkStatus();

@@ -63,6 +63,31 @@ TEST(TableHistoryTest, DetectsReorderedWritesOfOneClient) {
   EXPECT_FALSE(IsValid({make_write(2), make_write(3), MakeOperation(Kind::kGet, 2, {5s, 6s})}));
 }
 
+TEST(TableHistoryTest, DetectsUnknownWriteThatAppliesAfterItsSuccessor) {
+  const KeyOperation unknown = MakeOperation(
+      Kind::kUpsert, 2,
+      {.start_time = 3s, .is_outcome_unknown = true, .sequence_id = 1, .sequence_number = 1});
+  const KeyOperation successor =
+      MakeOperation(Kind::kIncrement, 10,
+                    {.start_time = 4s, .end_time = 5s, .sequence_id = 1, .sequence_number = 2});
+  for (const int64_t counter : {2, 11, 12}) {
+    EXPECT_EQ(IsValid({unknown, successor, MakeOperation(Kind::kGet, counter, {6s, 7s})}),
+              counter != 2);
+  }
+}
+
+TEST(TableHistoryTest, FindsTheFewAppliedWritesAmongManyUnknownOnes) {
+  std::vector<KeyOperation> operations = {MakeOperation(Kind::kGet, 1 + 2 + (1 << 29), {4s, 5s})};
+  for (uint64_t index = 1; index <= 40; ++index) {
+    operations.push_back(MakeOperation(Kind::kIncrement, int64_t{1} << index,
+                                       {.start_time = 3s,
+                                        .is_outcome_unknown = true,
+                                        .sequence_id = 1 + index % 4,
+                                        .sequence_number = index}));
+  }
+  EXPECT_TRUE(IsValid(operations));
+}
+
 TEST(TableHistoryTest, DetectsSnapshotThatMissesItsWrite) {
   const KeyOperation write =
       MakeOperation(Kind::kUpdate, 2, {.start_time = 3s, .end_time = 4s, .write_timestamp = 20});
