@@ -2,23 +2,15 @@
 #include <gtest/gtest.h>
 
 #include "unit/replication/list_cluster.h"
+#include "unit/replication/scenario_steps.h"
 
 namespace nyala::replication {
 namespace {
 
 using simulation::CrashKind;
 
-constexpr TabletId kTablet{1};
-
 HostOptions MakeSmallLogOptions() {
   return {.log_file_bytes = 4 * kKiB, .max_log_bytes = 32 * kKiB, .copy_chunk_bytes = 1 * kKiB};
-}
-
-bool WaitForConvergence(ListCluster& cluster, Duration timeout = 30s) {
-  for (Duration waited{}; waited < timeout && !cluster.HasConverged(); waited += 50ms) {
-    cluster.world().RunFor(50ms);
-  }
-  return cluster.HasConverged();
 }
 
 std::vector<std::string> ListFiles(ListCluster& cluster, size_t server, const std::string& path) {

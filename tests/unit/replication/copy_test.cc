@@ -1,0 +1,224 @@
+// Copies, and the deletions that follow them.
+#include <gtest/gtest.h>
+
+#include "unit/replication/list_cluster.h"
+#include "unit/replication/scenario_steps.h"
+
+namespace nyala::replication {
+namespace {
+
+using simulation::CrashKind;
+
+// A copy of 50 commands takes 5 s.
+HostOptions MakeSlowCopyOptions() {
+  return {.copy_bytes_per_second = 2 * kKiB, .copy_chunk_bytes = 512};
+}
+
+void StartMoves(ListCluster& cluster, size_t old_server, size_t new_server) {
+  const ServerId old_server_id = cluster.GetHost(old_server).GetServerId();
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    ASSERT_TRUE(cluster.ReplaceReplica(tablet_id, old_server_id, new_server).ok());
+  }
+}
+
+TEST(CopyTest, QueuedCopiesRunOneAtATimeAndOutlastTheLearnerTimeout) {
+  HostOptions options = MakeSlowCopyOptions();
+  options.max_concurrent_copies = 1;
+  options.max_tablets_per_copy = 1;
+  options.group.learner_timeout = 2s;
+  ListCluster cluster(4, options);
+  cluster.CreateTablets(16);
+  cluster.AppendToAll(50);
+  StartMoves(cluster, 2, 3);
+  while (!cluster.GetHost(2).ListTablets().empty()) {
+    cluster.world().RunFor(500ms);
+    ASSERT_LT(cluster.world().now(), 120s);
+    ASSERT_LE(cluster.GetCounter("copies_started_total"),
+              cluster.GetCounter("copies_installed_total") + 1);
+  }
+  EXPECT_GT(cluster.world().now(), 60s);
+  EXPECT_EQ(cluster.GetCounter("copies_started_total"), 16);
+  EXPECT_EQ(cluster.GetCounter("replacements_cancelled_total"), 0);
+}
+
+TEST(CopyTest, SourceWithoutAFreeSlotRefusesAtOnceAndIsAskedAgain) {
+  HostOptions options = MakeSlowCopyOptions();
+  options.max_concurrent_copies = 1;
+  options.group.learner_timeout = 2s;
+  ListCluster cluster(6, options);
+  cluster.CreateTablets(3);
+  cluster.AppendToAll(50);
+  const ServerId lost_server_id = cluster.GetHost(2).GetServerId();
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    ASSERT_TRUE(cluster.ReplaceReplica(tablet_id, lost_server_id, 2 + tablet_id.value()).ok());
+  }
+  cluster.world().RunFor(3s);
+  // The leader is the only source that the three receivers know.
+  EXPECT_GT(cluster.GetCounter("copies_started_total"), 3);
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("copy_failures_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("replacements_cancelled_total"), 0);
+}
+
+TEST(CopyTest, IsOneCutAndInvisibleUntilCompleteWhileTheSourceWritesAndElects) {
+  ListCluster cluster(4, MakeSlowCopyOptions());
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(50);
+  StartMoves(cluster, 2, 3);
+  cluster.world().RunFor(1s);
+  ASSERT_GT(cluster.GetCounter("copy_bytes_received_total"), 0);
+  ASSERT_TRUE(GetReplica(cluster, 0)
+                  .GetGroupForInput()
+                  .TransferLeadership(cluster.GetHost(1).GetServerId()));
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(0); }));
+  for (int round = 0; round < 10; ++round) {
+    cluster.AppendToAll(1);
+    for (size_t server = 0; server < 3; ++server) GetReplica(cluster, server).RequestCheckpoint();
+    cluster.world().RunFor(100ms);
+    ASSERT_EQ(cluster.FindList(3, kTablet), nullptr);
+  }
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.FindList(3, kTablet) != nullptr; }));
+  EXPECT_EQ(cluster.FindList(3, kTablet)->commands().size(), 50);
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  RestartAfterPowerLoss(cluster, {3});
+  EXPECT_EQ(cluster.FindList(3, kTablet)->commands().size(), 60);
+  EXPECT_EQ(cluster.GetCounter("copies_started_total"), 1);
+}
+
+TEST(CopyTest, StuckCopyPinsTheLogOnlyUpToTwiceItsLimit) {
+  constexpr uint64_t kMaxLogBytes = 64 * kKiB;
+  ListCluster cluster(4, {.log_file_bytes = 4 * kKiB,
+                          .max_log_bytes = kMaxLogBytes,
+                          .copy_bytes_per_second = 1,
+                          .copy_chunk_bytes = 1});
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(1);
+  StartMoves(cluster, 2, 3);
+  cluster.world().RunFor(1s);
+  const auto fill_log = [&](int64_t total_bytes) {
+    while (cluster.GetNode(0).metrics().GetMetric("wal_synced_bytes_total").value() < total_bytes) {
+      GetReplica(cluster, 0).RequestCheckpoint();
+      cluster.world().RunFor(10ms);
+    }
+  };
+  const raft::Log& log = GetReplica(cluster, 0).group().log();
+  const LogIndex pinned_index = log.base_index();
+  fill_log(kMaxLogBytes * 3 / 2);
+  EXPECT_EQ(log.base_index(), pinned_index);
+  fill_log(kMaxLogBytes * 5 / 2);
+  EXPECT_GT(log.base_index(), pinned_index);
+  EXPECT_EQ(cluster.FindList(3, kTablet), nullptr);
+}
+
+TEST(CopyTest, AbortedCopyRemovesOnlyItsOwnFile) {
+  ListCluster cluster(4, {.copy_bytes_per_second = 1 * kMiB});
+  cluster.CreateTablets(2);
+  cluster.AppendToAll(5);
+  ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer(std::string(5 * kMiB, 'x'))).ok());
+  ASSERT_TRUE(MoveReplica(cluster, 2, 3, TabletId(2)));
+  const auto list_extent_files = [&] {
+    return cluster.GetNode(3).disk().ListDirectory("/data/current/extents").value();
+  };
+  const std::vector<std::string> expected_files = list_extent_files();
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, cluster.GetHost(2).GetServerId(), 3).ok());
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return list_extent_files() != expected_files; }));
+
+  for (size_t server = 0; server < 3; ++server) cluster.GetNode(server).Crash(CrashKind::kKill);
+  cluster.world().RunFor(5s);
+  EXPECT_EQ(cluster.FindList(3, kTablet), nullptr);
+  EXPECT_EQ(list_extent_files(), expected_files);
+  RestartAfterPowerLoss(cluster, {0, 1, 2, 3});
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.FindList(2, kTablet) == nullptr; }));
+  EXPECT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("corrupt_replicas_total"), 0);
+}
+
+TEST(CopyTest, DamagedExtentIsRefusedAndOnlyItsSourceIsRestored) {
+  // After its first round, the scrub sleeps for hours.
+  ListCluster cluster(4, {.scrub_bytes_per_second = 1});
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(5);
+  cluster.world().RunFor(200ms);
+  GetReplica(cluster, 1).RequestCheckpoint();
+  cluster.world().RunFor(3s);
+  const std::string directory = "/data/current/extents";
+  simulation::SimulatedDisk& disk = cluster.GetNode(1).disk();
+  disk.FlipBit(directory + "/" + disk.ListDirectory(directory)->front(),
+               8 * cluster.FindList(1, kTablet)->extents().front()->location().offset);
+
+  // Server 1 is the only follower that can be the source.
+  cluster.GetHost(3).SetServerAddress(cluster.GetHost(1).GetServerId(), "server1:7000");
+  const ServerId lost_server_id = cluster.GetHost(2).GetServerId();
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, lost_server_id, 3).ok());
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  cluster.world().RunFor(2s);
+  EXPECT_EQ(cluster.GetCounter("copy_checksum_failures_total"), 1);
+  EXPECT_EQ(cluster.GetCounter("corrupt_replicas_total"), 1);
+  for (const size_t server : {1, 3}) {
+    const storage::ExtentRef extent = cluster.FindList(server, kTablet)->extents().front();
+    char first_byte = 0;
+    ASSERT_TRUE(extent->Read(0, {&first_byte, 1}).ok());
+    EXPECT_EQ(first_byte, cluster.FindList(0, kTablet)->commands().front().front());
+  }
+}
+
+// The tombstone of a removed replica ends with the boot, so such an order could revive it.
+TEST(CopyTest, OrderForAnotherBootCreatesNoReplica) {
+  ListCluster cluster(4);
+  cluster.CreateTablets(2);
+  ASSERT_TRUE(MoveReplica(cluster, 2, 3, TabletId(2)));
+  const BootId earlier_boot_id = cluster.GetHost(3).GetBootId();
+  RestartAfterPowerLoss(cluster, {3});
+  cluster.world().RunFor(3s);
+
+  // The leader hears only the notices that the test delivers.
+  cluster.world().network().SetLinkBlocked("server3", "server0", true);
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, cluster.GetHost(2).GetServerId(), 3).ok());
+  const raft::ReplicaId learner =
+      GetReplica(cluster, 0).group().GetActiveConfiguration().FindLearner()->id;
+  for (const BootId boot_id : {earlier_boot_id, cluster.GetHost(3).GetBootId()}) {
+    ASSERT_EQ(cluster.FindList(3, kTablet), nullptr);
+    raft::Group& group = GetReplica(cluster, 0).GetGroupForInput();
+    group.Receive(learner, group.term(), raft::MissingReplicaNotice{boot_id});
+    cluster.world().RunFor(120ms);
+  }
+  EXPECT_NE(cluster.FindList(3, kTablet), nullptr);
+}
+
+TEST(DeletionTest, RemovedServersHelpAStaleMemberToFormNoSecondGroup) {
+  ListCluster cluster(6);
+  cluster.CreateTablets(1);
+  const ServerId stale_server_id = cluster.GetHost(2).GetServerId();
+  cluster.GetNode(2).Crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, stale_server_id, 3).ok());
+  cluster.world().RunFor(3s);
+  ASSERT_TRUE(MoveReplica(cluster, 1, 4));
+  ASSERT_TRUE(MoveReplica(cluster, 0, 5));
+  cluster.AppendToAll(1);
+
+  // The restart also ends the tombstones of servers 0 and 1.
+  cluster.world().RunFor(1s);
+  cluster.world().network().Partition({"server0", "server1", "server2"});
+  RestartAfterPowerLoss(cluster, {0, 1, 2});
+  EXPECT_FALSE(cluster.world().RunUntil([&] {
+    return GetReplica(cluster, 2).group().is_leader() || cluster.FindList(0, kTablet) != nullptr ||
+           cluster.FindList(1, kTablet) != nullptr;
+  }));
+}
+
+TEST(DeletionTest, DelayedDeletionSparesAReplicaThatWasAddedAgain) {
+  ListCluster cluster(4);
+  cluster.CreateTablets(1);
+  ASSERT_TRUE(MoveReplica(cluster, 2, 3));
+  const proto::Configuration proof =
+      cluster.GetLeader(kTablet).GetStatus().committed_configuration();
+  ASSERT_TRUE(MoveReplica(cluster, 3, 2));
+  cluster.GetHost(2).DeleteExcludedReplica(kTablet, proof);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("replicas_deleted_total"), 2);
+}
+
+}  // namespace
+}  // namespace nyala::replication

@@ -1,0 +1,84 @@
+// Slow links, slow disks and dead peers cost time, but no elections and no repeated work.
+#include <gtest/gtest.h>
+
+#include "unit/replication/list_cluster.h"
+#include "unit/replication/scenario_steps.h"
+
+namespace nyala::replication {
+namespace {
+
+using simulation::CrashKind;
+
+TEST(ProgressTest, EntriesLargerThanTheWindowReachAFollowerThatKeepsLosingItsConnection) {
+  ListCluster cluster(3, {.peer_window_bytes = 64});
+  cluster.CreateTablets(2);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.AppendToAll(40);
+  cluster.GetNode(2).Start();
+  // Each reset makes the leader send entries again that the follower may have.
+  for (int round = 0; round < 20; ++round) {
+    cluster.world().RunFor(15ms);
+    cluster.world().network().ResetConnections("server2");
+  }
+  EXPECT_TRUE(WaitForConvergence(cluster, 5s));
+  EXPECT_EQ(cluster.GetCounter("copies_started_total"), 0);
+}
+
+TEST(ProgressTest, FollowerThatSyncsNothingIsSentOneWindowAndNothingTwice) {
+  constexpr size_t kWindowEntryCount = 20;
+  ListCluster cluster(3, {.disk_stall_timeout = 1h, .peer_window_bytes = kWindowEntryCount * 200});
+  cluster.CreateTablets(1);
+  cluster.world().RunFor(1s);
+  cluster.GetNode(2).SetDiskHanging(true);
+  cluster.AppendToAll(100);
+  cluster.world().RunFor(20s);
+  const LogIndex received_index = GetReplica(cluster, 2).group().log().last_index();
+  EXPECT_GT(received_index, kWindowEntryCount / 2);
+  EXPECT_LE(received_index, kWindowEntryCount + 2);
+
+  cluster.GetNode(2).SetDiskHanging(false);
+  const LogIndex last_index = GetReplica(cluster, 0).group().log().last_index();
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("entries_read_from_log_total"), last_index - received_index);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 1);
+}
+
+TEST(ProgressTest, SlowDisksAndAFollowerThatResumesCauseNoExtraElection) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(20);
+  for (size_t server = 0; server < 3; ++server) {
+    cluster.GetNode(server).executor().SetMaxWorkDelay(400ms);
+  }
+  cluster.GetNode(1).Pause();
+  cluster.AppendToAll(10);
+  cluster.GetNode(1).Resume();
+  cluster.AppendToAll(10);
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 20);
+
+  cluster.GetNode(0).Crash(CrashKind::kKill);
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 40);
+}
+
+TEST(ProgressTest, GroupsSleepDespiteADeadFollowerWhoseReturnWritesOnlyToThoseThatLag) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(100);
+  cluster.world().RunFor(1s);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer("command")).ok());
+  cluster.world().RunFor(3s);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    EXPECT_EQ(GetReplica(cluster, 0, tablet_id).group().deadline(), raft::kNoDeadline);
+    EXPECT_EQ(GetReplica(cluster, 1, tablet_id).group().deadline(), raft::kNoDeadline);
+  }
+
+  cluster.GetNode(2).Start();
+  cluster.world().RunFor(3s);
+  EXPECT_TRUE(cluster.HasConverged());
+  EXPECT_EQ(cluster.GetCounter("entries_read_from_log_total"), 1);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 100);
+}
+
+}  // namespace
+}  // namespace nyala::replication
