@@ -167,7 +167,7 @@ void Peer::OnHello(const SharedBuffer& body) {
 }
 
 void Peer::BeginSession(const proto::PeerHello& hello) {
-  session_.emplace();
+  session_ = Session{};
   has_dropped_messages_ = true;
   last_heard_time_ = last_used_time_ = context_.GetTime();
   if (boot_id_ != GetBootId(hello)) {

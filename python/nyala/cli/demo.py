@@ -173,7 +173,8 @@ def _print_figures(console: Console, result: dict[str, Any]) -> None:
     table.add_row("Longest write outage", f"{fault['longest_write_outage_seconds']:.2f} s")
     table.add_row(
         "Back to 3 copies after",
-        f"{fault['recovery_seconds']:.1f} s, with a {REPAIR_DELAY_SECONDS} s delay and throttled copies",
+        f"{fault['recovery_seconds']:.1f} s, "
+        f"with a {REPAIR_DELAY_SECONDS} s delay and throttled copies",
     )
     table.add_row("Failed requests", "0")
     table.add_row(
