@@ -39,7 +39,6 @@ TEST_F(RoutingTest, OutageAfterAKillIsOneElection) {
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 2));
 }
 
-// Traps 49 and 50.
 TEST_F(RoutingTest, OutageAfterAPauseIsTheDetectionTimeAndNeedsNoMaster) {
   simulation::SimulatedNode& leader = GetNode(LocateId(0).leader_address);
   TestClient& stale = OpenOtherClient();

@@ -42,7 +42,6 @@ TEST_F(ScanTest, StopsFetchingWhileNothingIsRead) {
   EXPECT_EQ(reader().ReadPairs(*scan).value().size(), kRowCount);
 }
 
-// Trap 43.
 TEST_F(ScanTest, ResumesOnAnotherReplicaAfterASlowConsumer) {
   const auto scan = reader().OpenScan({.is_ordered = true}).value();
   Pairs pairs;

@@ -78,7 +78,6 @@ TEST_F(WriteTest, SplitsALargeBatchAndKeepsItsOrder) {
   EXPECT_EQ(other.ScanSorted().value(), MakePairs(0, 10, 99));
 }
 
-// Trap 39.
 TEST_F(WriteTest, PipelinedWritesKeepTheirOrderAcrossConnectionResets) {
   CreateTable(DefineHashTable(), MakePairs(0, 20));
   std::vector<Pending<WriteResult>> writes;
@@ -94,7 +93,7 @@ TEST_F(WriteTest, PipelinedWritesKeepTheirOrderAcrossConnectionResets) {
   EXPECT_EQ(client().ScanSorted().value(), expected);
 }
 
-// Trap 39: the retry of an applied insert is not a duplicate key.
+// The retry of an applied insert is not a duplicate key.
 TEST_F(WriteTest, RetryAfterALostReplyGivesTheOriginalResult) {
   CreateTable(DefineHashTable(1), {{0, 0}});
   TestClient& observer = OpenOtherClient();
@@ -155,7 +154,6 @@ TEST_F(WriteTest, TabletWithoutAMajorityRefusesWritesAndBlocksNoOther) {
   EXPECT_THAT(client().GetRows({0}, 2s), HasError(StatusCode::kUnavailable, "table 'events'"));
 }
 
-// Trap 37.
 TEST_F(WriteTest, RetryThatOutlivesItsRecordIsNotAppliedAgain) {
   CreateTable(DefineHashTable(1), {{1, 0}});
   SetRepliesBlocked(client(), true);

@@ -48,7 +48,6 @@ TEST_F(ClusterViewTest, PauseOfTheMasterIsNotSilence) {
   EXPECT_EQ(view_.CountServersAcceptingReplicas(), 3);
 }
 
-// Trap 32.
 TEST_F(ClusterViewTest, RestartedMasterTreatsServersAsUnknownAndHoldsCreation) {
   ClusterModel restarted;
   ASSERT_TRUE(restarted.catalog.RestoreSnapshot(model_.catalog.EncodeSnapshot()).ok());
@@ -58,7 +57,6 @@ TEST_F(ClusterViewTest, RestartedMasterTreatsServersAsUnknownAndHoldsCreation) {
   EXPECT_EQ(restarted.view.FindServer(leader_id_)->state, ServerState::kSilent);
 }
 
-// Trap 47.
 TEST_F(ClusterViewTest, NewIdAtAKnownAddressReplacesTheOldServer) {
   model_.StopServer(follower_id_);
   const std::string address = view_.FindServer(follower_id_)->address;
@@ -78,7 +76,6 @@ TEST_F(ClusterViewTest, NewAddressEntersTheDirectory) {
   EXPECT_EQ(GetState(leader_id_), ServerState::kLive);
 }
 
-// Trap 33.
 TEST_F(ClusterViewTest, LostOrReorderedReportsNeedAFullReport) {
   proto::HeartbeatRequest delayed = model_.MakeHeartbeat(leader_id_);
   delayed.set_is_full_report(true);
@@ -109,7 +106,6 @@ TEST_F(ClusterViewTest, ResumedLeaderOfAnOldTermIsIgnored) {
   EXPECT_EQ(view_.FindServer(leader_id_)->leader_count, 0);
 }
 
-// Traps 28 and 29.
 TEST_F(ClusterViewTest, ExcludedReplicaIsGarbageWhenItsServerReturns) {
   const ServerId new_id = model_.AddServer();
   model_.StopServer(follower_id_);
@@ -123,7 +119,6 @@ TEST_F(ClusterViewTest, ExcludedReplicaIsGarbageWhenItsServerReturns) {
   EXPECT_EQ(FindGarbage(new_id).request.deletions_size(), 0);
 }
 
-// Trap 34.
 TEST_F(ClusterViewTest, ReplicaThatIsAheadOfTheCatalogIsNotGarbage) {
   const ServerId new_id = model_.AddServer();
   Configuration newer = model_.GetConfiguration(tablet_id_);

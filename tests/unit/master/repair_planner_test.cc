@@ -59,7 +59,6 @@ TEST_F(RepairPlannerTest, EmptyDiskIsRepairedAtOnceAndNotOnlyOntoTheNewServer) {
   EXPECT_LT(std::ranges::count(repairs, new_id, &Replacement::new_server_id), 50);
 }
 
-// Trap 31.
 TEST_F(RepairPlannerTest, NewMasterLeavesStartedRepairsAloneAndCountsTheirLearners) {
   model_.AddServers(6);
   model_.CreateTable("events", 400);
@@ -80,7 +79,6 @@ TEST_F(RepairPlannerTest, NewMasterLeavesStartedRepairsAloneAndCountsTheirLearne
   for (const Replacement& repair : repairs) EXPECT_EQ(repair.expected_configuration_index, 0);
 }
 
-// Trap 15.
 TEST_F(RepairPlannerTest, DroppedLearnerIsFollowedByAnotherTarget) {
   model_.AddServers(3);
   const TabletId tablet_id = model_.catalog.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
@@ -100,7 +98,6 @@ TEST_F(RepairPlannerTest, DroppedLearnerIsFollowedByAnotherTarget) {
   }
 }
 
-// Trap 19.
 TEST_F(RepairPlannerTest, TabletsWithTheFewestLiveVotersGoFirst) {
   model_.AddServers(8);
   model_.CreateTable("events", 400, 1, 5);

@@ -26,7 +26,7 @@ bool IsSealedOrDeleted(proto::TabletError::Code code) {
          code == proto::TabletError::REPLICA_NOT_FOUND;
 }
 
-// Trap 35. The leader loses power `delay` after the `command_number`-th command commits.
+// The leader loses power `delay` after the `command_number`-th command commits.
 class DdlFailoverTest : public ::testing::TestWithParam<std::tuple<int, Duration>> {
  protected:
   DdlFailoverTest() { cluster_.InitializeCluster(); }
@@ -159,13 +159,12 @@ TEST(DdlTest, NameIsNotReusedUntilAnUnavailableTabletIsSealed) {
   EXPECT_TRUE(absl::IsUnavailable(cluster.CreateTable(MakeCreateRequest("a", 2, 1, 1)).status()));
   cluster.tservers[0].node.Resume();
   EXPECT_EQ(cluster.DropTable("a", 1), absl::OkStatus());
-  // Trap 29: the server that missed the drop deletes its replicas when it returns.
+  // The server that missed the drop deletes its replicas when it returns.
   cluster.world.RunFor(1min);
   cluster.tservers[1].node.Resume();
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(0); }));
 }
 
-// Traps 30 and 34.
 TEST(DdlTest, DeposedLeaderNeverReportsAnExistingTableAsMissing) {
   TestCluster cluster(3);
   cluster.InitializeCluster();

@@ -64,7 +64,6 @@ TEST(MasterGroupTest, EachMasterInTurnReturnsEmptyAndIsAddedAgain) {
   EXPECT_TRUE(cluster.HasHealthyTablets(8));
 }
 
-// Trap 34.
 TEST(MasterGroupTest, TwoEmptyMastersNeitherLeadNorStartASecondCluster) {
   TestCluster cluster(3);
   cluster.InitializeCluster();
@@ -80,7 +79,6 @@ TEST(MasterGroupTest, TwoEmptyMastersNeitherLeadNorStartASecondCluster) {
   EXPECT_TRUE(cluster.HasHealthyTablets(8));
 }
 
-// Trap 34.
 TEST(MasterGroupTest, MastersOfANewClusterLeaveTheOldTabletServersAlone) {
   TestCluster cluster(3);
   cluster.InitializeCluster();

@@ -57,7 +57,6 @@ TEST_F(RepairTest, LostReplicasAreReplacedSoonAfterTheDelayAndDeletedOnReturn) {
   EXPECT_TRUE(cluster_.PollUntil([&] { return victim_.GetHost().ListTablets().empty(); }, 5s));
 }
 
-// Trap 31.
 TEST_F(RepairTest, MasterFailoverHalfwayReplacesEachReplicaOnce) {
   victim_.node.Crash(CrashKind::kPowerLoss);
   cluster_.WaitUntil([&] { return CountReplacements() >= lost_count_ / 3; });
@@ -77,7 +76,6 @@ TEST_F(RepairTest, PauseOfFifteenSecondsStartsNoCopyAndLeadersReturn) {
   EXPECT_NEAR(static_cast<double>(cluster_.CountLeaderships(victim_)), kTabletCount / 5.0, 2);
 }
 
-// Trap 32.
 TEST_F(RepairTest, RestartOrPauseOfAllMastersStartsNoRepair) {
   for (TestServer& master : cluster_.masters) master.node.Pause();
   cluster_.world.RunFor(1min);
@@ -104,7 +102,6 @@ TEST_F(RepairTest, ServerThatOnlyTheMastersCannotHearKeepsItsReplicas) {
   EXPECT_EQ(CountReplacements(), 0);
 }
 
-// Trap 47.
 TEST_F(RepairTest, EmptyDiskIsRepairedWithoutTheDelayAndRefilled) {
   victim_.RestartWithEmptyDisk();
   EXPECT_TRUE(WaitUntilHealthy(5s));
@@ -116,7 +113,6 @@ TEST_F(RepairTest, EmptyDiskIsRepairedWithoutTheDelayAndRefilled) {
   EXPECT_EQ(CountReplacements(), settled_count);
 }
 
-// Trap 15.
 TEST_F(RepairTest, TargetThatDiesIsFollowedByAnother) {
   TestServer& target = cluster_.AddTabletServer();
   victim_.node.Crash(CrashKind::kPowerLoss);
