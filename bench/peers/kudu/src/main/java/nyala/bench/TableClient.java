@@ -47,6 +47,7 @@ final class TableClient {
   private static final int SCAN_THREAD_COUNT = 8;
   private static final int SCAN_BATCH_BYTES = 4 << 20;
   private static final long TIMEOUT_SLACK_MS = 500;
+  private static final int SHORT_ATTEMPT_COUNT = 8;
 
   private final AsyncKuduClient asyncClient;
   private final KuduClient client;
@@ -276,8 +277,8 @@ final class TableClient {
 
   private void retryUntilTimeout(Request request, Attempt attempt) throws Exception {
     long deadlineMs = request.arrivalTimeMs() + requestTimeoutMs;
-    // The timeout doubles, so that resending does not add to an overload without bound.
-    for (long timeoutMs = attemptTimeoutMs; ; timeoutMs *= 2) {
+    long timeoutMs = attemptTimeoutMs;
+    for (int attemptCount = 1; ; attemptCount++) {
       long remainingMs = deadlineMs - System.currentTimeMillis();
       if (remainingMs <= 0) {
         throw new IOException("request_timeout passed before the request could be sent");
@@ -290,7 +291,10 @@ final class TableClient {
           throw error;
         }
         invalidateLocations(attemptTimeoutMs / 2);
-        timeoutMs = Math.min(timeoutMs, requestTimeoutMs);
+        // Later attempts back off, so that resending does not add to an overload without bound.
+        if (attemptCount >= SHORT_ATTEMPT_COUNT) {
+          timeoutMs = Math.min(2 * timeoutMs, requestTimeoutMs);
+        }
       }
     }
   }
