@@ -194,9 +194,8 @@ class FaultDriver:
             # Without a leader master, the check lists no tablets.
             if health["tablet_count"] > 0:
                 self._add_health_sample(health)
-            # The check passes for a while after these faults begin.
-            is_gradual = self.events[-1]["action"] in ("observe", "hang_disk", "block_inbound")
-            has_begun = self._peak_unhealthy_count > 0 or not is_gradual
+            # The check can still pass just after a fault begins, even after SIGKILL.
+            has_begun = self._peak_unhealthy_count > 0 or not self.events[-1]["is_start"]
             deadline = self.events[-1]["time"] + self._workload.recovery_timeout
             if have_faults_ended and (
                 (health["healthy"] and has_begun) or self._get_time() > deadline
