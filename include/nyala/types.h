@@ -110,6 +110,8 @@ struct WriteResult {
   Timestamp timestamp = 0;                            // A scan at it includes the applied rows.
   std::vector<RowError> row_errors;                   // Sorted by index.
   std::shared_ptr<client::WriteOperation> operation;  // The identity of a kUnknown write.
+  // For kUnknown: a retry may still find the outcome. If false, it stays unknown for good.
+  bool can_retry = false;
 };
 
 struct GetResult {

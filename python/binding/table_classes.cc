@@ -48,7 +48,8 @@ nb::tuple ExportWriteResult(const PendingWrite& write) {
         nb::make_tuple(error.index, DecodeMessage(error.message), static_cast<int>(error.code)));
   }
   return nb::make_tuple(static_cast<int>(result.outcome), result.timestamp, row_errors,
-                        result.status.ok() ? nb::none() : CreateException(result.status));
+                        result.status.ok() ? nb::none() : CreateException(result.status),
+                        result.can_retry);
 }
 
 nb::tuple GetRows(const Handle<Table>& table, const DictReader& key_reader, const nb::list& keys,

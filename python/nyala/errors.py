@@ -69,10 +69,20 @@ class RowErrors(Error):
 
 
 class OutcomeUnknown(Error):
-    """The timeout passed, and rows of the write may or may not be applied."""
+    """The timeout passed, and rows of the write may or may not be applied.
 
-    def __init__(self, message: str, retry: "Callable[[float], WriteResult] | None" = None) -> None:
+    If `can_retry` is False, `retry()` cannot find the outcome either: the write has expired, its
+    range or table was dropped, or the client is closed.
+    """
+
+    def __init__(
+        self,
+        message: str,
+        retry: "Callable[[float], WriteResult] | None" = None,
+        can_retry: bool = False,
+    ) -> None:
         super().__init__(message)
+        self.can_retry = can_retry
         self._retry = retry
 
     def retry(self, timeout: float = DEFAULT_TIMEOUT) -> "WriteResult":

@@ -126,12 +126,12 @@ class WriteFuture:
         if not self._pending_write.wait(math.inf if timeout is None else timeout):
             raise TimeoutError(f"the write to table {self._table.name!r} is still in progress")
         self._was_reported = True
-        outcome, timestamp, row_errors, error = self._pending_write.get_result()
+        outcome, timestamp, row_errors, error, can_retry = self._pending_write.get_result()
         if outcome == WriteOutcome.ROW_ERRORS:
             errors = [RowError(index, text, RowErrorCode(code)) for index, text, code in row_errors]
             return RowErrors(self._table.name, timestamp, errors)
         if outcome == WriteOutcome.UNKNOWN:
-            return OutcomeUnknown(str(error), self._retry_write)
+            return OutcomeUnknown(str(error), self._retry_write, can_retry)
         return error
 
     def _retry_write(self, timeout: float) -> WriteResult:

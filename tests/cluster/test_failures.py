@@ -186,6 +186,7 @@ def test_minority_refuses_and_retry_applies_once(start_cluster):
         table.increment([{"id": 1, "count": 1}], timeout=1)
     with pytest.raises(nyala.OutcomeUnknown) as raised_again:
         raised.value.retry(timeout=0.5)
+    assert raised.value.can_retry and raised_again.value.can_retry
     with pytest.raises(nyala.Unavailable):
         table.get({"id": 1}, timeout=0.5)
     with pytest.raises(nyala.Unavailable):

@@ -57,6 +57,7 @@ void WriteTracker::ReportTimeout(const WriteOperationRef& operation, uint64_t wa
   TaskScheduler& scheduler = context_.scheduler();
   WriteResult result = operation->MakeUnknownResult(std::move(status));
   result.operation = operation;
+  result.can_retry = true;
   operation->waiter_ids.erase(std::ranges::find(operation->waiter_ids, waiter_id));
   scheduler.Post([on_done = std::move(waiters_.extract(waiter_id).mapped().on_done),
                   result = std::move(result)]() mutable { on_done(std::move(result)); });

@@ -180,7 +180,10 @@ TEST_F(WriteTest, UnresolvedWritesExpire) {
   ASSERT_THAT(other.Write(Operation::kIncrement, {{1, 1}}), IsOk());
   world().network().Partition({other.name()});
   const WriteResult unknown = other.Write(Operation::kIncrement, {{1, 1}}, 1s);
-  EXPECT_THAT(other.RetryWrite(unknown), HasError(StatusCode::kDeadlineExceeded, "has expired"));
+  EXPECT_TRUE(unknown.can_retry);
+  const WriteResult expired = other.RetryWrite(unknown);
+  EXPECT_THAT(expired, HasError(StatusCode::kDeadlineExceeded, "has expired"));
+  EXPECT_FALSE(expired.can_retry);
 }
 
 }  // namespace
