@@ -149,6 +149,7 @@ ANOMALIES = {
         ("write_to_a_dropped_range", "dropped_range_write", {"outcome": "ok"}),
         ("write_to_a_renamed_column", "renamed_column_write", {"outcome": "ok"}),
         ("added_range_is_missing", "added_range_write", {"outcome": "NO_RANGE"}),
+        ("lost_outcome_in_a_live_range", "added_range_write", {"outcome": "permanently_unknown"}),
         ("write_to_a_dropped_table", "added_range_write", {"version": 6}),
     ],
     checkers.check_bulk_rows: [

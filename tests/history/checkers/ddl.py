@@ -89,6 +89,9 @@ def check_stale_write(write: dict):
         expected_outcomes = ["NO_RANGE"]
     else:
         expected_outcomes = ["ok"]
+    # If a reply is lost and the tablet is then deleted, nothing can tell what the reply was.
+    if version == DROPPED_VERSION or write["range_index"] < version:
+        expected_outcomes.append("permanently_unknown")
     if write["outcome"] not in expected_outcomes:
         yield f"expected one of {expected_outcomes} for a stale client's write: {write}"
 

@@ -25,6 +25,7 @@ NETWORK_FAULT_NAMES = [
     "block_port",
     "cut_links",
     "reset_connections",
+    "delay_commits",
 ]
 
 
@@ -104,6 +105,17 @@ class TransientFaults:
         hosts = self._list_hosts()
         condition = "meta l4proto tcp numgen random mod 50 == 0"
         return self._drop_packets([(hosts, hosts)], condition, "reject with tcp reset")
+
+    @contextmanager
+    def delay_commits(self):
+        """Loses packets between servers and resets clients, so retries meet uncommitted writes."""
+        servers, clients = self._cluster.server_names, list(self._client_processes)
+        condition = "meta l4proto tcp numgen random mod 8 == 0"
+        with (
+            self._drop_packets([(servers, servers)], condition),
+            self._drop_packets([(clients, servers)], condition, "reject with tcp reset"),
+        ):
+            yield servers
 
     def choose_master(self) -> str:
         """Returns the leader, three times out of four, if there is one."""

@@ -50,7 +50,7 @@ def resolve_write(get_result, should_retry: bool = True) -> dict:
         except nyala.OutcomeUnknown as error:
             if not should_retry:
                 return {"outcome": "unknown", "retry_count": 0}
-            if time.monotonic() > deadline:
+            if not error.can_retry or time.monotonic() > deadline:
                 raise
             retry_count += 1
             timeout = min(0.01 * 4 ** min(retry_count, 4), 2.0)

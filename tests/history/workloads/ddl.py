@@ -153,6 +153,10 @@ class DdlWorkload:
             fields = {"outcome": rejections[0][1] if rejections else "ok"}
         except DDL_ERRORS as error:
             fields = {"outcome": type(error).__name__, "message": str(error)}
+        except nyala.OutcomeUnknown as error:
+            if error.can_retry:
+                raise
+            fields = {"outcome": "permanently_unknown", "message": str(error)}
         fields |= {"version": version, "range_index": range_index, "column_version": column_version}
         self._recorder.record_event("ddl_write", start, table_id=table_id, **fields)
 
