@@ -16,6 +16,7 @@ class StrongInteger {
 
   constexpr uint64_t value() const { return value_; }
   constexpr explicit operator bool() const { return value_ != 0; }
+  // NOLINTNEXTLINE(modernize-use-nullptr): the 0 is in the rewritten comparison.
   friend constexpr auto operator<=>(StrongInteger, StrongInteger) = default;
 
   template <typename Hash>
