@@ -112,7 +112,7 @@ class Group {
 
   // Leading. All of these require is_leader().
 
-  const Entry& Propose(SharedBuffer payload);
+  const Entry& Propose(SharedBuffer payload, bool is_compressed = false);
 
   // Returns the number of a round that starts after this call. Leadership at the time of this call
   // is proven once GetConfirmedRound() reaches it (6.4), and so is `fence`: every later leader's

@@ -55,11 +55,12 @@ void Group::RebuildProgress() {
   leader_->progress = std::move(rebuilt);
 }
 
-const Entry& Group::Propose(SharedBuffer payload) {
+const Entry& Group::Propose(SharedBuffer payload, bool is_compressed) {
   return AppendEntry({.term = term(),
                       .timestamp = environment_.IssueTimestamp(),
                       .payload = std::move(payload),
-                      .type = EntryType::kCommand});
+                      .type = EntryType::kCommand,
+                      .is_compressed = is_compressed});
 }
 
 void Group::FlushLeader() {

@@ -20,6 +20,7 @@ struct Entry {
   uint64_t stored_offset = 0;
   uint32_t stored_size = 0;
   EntryType type = EntryType::kNoOp;
+  bool is_compressed = false;  // Only the host interprets this.
   // An applied command's payload is released, and read back if a follower needs it.
   bool is_payload_released = false;
 };

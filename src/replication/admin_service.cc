@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "proto/replication.pb.h"
+#include "replication/catch_up_sender.h"
 #include "replication/peer_transport.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
@@ -72,8 +73,11 @@ void TransferLeaderships(HostContext& context, const proto::TransferLeadershipRe
                          rpc::ServerCallPtr call) {
   for (const auto& transfer : request.transfers()) {
     HostedReplica* replica = context.replicas->FindReplica(TabletId(transfer.tablet_id()));
-    if (replica != nullptr && replica->IsReadyLeader()) {
-      replica->GetGroupForInput().TransferLeadership(ServerId(transfer.new_leader_id()));
+    const ServerId target_id(transfer.new_leader_id());
+    // A server that is still catching up on other tablets would be slow to lead this one.
+    if (replica != nullptr && replica->IsReadyLeader() &&
+        !context.catch_up_sender->HasBacklog(target_id)) {
+      replica->GetGroupForInput().TransferLeadership(target_id);
     }
   }
   call->Respond(proto::TransferLeadershipResponse());

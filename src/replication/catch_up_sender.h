@@ -22,6 +22,8 @@ class CatchUpSender {
   // The peer's window has opened.
   void Resume(ServerId server_id);
 
+  bool HasBacklog(ServerId server_id) const { return queues_.contains(server_id); }
+
   // The peer is down. Its groups start again when it is back.
   void Cancel(ServerId server_id);
 

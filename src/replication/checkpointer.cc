@@ -178,15 +178,17 @@ void Checkpointer::PlanRelease() {
 
   const uint64_t worthwhile_bytes = 2 * options.log_file_bytes + 4 * rewrite_bytes;
   const uint64_t max_bytes = std::max(options.max_log_bytes, 2 * worthwhile_bytes);
+  const uint64_t max_unflushed_bytes = std::max(options.max_log_bytes / 2, 2 * worthwhile_bytes);
   const wal::LogOffset unneeded_offset = std::min(first_entry_offset, first_command_offset);
   if (unneeded_offset >= std::max(start_offset, release_target_) + worthwhile_bytes) {
     release_target_ = unneeded_offset;
   }
-  if (end_offset - std::max(start_offset, release_target_) > max_bytes) {
-    release_target_ = end_offset - max_bytes * 3 / 4;
+  if (end_offset - std::max(start_offset, release_target_) > max_unflushed_bytes) {
+    release_target_ = end_offset - max_unflushed_bytes * 3 / 4;
   }
   if (HasTooManyFiles()) release_target_ = end_offset;
-  wal::LogOffset drop_offset = release_target_;
+  wal::LogOffset drop_offset =
+      HasTooManyFiles() ? end_offset : end_offset - std::min(end_offset, max_bytes);
   if (entry_count > options.max_retained_entry_count) {
     drop_offset = std::max(drop_offset, first_entry_offset + (end_offset - first_entry_offset) / 4);
   }

@@ -187,7 +187,10 @@ class AssembledHost final : public Host {
     return server_state_->GetAddress(server_id);
   }
 
-  void AllowActivation() override { transport_.AllowActivation(); }
+  void AllowActivation() override { transport_.AllowActivation(ActivationRule::kReachablePeers); }
+  void AllowActivationByAllPeers() override {
+    transport_.AllowActivation(ActivationRule::kAllPeers);
+  }
   std::vector<ServerId> ListSuspectPeers() const override { return transport_.ListSuspectPeers(); }
   bool IsActive() const override { return transport_.is_serving(); }
   proto::BootHistory GetBootHistory() const override { return server_state_->GetBootHistory(); }

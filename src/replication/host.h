@@ -81,8 +81,12 @@ class Host {
   // has confirmed its boot history and the role has called AllowActivation().
 
   // A master calls this at once. A tablet server calls it when a majority of the masters has
-  // confirmed its boot history, or when too few of them can be reached.
+  // confirmed its boot history.
   virtual void AllowActivation() = 0;
+
+  // Too few masters can be reached. An unreachable peer may then be the only witness of a rollback,
+  // so the server waits until all of its peers have confirmed its boot history.
+  virtual void AllowActivationByAllPeers() = 0;
   virtual bool IsActive() const = 0;
   virtual proto::BootHistory GetBootHistory() const = 0;
 

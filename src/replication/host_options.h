@@ -31,13 +31,14 @@ struct HostOptions {
   Duration suspicion_timeout = 400ms;
   Duration max_suspicion_timeout = 1500ms;
   // A log sync that takes longer counts as a hung disk, and the server stops acting as live.
-  Duration disk_stall_timeout = 2s;
+  Duration disk_stall_timeout = 5s;
 
   uint64_t log_file_bytes = 16 * kMiB;
-  // The log is kept below this size by checkpoints. A follower that lags by more gets a copy.
-  uint64_t max_log_bytes = 2 * kGiB;
+  // Checkpoints keep the log below half of this size, unless a follower lags. One that lags by more
+  // than this gets a copy.
+  uint64_t max_log_bytes = 4 * kGiB;
   // The number of applied entries whose log locations are kept in memory for lagging followers.
-  uint64_t max_retained_entry_count = 2'000'000;
+  uint64_t max_retained_entry_count = 8'000'000;
   // Entry bytes sent to one peer that it has not yet synced.
   uint64_t peer_window_bytes = 8 * kMiB;
 

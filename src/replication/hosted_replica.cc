@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "replication/catch_up_sender.h"
 #include "replication/checkpointer.h"
+#include "replication/command_compression.h"
 #include "replication/copy_receiver.h"
 #include "replication/outbox.h"
 #include "replication/peer_transport.h"
@@ -70,6 +71,17 @@ void HostedReplica::Process() {
 void HostedReplica::ApplyCommittedEntries() {
   while (group_.applied_index() < group_.commit_index() && !is_apply_paused_) {
     raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (entry.is_compressed) {
+      std::optional<SharedBuffer> command = DecompressCommand(entry.payload.view());
+      if (!command) {
+        is_apply_paused_ = true;
+        context_.runtime.process.Terminate(
+            absl::DataLossError(absl::StrCat("entry ", group_.applied_index(), " of tablet ",
+                                             tablet_id_.value(), " cannot be decompressed")));
+        return;
+      }
+      entry.payload = *std::move(command);
+    }
     context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
     if (HostObserver* observer = context_.options.observer) {
       observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
@@ -130,7 +142,12 @@ bool HostedReplica::IsReadyLeader() const {
 
 absl::StatusOr<Proposal> HostedReplica::Propose(SharedBuffer payload) {
   if (!IsReadyLeader()) return MakeNotLeaderStatus();
-  const Timestamp timestamp = GetGroupForInput().Propose(std::move(payload)).timestamp;
+  std::optional<SharedBuffer> compressed = CompressCommand(payload.view());
+  const bool is_compressed = compressed.has_value();
+  const Timestamp timestamp =
+      GetGroupForInput()
+          .Propose(std::move(compressed).value_or(std::move(payload)), is_compressed)
+          .timestamp;
   return Proposal{group_.log().last_index(), timestamp};
 }
 
@@ -207,6 +224,8 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
   *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
   return status;
 }
+
+void HostedReplica::ProbeLeader() { context_.transport->ProbeServer(group_.leader_id()); }
 
 proto::TabletError HostedReplica::MakeNotLeaderError() const {
   proto::TabletError error;

@@ -68,6 +68,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   absl::Status ReplaceReplica(
       const proto::ReplaceReplicaRequest::Replacement& replacement) override;
   proto::ReplicaStatus GetStatus() const override;
+  void ProbeLeader() override;
   proto::TabletError MakeNotLeaderError() const override;
 
  private:

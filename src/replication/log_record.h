@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/coding.h"
-#include "raft/log.h"
+#include "base/ids.h"
 
 namespace nyala::replication {
 
@@ -29,7 +29,7 @@ struct EntryRecord {
   LogIndex commit_index = 0;  // As known when the record was written.
   Term term;
   Timestamp timestamp = 0;
-  raft::EntryType type = raft::EntryType::kNoOp;
+  uint64_t kind = 0;  // See EncodeEntryKind().
   std::string_view payload;
 
   // Encodes all that precedes the payload, the record type included, into `buffer`.
@@ -38,8 +38,7 @@ struct EntryRecord {
     *end++ = static_cast<char>(RecordType::kEntry);
     StoreFixed(end, timestamp);
     end += sizeof(timestamp);
-    for (const uint64_t field :
-         {tablet_id.value(), index, commit_index, term.value(), static_cast<uint64_t>(type)}) {
+    for (const uint64_t field : {tablet_id.value(), index, commit_index, term.value(), kind}) {
       end = StoreVarint(end, field);
     }
     return {buffer, static_cast<size_t>(end - buffer)};
@@ -53,7 +52,7 @@ struct EntryRecord {
     record.index = reader.ReadVarint();
     record.commit_index = reader.ReadVarint();
     record.term = Term(reader.ReadVarint());
-    record.type = static_cast<raft::EntryType>(reader.ReadVarint());
+    record.kind = reader.ReadVarint();
     record.payload = reader.remaining();
     return record;
   }

@@ -102,8 +102,8 @@ void LogReplay::AddEntry(wal::RecordLocation location, ByteReader& reader) {
                     .timestamp = record.timestamp,
                     .payload = SharedBuffer::CopyFrom(record.payload),
                     .stored_offset = location.offset,
-                    .stored_size = location.size,
-                    .type = record.type};
+                    .stored_size = location.size};
+  DecodeEntryKind(record.kind, entry);
   if (!IsValidEntry(record.index, entry)) reader.MarkFailed();
   server_.clock = std::max(server_.clock, record.timestamp);
 

@@ -80,7 +80,7 @@ void MessageWriter::WriteEntry(const raft::Entry& entry) {
     tail_.reserve(kPieceBytes);
   }
   AppendFixed(tail_, entry.timestamp);
-  AppendVarint(tail_, entry.type, entry.term.value(), entry.payload.size());
+  AppendVarint(tail_, EncodeEntryKind(entry), entry.term.value(), entry.payload.size());
   if (copied_bytes == entry.payload.size()) {
     tail_.append(entry.payload.view());
     return;
@@ -124,7 +124,7 @@ void MessageReader::ReadEntries(raft::AppendRequest& request) {
   for (size_t count = reader_.ReadCount(); count > 0 && reader_.ok(); --count) {
     raft::Entry& entry = entries_.emplace_back();
     entry.timestamp = reader_.ReadFixed<Timestamp>();
-    entry.type = static_cast<raft::EntryType>(reader_.ReadVarint());
+    DecodeEntryKind(reader_.ReadVarint(), entry);
     entry.term = Term(reader_.ReadVarint());
     const std::string_view payload = reader_.ReadLengthPrefixed();
     if (!payload.empty()) entry.payload = buffer_.Slice(payload);
@@ -134,6 +134,7 @@ void MessageReader::ReadEntries(raft::AppendRequest& request) {
 }
 
 bool IsValidEntry(LogIndex index, const raft::Entry& entry) {
+  if (entry.is_compressed) return entry.type == raft::EntryType::kCommand;
   if (entry.type != raft::EntryType::kConfiguration) {
     return entry.type < raft::EntryType::kConfiguration;
   }

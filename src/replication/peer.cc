@@ -242,8 +242,21 @@ void Peer::Suspect(const char* reason) {
   context_.transport->UpdateServing();
 }
 
+void Peer::SetPortBlocked(bool is_blocked) {
+  // Silence on every connection is an ordinary suspicion, which the next frame ends.
+  is_blocked = is_blocked && !is_suspect_;
+  if (is_blocked && is_reachable_) {
+    context_.runtime.metrics.CountEvent("peer_blocked_ports_total");
+    context_.runtime.logger.LogWarning("Peer %s is heard, but does not answer on its port",
+                                       context_.server_state->GetAddress(server_id_));
+  }
+  is_port_blocked_ = is_blocked;
+  UpdateReachability();
+}
+
 void Peer::UpdateReachability() {
-  const bool is_reachable = context_.transport->is_serving() && is_remote_serving_ && !is_suspect_;
+  const bool is_reachable =
+      context_.transport->is_serving() && is_remote_serving_ && !is_suspect_ && !is_port_blocked_;
   if (std::exchange(is_reachable_, is_reachable) == is_reachable) return;
   if (is_reachable) {
     has_dropped_messages_ = true;

@@ -30,8 +30,12 @@ class Peer {
 
   bool is_suspect() const { return is_suspect_; }
 
-  // The peer has accepted this server's boot history, or is suspect.
-  bool is_settled() const { return has_confirmed_history_ || is_suspect_; }
+  // The peer has accepted this server's boot history.
+  bool has_confirmed_history() const { return has_confirmed_history_; }
+
+  // The peer is heard, but cannot be reached on its own port.
+  bool is_port_blocked() const { return is_port_blocked_; }
+  void SetPortBlocked(bool is_blocked);
 
   // The peer's wall clock minus this server's monotonic clock.
   Duration clock_offset() const { return clock_offset_; }
@@ -113,6 +117,7 @@ class Peer {
   Duration clock_offset_{};
 
   bool is_suspect_ = false;
+  bool is_port_blocked_ = false;
   bool is_reachable_ = false;
   bool is_remote_serving_ = false;
   bool has_confirmed_history_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "proto/replication.pb.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 #include "replication/shared_log.h"
@@ -31,16 +32,18 @@ void PeerTransport::Start() {
   ScheduleTimer(heartbeat_timer_, now, &PeerTransport::Tick);
 }
 
-void PeerTransport::AllowActivation() {
-  is_activation_allowed_ = true;
+void PeerTransport::AllowActivation(ActivationRule rule) {
+  activation_rule_ = std::max(activation_rule_, rule);
   context_.runtime.executor.Post([this] { UpdateServing(); });
 }
 
 void PeerTransport::UpdateServing() {
-  if (!is_active_ && is_activation_allowed_ && std::ranges::all_of(peers_, [](const auto& entry) {
-        return entry.second->is_settled() || !entry.second->is_referenced();
-      })) {
-    is_active_ = true;
+  if (!is_active_ && activation_rule_ != ActivationRule::kNotAllowed) {
+    is_active_ = std::ranges::all_of(peers_, [&](const auto& entry) {
+      const Peer& peer = *entry.second;
+      return !peer.is_referenced() || peer.has_confirmed_history() ||
+             (peer.is_suspect() && activation_rule_ == ActivationRule::kReachablePeers);
+    });
   }
   const bool is_serving = is_active_ && disk_stall_duration_ < context_.options.disk_stall_timeout;
   if (std::exchange(is_serving_, is_serving) == is_serving) return;
@@ -81,6 +84,20 @@ std::vector<ServerId> PeerTransport::ListSuspectPeers() const {
     if (peer->is_referenced() && peer->is_suspect()) server_ids.push_back(server_id);
   }
   return server_ids;
+}
+
+void PeerTransport::ProbeServer(ServerId server_id) {
+  const Peer* peer = FindPeer(server_id);
+  if (peer == nullptr || peer->is_suspect() || !probed_server_ids_.insert(server_id).second) return;
+  context_.rpc_client.Call<proto::GetServerStatusResponse>(
+      {.address = context_.server_state->GetAddress(server_id), .server_id = server_id},
+      proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
+      [this, server_id](const auto& reply) {
+        if (Peer* probed = FindPeer(server_id)) probed->SetPortBlocked(!reply.ok());
+        context_.runtime.executor.ScheduleTimer(
+            context_.GetTime() + context_.options.heartbeat_interval,
+            [this, server_id] { probed_server_ids_.erase(server_id); });
+      });
 }
 
 void PeerTransport::BanServer(ServerId server_id) {
@@ -170,6 +187,7 @@ void PeerTransport::Tick() {
   std::vector<ServerId> unused_ids;
   for (const auto& [server_id, peer] : peers_) {
     peer->Tick(now);
+    if (peer->is_port_blocked()) ProbeServer(server_id);
     if (peer->IsUnused(now)) unused_ids.push_back(server_id);
   }
   for (const ServerId server_id : unused_ids) {

@@ -4,10 +4,14 @@
 #include <memory>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "replication/host_context.h"
 #include "replication/peer.h"
 
 namespace nyala::replication {
+
+// Whose confirmation of its boot history a server waits for, from the strictest rule down.
+enum class ActivationRule : uint8_t { kNotAllowed, kAllPeers, kReachablePeers };
 
 class PeerTransport {
  public:
@@ -16,7 +20,7 @@ class PeerTransport {
   void Start();
 
   // See Host::AllowActivation().
-  void AllowActivation();
+  void AllowActivation(ActivationRule rule);
   bool is_active() const { return is_active_; }
 
   // Active, and the disk is not hung. Peers treat a server that is not serving as down.
@@ -28,6 +32,9 @@ class PeerTransport {
   void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
   bool IsPeer(ServerId server_id) const;
   std::vector<ServerId> ListSuspectPeers() const;
+
+  // See Replica::ProbeLeader().
+  void ProbeServer(ServerId server_id);
 
   // See Host::BanServer().
   void BanServer(ServerId server_id);
@@ -64,7 +71,8 @@ class PeerTransport {
   MonotonicTime last_excuse_time_;
   Duration suspicion_timeout_;
   Duration disk_stall_duration_{};
-  bool is_activation_allowed_ = false;
+  absl::btree_set<ServerId> probed_server_ids_;
+  ActivationRule activation_rule_ = ActivationRule::kNotAllowed;
   bool is_active_ = false;
   bool is_serving_ = false;
 };

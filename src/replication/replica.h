@@ -69,6 +69,10 @@ class Replica {
   // Fills the fields that a heartbeat reports.
   virtual proto::ReplicaStatus GetStatus() const = 0;
 
+  // A client cannot reach the leader. If this server cannot reach its port either, it counts as
+  // down until it can, even if a connection that it opened still works.
+  virtual void ProbeLeader() = 0;
+
   // NOT_LEADER, with this replica's location hint.
   virtual proto::TabletError MakeNotLeaderError() const = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "replication/checkpointer.h"
+#include "replication/message_coding.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 
@@ -40,7 +41,8 @@ wal::RecordLocation SharedLog::AppendMessage(RecordType type,
 
 void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_index,
                             raft::Entry& entry) {
-  const EntryRecord record{tablet_id, index, commit_index, entry.term, entry.timestamp, entry.type};
+  const EntryRecord record{tablet_id,  index,           commit_index,
+                           entry.term, entry.timestamp, EncodeEntryKind(entry)};
   char buffer[EntryRecord::kMaxPrefixBytes];
   const wal::RecordLocation location = Append(record.EncodePrefix(buffer), entry.payload.view());
   entry.stored_offset = location.offset;

@@ -225,8 +225,12 @@ void MasterReporter::UpdateActivation() {
   }
   if (master_count == 0) master_count = links_.size();
   if (confirming_boot_ids.size() <= master_count / 2) {
-    if (has_untried_link) return;
-    runtime_.metrics.CountEvent("activations_without_master_majority_total");
+    if (has_untried_link || std::exchange(is_waiting_for_peers_, true)) return;
+    runtime_.logger.LogWarning(
+        "Most masters are unreachable; serving starts when they are back, or when every peer has "
+        "checked this disk");
+    host_.AllowActivationByAllPeers();
+    return;
   }
   is_activation_allowed_ = true;
   host_.AllowActivation();

@@ -69,6 +69,7 @@ class MasterReporter {
   Timer heartbeat_timer_;
   Timer report_timer_;
   bool is_activation_allowed_ = false;
+  bool is_waiting_for_peers_ = false;
 };
 
 }  // namespace nyala::tserver

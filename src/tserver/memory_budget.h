@@ -44,7 +44,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   // The log is on disk, but a server with little memory shares its disk with many others. A short
   // log would turn a brief lag of a follower into copies.
   lower_to(host.log_file_bytes, std::max(memory / 64, 64 * kKiB));
-  lower_to(host.max_log_bytes, std::max(memory, kGiB));
+  lower_to(host.max_log_bytes, 2 * std::max(memory, kGiB));
 }
 
 }  // namespace nyala::tserver

@@ -67,6 +67,7 @@ void TabletDirectory::WaitForLeader(TabletId tablet_id, ServerId suspect_server_
     on_done(FindReadyLeader(tablet_id));
     return;
   }
+  if (suspect_server_id) FindTablet(tablet_id)->replica().ProbeLeader();
   const Duration timeout = suspect_server_id ? hold_timeout_ : hold_timeout_ / kShortHoldDivisor;
   held_requests_[tablet_id].push_back(
       {suspect_server_id, runtime_.clock.GetMonotonicTime() + timeout, std::move(on_done)});

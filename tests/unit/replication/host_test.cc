@@ -60,7 +60,7 @@ TEST(HostTest, SilentLeaderIsReplacedAndCannotConfirmReadsAfterResuming) {
 }
 
 TEST(HostTest, LeaderWithAHungDiskIsReplaced) {
-  ListCluster cluster(3);
+  ListCluster cluster(3, {.disk_stall_timeout = 2s});
   cluster.CreateTablets(5);
   cluster.GetNode(0).SetDiskHanging(true);
   cluster.AppendToAll(1);
