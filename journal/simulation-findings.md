@@ -6,10 +6,12 @@ each bug's scenario is written out as a test.
 
 ## Product bugs
 
-No seed has given a wrong answer or lost an acknowledged write. All of these are liveness or space.
+No seed has given a wrong answer or lost an acknowledged write. The first bug below destroyed one
+server's copy of its data; the others concern liveness or space.
 
 | Bug | How it showed | Cause | Fix and test |
 |---|---|---|---|
+| A server discarded its intact disk after two power losses | Seed 201219; 1 in 5,000: "found its data damaged, but no fault damaged it" | A torn batch lacked only the first 3 bytes of its header, which ended a sector. Recovery discarded it and wrote an unsynced marker over it, which starts with the same salt. The next power loss kept only the marker's first sector, the batch became valid, and the next file contradicted it. | Recovery writes no marker. `WalRecoveryTest.DiscardedBatchStaysInvalidAfterAnotherPowerLoss` |
 | One lost disk made a tablet unavailable for ever | Seeds 7, 50, 90; about 1% of seeds: "has no active replica" | Creation ended once a tablet had a leader, which takes 2 of 3 replicas. When one of those two was wiped, the third member had no replica, so it could not vote, and only a leader may create one. | Creation waits for every member's durable replica (bf52c99). `TableCreatedDuringPartitionSurvivesOneLostDisk` |
 | A repair never ended under write load | Seeds 34, 288; 0.3%: one learner, 24 copies in 180 s | The log limits dropped the entries after the copy's index while it was downloaded, so each copy was followed by another. The entry limit applies to all tablets as soon as a dead server pins the logs, which is exactly during a repair. | A running copy pins its entries up to twice the log limit (76be5da). `SlowCopyCatchesUpUnderLoadDespiteTheEntryLimit` |
 | A client stayed unusable for as long as a clock had jumped | Seed 935; 7 of 400 seeds with clock jumps, power losses and partitions | A server without a bound from its peers returned its jumped clock. The value was in no log, so the server forgot it at its restart, but the client kept it and every server refused it as in the future. | The client keeps only timestamps that are logged or fenced (282c8b4). `RoutingTest.ClockThatJumpedAndWasForgottenDoesNotStopAClient` |
@@ -17,7 +19,7 @@ No seed has given a wrong answer or lost an acknowledged write. All of these are
 | Data that a rejoin moved aside was never removed | By reading, while writing the garbage check | No removal existed. | Removed once the cluster is healthy. Every seed checks it. |
 | A seed did not replay byte for byte | All 300 trace hashes differed between two processes, with equal logs | A protobuf `map` in the server status is serialized in a per-process order. | Nothing read the field, so it was removed. `DeterminismTest` |
 
-The three regression tests in `tests/simulation/seeds` were each run with their fix undone, and
+The log's test and the three in `tests/simulation/seeds` were each run with their fix undone, and
 failed.
 
 ## Mistakes in the simulator

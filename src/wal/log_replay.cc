@@ -177,9 +177,9 @@ class LogReplayer {
     NYALA_ASSIGN_OR_RETURN(const std::string_view batch,
                            scanner.ReadRange(position, end_position - position));
     NYALA_RETURN_IF_ERROR(scanner.file().Write(position, {&batch, 1}));
-    NYALA_RETURN_IF_ERROR(scanner.file().Sync());
-    const std::string marker = EncodeSyncMarker(file, log_.end_offset);
-    return scanner.file().Write(end_position, {{marker}});
+    // No marker follows: part of one could complete the header of a discarded batch at
+    // `end_position`. The first batch of the next file proves this sync.
+    return scanner.file().Sync();
   }
 
   const LogDirectory& directory_;

@@ -179,6 +179,48 @@ TEST(WalRecoveryTest, MissingOrTruncatedFileIsDataLoss) {
   }
 }
 
+// Only the first bytes of the second batch's salt, which end a sector, are missing. A sync marker
+// in its position would start with the same bytes.
+TEST(WalRecoveryTest, DiscardedBatchStaysInvalidAfterAnotherPowerLoss) {
+  constexpr size_t kMissingBytes = 3;
+  constexpr size_t kTornPosition = 2 * kFileHeaderBytes - kMissingBytes;
+  constexpr size_t kBatchOverheadBytes = kBatchHeaderBytes + kRecordHeaderBytes;
+  const std::string record(kTornPosition - kFileHeaderBytes - kBatchOverheadBytes, 'r');
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    simulation::SimulatedWorld world(seed);
+    simulation::SimulatedNode& node = world.AddNode("node");
+    // Opens the log, writes `batch_count` batches, and gives the number of replayed records.
+    const auto run_process = [&](int batch_count) -> absl::StatusOr<int> {
+      int replayed_count = 0;
+      const auto count_record = [&](RecordLocation, std::string_view) {
+        ++replayed_count;
+        return absl::OkStatus();
+      };
+      auto opened = WriteAheadLog::Open(node.runtime(), {"/log"}, count_record, [] {});
+      if (!opened.ok()) return opened.status();
+      WriteAheadLog& log = node.Own(*std::move(opened));
+      for (; batch_count > 0; --batch_count) {
+        log.Append({record});
+        log.RequestSync();
+        world.RunFor(1s);
+      }
+      node.Crash(CrashKind::kPowerLoss);
+      return replayed_count;
+    };
+    ASSERT_TRUE(run_process(2).ok());
+    DiskImage image = node.disk().SaveImage();
+    std::string& bytes = image.files.begin()->second;
+    bytes.replace(kTornPosition, kMissingBytes, kMissingBytes, '\0');
+    bytes.resize(kTornPosition + kBatchOverheadBytes + record.size());  // Drops the marker.
+    node.disk().RestoreImage(image);
+
+    node.Start();
+    ASSERT_EQ(run_process(1), absl::StatusOr<int>(1)) << "seed " << seed;
+    node.Start();
+    ASSERT_EQ(run_process(0), absl::StatusOr<int>(2)) << "seed " << seed;
+  }
+}
+
 TEST(WalRecoveryTest, UnknownVersionIsRefused) {
   CheckedLog checked(1, 1 * kKiB);
   DiskImage image = CreateLogImage(checked);
