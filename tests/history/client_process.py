@@ -30,7 +30,8 @@ def run_client_process(output_directory: str, seed: int, **settings) -> None:
     recorder = Recorder(Path(output_directory), f"client-{process_index}")
     context = Context(recorder=recorder, client=nyala.connect(settings["masters"]), **settings)
     functions = [rows.run_register_workload] * REGISTER_THREAD_COUNT
-    functions += [rows.run_probe_workload, rows.run_scan_workload, bulk.run_bulk_workload]
+    functions += [rows.run_read_probe, rows.run_write_probe, rows.run_scan_workload]
+    functions.append(bulk.run_bulk_workload)
     for index in range(SEQUENCE_THREAD_COUNT):
         writer_index = process_index * SEQUENCE_THREAD_COUNT + index
         functions.append(functools.partial(rows.run_sequence_workload, writer_index=writer_index))

@@ -75,6 +75,19 @@ class Cluster:
     def delete_data_directory(self, name: str) -> None:
         shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
 
+    def get_copy_directory(self, name: str) -> Path:
+        return self.directory / f"{name}.copy"
+
+    def copy_data_directory(self, name: str) -> None:
+        shutil.rmtree(self.get_copy_directory(name), ignore_errors=True)
+        command = ["cp", "--archive", self.get_data_directory(name), self.get_copy_directory(name)]
+        # A running server deletes files during the copy, which makes cp fail.
+        subprocess.run(command, stderr=subprocess.DEVNULL, check=name not in self._processes)
+
+    def restore_data_directory(self, name: str) -> None:
+        self.delete_data_directory(name)
+        shutil.copytree(self.get_copy_directory(name), self.get_data_directory(name))
+
     def record_unexpected_exits(self) -> None:
         for name, process in list(self._processes.items()):
             if process.poll() is not None:

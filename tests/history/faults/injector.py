@@ -1,7 +1,7 @@
 """Injects faults in rounds, within the assumptions of docs/guarantees.md.
 
-Data is destroyed on one server at a time, and only while the cluster is healthy. No other fault is
-active while a server starts on an old copy of its disk.
+Data is destroyed on one server at a time, and only while the cluster is healthy. A server starts on
+an old copy of its disk only if no other fault is active, or if the masters know a later state.
 """
 
 import itertools
@@ -30,10 +30,13 @@ PROCEDURE_NAMES = [
     "wipe_master",
     "roll_back_tserver",
     "roll_back_master",
+    "roll_back_in_outage",
     "replace_tserver",
     "replace_master",
     "restart_one_by_one",
 ]
+# Long enough for a heartbeat and a sync on each master, and shorter than the repair delay.
+WITNESS_SECONDS = 2.5
 FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
 
 
@@ -89,6 +92,28 @@ class Injector:
     def roll_back_master(self):
         return self._roll_back_server(self._transient_faults.choose_master())
 
+    def roll_back_in_outage(self):
+        """After a full outage, the first servers to return are one that lags and one rolled back.
+
+        Together they are a majority of some tablets, and both lack acknowledged writes.
+        """
+        cluster = self._cluster
+        first_names = self._random.sample(cluster.tserver_names, 2)
+        lagging_name, restored_name = first_names
+        cluster.stop_servers([lagging_name])
+        cluster.copy_data_directory(restored_name)
+        time.sleep(WITNESS_SECONDS)
+        cluster.stop_servers([name for name in cluster.server_names if name != lagging_name])
+        cluster.restore_data_directory(restored_name)
+        other_names = [name for name in cluster.server_names if name not in first_names]
+        for name in first_names:
+            cluster.start_server(name)
+        time.sleep(1)
+        for name in self._random.sample(other_names, len(other_names)):
+            cluster.start_server(name)
+            time.sleep(self._random.uniform(0, self._max_seconds / 8))
+        return first_names
+
     def replace_tserver(self):
         """Adds a tablet server, drains another, and deletes the drained one's disk."""
         cluster = self._cluster
@@ -135,24 +160,18 @@ class Injector:
     def _roll_back_server(self, name: str):
         """Restores a copy of the stopped or running server, or the copy of an earlier round."""
         cluster = self._cluster
-        data_directory = cluster.get_data_directory(name)
-        copy_directory = data_directory.with_suffix(".copy")
         kind = self._random.choice(["stopped", "running"])
-        if copy_directory.exists() and self._random.random() < 0.5:
+        if cluster.get_copy_directory(name).exists() and self._random.random() < 0.5:
             kind = "earlier"
+        elif kind == "stopped":
+            cluster.stop_servers([name])
+            cluster.copy_data_directory(name)
+            cluster.start_server(name)
         else:
-            shutil.rmtree(copy_directory, ignore_errors=True)
-            if kind == "stopped":
-                cluster.stop_servers([name])
-            # A running server deletes files during the copy, which makes cp fail.
-            command = ["cp", "--archive", data_directory, copy_directory]
-            subprocess.run(command, stderr=subprocess.DEVNULL, check=kind == "stopped")
-            if kind == "stopped":
-                cluster.start_server(name)
-            time.sleep(self._random.choice([0, 0.05, self._choose_duration()]))
+            cluster.copy_data_directory(name)
+        time.sleep(self._random.choice([0, 0.05, self._choose_duration()]))
         cluster.stop_servers([name])
-        cluster.delete_data_directory(name)
-        shutil.copytree(copy_directory, data_directory)
+        cluster.restore_data_directory(name)
         cluster.start_server(name)
         return [name, kind]
 
@@ -160,7 +179,7 @@ class Injector:
         member_names.remove(name)
         self._cluster.stop_servers([name])
         self._cluster.delete_data_directory(name)
-        shutil.rmtree(self._cluster.get_data_directory(name).with_suffix(".copy"), True)
+        shutil.rmtree(self._cluster.get_copy_directory(name), ignore_errors=True)
 
     def _run_nyala(self, *arguments: str) -> None:
         command = [sys.executable, "-m", "nyala", *arguments]

@@ -131,7 +131,7 @@ class TransientFaults:
         return names.get(leader_address, name)
 
     def _record_minority(self, start: int, client_names: list[str]) -> None:
-        """Extends the fault, so that calls of the probe workload start and end within it."""
+        """Extends the fault, so that calls of the probes start and end within it."""
         time.sleep(0.5)
         self._recorder.record_event("minority", start, clients=client_names)
 

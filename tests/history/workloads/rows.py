@@ -82,11 +82,18 @@ def run_register_workload(context: Context, random) -> None:
             table.write_rows(*generate_write(random, keys), choose_timeout(random), should_retry)
 
 
-def run_probe_workload(context: Context, random) -> None:
-    """Never waits long, so that calls start and end inside every fault."""
+def run_read_probe(context: Context, random) -> None:
+    """Never waits long, so that it reaches a leader just after that has lost its majority."""
+    table = RecordedTable(context, "registers")
+    while context.wait_for_next_call(random, 0.5):
+        lower_key, _ = get_key_range(context.get_generation())
+        table.get_rows([lower_key + random.randrange(SHARED_KEY_COUNT)], 0.01)
+
+
+def run_write_probe(context: Context, random) -> None:
+    """Never waits long, so that writes start and end inside every fault."""
     table = RecordedTable(context, "registers")
     while context.wait_for_next_call(random, 5):
-        table.get_rows(choose_shared_keys(context, random)[:1], 0.1)
         lower_key, upper_key = get_key_range(context.get_generation())
         key = random.randrange(lower_key + SHARED_KEY_COUNT, upper_key)
         table.write_rows("upsert", [{"key": key, "number": random.getrandbits(40)}], 0.1, False)
