@@ -197,6 +197,35 @@ def test_minority_refuses_and_retry_applies_once(start_cluster):
     assert table.get({"id": 1})["count"] == 1
 
 
+def test_rolled_back_and_lagging_servers_wait_for_a_witness(start_cluster, tmp_path):
+    """The two are a majority that lacks an acknowledged write, and every witness is down."""
+    cluster = start_cluster(tserver_count=3)
+    client = cluster.connect()
+    table = client.create_table("counter", SIMPLE_SCHEMA, ["id"])
+    table.insert([{"id": 1, "count": 1}])
+    data_directory = cluster.find_process("tserver-1").data_directory
+    cluster.kill("tserver-2")
+    cluster.kill("tserver-1")
+    shutil.copytree(data_directory, tmp_path / "copy")
+    cluster.restart("tserver-1")
+    table.update([{"id": 1, "count": 2}])
+    time.sleep(2)  # A witness syncs what it has seen within 0.5 s.
+    witness_names = ["tserver-0", *(each.name for each in cluster.list_processes("master"))]
+    for name in [*witness_names, "tserver-1"]:
+        cluster.kill(name)
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "copy", data_directory)
+    cluster.restart("tserver-1")
+    cluster.restart("tserver-2")
+
+    with pytest.raises(nyala.Unavailable):
+        table.get({"id": 1}, timeout=3)
+    for name in witness_names:
+        cluster.restart(name)
+    assert table.get({"id": 1})["count"] == 2
+    wait_until(lambda: client.check_cluster(checksum=True)["healthy"])
+
+
 def test_ctrl_c_interrupts_a_blocked_call(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=0)
     cluster.pause("master-0")
