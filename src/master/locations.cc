@@ -47,12 +47,22 @@ std::vector<size_t> ListSlots(const Table& table, const proto::GetLocationsReque
   std::string start = request.partition_start();
   start.resize(std::max(start.size(), schema::kBucketBytes));
   const std::string_view start_range_key = std::string_view(start).substr(schema::kBucketBytes);
-  size_t range_index =
-      std::partition_point(ranges.begin(), ranges.end(),
-                           [&](const proto::KeyRange& range) {
-                             return !range.upper().empty() && range.upper() <= start_range_key;
-                           }) -
-      ranges.begin();
+  const auto count_ranges_below = [&](std::string_view range_key) -> size_t {
+    return std::partition_point(ranges.begin(), ranges.end(),
+                                [&](const proto::KeyRange& range) {
+                                  return !range.upper().empty() && range.upper() <= range_key;
+                                }) -
+           ranges.begin();
+  };
+  const proto::KeyRange& range_keys = request.range_keys();
+  const size_t first_range_index = count_ranges_below(range_keys.lower());
+  const size_t end_range_index = std::partition_point(ranges.begin(), ranges.end(),
+                                                      [&](const proto::KeyRange& range) {
+                                                        return range_keys.upper().empty() ||
+                                                               range.lower() < range_keys.upper();
+                                                      }) -
+                                 ranges.begin();
+  size_t range_index = std::max(count_ranges_below(start_range_key), first_range_index);
   size_t bucket = schema::PartitionSchema::GetBucket(start);
   if (bucket >= table.bucket_count && ranges.rbegin()->upper().empty()) {
     bucket = table.bucket_count - 1;  // The last tablet's interval is unbounded.
@@ -61,8 +71,8 @@ std::vector<size_t> ListSlots(const Table& table, const proto::GetLocationsReque
 
   std::vector<size_t> slots;
   while (bucket < table.bucket_count && slots.size() < max_count) {
-    if (std::cmp_equal(range_index, ranges.size())) {
-      range_index = 0;
+    if (range_index >= end_range_index) {
+      range_index = first_range_index;
       ++bucket;
     } else {
       slots.push_back(range_index++ * table.bucket_count + bucket);

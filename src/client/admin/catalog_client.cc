@@ -61,7 +61,7 @@ void CatalogClient::FinishOpening(const proto::TableInfo& info, MonotonicTime de
     if (*callback) std::exchange(*callback, nullptr)(handle);
   };
   const TaskScheduler::TimerKey timer = context_.scheduler().ScheduleTimer(deadline, finish);
-  (*table)->PrefetchTablets("", [this, timer, finish] {
+  (*table)->PrefetchTablets([this, timer, finish] {
     context_.scheduler().CancelTimer(timer);
     finish();
   });
@@ -153,7 +153,7 @@ void CatalogClient::FetchLocationPage(std::unique_ptr<LocationListing> listing) 
        listing = std::move(listing)](const auto& response) mutable {
         if (!response.ok()) return listing->on_done(response.status());
         if (CachedTable* table = FindTable(listing->table_id)) {
-          table->MergeLocations(start_key, *response);
+          table->MergeLocations(start_key, {}, *response);
         }
         const uint64_t version = std::exchange(listing->table_version, response->table_version());
         if (!listing->tablets.empty() && version != listing->table_version) {

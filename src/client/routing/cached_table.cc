@@ -14,6 +14,9 @@ namespace nyala::client {
 namespace {
 
 constexpr size_t kPrefixBytes = 15;
+// A group of ranges has this fraction of `lookup_tablet_count`, so that one page of a master holds
+// it.
+constexpr size_t kRangeGroupDivisor = 4;
 
 // The first bytes of `key` and then its length, as a number. Keys whose prefixes differ are ordered
 // like their prefixes, and keys of at most kPrefixBytes are equal if their prefixes are.
@@ -25,7 +28,22 @@ absl::uint128 ComputePrefix(std::string_view key) {
                            __builtin_bswap64(LoadFixed<uint64_t>(bytes.data() + 8)));
 }
 
+std::string_view GetRangeKey(std::string_view partition_key) {
+  return partition_key.substr(std::min(partition_key.size(), schema::kBucketBytes));
+}
+
+bool OverlapsRangeKeys(const schema::KeyRange& partition, const schema::KeyRange& range_keys) {
+  // The partition of an unbounded range ends in an empty range key.
+  const std::string_view upper = GetRangeKey(partition.upper);
+  return (upper.empty() || range_keys.lower < upper) &&
+         (range_keys.upper.empty() || GetRangeKey(partition.lower) < range_keys.upper);
+}
+
 }  // namespace
+
+bool LookupCoverage::Contains(std::string_view partition_key) const {
+  return partition_keys.Contains(partition_key) && range_keys.Contains(GetRangeKey(partition_key));
+}
 
 CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDirectory& servers,
                          TableDescriptionRef description)
@@ -118,7 +136,7 @@ const TabletRef* CachedTable::FindTablet(std::string_view partition_key) const {
 }
 
 bool CachedTable::IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const {
-  return coverage.is_confirmed && coverage.partition_keys.Contains(partition_key) &&
+  return coverage.is_confirmed && coverage.Contains(partition_key) &&
          FindEntry(partition_key) == nullptr;
 }
 
@@ -134,14 +152,42 @@ void CachedTable::LookUpTablets(std::string partition_key, ResultCallback<Lookup
   context_.scheduler().RunAfterIo([this] { StartLookup(); });
 }
 
-void CachedTable::PrefetchTablets(std::string partition_key, Task on_done) {
+// A large table is looked up in groups of neighboring ranges, across all hash buckets, so that a
+// client of a few ranges does not fetch the others. The groups are counted from the last range, and
+// together contain every key.
+schema::KeyRange CachedTable::ChooseRangeKeys(std::string_view partition_key) const {
+  const std::vector<schema::KeyRange>& ranges = description_->ranges;
+  const size_t bucket_count = description_->partition_schema.bucket_count();
+  const size_t max_tablet_count = context_.options().lookup_tablet_count;
+  if (ranges.size() * bucket_count <= max_tablet_count) return {};
+  const size_t group_size =
+      std::max<size_t>(max_tablet_count / kRangeGroupDivisor / bucket_count, 1);
+  const size_t later_range_count =
+      ranges.end() - std::ranges::upper_bound(ranges.begin() + 1, ranges.end(),
+                                              GetRangeKey(partition_key), {},
+                                              &schema::KeyRange::lower);
+  const size_t end = ranges.size() - later_range_count / group_size * group_size;
+  return {end > group_size ? ranges[end - group_size].lower : "",
+          end < ranges.size() ? ranges[end].lower : ""};
+}
+
+void CachedTable::PrefetchTablets(Task on_done) {
+  std::string partition_key(schema::kBucketBytes, '\0');
+  if (!description_->ranges.empty()) partition_key += description_->ranges.back().lower;
+  PrefetchTabletsFrom(std::move(partition_key), std::move(on_done));
+}
+
+void CachedTable::PrefetchTabletsFrom(std::string partition_key, Task on_done) {
   LookUpTablets(std::move(partition_key),
                 [this, on_done = std::move(on_done)](const auto& coverage) mutable {
                   if (!coverage.ok() || coverage->partition_keys.upper.empty() ||
                       entries_.size() >= context_.options().lookup_tablet_count) {
                     return on_done();
                   }
-                  PrefetchTablets(coverage->partition_keys.upper, std::move(on_done));
+                  std::string next_key = coverage->partition_keys.upper;
+                  // The next page must be of the same group of ranges.
+                  if (!coverage->range_keys.Contains(GetRangeKey(next_key))) return on_done();
+                  PrefetchTabletsFrom(std::move(next_key), std::move(on_done));
                 });
 }
 
@@ -161,9 +207,11 @@ void CachedTable::RefreshLocation(const Tablet& tablet) {
 void CachedTable::RefreshLocationsFrom(const std::string& partition_key) {
   const auto stale_key = stale_partition_keys_.lower_bound(partition_key);
   if (stale_key == stale_partition_keys_.end()) return FinishLocationRefresh();
-  LookUpTablets(*stale_key, [this](const absl::StatusOr<LookupCoverage>& coverage) {
-    if (!coverage.ok() || coverage->partition_keys.upper.empty()) return FinishLocationRefresh();
-    RefreshLocationsFrom(coverage->partition_keys.upper);
+  LookUpTablets(*stale_key, [this, key = *stale_key](const auto& coverage) {
+    if (!coverage.ok()) return FinishLocationRefresh();
+    absl::erase_if(stale_partition_keys_,
+                   [&](const std::string& other_key) { return coverage->Contains(other_key); });
+    RefreshLocationsFrom(key + '\0');
   });
 }
 
@@ -176,21 +224,26 @@ void CachedTable::FinishLocationRefresh() {
 void CachedTable::StartLookup() {
   is_looking_up_ = !lookup_waiters_.empty();
   if (!is_looking_up_) return;
-  // A table that fits one page is fetched whole. Otherwise the oldest waiter decides.
+  // The oldest waiter decides. Ranges that fit one page are fetched whole.
+  schema::KeyRange range_keys = ChooseRangeKeys(lookup_waiters_.front().partition_key);
   const std::string start_key = fits_one_page_ ? "" : lookup_waiters_.front().partition_key;
   proto::GetLocationsRequest request;
   request.set_table_id(description_->id.value());
   request.set_partition_start(start_key);
+  request.mutable_range_keys()->set_lower(range_keys.lower);
+  request.mutable_range_keys()->set_upper(range_keys.upper);
   request.set_max_tablet_count(context_.options().lookup_tablet_count);
   proto::GetLocationsRequest stale_request = request;
   stale_request.set_allow_stale(true);
   const bool may_ask_follower = MayAskFollower(lookup_waiters_.front().partition_key);
-  auto on_done = [this, start_key, waiters = std::exchange(lookup_waiters_, {})](
+  auto on_done = [this, start_key, range_keys = std::move(range_keys),
+                  waiters = std::exchange(lookup_waiters_, {})](
                      const absl::StatusOr<proto::GetLocationsResponse>& response) mutable {
     const absl::Status status = RecordMasterStatus(response.status());
     const uint64_t old_generation = generation_;
-    absl::StatusOr<LookupCoverage> coverage =
-        status.ok() ? MergeLocations(start_key, *response) : absl::StatusOr<LookupCoverage>(status);
+    absl::StatusOr<LookupCoverage> coverage = status.ok()
+                                                  ? MergeLocations(start_key, range_keys, *response)
+                                                  : absl::StatusOr<LookupCoverage>(status);
     FinishLookup(std::move(waiters), coverage, generation_ != old_generation);
   };
   context_.runtime().metrics.CountEvent("location_lookups_total");
@@ -213,8 +266,7 @@ bool CachedTable::MayAskFollower(std::string_view partition_key) const {
   if (lookup_retry_.failure_count > 0 || FindEntry(partition_key) != nullptr) return false;
   if (absl::IsNotFound(master_status_)) return false;
   if (entries_.empty()) return true;
-  const std::string_view range_key =
-      partition_key.substr(std::min(partition_key.size(), schema::kBucketBytes));
+  const std::string_view range_key = GetRangeKey(partition_key);
   return HasCurrentLocations() &&
          std::ranges::any_of(description_->ranges, [&](const schema::KeyRange& range) {
            return range.Contains(range_key);
@@ -229,12 +281,12 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
                            (FindTablet(first_key) != nullptr || IsAbsent(first_key, *result));
   std::vector<LookupWaiter> later_waiters = std::exchange(lookup_waiters_, {});
   std::erase_if(waiters, [&](LookupWaiter& waiter) {
-    if (!result.ok() || result->partition_keys.Contains(waiter.partition_key)) return false;
+    if (!result.ok() || result->Contains(waiter.partition_key)) return false;
     lookup_waiters_.push_back(std::move(waiter));
     return true;
   });
   std::erase_if(later_waiters, [&](LookupWaiter& waiter) {
-    if (result.ok() && result->partition_keys.Contains(waiter.partition_key) &&
+    if (result.ok() && result->Contains(waiter.partition_key) &&
         FindTablet(waiter.partition_key) != nullptr) {
       return false;
     }
@@ -243,7 +295,8 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
   });
   for (LookupWaiter& waiter : waiters) waiter.on_done(result);
   for (LookupWaiter& waiter : later_waiters)
-    waiter.on_done(LookupCoverage{result->partition_keys, /*is_confirmed=*/false});
+    waiter.on_done(
+        LookupCoverage{result->partition_keys, result->range_keys, /*is_confirmed=*/false});
 
   if (is_resolved || has_cache_changed || lookup_waiters_.empty()) {
     lookup_retry_ = {};
@@ -255,9 +308,11 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
 }
 
 LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
+                                           const schema::KeyRange& range_keys,
                                            const proto::GetLocationsResponse& response) {
   const auto& locations = response.tablets();
-  LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)}};
+  LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)},
+                          .range_keys = range_keys};
   if (response.table_version() < location_version_) return coverage;
   coverage.is_confirmed = response.is_confirmed();
   schema::KeyRange& keys = coverage.partition_keys;
@@ -278,7 +333,14 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
     return keys.upper.empty() || entry.tablet->partition.lower < keys.upper;
   });
   absl::flat_hash_map<TabletId, TabletRef> old_tablets;
-  for (const Entry& entry : std::span(first, last)) old_tablets[entry.tablet->id] = entry.tablet;
+  std::vector<Entry> retained;
+  for (Entry& entry : std::span(first, last)) {
+    if (OverlapsRangeKeys(entry.tablet->partition, range_keys)) {
+      old_tablets[entry.tablet->id] = entry.tablet;
+    } else {
+      retained.push_back(std::move(entry));
+    }
+  }
   std::vector<Entry> page;
   page.reserve(locations.size());
   for (const proto::TabletLocation& location : locations) {
@@ -296,9 +358,30 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
   }
   // This version is at least as new as the one that listed these tablets.
   for (const auto& [tablet_id, tablet] : old_tablets) MarkDropped(*tablet);
+  if (!retained.empty()) page = MergeEntries(std::move(retained), std::move(page));
   entries_.insert(entries_.erase(first, last), std::make_move_iterator(page.begin()),
                   std::make_move_iterator(page.end()));
   return coverage;
+}
+
+// A listed range may reach beyond the requested range keys. What it overlaps there was dropped.
+std::vector<CachedTable::Entry> CachedTable::MergeEntries(std::vector<Entry> retained,
+                                                          std::vector<Entry> page) {
+  std::vector<Entry> merged;
+  merged.reserve(retained.size() + page.size());
+  auto next = retained.begin();
+  for (Entry& entry : page) {
+    for (; next != retained.end() && !entry.EndsBefore(next->tablet->partition.lower); ++next) {
+      if (next->EndsBefore(entry.tablet->partition.lower)) {
+        merged.push_back(std::move(*next));
+      } else {
+        MarkDropped(*next->tablet);
+      }
+    }
+    merged.push_back(std::move(entry));
+  }
+  std::move(next, retained.end(), std::back_inserter(merged));
+  return merged;
 }
 
 }  // namespace nyala::client

@@ -20,7 +20,10 @@ namespace nyala::client {
 // What one lookup has shown. It says nothing about operations that start later, so it is not
 // cached.
 struct LookupCoverage {
+  bool Contains(std::string_view partition_key) const;
+
   schema::KeyRange partition_keys;
+  schema::KeyRange range_keys;  // Restricts `partition_keys` in each hash bucket.
   bool is_confirmed = false;
 };
 
@@ -60,17 +63,17 @@ class CachedTable {
   // request that started after this call.
   void LookUpTablets(std::string partition_key, ResultCallback<LookupCoverage> on_done);
 
-  // Fetches pages from `partition_key` on, until `lookup_tablet_count` tablets are cached. Best
+  // Fetches up to `lookup_tablet_count` tablets; of a table with more, its last ranges. Best
   // effort.
-  void PrefetchTablets(std::string partition_key, Task on_done);
+  void PrefetchTablets(Task on_done);
 
   // Asks for the members of a tablet that no known replica serves, after a jittered delay.
   void RefreshLocation(const Tablet& tablet);
 
   void MarkDropped(Tablet& tablet);
 
-  // Caches a page that starts at `start_key`.
-  LookupCoverage MergeLocations(std::string_view start_key,
+  // Caches a page that starts at `start_key`, of the ranges that overlap `range_keys`.
+  LookupCoverage MergeLocations(std::string_view start_key, const schema::KeyRange& range_keys,
                                 const proto::GetLocationsResponse& response);
 
   // Rises whenever FindTablet() may give another result.
@@ -97,6 +100,9 @@ class CachedTable {
   };
 
   const TabletRef* FindEntry(std::string_view partition_key) const;
+  schema::KeyRange ChooseRangeKeys(std::string_view partition_key) const;
+  void PrefetchTabletsFrom(std::string partition_key, Task on_done);
+  std::vector<Entry> MergeEntries(std::vector<Entry> retained, std::vector<Entry> page);
   void StartRefresh();
   void RefreshLocationsFrom(const std::string& partition_key);
   void FinishLocationRefresh();
@@ -116,7 +122,7 @@ class CachedTable {
   std::vector<Entry> entries_;     // Disjoint, in partition key order.
   uint64_t location_version_ = 0;  // The highest table version in any lookup.
   uint64_t generation_ = 0;
-  bool fits_one_page_ = true;  // Unless a lookup has shown otherwise.
+  bool fits_one_page_ = true;  // The ranges of one lookup, unless a lookup has shown otherwise.
 
   std::vector<StatusCallback> refresh_waiters_;
   bool is_refreshing_ = false;

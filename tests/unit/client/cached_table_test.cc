@@ -56,7 +56,7 @@ RC_GTEST_FIXTURE_PROP(CachedTableTest, FindsTheSameTabletAsALinearSearch, ()) {
     const auto next = std::next(bound);
     AddTablet(page, page.tablets_size() + 1, *bound, next == bounds.end() ? "" : *next);
   }
-  table.MergeLocations("", page);
+  table.MergeLocations("", {}, page);
   for (const std::string& key : *rc::gen::container<std::vector<std::string>>(GenerateKey())) {
     uint64_t expected_id = 0;
     for (const proto::TabletLocation& tablet : page.tablets()) {
@@ -72,18 +72,48 @@ TEST_F(CachedTableTest, StaleMasterRevivesNoTabletAndProvesNoAbsence) {
   old_page.set_table_version(1);
   old_page.set_is_confirmed(true);
   AddTablet(old_page, 10, "a", "b");
-  table.MergeLocations("", old_page);
+  table.MergeLocations("", {}, old_page);
   const TabletRef dropped = *table.FindTablet("a");
 
   proto::GetLocationsResponse new_page;
   new_page.set_table_version(2);
   AddTablet(new_page, 11, "b", "c");
-  EXPECT_FALSE(table.IsAbsent("a", table.MergeLocations("", new_page)));
+  EXPECT_FALSE(table.IsAbsent("a", table.MergeLocations("", {}, new_page)));
   EXPECT_TRUE(dropped->is_dropped);
 
-  EXPECT_FALSE(table.IsAbsent("x", table.MergeLocations("", old_page)));
+  EXPECT_FALSE(table.IsAbsent("x", table.MergeLocations("", {}, old_page)));
   EXPECT_EQ(FindTabletId("a"), 0);
   EXPECT_EQ(FindTabletId("b"), 11);
+}
+
+TEST_F(CachedTableTest, LookupOfSomeRangesReplacesOnlyWhatItCoversOrOverlaps) {
+  const auto make_key = [](char bucket, const char* range_key) {
+    return std::string(3, '\0') + bucket + range_key;
+  };
+  proto::GetLocationsResponse old_page;
+  proto::GetLocationsResponse new_page;
+  new_page.set_table_version(1);
+  new_page.set_is_confirmed(true);
+  for (const char bucket : {'\0', '\1'}) {
+    AddTablet(old_page, 10 + bucket, make_key(bucket, "a"), make_key(bucket, "b"));
+    AddTablet(old_page, 20 + bucket, make_key(bucket, "b"), make_key(bucket, "c"));
+    AddTablet(old_page, 30 + bucket, make_key(bucket, "c"), make_key(bucket, "e"));
+    AddTablet(old_page, 40 + bucket, make_key(bucket, "e"), make_key(bucket, "f"));
+    AddTablet(new_page, 50 + bucket, make_key(bucket, "bb"), make_key(bucket, "d"));
+  }
+  table.MergeLocations("", {}, old_page);
+  const TabletRef overlapped = *table.FindTablet(make_key(1, "b"));
+  const LookupCoverage coverage = table.MergeLocations("", {"c", "e"}, new_page);
+  EXPECT_TRUE(overlapped->is_dropped);
+  for (const char bucket : {'\0', '\1'}) {
+    EXPECT_EQ(FindTabletId(make_key(bucket, "a")), 10 + bucket);
+    EXPECT_EQ(FindTabletId(make_key(bucket, "b")), 0);
+    EXPECT_EQ(FindTabletId(make_key(bucket, "c")), 50 + bucket);
+    EXPECT_EQ(FindTabletId(make_key(bucket, "e")), 40 + bucket);
+    EXPECT_TRUE(table.IsAbsent(make_key(bucket, "d"), coverage));
+    EXPECT_FALSE(table.IsAbsent(make_key(bucket, "b"), coverage));
+    EXPECT_FALSE(table.IsAbsent(make_key(bucket, "g"), coverage));
+  }
 }
 
 TEST_F(CachedTableTest, LateHintChangesNeitherLeaderNorVoters) {
