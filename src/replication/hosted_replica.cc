@@ -83,6 +83,7 @@ void HostedReplica::ApplyCommittedEntries() {
       entry.payload = *std::move(command);
     }
     context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
+    applied_timestamp_ = entry.timestamp;
     if (HostObserver* observer = context_.options.observer) {
       observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
     }
@@ -182,6 +183,7 @@ void HostedReplica::CompleteWaiters() {
     } else if (waiter.index <= group_.applied_index() &&
                (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
       context_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
+      fenced_timestamp_ = std::max(fenced_timestamp_, waiter.fence);
       waiter.on_done(waiter.index);
     } else {
       waiters_.push_back(std::move(waiter));

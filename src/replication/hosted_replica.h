@@ -1,6 +1,7 @@
 // Joins one Raft group to its state machine and to the host's shared log and connections.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -62,6 +63,10 @@ class HostedReplica final : public Replica, private raft::Environment {
   absl::StatusOr<Proposal> Propose(SharedBuffer payload) override;
   void ConfirmRead(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
+  Timestamp GetAppliedTimestamp() const override { return applied_timestamp_; }
+  Timestamp GetCompleteTimestamp() const override {
+    return std::max(applied_timestamp_, fenced_timestamp_);
+  }
   void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
   void RequestCheckpoint() override;
   void ReportCorruption(const absl::Status& cause) override;
@@ -112,6 +117,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   RecoveryState recovery_;
   ServerIdList peer_ids_;
   std::vector<Waiter> waiters_;
+  Timestamp applied_timestamp_ = 0;
+  Timestamp fenced_timestamp_ = 0;  // The highest of any completed waiter.
   MonotonicTime queued_deadline_ = raft::kNoDeadline;
   // What the state machine was last told. The term is zero unless this replica is a ready leader.
   ServerId reported_leader_id_;

@@ -50,6 +50,13 @@ class Replica {
   // HybridClock::ObserveClientTimestamp().
   virtual void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) = 0;
 
+  // The timestamp of the last applied entry. Zero if none was applied since the replica was opened.
+  virtual Timestamp GetAppliedTimestamp() const = 0;
+
+  // Every command that will ever commit with a timestamp of at most this one has been applied here.
+  // It follows from applied entries and completed fences, so it needs no leadership.
+  virtual Timestamp GetCompleteTimestamp() const = 0;
+
   // Works on followers too. The caller applies its own timeout.
   virtual void WaitUntilApplied(LogIndex index, IndexCallback on_done) = 0;
 

@@ -112,18 +112,25 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
                         rpc::ServerCallPtr rpc_call) {
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size());
-  const Timestamp fence = request.fence() ? context.GetHybridClock().GetTimestamp() : 0;
+  const Timestamp fence = context.GetHybridClock().GetTimestamp();
   for (int index = 0; index < request.tablet_ids_size(); ++index) {
     const TabletId tablet_id(request.tablet_ids(index));
+    // The bound from before the round is lower, so other servers' fences more often cover it.
+    const Tablet* leader = context.tablets.FindReadyLeader(tablet_id);
+    const Timestamp min_timestamp = leader != nullptr ? leader->GetMinSnapshotTimestamp() : 0;
     context.tablets.ConfirmLeader(
         tablet_id, ServerId(request.header().suspect_server_id()), fence,
-        [&context, call, tablet_id, index](Tablet* tablet, LogIndex) {
+        [&context, call, tablet_id, index, min_timestamp](Tablet* tablet, LogIndex) {
           auto& result = call->StartResult();
           result.set_tablet_index(index);
           if (tablet == nullptr) {
             *result.mutable_error() = context.tablets.MakeRoutingError(tablet_id);
           } else if (auto error = tablet->CheckAccess(tablet->schema().version())) {
             *result.mutable_error() = *std::move(error);
+          } else {
+            result.set_min_snapshot_timestamp(
+                min_timestamp != 0 ? min_timestamp : tablet->GetMinSnapshotTimestamp());
+            result.set_fenced_timestamp(tablet->replica().GetCompleteTimestamp());
           }
           call->FinishResult();
         });

@@ -27,11 +27,13 @@ struct ScanMetrics {
       : requests(metrics.GetMetric("scan_requests_total")),
         rows(metrics.GetMetric("scan_rows_returned_total")),
         bytes(metrics.GetMetric("scan_bytes_returned_total")),
+        fences(metrics.GetMetric("scan_tablet_fences_total")),
         queued_tasks(metrics.GetMetric("scan_tasks_queued")) {}
 
   Metric& requests;
   Metric& rows;
   Metric& bytes;
+  Metric& fences;
   Metric& queued_tasks;
 };
 
@@ -66,12 +68,16 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     for (int index = 0; index < request_.scans_size(); ++index) {
       const TabletId tablet_id(request_.scans(index).tablet_id());
       TabletDirectory& tablets = context_.tablets;
+      Tablet* leader = tablets.FindReadyLeader(tablet_id);
       if (refusal) {
-        AddError(index, tablets.FindReadyLeader(tablet_id) != nullptr
-                            ? *refusal
-                            : tablets.MakeRoutingError(tablet_id));
+        AddError(index, leader != nullptr ? *refusal : tablets.MakeRoutingError(tablet_id));
         continue;
       }
+      if (leader != nullptr && IsFenced(*leader)) {
+        AddPage(index, leader);
+        continue;
+      }
+      metrics_.fences.Add();
       tablets.ConfirmLeader(
           tablet_id, ServerId(request_.header().suspect_server_id()), request_.timestamp(),
           [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->AddPage(index, tablet); });
@@ -81,6 +87,14 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
  private:
   std::shared_ptr<ScanCall> GetSelf() {
     return std::static_pointer_cast<ScanCall>(shared_from_this());
+  }
+
+  // Such a replica has every row of the snapshot, and every alteration that preceded the scan, even
+  // if it has been deposed.
+  bool IsFenced(const Tablet& tablet) const {
+    return request_.planning_timestamp() != 0 &&
+           tablet.replica().GetCompleteTimestamp() >=
+               std::max(request_.timestamp(), request_.planning_timestamp());
   }
 
   std::optional<proto::TabletError> CheckAdmission() {
@@ -121,6 +135,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       return AddError(scan_index, MakeTabletError(proto::TabletError::SNAPSHOT_EXPIRED,
                                                   view.status().message()));
     }
+    tablet->RecordScan(request_.timestamp());
     pages_.push_back({scan_index, *std::move(view)});
     const storage::TabletStoreStatistics statistics = tablet->store().GetStatistics();
     stored_bytes_ += statistics.stored_bytes + statistics.memtable_bytes;

@@ -1,6 +1,7 @@
 // The state machine of one tablet replica.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,15 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
 
   absl::Status ValidateKey(std::string_view key) { return table_->ValidateKey(key, partition_); }
 
+  // On a ready leader, at least the timestamp of every write, alteration and scan that was
+  // answered. The entry that began its term is later than what earlier leaders answered.
+  Timestamp GetMinSnapshotTimestamp() const {
+    return std::max(replica_.GetAppliedTimestamp(), max_scan_timestamp_);
+  }
+  void RecordScan(Timestamp timestamp) {
+    max_scan_timestamp_ = std::max(max_scan_timestamp_, timestamp);
+  }
+
   TabletId id() const { return id_; }
   ServerContext& context() const { return context_; }
   replication::Replica& replica() const { return replica_; }
@@ -66,6 +76,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   std::shared_ptr<TableMetadata> table_;
   std::unique_ptr<storage::TabletStore> store_;
   bool is_sealed_ = false;
+  Timestamp max_scan_timestamp_ = 0;
   RetryRecords retry_records_;
   WritePipeline pipeline_;
   schema::KeyRange partition_;

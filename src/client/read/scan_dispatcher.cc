@@ -15,6 +15,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
   const ScanParameters& parameters = *static_cast<const PageCall&>(*request->calls[0]).parameters;
   proto::ScanRequest message;
   message.set_timestamp(parameters.timestamp);
+  message.set_planning_timestamp(parameters.planning_timestamp);
   message.set_schema_version(parameters.schema_version);
   message.set_scan_spec(parameters.encoded_spec);
   message.set_ordered(parameters.is_ordered);

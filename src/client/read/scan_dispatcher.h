@@ -13,6 +13,7 @@ namespace nyala::client {
 // What the calls of one group share.
 struct ScanParameters {
   Timestamp timestamp = 0;
+  Timestamp planning_timestamp = 0;
   schema::SchemaVersion schema_version = 0;
   std::string encoded_spec;
   std::vector<TypeKind> types;

@@ -43,6 +43,7 @@ struct ScanQuery {
 struct ScanPlan {
   TableDescriptionRef table;
   Timestamp timestamp = 0;
+  Timestamp planning_timestamp = 0;  // As in ScanRequest.
   schema::ScanSpec spec;
   std::vector<Column> columns;  // Of `spec.projection`.
   std::vector<TabletRef> tablets;

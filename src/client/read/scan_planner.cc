@@ -1,5 +1,7 @@
 #include "client/read/scan_planner.h"
 
+#include <limits>
+
 #include "absl/strings/str_cat.h"
 #include "client/rows/value_format.h"
 
@@ -39,9 +41,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
     bool IsAbandoned() const override { return planner == nullptr; }
     void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
-    void OnConfirmed(Timestamp server_clock) override {
+    void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
       ScanPlanner& owner = *std::exchange(planner, nullptr);
-      owner.plan_.timestamp = std::max(owner.plan_.timestamp, server_clock);
+      Timestamp& planning_timestamp = owner.plan_.planning_timestamp;
+      planning_timestamp = std::max(planning_timestamp, result.min_snapshot_timestamp());
+      owner.common_fence_ = std::min(owner.common_fence_, result.fenced_timestamp());
       if (--owner.pending_call_count_ == 0) owner.FixTimestamp();
     }
 
@@ -65,6 +69,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     if (const std::optional<std::string> missing_key = CollectTablets())
       return LookUp(*missing_key);
 
+    plan_.timestamp = context_.observed_timestamp();
+    common_fence_ = plan_.tablets.empty() ? 0 : std::numeric_limits<Timestamp>::max();
     pending_call_count_ = plan_.tablets.size();
     for (const TabletRef& tablet : plan_.tablets) {
       timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, tablet)));
@@ -79,10 +85,13 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     return RangesOverlap(range, PartitionSchema::GetRange(partition.lower, partition.upper));
   }
 
-  // Returns the lowest partition key whose tablet is needed but not cached.
+  // Returns a partition key whose tablet is needed but not cached. The search resumes at the range
+  // of the previous result, so that filling the cache takes linear time.
   std::optional<std::string> CollectTablets() {
-    std::optional<std::string> missing_key;
-    for (const KeyRange& range : plan_.table->ranges) {
+    const std::vector<KeyRange>& ranges = plan_.table->ranges;
+    const size_t first_index = std::exchange(resumed_range_index_, 0);
+    for (size_t index = first_index; index < ranges.size(); ++index) {
+      const KeyRange& range = ranges[index];
       if (!MayMatchRange(range)) continue;
       for (KeyRange& partition : plan_.table->partition_schema.ListPartitions(range)) {
         if (!pruner_->MayMatchPartition(partition.lower, partition.upper) ||
@@ -91,14 +100,16 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         }
         // A cached tablet with other bounds belongs to a range that was dropped.
         const TabletRef* tablet = table_.FindTablet(partition.lower);
-        if (tablet != nullptr && (*tablet)->partition == partition) {
-          plan_.tablets.push_back(*tablet);
-        } else if (!missing_key || partition.lower < *missing_key) {
-          missing_key = std::move(partition.lower);
+        if (tablet == nullptr || (*tablet)->partition != partition) {
+          resumed_range_index_ = index;
+          return std::move(partition.lower);
         }
+        plan_.tablets.push_back(*tablet);
       }
     }
-    return missing_key;
+    if (first_index == 0) return std::nullopt;
+    plan_.tablets.clear();
+    return CollectTablets();
   }
 
   bool MayMatchOutsideRanges() const {
@@ -111,10 +122,12 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     return MayMatchRange({gap_start, ""});
   }
 
+  // The latest timestamp that needs no second confirmation round, unless the guarantees require a
+  // later one.
   void FixTimestamp() {
     calls_.clear();
-    plan_.timestamp =
-        query_.options.timestamp.value_or(std::max(plan_.timestamp, context_.observed_timestamp()));
+    plan_.timestamp = query_.options.timestamp.value_or(
+        std::max({plan_.timestamp, plan_.planning_timestamp, common_fence_}));
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
       return CheckDroppedRanges();
     }
@@ -203,10 +216,12 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   TaskScheduler::TimerKey timer_;
   bool is_refreshed_ = false;  // The description has been confirmed since the scan began.
   RetryState fence_retry_;
+  size_t resumed_range_index_ = 0;
   ScanPlan plan_;
   std::optional<schema::PartitionPruner> pruner_;
   std::vector<std::shared_ptr<Call>> calls_;
   size_t pending_call_count_ = 0;
+  Timestamp common_fence_ = 0;  // The lowest of the tablets that have answered.
 };
 
 }  // namespace

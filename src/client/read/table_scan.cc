@@ -107,12 +107,13 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
 
   void SetParameters(const schema::Schema& schema) {
     group_id_ = services_.pages.CreateGroupId();
-    parameters_ =
-        std::make_shared<ScanParameters>(ScanParameters{.timestamp = plan_.timestamp,
-                                                        .schema_version = schema.version(),
-                                                        .encoded_spec = spec_.Encode(),
-                                                        .types = spec_.GetProjectedTypes(schema),
-                                                        .is_ordered = query_.options.is_ordered});
+    parameters_ = std::make_shared<ScanParameters>(
+        ScanParameters{.timestamp = plan_.timestamp,
+                       .planning_timestamp = plan_.planning_timestamp,
+                       .schema_version = schema.version(),
+                       .encoded_spec = spec_.Encode(),
+                       .types = spec_.GetProjectedTypes(schema),
+                       .is_ordered = query_.options.is_ordered});
   }
 
   void RequestPages() {

@@ -47,7 +47,6 @@ class TabletDispatcher {
     const Destination destination;
     std::vector<TabletCallRef> calls;  // Null once answered.
     uint64_t byte_count = 0;
-    Timestamp server_clock = 0;  // In the last response.
   };
   using RequestRef = std::shared_ptr<Request>;
 
@@ -64,7 +63,7 @@ class TabletDispatcher {
         [this, request, on_result](const absl::StatusOr<rpc::Reply<Response>>& reply) {
           if (!reply.ok()) return HandleRequestFailure(*request, reply.status());
           context_.ObserveTimestamp(reply->message.durable_timestamp());
-          context_.ObserveServerClock(request->server_clock = reply->message.server_timestamp());
+          context_.ObserveServerClock(reply->message.server_timestamp());
           for (const uint64_t server_id : reply->message.suspect_server_ids()) {
             servers_.ApplySuspicionHint(ServerId(server_id));
           }

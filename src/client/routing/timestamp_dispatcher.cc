@@ -12,13 +12,12 @@ void TimestampDispatcher::SendRequest(const RequestRef& request) {
   proto::GetTimestampRequest message;
   for (const TabletCallRef& call : request->calls) {
     message.add_tablet_ids(call->tablet->id.value());
-    if (static_cast<const TimestampCall&>(*call).needs_fence) message.set_fence(true);
   }
   Send<proto::GetTimestampResponse>(
       request, proto::METHOD_GET_TIMESTAMP, rpc::Lane::kInteractive, message, {},
       [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {
         if (auto call = AcceptResult<TimestampCall>(request, result.tablet_index(), result)) {
-          call->OnConfirmed(request.server_clock);
+          call->OnConfirmed(result);
         }
       });
 }

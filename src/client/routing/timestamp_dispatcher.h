@@ -8,11 +8,8 @@ namespace nyala::client {
 struct TimestampCall : TabletCall {
   using TabletCall::TabletCall;
 
-  // `server_clock` covers every write to the tablet that was acknowledged before the call was
-  // dispatched.
-  virtual void OnConfirmed(Timestamp server_clock) = 0;
-
-  bool needs_fence = false;  // Makes the observed timestamp recent.
+  // The client's observed timestamp is recent by then.
+  virtual void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) = 0;
 };
 
 class TimestampDispatcher : public TabletDispatcher {

@@ -43,16 +43,14 @@ struct TabletWriteQueue::Batch : WriteBatch {
 
 struct TabletWriteQueue::ClockCall : TimestampCall {
   explicit ClockCall(TabletWriteQueue& queue)
-      : TimestampCall(queue.table_, queue.tablet_), queue(&queue) {
-    needs_fence = true;
-  }
+      : TimestampCall(queue.table_, queue.tablet_), queue(&queue) {}
 
   bool IsAbandoned() const override { return queue == nullptr; }
   void OnFailure(const CallFailure& failure) override {
     queue->clock_call_.reset();
     queue->HandleRefusal(std::exchange(queue->runs_, {}), failure);
   }
-  void OnConfirmed(Timestamp /*server_clock*/) override {
+  void OnConfirmed(const proto::GetTimestampResponse::TabletResult& /*result*/) override {
     queue->clock_call_.reset();
     queue->has_new_timestamp_ = true;
     queue->owner_.OnQueueReady(*queue);

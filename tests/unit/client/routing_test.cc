@@ -182,6 +182,32 @@ TEST_F(RoutingTest, OpeningPrefetchesEveryPage) {
   EXPECT_THAT(client().Write(Operation::kInsert, MakePairs(0, 2000), 5s), IsOk());
 }
 
+TEST_F(RoutingTest, ClientOfOneRangeLooksUpOnlyItsGroupOfRanges) {
+  TableDefinition definition = DefineRangeTable();
+  definition.name = "hourly";
+  definition.hash_bucket_count = 8;
+  definition.range_bounds = MakeRange(0, 2000);
+  definition.range_splits.clear();
+  for (int64_t id = 100; id < 2000; id += 100) definition.range_splits.push_back({id});
+  ASSERT_THAT(client().CreateTable(definition), IsOk());
+  TestClient& writer = AddClient({.lookup_tablet_count = 64});
+  ASSERT_THAT(writer.OpenTable("hourly"), IsOk());
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(1900, 2000)), IsOk());
+  EXPECT_EQ(writer.GetCounter("location_lookups_total"), 1);
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(500, 600)), IsOk());
+  EXPECT_EQ(writer.GetCounter("location_lookups_total"), 2);
+  EXPECT_EQ(writer.ScanSorted().value().size(), 200);
+  EXPECT_EQ(writer.GetCounter("location_lookups_total"), 10);
+}
+
+TEST_F(RoutingTest, ScanNeedsNoSecondConfirmationRound) {
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 1));
+  for (int64_t id = 0; id < 40; ++id) {
+    Metrics& metrics = GetNode(LocateId(id).leader_address).metrics();
+    EXPECT_EQ(metrics.GetMetric("scan_tablet_fences_total").value(), 0);
+  }
+}
+
 TEST_F(RoutingTest, FindsATabletWhoseCachedReplicasAreAllGone) {
   TestClient& stale = OpenOtherClient();
   for (const std::string& address : LocateId(0).voter_addresses) {
