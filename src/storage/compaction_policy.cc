@@ -52,12 +52,12 @@ bool HasDroppedColumn(const SegmentSummary& summary, const schema::Schema& schem
   return remaining_columns_end - schema.columns().begin() < summary.column_count;
 }
 
-Segments ChooseLiveSegments(Segments live, const schema::Schema& schema,
+Segments ChooseLiveSegments(Segments live, const schema::Schema& schema, bool is_merge_amortized,
                             const StorageOptions& options) {
   const auto limit = [](Segments segments) {
     return segments.last(std::min(segments.size(), kMaxMergedSegmentCount));
   };
-  if (HasMuchGarbage(live, options.min_tier_bytes)) return limit(live);
+  if (is_merge_amortized || HasMuchGarbage(live, options.min_tier_bytes)) return limit(live);
   const Segments tier = FindTier(live, options.compaction_fan_in, options.min_tier_bytes);
   if (!tier.empty()) return tier;
   const auto first_stale = std::ranges::find_if(
@@ -86,10 +86,20 @@ uint64_t CompactionPlan::GetInputBytes() const {
   return bytes;
 }
 
+bool IsMergeAmortized(const SegmentSet& segments, uint64_t extra_visit_count,
+                      const StorageOptions& options) {
+  if (segments.live.size() < 2 || extra_visit_count == 0) return false;
+  uint64_t bytes = 0;
+  for (const SegmentRef& segment : segments.live) bytes += segment->GetSize();
+  return extra_visit_count * options.segment_visit_bytes >= std::max(bytes, options.min_tier_bytes);
+}
+
 CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& schema,
-                              const StorageOptions& options, const ExtentStore& extent_store) {
+                              uint64_t extra_visit_count, const StorageOptions& options,
+                              const ExtentStore& extent_store) {
   CompactionPlan plan;
-  const Segments live = ChooseLiveSegments(segments.live, schema, options);
+  const Segments live = ChooseLiveSegments(
+      segments.live, schema, IsMergeAmortized(segments, extra_visit_count, options), options);
   if (live.empty()) {
     plan.merged = ChooseHistorySegments(segments.history, options);
   } else {

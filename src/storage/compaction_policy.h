@@ -21,8 +21,14 @@ struct CompactionPlan {
   std::vector<SegmentRef> relocated;
 };
 
+// Whether a merge of all live segments costs less than the scans' `extra_visit_count` visits to
+// segments beyond the first have.
+bool IsMergeAmortized(const SegmentSet& segments, uint64_t extra_visit_count,
+                      const StorageOptions& options);
+
 // `schema` is the one in which a merge would write.
 CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& schema,
-                              const StorageOptions& options, const ExtentStore& extent_store);
+                              uint64_t extra_visit_count, const StorageOptions& options,
+                              const ExtentStore& extent_store);
 
 }  // namespace nyala::storage

@@ -56,6 +56,7 @@ void SegmentedStore::AppendVersion(Timestamp timestamp, std::string_view key,
   NYALA_CHECK(timestamp >= min_next_timestamp_, "version with timestamp ", timestamp,
               " is below the minimum of ", min_next_timestamp_);
   min_next_timestamp_ = last_timestamp_ = timestamp;
+  idle_scan_count_ = 0;
   if (!memtable_) memtable_ = std::make_shared<Memtable>(schema_);
   const uint64_t previous_bytes = memtable_->memory_bytes();
   memtable_->Append(timestamp, key, value);
@@ -112,12 +113,25 @@ absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
   }
   scheduler_.history_pins().PinTimestamp(options_.table_id, timestamp);
   min_next_timestamp_ = last_timestamp_ + 1;
+  CountScan();
   std::shared_ptr<TabletContents> contents = CaptureSegments();
   for (const auto& memtable : frozen_memtables_)
     contents->memtables.push_back(CaptureMemtable(memtable));
   if (memtable_) contents->memtables.push_back(CaptureMemtable(memtable_));
   // A sorted index or cached marks may know of versions that are newer than the view.
   return TabletView(std::move(contents), std::min(timestamp, last_timestamp_));
+}
+
+void SegmentedStore::CountScan() {
+  if (segments_->live.empty()) return;
+  const StorageOptions& options = scheduler_.options();
+  if (memtable_ && !is_flushing() && ++idle_scan_count_ == options.idle_memtable_scan_count) {
+    scheduler_.RequestCheckpointSoon(id_);
+  }
+  extra_visit_count_ += segments_->live.size() - 1;
+  if (!is_compacting_ && IsMergeAmortized(*segments_, extra_visit_count_, options)) {
+    scheduler_.RequestCompactionSoon(id_);
+  }
 }
 
 void SegmentedStore::RaiseHistoryFloor() {
@@ -175,10 +189,11 @@ void SegmentedStore::DeliverSnapshot(SnapshotCallback on_done) {
 
 std::optional<CompactionTask> SegmentedStore::StartCompaction() {
   if (is_compacting_ || is_corrupt_) return std::nullopt;
-  CompactionPlan plan = PlanCompaction(*segments_, *snapshot_schema_, scheduler_.options(),
-                                       scheduler_.extent_store());
+  CompactionPlan plan = PlanCompaction(*segments_, *snapshot_schema_, extra_visit_count_,
+                                       scheduler_.options(), scheduler_.extent_store());
   if (plan.empty()) return std::nullopt;
   is_compacting_ = true;
+  if (plan.merged == segments_->live) extra_visit_count_ = 0;
   if (!plan.merged.empty()) RaiseHistoryFloor();
   return CompactionTask{id_, GetCancellationFlag(), std::move(plan), snapshot_schema_,
                         history_floor_};

@@ -65,6 +65,7 @@ class SegmentedStore final : public TabletStore {
   void AppendVersion(Timestamp timestamp, std::string_view key,
                      std::optional<std::string_view> value);
   void FreezeMemtable();
+  void CountScan();
   void RaiseHistoryFloor();
   void DropExpiredHistory();
   void DeliverSnapshot(SnapshotCallback on_done);
@@ -92,6 +93,8 @@ class SegmentedStore final : public TabletStore {
   Timestamp min_next_timestamp_;  // Above every timestamp in a view or a snapshot.
   Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().
   Timestamp history_floor_;
+  uint64_t extra_visit_count_ = 0;  // See IsMergeAmortized(). Since the last merge of all segments.
+  uint32_t idle_scan_count_ = 0;    // Since the last write.
   uint32_t flushing_count_ = 0;
   bool is_compacting_ = false;
   bool is_corrupt_ = false;

@@ -43,6 +43,12 @@ struct StorageOptions {
   // How often all tablets are checked for expired history, sparse files and unrecorded compactions.
   Duration maintenance_interval = 10s;
 
+  // Scans pay for every segment and memtable that they open. Each visit to a live segment beyond
+  // the first counts as this many merged bytes; a tablet is merged whole when they reach its size.
+  uint64_t segment_visit_bytes = 2 * kKiB;
+  // The memtable of a tablet with segments is flushed after this many scans without a write.
+  uint32_t idle_memtable_scan_count = 32;
+
   // A scan keeps the history that it reads, in all tablets of its table, for at least this long.
   Duration scan_pin_duration = 60s;
   // A scan page of more than one row exceeds its requested size by at most this much.

@@ -11,6 +11,8 @@ namespace {
 
 // The time that the host gets to start the requested snapshots, before more stores are chosen.
 constexpr Duration kMemoryCheckInterval = 10ms;
+// Lets the tablets of one scan share a job and a file.
+constexpr Duration kCompactionBatchingDelay = 100ms;
 // Bounds the work of one job's completion on the loop.
 constexpr size_t kMaxTasksPerJob = 512;
 
@@ -39,6 +41,7 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
       pressure_timer_(runtime.executor),
       flush_retry_timer_(runtime.executor),
+      compaction_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {
   resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
     runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
@@ -181,6 +184,13 @@ void StoreScheduler::RetryFlushLater(FlushJob& job, const absl::Status& cause) {
 
 void StoreScheduler::QueueForCompaction(uint64_t store_id) {
   if (queued_store_ids_.insert(store_id).second) compaction_queue_.push_back(store_id);
+}
+
+void StoreScheduler::RequestCompactionSoon(uint64_t store_id) {
+  QueueForCompaction(store_id);
+  if (compaction_timer_.is_pending()) return;
+  compaction_timer_.Start(runtime_.clock.GetMonotonicTime() + kCompactionBatchingDelay,
+                          [this] { StartCompactions(); });
 }
 
 void StoreScheduler::StartCompactions() {

@@ -57,6 +57,7 @@ class StoreScheduler final : public StorageEngine {
   void SubmitFlush(FlushTask task);
   // The store is asked for a compaction when a job can start.
   void QueueForCompaction(uint64_t store_id);
+  void RequestCompactionSoon(uint64_t store_id);  // Also starts the queued compactions.
 
  private:
   SegmentedStore* FindStore(uint64_t store_id) const;
@@ -101,6 +102,7 @@ class StoreScheduler final : public StorageEngine {
 
   Timer pressure_timer_;
   Timer flush_retry_timer_;
+  Timer compaction_timer_;
   Timer maintenance_timer_;
 };
 

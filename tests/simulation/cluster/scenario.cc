@@ -63,6 +63,8 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
   shrinker.Shrink(options.compaction_step_bytes, 256, 16 * kKiB);
   shrinker.Shrink(options.max_concurrent_compactions, 1, 2);
   shrinker.Shrink(options.maintenance_interval, 200ms, 5s);
+  shrinker.Shrink(options.segment_visit_bytes, 1, 256);
+  shrinker.Shrink(options.idle_memtable_scan_count, 1, 8);
   shrinker.Shrink(options.scan_pin_duration, 500ms, 10s);
   shrinker.Shrink(options.max_scan_page_row_count, 2, 100);
 }

@@ -25,6 +25,8 @@ StorageOptions GenerateOptions(SeededRandom& random) {
   options.history_segment_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.compaction_step_bytes = random.GenerateLogUniform(1, 1 * kMiB);
   options.maintenance_interval = random.GenerateDuration(20ms, 2s);
+  options.segment_visit_bytes = random.GenerateLogUniform(1, 4 * kKiB);
+  options.idle_memtable_scan_count = random.GenerateLogUniform(1, 64);
   options.scan_pin_duration = random.GenerateDuration(1ms, 200ms);
   options.max_scan_page_excess_bytes = random.GenerateLogUniform(1, 32 * kMiB);
   options.max_scan_page_row_count = random.GenerateLogUniform(8, 8192);

@@ -295,6 +295,26 @@ TEST(TabletStoreTest, EveryFlippedByteOfASegmentIsDetectedByALookupOrAMerge) {
   }
 }
 
+TEST(TabletStoreTest, RepeatedScansFlushAndMergeAnIdleTablet) {
+  TestServer server({});
+  TestTablet& tablet = server.AddTablet(MakeSchema());
+  for (int first_id = 0; first_id < 400; first_id += 100) {
+    server.CheckpointAll();
+    WriteRows(server, tablet, first_id, 100);
+  }
+  const auto scan_repeatedly = [&](int scan_count) {
+    for (int index = 0; index < scan_count; ++index) {
+      EXPECT_EQ(CountRows(tablet), 400);
+      server.world().RunFor(1s);
+    }
+    return tablet.store->GetStatistics();
+  };
+  EXPECT_EQ(scan_repeatedly(10).segment_count, 3);
+  const TabletStoreStatistics statistics = scan_repeatedly(200);
+  EXPECT_EQ(statistics.segment_count, 1);
+  EXPECT_EQ(statistics.memtable_bytes, 0);
+}
+
 TEST(TabletStoreTest, MalformedSnapshotGivesDataLoss) {
   TestServer server({});
   TestTablet& tablet = server.AddTablet(MakeSchema());
