@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "schema/batch_compression.h"
 #include "schema/row.h"
 
 namespace nyala::schema {
@@ -58,13 +59,24 @@ class PieceWriter {
     AppendPadding();
   }
 
+  // `runs` are in the next buffer.
+  void AddCompressedRuns(std::span<const CompressedRun> runs) {
+    for (CompressedRun run : runs) {
+      run.offset += batch_.byte_count + small_pieces_.size();
+      saved_bytes_ += run.plain_size - run.compressed_size;
+      runs_.push_back(run);
+    }
+  }
+
   void AppendPadding() {
-    FillBytes(small_pieces_, GetPaddingBytes(batch_.byte_count + small_pieces_.size()), 0);
+    FillBytes(small_pieces_,
+              GetPaddingBytes(batch_.byte_count + small_pieces_.size() + saved_bytes_), 0);
   }
 
   EncodedColumnBatch Finish(size_t row_count) {
     ReleaseBuffer(small_pieces_);
     batch_.row_count = row_count;
+    if (!runs_.empty()) WrapCompressedBatch(runs_, batch_);
     return std::move(batch_);
   }
 
@@ -77,6 +89,8 @@ class PieceWriter {
 
   ByteBuffer small_pieces_;
   EncodedColumnBatch batch_;
+  std::vector<CompressedRun> runs_;
+  size_t saved_bytes_ = 0;
 };
 
 std::string_view ReadPaddedBytes(ByteReader& reader, size_t size) {
@@ -138,6 +152,14 @@ void ColumnBuilder::AppendNull() {
   MarkNull(GetRowCount() - 1);
 }
 
+void ColumnBuilder::AppendCompressedValues(std::string_view block, size_t plain_size) {
+  compressed_runs_.push_back({static_cast<uint32_t>(values_.size()),
+                              static_cast<uint32_t>(block.size()),
+                              static_cast<uint32_t>(plain_size)});
+  saved_bytes_ += plain_size - block.size();
+  block.copy(values_.Extend(block.size()), block.size());
+}
+
 void ColumnBuilder::MarkNull(size_t row_index) {
   const size_t byte_index = row_index / 8;
   if (byte_index >= validity_.size()) FillBytes(validity_, byte_index + 1 - validity_.size(), 0xff);
@@ -167,7 +189,7 @@ EncodedColumnBatch ColumnBatchBuilder::Finish() {
                 " rows, and its batch ", row_count_);
     if (column.kind_ == TypeKind::kBool) PackBools(column.values_);
     writer.AppendUint32(column.null_count_);
-    writer.AppendUint32(column.values_.size());
+    writer.AppendUint32(column.GetValueByteCount());
   }
   writer.AppendPadding();
   for (ColumnBuilder& column : columns_) {
@@ -179,6 +201,8 @@ EncodedColumnBatch ColumnBatchBuilder::Finish() {
       writer.AppendUint32(0);
       writer.AppendBuffer(column.end_offsets_);
     }
+    writer.AddCompressedRuns(std::exchange(column.compressed_runs_, {}));
+    column.saved_bytes_ = 0;
     writer.AppendBuffer(column.values_);
   }
   return writer.Finish(std::exchange(row_count_, 0));
@@ -200,7 +224,9 @@ Cell ColumnData::GetCell(size_t row_index) const {
 absl::StatusOr<ColumnBatch> ColumnBatch::Decode(SharedBuffer bytes,
                                                 std::span<const TypeKind> types) {
   ColumnBatch batch;
-  if (std::bit_cast<uintptr_t>(bytes.data()) % kBufferAlignment == 0) {
+  if (IsCompressedBatch(bytes.view())) {
+    batch.buffer_ = DecompressBatch(bytes.view()).value_or(SharedBuffer());
+  } else if (std::bit_cast<uintptr_t>(bytes.data()) % kBufferAlignment == 0) {
     batch.buffer_ = std::move(bytes);
   } else {
     static_assert(__STDCPP_DEFAULT_NEW_ALIGNMENT__ >= kBufferAlignment);

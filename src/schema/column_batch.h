@@ -42,6 +42,13 @@ class ByteBuffer {
   size_t capacity_ = 0;
 };
 
+// An LZ4 block within a buffer.
+struct CompressedRun {
+  uint32_t offset = 0;
+  uint32_t compressed_size = 0;
+  uint32_t plain_size = 0;
+};
+
 // The string contents of one column stay below 2 GiB.
 class ColumnBuilder {
  public:
@@ -51,12 +58,14 @@ class ColumnBuilder {
   size_t GetRowCount() const {
     return width_ != 0 ? values_.size() / width_ : end_offsets_.size() / sizeof(int32_t);
   }
-  size_t GetByteCount() const { return values_.size() + end_offsets_.size(); }
+  // Both count compressed contents with their plain size.
+  size_t GetValueByteCount() const { return values_.size() + saved_bytes_; }
+  size_t GetByteCount() const { return GetValueByteCount() + end_offsets_.size(); }
 
   void AppendBytes(std::string_view bytes) {
     if (!bytes.empty()) std::memcpy(values_.Extend(bytes.size()), bytes.data(), bytes.size());
     if (width_ == 0) {
-      const auto end = static_cast<int32_t>(values_.size());
+      const auto end = static_cast<int32_t>(GetValueByteCount());
       std::memcpy(end_offsets_.Extend(sizeof(end)), &end, sizeof(end));
     }
   }
@@ -64,9 +73,13 @@ class ColumnBuilder {
   void AppendCell(Cell cell) { cell.has_value() ? AppendBytes(cell.bytes) : AppendNull(); }
 
   // Bulk access. values() holds the cells back to back (a bool takes one byte here). For a string
-  // column, end_offsets() holds one int32 per row: where its contents end in values().
+  // column, end_offsets() holds one int32 per row: GetValueByteCount() after its contents.
   ByteBuffer& values() { return values_; }
   ByteBuffer& end_offsets() { return end_offsets_; }
+
+  // Appends string contents as an LZ4 block, which is smaller than `plain_size` and which
+  // ColumnBatch::Decode() decompresses. The caller appends the rows' end offsets.
+  void AppendCompressedValues(std::string_view block, size_t plain_size);
 
   // Makes a row that was appended null. At most once per row.
   void MarkNull(size_t row_index);
@@ -80,6 +93,8 @@ class ColumnBuilder {
   ByteBuffer end_offsets_;
   ByteBuffer validity_;  // Covers the rows up to the last null.
   size_t null_count_ = 0;
+  std::vector<CompressedRun> compressed_runs_;  // In `values_`.
+  size_t saved_bytes_ = 0;                      // By their compression.
 };
 
 // The wire form of a batch is the concatenation of `pieces`.
@@ -126,8 +141,8 @@ class ColumnBatch {
  public:
   ColumnBatch() = default;
 
-  // Validates untrusted `bytes` against the expected `types`, and copies them only if they are not
-  // aligned to kBufferAlignment.
+  // Validates untrusted `bytes` against the expected `types`, and copies them only if they are
+  // compressed or not aligned to kBufferAlignment.
   static absl::StatusOr<ColumnBatch> Decode(SharedBuffer bytes, std::span<const TypeKind> types);
 
   size_t row_count() const { return row_count_; }

@@ -54,7 +54,7 @@ void GatherEntries(const ColumnVector& source, size_t count, GetEntry get_entry,
   const uint32_t* offsets = source.offsets.data();
   const char* bytes = source.bytes.data();
   char* ends = output.end_offsets().Extend(count * sizeof(int32_t));
-  const size_t start = output.values().size();
+  const size_t start = output.GetValueByteCount();
   size_t end = start;
   for (size_t index = 0; index < count; ++index) {
     const size_t entry = get_entry(index);
@@ -68,7 +68,7 @@ void GatherEntries(const ColumnVector& source, size_t count, GetEntry get_entry,
     CopyPadded(target, {bytes + offsets[entry], size});
     target += size;
   }
-  output.values().Truncate(end);
+  output.values().Truncate(output.values().size() - kPaddingBytes);
 }
 
 void GatherStrings(const ColumnVector& source, RowSelection selection,
@@ -83,7 +83,7 @@ void GatherStrings(const ColumnVector& source, RowSelection selection,
     });
   } else if (selection.is_consecutive) {
     const uint32_t* offsets = source.offsets.data() + get_row(0);
-    const uint32_t shift = static_cast<uint32_t>(output.values().size()) - offsets[0];
+    const uint32_t shift = static_cast<uint32_t>(output.GetValueByteCount()) - offsets[0];
     char* ends = output.end_offsets().Extend(count * sizeof(int32_t));
     for (size_t index = 0; index < count; ++index) {
       StoreFixed(ends + index * sizeof(int32_t), offsets[index + 1] + shift);

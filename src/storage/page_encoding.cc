@@ -303,4 +303,41 @@ bool AppendDecodedPage(std::string_view page, uint32_t row_count, ColumnVector& 
   return true;
 }
 
+bool TryForwardStringPage(std::string_view page, uint32_t row_count,
+                          schema::ColumnBuilder& output) {
+  ByteReader reader(page);
+  const auto header = reader.ReadFixed<uint8_t>();
+  if ((header & ~kHasNulls) != kStrings || row_count == 0 || row_count > kMaxSequenceLength)
+    return false;
+  PodBuffer<int64_t> nulls;
+  if ((header & kHasNulls) != 0) DecodeIntegers(reader, {nulls.Extend(row_count), row_count});
+  PodBuffer<int64_t> sizes(row_count);
+  DecodeIntegers(reader, sizes);
+  if (!reader.ok()) return false;
+  const size_t plain_size = SumSizes(sizes, reader);
+  const auto compressed_size = reader.ReadFixed<uint32_t>();
+  const std::string_view bytes =
+      reader.ReadBytes(compressed_size == 0 ? plain_size : compressed_size);
+  if (!reader.ok() || !reader.empty() || bytes.size() > plain_size ||
+      plain_size > bytes.size() * kMaxLz4Ratio) {
+    return false;
+  }
+
+  const size_t first_row = output.GetRowCount();
+  size_t end = output.GetValueByteCount();
+  char* ends = output.end_offsets().Extend(row_count * sizeof(int32_t));
+  for (size_t row = 0; row < row_count; ++row) {
+    StoreFixed(ends + row * sizeof(int32_t), static_cast<int32_t>(end += sizes[row]));
+  }
+  if (compressed_size == 0) {
+    bytes.copy(output.values().Extend(bytes.size()), bytes.size());
+  } else {
+    output.AppendCompressedValues(bytes, plain_size);
+  }
+  for (size_t row = 0; row < nulls.size(); ++row) {
+    if (nulls[row] != 0) output.MarkNull(first_row + row);
+  }
+  return true;
+}
+
 }  // namespace nyala::storage

@@ -23,6 +23,9 @@ class RowSink {
   virtual size_t GetByteCount() const = 0;
   virtual void Clear() = 0;
 
+  // The builder of a string column, if the sink takes pages that are still compressed.
+  virtual schema::ColumnBuilder* FindStringBuilder(size_t /*column*/) { return nullptr; }
+
   // A hint that the sink will grow to about `factor` times its size.
   virtual void ExpectGrowth(double /*factor*/) {}
 };
@@ -43,6 +46,10 @@ class BatchSink final : public RowSink {
     for (size_t index = 0; index < types.size(); ++index)
       types[index] = output_.column(index).kind();
     output_ = schema::ColumnBatchBuilder(types);
+  }
+  schema::ColumnBuilder* FindStringBuilder(size_t column) override {
+    schema::ColumnBuilder& builder = output_.column(column);
+    return schema::GetFixedWidth(builder.kind()) == 0 ? &builder : nullptr;
   }
   void ExpectGrowth(double factor) override {
     for (size_t index = 0; index < output_.column_count(); ++index) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "storage/cpu_dispatch.h"
+#include "storage/page_encoding.h"
 
 namespace nyala::storage {
 namespace {
@@ -152,6 +153,8 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
   std::span<const PageEntry> pages = directory.GetPages(column);
   // Long strings decompress about as fast as they load from memory, and would displace much else.
   const bool is_bulk_read = pages.size() >= kMinBulkPageCount && rows.size() >= pages.size();
+  schema::ColumnBuilder* string_builder =
+      is_bulk_read ? context_.sink.FindStringBuilder(output_column) : nullptr;
   while (pages.back().first_row > rows.back()) pages = pages.first(pages.size() - 1);
   if (rows.size() >= pages.size())
     reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
@@ -161,6 +164,13 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
                              ? rows.size()
                              : std::ranges::lower_bound(rows, end_row) - rows.begin();
     if (count == 0) continue;
+    if (string_builder != nullptr && count == page.row_count) {
+      NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, reader_.ReadVerified(page.bytes));
+      if (TryForwardStringPage(bytes, page.row_count, *string_builder)) {
+        rows = rows.subspan(count);
+        continue;
+      }
+    }
     NYALA_ASSIGN_OR_RETURN(const auto vector, is_bulk_read ? reader_.GetPageWithoutCaching(
                                                                  column, page, context_.vector)
                                                            : reader_.GetPage(column, page));

@@ -176,8 +176,9 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
           {*schema_, spec_, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()},
           builder);
       if (page.resume_key.ok()) {
+        const size_t plain_bytes = builder.GetByteCount();
         page.batch = builder.Finish();
-        remaining_bytes_ -= static_cast<int64_t>(page.batch.byte_count);
+        remaining_bytes_ -= static_cast<int64_t>(std::max(plain_bytes, page.batch.byte_count));
       } else {
         builder = schema::ColumnBatchBuilder(spec_.GetProjectedTypes(*schema_));
       }
