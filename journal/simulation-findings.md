@@ -11,7 +11,7 @@ server's copy of its data; the others concern liveness or space.
 
 | Bug | How it showed | Cause | Fix and test |
 |---|---|---|---|
-| A server discarded its intact disk after two power losses | Seed 201219; 1 in 5,000: "found its data damaged, but no fault damaged it" | A torn batch lacked only the first 3 bytes of its header, which ended a sector. Recovery discarded it and wrote an unsynced marker over it, which starts with the same salt. The next power loss kept only the marker's first sector, the batch became valid, and the next file contradicted it. | Recovery writes no marker. `WalRecoveryTest.DiscardedBatchStaysInvalidAfterAnotherPowerLoss` |
+| A server discarded its intact disk after two power losses | Seed 201219, seen once: "found its data damaged, but no fault damaged it" | A torn batch lacked only the first 3 bytes of its header, which ended a sector. Recovery discarded it and wrote an unsynced marker over it, which starts with the same salt. The next power loss kept only the marker's first sector, the batch became valid, and the next file contradicted it. | Recovery writes no marker. `WalRecoveryTest.DiscardedBatchStaysInvalidAfterAnotherPowerLoss` |
 | One lost disk made a tablet unavailable for ever | Seeds 7, 50, 90; about 1% of seeds: "has no active replica" | Creation ended once a tablet had a leader, which takes 2 of 3 replicas. When one of those two was wiped, the third member had no replica, so it could not vote, and only a leader may create one. | Creation waits for every member's durable replica (bf52c99). `TableCreatedDuringPartitionSurvivesOneLostDisk` |
 | A repair never ended under write load | Seeds 34, 288; 0.3%: one learner, 24 copies in 180 s | The log limits dropped the entries after the copy's index while it was downloaded, so each copy was followed by another. The entry limit applies to all tablets as soon as a dead server pins the logs, which is exactly during a repair. | A running copy pins its entries up to twice the log limit (76be5da). `SlowCopyCatchesUpUnderLoadDespiteTheEntryLimit` |
 | A client stayed unusable for as long as a clock had jumped | Seed 935; 7 of 400 seeds with clock jumps, power losses and partitions | A server without a bound from its peers returned its jumped clock. The value was in no log, so the server forgot it at its restart, but the client kept it and every server refused it as in the future. | The client keeps only timestamps that are logged or fenced (282c8b4). `RoutingTest.ClockThatJumpedAndWasForgottenDoesNotStopAClient` |
@@ -21,6 +21,17 @@ server's copy of its data; the others concern liveness or space.
 
 The log's test and the three in `tests/simulation/seeds` were each run with their fix undone, and
 failed.
+
+## Runs of fresh seeds
+
+On a shared 32-core machine, with 9 or 10 processes.
+
+| Commit | Seeds | Simulated time | Wall time | Failures |
+|---|---|---|---|---|
+| 1738386 | 15,000 from 100000 | 617,068 s | 626 s | The crash loop's log; 2 searches over their limit |
+| 898276e | 5,000 from 200000 | 204,991 s | 222 s | The revived batch |
+| 898276e, ASan and UBSan | 300 from 300000 | 12,445 s | 220 s | None |
+| 8df5502 | 6,000 from 400000 | 245,118 s | 204 s | None |
 
 ## Mistakes in the simulator
 
