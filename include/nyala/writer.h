@@ -10,6 +10,10 @@ namespace nyala {
 
 struct WriterOptions {
   uint64_t max_pending_bytes = 64 * kMiB;  // Of the encoded rows that have no result yet.
+  // The pending bytes are also limited to 1 MiB more than were completed within this time, so an
+  // overloaded cluster blocks the caller instead of making writes time out. Keep it well below the
+  // timeout of the writes.
+  Duration target_latency = std::chrono::seconds(2);
 };
 
 // Thread-safe. Keeps the order per key, like Table::WriteAsync(). Destroying a writer does not wait

@@ -8,6 +8,7 @@
 
 #include "client/api/client_host.h"
 #include "client/write/write_operation.h"
+#include "client/write/write_window.h"
 
 namespace nyala {
 namespace {
@@ -24,9 +25,10 @@ struct Writer::State {
     std::optional<client::Promise<absl::Status>> flush;
   };
 
-  bool HasCapacity() const {
-    return pending_bytes < options.max_pending_bytes || pending_bytes == 0;
-  }
+  explicit State(const WriterOptions& options)
+      : window(options.max_pending_bytes, options.target_latency) {}
+
+  bool HasCapacity() const { return pending_bytes < window.GetSizeBytes() || pending_bytes == 0; }
 
   // Releases `lock` before it runs the callbacks of flushes.
   void CompleteFlushes(std::unique_lock<std::mutex> lock) {
@@ -38,7 +40,7 @@ struct Writer::State {
     for (Group& group : finished) (*group.flush)(group.status);
   }
 
-  WriterOptions options;
+  client::WriteWindow window;
   std::mutex mutex;
   std::condition_variable has_capacity;
   uint64_t pending_bytes = 0;
@@ -46,9 +48,7 @@ struct Writer::State {
 };
 
 Writer::Writer(Table table, WriterOptions options)
-    : table_(std::move(table)), state_(std::make_shared<State>()) {
-  state_->options = options;
-}
+    : table_(std::move(table)), state_(std::make_shared<State>(options)) {}
 
 Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Duration timeout) {
   client::WriteOperationRef write =
@@ -69,6 +69,9 @@ Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Durat
         // A flush must find the results of its writes ready, and a callback its capacity released.
         std::unique_lock state_lock(state->mutex);
         state->pending_bytes -= byte_count;
+        const bool is_complete =
+            result.outcome == WriteOutcome::kApplied || result.outcome == WriteOutcome::kRowErrors;
+        state->window.RecordResult(is_complete ? byte_count : 0, std::chrono::steady_clock::now());
         group.status.Update(result.status);
         state_lock.unlock();
         state->has_capacity.notify_all();
