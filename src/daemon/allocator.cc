@@ -20,15 +20,14 @@ constexpr Duration kMaxIdleCpuTime = kActivityCheckInterval / 25;
 constexpr Duration kMinCpuTimeBetweenReleases = 500ms;
 constexpr int64_t kMinFaultsBetweenReleases = 256;
 
-// jemalloc's own decay advances only while the process allocates.
+}  // namespace
+
 void ReleaseFreeMemory() {
 #ifdef NYALA_USES_JEMALLOC
   static_assert(MALLCTL_ARENAS_ALL == 4096);
   mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 #endif
 }
-
-}  // namespace
 
 IdleMemoryReleaser::IdleMemoryReleaser(const Runtime& runtime)
     : runtime_(runtime), timer_(runtime.executor) {

@@ -5,6 +5,9 @@
 
 namespace nyala::daemon {
 
+// Blocks. jemalloc's own decay takes 2 s, and advances only while the process allocates.
+void ReleaseFreeMemory();
+
 // Returns freed memory to the kernel when the process has become idle. Under load the allocator
 // keeps it, because faulting the pages in again is expensive.
 class IdleMemoryReleaser {

@@ -21,7 +21,7 @@
 namespace nyala::daemon {
 namespace {
 
-constexpr uint64_t kMinMemoryLimitBytes = 8 * kMiB;
+constexpr uint64_t kMinMemoryLimitBytes = 32 * kMiB;
 // A peer is suspect after this many heartbeat intervals, unless the default timeout is longer.
 constexpr int kHeartbeatsPerSuspicion = 4;
 
@@ -224,8 +224,7 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(
       .add_option("--location", tserver_flags.location, "Failure domain, such as a rack")
       ->type_name("NAME");
   tserver_command
-      .add_option("--memory-limit", tserver_flags.memory_limit,
-                  "Memory for memtables, caches and requests")
+      .add_option("--memory-limit", tserver_flags.memory_limit, "Limit of the resident memory")
       ->type_name("SIZE");
 
   try {

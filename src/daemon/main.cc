@@ -2,6 +2,7 @@
 #include <csignal>
 #include <cstdio>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
@@ -11,7 +12,9 @@
 #include "daemon/allocator.h"
 #include "daemon/daemon_options.h"
 #include "daemon/http_server.h"
+#include "daemon/memory_limiter.h"
 #include "daemon/process_resources.h"
+#include "daemon/process_usage.h"
 #include "daemon/prometheus_text.h"
 #include "master/master.h"
 #include "runtime/posix/posix_file_system.h"
@@ -94,6 +97,14 @@ absl::StatusOr<bool> RunServer(const DaemonOptions& options) {
   }
   NYALA_ASSIGN_OR_RETURN(server, StartServer(runtime, options));
   const IdleMemoryReleaser memory_releaser(runtime);
+  std::optional<MemoryLimiter> memory_limiter;
+  if (tserver::TabletServer* tablet_server = server.tablet_server.get()) {
+    memory_limiter.emplace(
+        runtime, std::get<tserver::TabletServerOptions>(options.role).memory_limit_bytes,
+        MemoryLimiter::Callbacks{GetResidentBytes, ReleaseFreeMemory, [=](uint32_t percent) {
+                                   tablet_server->SetMemoryBudgetPercent(percent);
+                                 }});
+  }
   runtime.logger.LogInfo("%s %016x listens on %s%s", server.master ? "master" : "tablet server",
                          server.GetHost().GetServerId().value(), server.GetAddress(),
                          http_server ? ", and for HTTP on " + http_server->GetAddress() : "");

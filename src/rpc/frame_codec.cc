@@ -122,7 +122,8 @@ std::span<char> FrameDecoder::GetReadBuffer() {
 
 void FrameDecoder::CommitRead(size_t byte_count) {
   end_ += byte_count;
-  read_bytes_ = std::clamp(std::max(4 * byte_count, read_bytes_ / 2), kMinReadBytes, kMaxReadBytes);
+  read_bytes_ =
+      std::clamp(std::max(4 * byte_count, read_bytes_ / 2), kMinReadBytes, max_read_bytes_);
   // A slice retains its whole buffer, so a short read moves out of a large one.
   if (end_ == byte_count && capacity_ > 2 * kMinReadBytes && byte_count < capacity_ / 8) {
     Reallocate(byte_count);

@@ -67,10 +67,15 @@ class FrameDecoder {
   // Whether the partial frame is really the alert with which a TLS server refuses plain text.
   bool HasTlsAlert() const;
   size_t GetBufferCapacity() const { return capacity_; }
+  // The declared size of the partial frame, or 0 if its header is incomplete.
+  size_t GetPartialFrameBytes() const { return frame_bytes_; }
+
+  // Bounds a read whose frame has an unknown size.
+  static constexpr size_t kMaxReadBytes = 256 * kKiB;
+  void SetMaxReadBytes(size_t byte_count) { max_read_bytes_ = byte_count; }
 
  private:
   static constexpr size_t kMinReadBytes = 2 * kKiB;
-  static constexpr size_t kMaxReadBytes = 256 * kKiB;
 
   // Moves the unconsumed bytes to a new buffer.
   void Reallocate(size_t capacity);
@@ -80,6 +85,7 @@ class FrameDecoder {
   size_t begin_ = 0;  // The unconsumed bytes are [begin_, end_).
   size_t end_ = 0;
   size_t frame_bytes_ = 0;  // Of the frame at `begin_`, with its header; 0 until that is complete.
+  size_t max_read_bytes_ = kMaxReadBytes;
   size_t read_bytes_ = kMinReadBytes;  // Follows the size of recent reads.
 };
 

@@ -54,6 +54,13 @@ class FrameConnection final : private StreamHandler {
   // The bytes that have left the write queue.
   uint64_t GetSentByteCount() const;
 
+  // See Stream::SetReadingPaused(): a frame may still arrive after a pause has begun.
+  void SetReadingPaused(bool is_paused) {
+    if (stream_) stream_->SetReadingPaused(is_paused);
+  }
+  void SetMaxReadBytes(size_t byte_count) { decoder_.SetMaxReadBytes(byte_count); }
+
+  size_t GetPartialFrameBytes() const { return decoder_.GetPartialFrameBytes(); }
   bool HasPartialFrame() const { return decoder_.HasPartialFrame(); }
   size_t GetReadBufferBytes() const { return decoder_.GetBufferCapacity(); }
 

@@ -8,13 +8,23 @@
 #include "base/check.h"
 #include "rpc/authorization.h"
 #include "rpc/envelope.h"
+#include "rpc/large_request_gate.h"
 
 namespace nyala::rpc {
 namespace {
 
+// A connection that waits with a large request holds about this much of it.
+constexpr size_t kMaxClientReadBytes = 32 * kKiB;
+
 class FrameRpcServer;
 
-struct Connection {
+struct Connection final : LargeRequestGate::Waiter {
+  Connection(FrameRpcServer& server, uint64_t id, std::unique_ptr<FrameConnection> frames)
+      : server(server), id(id), frames(std::move(frames)) {}
+
+  void SendKeepalive() override;
+  void ResumeReading() override;
+
   FrameRpcServer& server;
   uint64_t id;
   std::unique_ptr<FrameConnection> frames;  // Null once closed or handed to the peer handler.
@@ -22,6 +32,8 @@ struct Connection {
   size_t accounted_bytes = 0;  // Its share of the server's `buffered_bytes_`.
   // When the first bytes arrived after the last frame was sent.
   std::optional<MonotonicTime> unanswered_since;
+  LargeRequestGate::ReservationRef reservation;  // Of the partial frame.
+  bool is_reading_paused = false;
 
   // As of the last sweep.
   uint64_t swept_frame_count = 0;
@@ -37,6 +49,8 @@ class FrameRpcServer final : public RpcServer {
         options_(options),
         request_count_(runtime.metrics.GetMetric("rpc_requests_total")),
         connection_count_(runtime.metrics.GetMetric("rpc_connections")),
+        gate_(runtime, {options.large_request_budget_bytes, options.keepalive_interval,
+                        options.large_request_receive_timeout}),
         sweep_timer_(runtime.executor) {}
 
   absl::Status StartListening(const std::string& address) {
@@ -60,6 +74,8 @@ class FrameRpcServer final : public RpcServer {
   void SendFrame(Connection& connection, FrameType type, std::string_view prefix,
                  std::vector<SharedBuffer> attachment);
 
+  void ResumeReading(Connection& connection);
+
  private:
   static constexpr int kSweepsPerStallTimeout = 4;
 
@@ -74,6 +90,8 @@ class FrameRpcServer final : public RpcServer {
   void HandleRequest(const std::shared_ptr<Connection>& connection, const SharedBuffer& body);
   void HandlePeerHello(Connection& connection, SharedBuffer hello);
   absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
+  void HandlePartialFrame(const std::shared_ptr<Connection>& connection);
+  bool NeedsReservation(const Connection& connection) const;
   void NoteInput(Connection& connection);
   void UpdateBufferedBytes(Connection& connection);
   void EnforceBufferLimit();
@@ -84,6 +102,7 @@ class FrameRpcServer final : public RpcServer {
   const RpcServerOptions options_;
   Metric& request_count_;
   Metric& connection_count_;
+  LargeRequestGate gate_;
   ClusterId cluster_id_;
   ServerId server_id_;
   absl::btree_map<uint64_t, RawHandler> handlers_;
@@ -100,11 +119,12 @@ class FrameRpcServer final : public RpcServer {
 class FrameServerCall final : public ServerCall {
  public:
   FrameServerCall(std::weak_ptr<Connection> connection, uint64_t call_id, MonotonicTime deadline,
-                  SharedBuffer attachment)
+                  SharedBuffer attachment, LargeRequestGate::ReservationRef reservation)
       : connection_(std::move(connection)),
         call_id_(call_id),
         deadline_(deadline),
-        attachment_(std::move(attachment)) {}
+        attachment_(std::move(attachment)),
+        reservation_(std::move(reservation)) {}
 
   ~FrameServerCall() override {
     if (!connection_.expired()) SendError(absl::UnavailableError("the server dropped the call"));
@@ -154,15 +174,25 @@ class FrameServerCall final : public ServerCall {
   const uint64_t call_id_;
   const MonotonicTime deadline_;
   const SharedBuffer attachment_;
+  const LargeRequestGate::ReservationRef reservation_;
 };
+
+void Connection::SendKeepalive() {
+  if (frames) server.SendFrame(*this, FrameType::kPong, {}, {});
+}
+
+void Connection::ResumeReading() {
+  if (frames) server.ResumeReading(*this);
+}
 
 void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
   if (connections_.size() >= options_.max_connection_count) {
     runtime_.metrics.CountEvent("rpc_refused_connections_total");
     return;
   }
-  const auto connection = std::make_shared<Connection>(Connection{
-      *this, next_connection_id_++, FrameConnection::Create(runtime_, std::move(stream))});
+  const auto connection = std::make_shared<Connection>(
+      *this, next_connection_id_++, FrameConnection::Create(runtime_, std::move(stream)));
+  connection->frames->SetMaxReadBytes(kMaxClientReadBytes);
   connections_.emplace(connection->id, connection);
   connection_count_.Add(1);
   runtime_.metrics.CountEvent("rpc_accepted_connections_total");
@@ -172,7 +202,7 @@ void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
                       FrameType type,
                       SharedBuffer body) { HandleFrame(weak.lock(), type, std::move(body)); },
       .on_closed = [this, weak](const absl::Status&) { RemoveConnection(*weak.lock()); },
-      .on_partial_frame = [this, weak] { NoteInput(*weak.lock()); },
+      .on_partial_frame = [this, weak] { HandlePartialFrame(weak.lock()); },
   });
   if (!sweep_timer_.is_pending()) ScheduleSweep();
 }
@@ -188,6 +218,7 @@ std::unique_ptr<FrameConnection> FrameRpcServer::RemoveConnection(Connection& co
 void FrameRpcServer::HandleFrame(const std::shared_ptr<Connection>& connection, FrameType type,
                                  SharedBuffer body) {
   ++connection->frame_count;
+  if (type != FrameType::kRequest) connection->reservation.reset();
   if (type == FrameType::kPeerHello && connection->frame_count == 1) {
     HandlePeerHello(*connection, std::move(body));
   } else if (type == FrameType::kPing) {
@@ -206,6 +237,8 @@ void FrameRpcServer::HandlePeerHello(Connection& connection, SharedBuffer hello)
   if (frames->GetPeerRole() != PeerRole::kNode) {
     runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
   } else if (peer_handler_) {
+    frames->SetReadingPaused(false);
+    frames->SetMaxReadBytes(FrameDecoder::kMaxReadBytes);
     frames->SetCallbacks({
         .on_frame = [](FrameType, const SharedBuffer&) { NYALA_CHECK(false, "no peer callbacks"); },
         .on_closed = [](const absl::Status&) {},
@@ -223,10 +256,12 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
     return;
   }
   request_count_.Add();
+  if (connection->reservation) LargeRequestGate::MarkReceived(*connection->reservation);
   const RequestHeader& header = request->header;
   auto call = std::make_unique<FrameServerCall>(
       connection, header.call_id, runtime_.clock.GetMonotonicTime() + header.timeout,
-      request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment));
+      request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment),
+      std::move(connection->reservation));
   if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {
     call->RespondWithError(status);
     return;
@@ -273,6 +308,32 @@ void FrameRpcServer::SendFrame(Connection& connection, FrameType type, std::stri
   EnforceBufferLimit();
 }
 
+void FrameRpcServer::HandlePartialFrame(const std::shared_ptr<Connection>& connection) {
+  if (!connection->is_reading_paused && NeedsReservation(*connection)) {
+    if (gate_.CanAdmit()) {
+      connection->reservation = gate_.Reserve(connection->frames->GetPartialFrameBytes());
+    } else {
+      connection->is_reading_paused = true;
+      connection->frames->SetReadingPaused(true);
+      gate_.AddWaiter(connection);
+    }
+  }
+  NoteInput(*connection);
+}
+
+bool FrameRpcServer::NeedsReservation(const Connection& connection) const {
+  return !connection.reservation &&
+         connection.frames->GetPartialFrameBytes() >= options_.min_large_request_bytes;
+}
+
+void FrameRpcServer::ResumeReading(Connection& connection) {
+  if (NeedsReservation(connection)) {
+    connection.reservation = gate_.Reserve(connection.frames->GetPartialFrameBytes());
+  }
+  connection.is_reading_paused = false;
+  connection.frames->SetReadingPaused(false);
+}
+
 // May close `connection`.
 void FrameRpcServer::NoteInput(Connection& connection) {
   const MonotonicTime now = runtime_.clock.GetMonotonicTime();
@@ -299,7 +360,9 @@ void FrameRpcServer::EnforceBufferLimit() {
       UpdateBufferedBytes(*connection);
       if (!largest || connection->accounted_bytes > largest->accounted_bytes) largest = connection;
     }
-    if (buffered_bytes_ <= options_.max_buffered_bytes) return;
+    const uint64_t excess_bytes =
+        std::min<uint64_t>(largest->accounted_bytes, options_.max_excess_buffered_bytes);
+    if (buffered_bytes_ - excess_bytes <= options_.max_buffered_bytes) return;
     runtime_.metrics.CountEvent("rpc_evicted_connections_total");
     RemoveConnection(*largest);
   }
@@ -321,9 +384,9 @@ void FrameRpcServer::SweepConnections() {
                                             connection->frame_count) != connection->frame_count;
     const bool has_sent = std::exchange(connection->swept_sent_byte_count,
                                         frames.GetSentByteCount()) != frames.GetSentByteCount();
-    const bool is_stalled =
-        (!has_received && (frames.HasPartialFrame() || connection->frame_count == 0)) ||
-        (!has_sent && frames.GetQueuedWriteBytes() > 0);
+    const bool is_stalled = (!has_received && !connection->is_reading_paused &&
+                             (frames.HasPartialFrame() || connection->frame_count == 0)) ||
+                            (!has_sent && frames.GetQueuedWriteBytes() > 0);
     connection->stalled_sweep_count = is_stalled ? connection->stalled_sweep_count + 1 : 0;
     connection->idle_sweep_count = has_received || has_sent ? 0 : connection->idle_sweep_count + 1;
     if (connection->stalled_sweep_count > kSweepsPerStallTimeout ||

@@ -41,6 +41,14 @@ struct RpcServerOptions {
   // Bounds the incomplete requests and unsent responses of all connections together. Above it, the
   // connections that hold the most are closed.
   uint64_t max_buffered_bytes = 2 * kMaxFrameBytes;
+  // This much of the connection that holds the most does not count.
+  uint64_t max_excess_buffered_bytes = 0;
+  // Requests of at least `min_large_request_bytes` are not read while those being received or
+  // served hold this much. Clients send them on the bulk lane, so they delay no small request.
+  uint64_t large_request_budget_bytes = 2 * kMaxFrameBytes;
+  uint64_t min_large_request_bytes = 128 * kKiB;
+  // A large request that takes longer to arrive stops counting against that budget.
+  Duration large_request_receive_timeout = 1s;
   // Above this count, new connections are closed at once.
   size_t max_connection_count = 50'000;
   // A connection is closed if it takes this long for one request frame, for its first frame, or to

@@ -52,6 +52,10 @@ class Stream {
   // Starts delivering events. `handler` must outlive the stream.
   virtual void Start(StreamHandler& handler) = 0;
 
+  // While paused, received bytes and the close stay in the socket, apart from bytes that were
+  // already read and are being delivered.
+  virtual void SetReadingPaused(bool is_paused) = 0;
+
   // Writes what the socket takes at once, and queues the rest. Allowed while still connecting.
   virtual void Write(std::vector<SharedBuffer> buffers) = 0;
 

@@ -51,7 +51,18 @@ void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint6
   shard.used_bytes += bytes - entry->second.bytes;
   entry->second.object.swap(object);
   entry->second.bytes = bytes;
+  EvictExcess(shard);
+}
 
+void Cache::SetCapacityPercent(uint32_t percent) {
+  shard_capacity_bytes_ = capacity_bytes_ * percent / 100 / kShardCount;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    EvictExcess(shard);
+  }
+}
+
+void Cache::EvictExcess(Shard& shard) {
   while (shard.used_bytes > shard_capacity_bytes_) {
     const auto oldest = shard.entries.find(shard.eviction_queue.front());
     shard.eviction_queue.pop_front();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -23,7 +24,11 @@ using CacheKeys = absl::InlinedVector<CacheKey, 16>;
 // exists are evicted like any others.
 class Cache {
  public:
-  explicit Cache(uint64_t capacity_bytes) : shard_capacity_bytes_(capacity_bytes / kShardCount) {}
+  explicit Cache(uint64_t capacity_bytes)
+      : capacity_bytes_(capacity_bytes), shard_capacity_bytes_(capacity_bytes / kShardCount) {}
+
+  // Evicts down to a share of the constructor's capacity, and stays there.
+  void SetCapacityPercent(uint32_t percent);
 
   template <typename T>
   std::shared_ptr<const T> Find(CacheKey key) {
@@ -63,8 +68,10 @@ class Cache {
   Shard& GetShard(CacheKey key);
   std::shared_ptr<const void> FindObject(CacheKey key);
   void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes);
+  void EvictExcess(Shard& shard);  // Requires the shard's lock.
 
-  const uint64_t shard_capacity_bytes_;
+  const uint64_t capacity_bytes_;
+  std::atomic<uint64_t> shard_capacity_bytes_;
   std::array<Shard, kShardCount> shards_;
 };
 

@@ -43,6 +43,7 @@ class SegmentedStore final : public TabletStore {
   uint64_t id() const { return id_; }
   // Of the memtables that no snapshot has captured.
   uint64_t unflushed_bytes() const { return unflushed_bytes_; }
+  size_t live_segment_count() const { return segments_->live.size(); }
   bool is_flushing() const { return static_cast<bool>(on_snapshot_); }
 
   void RequestCheckpoint() { listener_.RequestCheckpoint(); }

@@ -38,6 +38,13 @@ class StorageEngine {
 
   // While true, flushes lag behind writes, and new writes should be delayed or refused.
   virtual bool IsOverMemoryBudget() const = 0;
+
+  // A further quarter of the budget is for small writes and for followers, which should not wait
+  // behind the bulk writes that are being delayed.
+  virtual bool IsOverMemoryReserve() const = 0;
+
+  // Scales the memtable budget and the cache, between 1 and 100.
+  virtual void SetBudgetPercent(uint32_t percent) = 0;
 };
 
 }  // namespace nyala::storage

@@ -40,6 +40,8 @@ struct StorageOptions {
   // A compaction returns its worker thread to flushes after this much input.
   uint64_t compaction_step_bytes = 8 * kMiB;
   uint32_t max_concurrent_compactions = 2;
+  // Above this number of live segments, a tablet's flushes wait for the progress of compactions.
+  uint32_t max_live_segment_count = 48;
   // How often all tablets are checked for expired history, sparse files and unrecorded compactions.
   Duration maintenance_interval = 10s;
 

@@ -15,6 +15,8 @@ constexpr Duration kMemoryCheckInterval = 10ms;
 constexpr Duration kCompactionBatchingDelay = 100ms;
 // Bounds the work of one job's completion on the loop.
 constexpr size_t kMaxTasksPerJob = 512;
+// At `max_live_segment_count`. It is about the write amplification of a large tablet.
+constexpr uint64_t kCompactedBytesPerFlushedByte = 4;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       extent_store_(extent_store),
       get_server_timestamp_(std::move(get_server_timestamp)),
       resources_(std::make_shared<SharedResources>(options)),
-      flush_threshold_bytes_(options.memtable_budget_bytes / 3 * 2),
+      memtable_budget_bytes_(options.memtable_budget_bytes),
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
       pressure_timer_(runtime.executor),
       flush_retry_timer_(runtime.executor),
@@ -90,6 +92,19 @@ void StoreScheduler::RequestCheckpointSoon(uint64_t store_id) {
   });
 }
 
+void StoreScheduler::SetBudgetPercent(uint32_t percent) {
+  memtable_budget_bytes_ = options().memtable_budget_bytes * percent / 100;
+  AddUnflushedBytes(0);
+  // Evicting a tenth of a large cache takes too long for the loop.
+  runtime_.executor.RunOnWorker(
+      WorkQueue::kRead,
+      [resources = resources_, percent] {
+        resources->caches.metadata.SetCapacityPercent(percent);
+        resources->caches.pages.SetCapacityPercent(percent);
+      },
+      nullptr);
+}
+
 void StoreScheduler::ScheduleMemoryCheck(Duration delay) {
   pressure_timer_.Start(runtime_.clock.GetMonotonicTime() + delay,
                         [this] { FlushLargestStores(); });
@@ -98,7 +113,8 @@ void StoreScheduler::ScheduleMemoryCheck(Duration delay) {
 // Flushing only the largest memtables lets the others grow, so that under even traffic a flushed
 // memtable has nearly twice the mean size.
 void StoreScheduler::FlushLargestStores() {
-  if (unflushed_bytes_ <= flush_threshold_bytes_) return;
+  const uint64_t threshold_bytes = GetFlushThresholdBytes();
+  if (unflushed_bytes_ <= threshold_bytes) return;
   runtime_.metrics.CountEvent("storage_memory_pressure_total");
   std::vector<const SegmentedStore*> candidates;
   for (const auto& [store_id, store] : stores_) {
@@ -107,14 +123,43 @@ void StoreScheduler::FlushLargestStores() {
   std::ranges::stable_sort(candidates, std::greater(), &SegmentedStore::unflushed_bytes);
   uint64_t remaining_bytes = unflushed_bytes_;
   for (const SegmentedStore* store : candidates) {
-    if (remaining_bytes <= flush_threshold_bytes_ - flush_threshold_bytes_ / 8) break;
+    if (remaining_bytes <= threshold_bytes - threshold_bytes / 8) break;
     remaining_bytes -= store->unflushed_bytes();
     RequestCheckpointSoon(store->id());
   }
   ScheduleMemoryCheck(kMemoryCheckInterval);
 }
 
+// A delayed flush fills the memtables, which slows leaders and followers alike. The delay grows
+// with the backlog, but it lasts only while compactions make progress.
 void StoreScheduler::SubmitFlush(FlushTask task) {
+  const SegmentedStore* store = FindStore(task.store_id);
+  const uint64_t segment_count = store == nullptr ? 0 : store->live_segment_count();
+  const uint64_t max_count = options().max_live_segment_count;
+  if (segment_count <= max_count || running_compaction_count_ == 0) {
+    return EnqueueFlush(std::move(task));
+  }
+  runtime_.metrics.CountEvent("storage_delayed_flushes_total");
+  const uint64_t compaction_bytes =
+      task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
+  delayed_flushes_.push_back({std::move(task), compaction_bytes});
+}
+
+// Called after each compaction step.
+void StoreScheduler::ResumeDelayedFlushes() {
+  uint64_t credit_bytes = options().compaction_step_bytes;
+  for (; !delayed_flushes_.empty(); delayed_flushes_.pop_front()) {
+    DelayedFlush& flush = delayed_flushes_.front();
+    if (running_compaction_count_ > 0 && flush.compaction_bytes > credit_bytes) {
+      flush.compaction_bytes -= credit_bytes;
+      return;
+    }
+    credit_bytes -= std::min(credit_bytes, flush.compaction_bytes);
+    EnqueueFlush(std::move(flush.task));
+  }
+}
+
+void StoreScheduler::EnqueueFlush(FlushTask task) {
   submitted_flushes_.push_back(std::move(task));
   if (submitted_flushes_.size() == 1) runtime_.executor.RunAfterIo([this] { StartFlushes(); });
 }
@@ -219,12 +264,16 @@ void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
   const auto run = [running = job.get()] { return running->RunStep(); };
   ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
                   [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
-                    if (is_complete.ok() && !*is_complete) return RunCompactionStep(std::move(job));
+                    if (is_complete.ok() && !*is_complete) {
+                      ResumeDelayedFlushes();
+                      return RunCompactionStep(std::move(job));
+                    }
                     CompleteCompaction(*job, is_complete.status());
                     // The next plans must see which files the inputs leave sparse.
                     job.reset();
                     --running_compaction_count_;
                     StartCompactions();
+                    ResumeDelayedFlushes();
                   });
 }
 

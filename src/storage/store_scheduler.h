@@ -30,9 +30,11 @@ class StoreScheduler final : public StorageEngine {
   uint64_t GetMemtableBytes() const override {
     return unflushed_bytes_ + resources_->frozen_memtable_bytes;
   }
-  bool IsOverMemoryBudget() const override {
-    return GetMemtableBytes() > options().memtable_budget_bytes;
+  bool IsOverMemoryBudget() const override { return GetMemtableBytes() > memtable_budget_bytes_; }
+  bool IsOverMemoryReserve() const override {
+    return GetMemtableBytes() > memtable_budget_bytes_ + memtable_budget_bytes_ / 4;
   }
+  void SetBudgetPercent(uint32_t percent) override;
 
   // The methods below are for stores. None of them calls a store.
 
@@ -47,7 +49,7 @@ class StoreScheduler final : public StorageEngine {
 
   void AddUnflushedBytes(uint64_t bytes) {
     unflushed_bytes_ += bytes;
-    if (unflushed_bytes_ > flush_threshold_bytes_ && !pressure_timer_.is_pending()) {
+    if (unflushed_bytes_ > GetFlushThresholdBytes() && !pressure_timer_.is_pending()) {
       ScheduleMemoryCheck(Duration(0));
     }
   }
@@ -63,9 +65,12 @@ class StoreScheduler final : public StorageEngine {
   SegmentedStore* FindStore(uint64_t store_id) const;
   void ReportCorruption(uint64_t store_id, const absl::Status& cause);
 
+  uint64_t GetFlushThresholdBytes() const { return memtable_budget_bytes_ / 3 * 2; }
   void ScheduleMemoryCheck(Duration delay);
   void FlushLargestStores();
 
+  void EnqueueFlush(FlushTask task);
+  void ResumeDelayedFlushes();
   void StartFlushes();
   void RunFlush(std::vector<FlushTask> tasks);
   void CompleteFlush(FlushJob& job);
@@ -81,7 +86,7 @@ class StoreScheduler final : public StorageEngine {
   ExtentStore& extent_store_;
   absl::AnyInvocable<Timestamp()> get_server_timestamp_;
   const std::shared_ptr<SharedResources> resources_;
-  const uint64_t flush_threshold_bytes_;
+  uint64_t memtable_budget_bytes_;
   HistoryPins history_pins_;
 
   absl::btree_map<uint64_t, SegmentedStore*> stores_;
@@ -91,6 +96,11 @@ class StoreScheduler final : public StorageEngine {
   std::vector<uint64_t> checkpoint_requests_;
 
   std::vector<FlushTask> submitted_flushes_;
+  struct DelayedFlush {
+    FlushTask task;
+    uint64_t compaction_bytes = 0;  // The progress of compactions for which it waits.
+  };
+  std::deque<DelayedFlush> delayed_flushes_;
   std::vector<FlushTask> failed_flushes_;
   bool is_flush_failing_ = false;
 

@@ -32,10 +32,20 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   const auto lower_to = [](uint64_t& limit, uint64_t share) { limit = std::min(limit, share); };
 
   storage::StorageOptions& storage = options.storage;
-  lower_to(storage.memtable_budget_bytes, memory / 100 * 35);
+  lower_to(storage.memtable_budget_bytes, memory / 100 * 30);
   lower_to(storage.max_memtable_bytes, storage.memtable_budget_bytes / 2);
   lower_to(storage.cache_bytes, memory / 5);
+  // A merge holds a decoded and an encoded block of each of at most 32 inputs: a quarter of
+  // `memory`.
+  lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
+  if (memory < 512 * kMiB) storage.max_concurrent_compactions = 1;
   lower_to(options.max_scan_response_bytes, memory / 32);
+
+  // One budget of writes in flight, and one that is ready for admission.
+  lower_to(options.rpc_server.large_request_budget_bytes, 2 * GetWriteBudgetBytes(options));
+  // Reaching this closes connections. One request or response of any valid size must still pass.
+  lower_to(options.rpc_server.max_buffered_bytes, std::max(memory / 2, 16 * kMiB));
+  options.rpc_server.max_excess_buffered_bytes = rpc::kMaxFrameBytes;
 
   replication::HostOptions& host = options.host;
   lower_to(host.max_retained_entry_count, memory / 10 / kBytesPerRetainedEntry);

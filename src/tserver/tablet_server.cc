@@ -60,6 +60,9 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
 
   std::string GetAddress() const override { return rpc_server_->GetAddress(); }
   replication::Host& GetHost() override { return *host_; }
+  void SetMemoryBudgetPercent(uint32_t percent) override {
+    context_.storage->SetBudgetPercent(percent);
+  }
 
  private:
   absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(
@@ -77,7 +80,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     return absl::OkStatus();
   }
 
-  bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryBudget(); }
+  bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryReserve(); }
 
   // A write with a timestamp that this server issues from now on is above its floor.
   void ObserveRetryFloor() {
@@ -151,13 +154,14 @@ absl::StatusOr<std::unique_ptr<TabletServer>> TabletServer::Start(const Runtime&
         absl::StrCat("the memory limit is ", options.memory_limit_bytes, " bytes; the minimum is ",
                      kMinMemoryLimitBytes));
   }
-  NYALA_ASSIGN_OR_RETURN(std::unique_ptr<rpc::RpcServer> rpc_server,
-                         rpc::RpcServer::Listen(runtime, options.listen_address));
+  FitToMemoryLimit(options);
+  NYALA_ASSIGN_OR_RETURN(
+      std::unique_ptr<rpc::RpcServer> rpc_server,
+      rpc::RpcServer::Listen(runtime, options.listen_address, options.rpc_server));
   options.host.is_master = false;
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();
   }
-  FitToMemoryLimit(options);
   auto server =
       std::make_unique<TabletServerImpl>(runtime, std::move(options), std::move(rpc_server));
   NYALA_RETURN_IF_ERROR(server->Open());

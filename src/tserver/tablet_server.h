@@ -22,6 +22,9 @@ class TabletServer {
 
   virtual std::string GetAddress() const = 0;  // With the actual port.
   virtual replication::Host& GetHost() = 0;
+
+  // Shrinks the memtables and the cache to a share of their budgets, between 1 and 100.
+  virtual void SetMemoryBudgetPercent(uint32_t percent) = 0;
 };
 
 }  // namespace nyala::tserver

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "replication/host_options.h"
 #include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 #include "storage/storage_options.h"
 
 namespace nyala::tserver {
@@ -16,7 +17,8 @@ struct TabletServerOptions {
   // An empty `host.advertised_address` means the address that the server listens on. The log and
   // window limits are lowered to fit `memory_limit_bytes`.
   replication::HostOptions host;
-  storage::StorageOptions storage;  // Its budgets are lowered likewise.
+  storage::StorageOptions storage;   // Its budgets are lowered likewise.
+  rpc::RpcServerOptions rpc_server;  // Likewise.
   rpc::RpcClientOptions rpc_client;
   std::string listen_address;
   std::vector<std::string> master_addresses;

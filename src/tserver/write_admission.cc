@@ -13,6 +13,11 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint64_t kSmallRequestDivisor = 256;  // Of the budget.
+constexpr uint64_t kMaxSmallRequestBytes = 16 * kKiB;
+// A small request overtakes the large ones that were issued at most this much earlier.
+constexpr Duration kSmallRequestAdvance = 10s;
+// The RPC server admits two budgets of large requests, and smaller ones must still find room.
+constexpr uint64_t kQueueBudgetCount = 3;
 constexpr Duration kPollInterval = 1ms;
 constexpr Seconds kRateWindow = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
@@ -28,19 +33,33 @@ WriteAdmission::WriteAdmission(ServerContext& context)
       delayed_counter_(context.runtime.metrics.GetMetric("write_requests_delayed_total")),
       refused_counter_(context.runtime.metrics.GetMetric("write_requests_overloaded_total")) {}
 
-// A request of any size is admitted below the budget, so that large ones do not starve.
-const char* WriteAdmission::FindExhaustedResource() const {
-  if (context_.storage->IsOverMemoryBudget()) return "the memtables are full";
-  return *bytes_in_flight_ >= budget_bytes_ ? "too many bytes of writes are in flight" : nullptr;
+bool WriteAdmission::IsSmall(uint64_t byte_count) const {
+  return byte_count <= std::min(budget_bytes_ / kSmallRequestDivisor, kMaxSmallRequestBytes);
 }
 
-bool WriteAdmission::TryAdmit(uint64_t byte_count) {
-  // Small requests have a reserve, so that they do not wait behind bulk writes.
-  const bool has_room =
-      byte_count <= budget_bytes_ / kSmallRequestDivisor
-          ? !context_.storage->IsOverMemoryBudget() && *bytes_in_flight_ < 2 * budget_bytes_
-          : queue_.empty() && FindExhaustedResource() == nullptr;
-  if (!has_room) return false;
+Timestamp WriteAdmission::ComputeQueueKey(uint64_t byte_count, Timestamp issue_timestamp) const {
+  const Timestamp advance = IsSmall(byte_count) ? kSmallRequestAdvance.count() : 0;
+  return issue_timestamp - std::min(issue_timestamp, advance);
+}
+
+// A request of any size is admitted below the budget, so that large ones do not starve. Small ones
+// have a reserve, so that they do not wait behind bulk writes.
+const char* WriteAdmission::FindExhaustedResource(uint64_t byte_count) const {
+  const bool is_small = IsSmall(byte_count);
+  const storage::StorageEngine& storage = *context_.storage;
+  if (is_small ? storage.IsOverMemoryReserve() : storage.IsOverMemoryBudget()) {
+    return "the memtables are full";
+  }
+  // A large request may overshoot the budget by its whole size.
+  const uint64_t max_bytes = is_small ? 2 * budget_bytes_ + large_request_bytes_ : budget_bytes_;
+  return *bytes_in_flight_ >= max_bytes ? "too many bytes of writes are in flight" : nullptr;
+}
+
+bool WriteAdmission::TryAdmit(uint64_t byte_count, Timestamp issue_timestamp) {
+  if (!queue_.empty() && queue_.begin()->first <= ComputeQueueKey(byte_count, issue_timestamp)) {
+    return false;
+  }
+  if (FindExhaustedResource(byte_count) != nullptr) return false;
   RecordAdmission(byte_count);
   return true;
 }
@@ -49,17 +68,17 @@ void WriteAdmission::WaitForAdmission(uint64_t byte_count, Timestamp issue_times
                                       Callback on_done) {
   delayed_counter_.Add();
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
-  queue_.emplace(issue_timestamp,
+  queue_.emplace(ComputeQueueKey(byte_count, issue_timestamp),
                  Waiter{byte_count, now + context_.options.admission_timeout, std::move(on_done)});
   queued_bytes_ += byte_count;
-  while (queued_bytes_ - queue_.rbegin()->second.byte_count >= budget_bytes_) {
+  while (queued_bytes_ - queue_.rbegin()->second.byte_count >= kQueueBudgetCount * budget_bytes_) {
     Refuse(TakeWaiter(std::prev(queue_.end())));
   }
   if (!poll_timer_.is_pending()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
 }
 
 void WriteAdmission::ProcessQueue() {
-  while (!queue_.empty() && FindExhaustedResource() == nullptr) {
+  while (!queue_.empty() && FindExhaustedResource(queue_.begin()->second.byte_count) == nullptr) {
     Waiter waiter = TakeWaiter(queue_.begin());
     RecordAdmission(waiter.byte_count);
     waiter.on_done(nullptr);
@@ -83,6 +102,7 @@ WriteAdmission::Waiter WriteAdmission::TakeWaiter(Queue::iterator entry) {
 void WriteAdmission::RecordAdmission(uint64_t byte_count) {
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
   recent_bytes_ *= std::exp((std::exchange(decay_time_, now) - now) / kRateWindow);
+  if (!IsSmall(byte_count)) large_request_bytes_ = byte_count;
   recent_bytes_ += static_cast<double>(byte_count);
 }
 
@@ -95,7 +115,7 @@ void WriteAdmission::Refuse(Waiter waiter) {
   next_retry_time_ = std::min(std::max(next_retry_time_, now + kMinRetryDelay) +
                                   std::chrono::duration_cast<Duration>(service_time),
                               now + kMaxRetryDelay);
-  const char* reason = FindExhaustedResource();
+  const char* reason = FindExhaustedResource(waiter.byte_count);
   const proto::TabletError error = MakeOverloadedError(
       reason != nullptr ? reason : "too many writes are waiting", next_retry_time_ - now);
   waiter.on_done(&error);

@@ -22,7 +22,7 @@ class WriteAdmission {
   explicit WriteAdmission(ServerContext& context);
 
   // Admits a request if it need not wait.
-  bool TryAdmit(uint64_t byte_count);
+  bool TryAdmit(uint64_t byte_count, Timestamp issue_timestamp);
 
   // The request with the lowest `issue_timestamp` goes first, so that a retry overtakes new writes
   // and no tablet starves. If the queue is full, the latest requests are refused inside this call.
@@ -40,16 +40,19 @@ class WriteAdmission {
 
   using Queue = std::multimap<Timestamp, Waiter>;
 
+  bool IsSmall(uint64_t byte_count) const;
+  Timestamp ComputeQueueKey(uint64_t byte_count, Timestamp issue_timestamp) const;
   // Null if there is room.
-  const char* FindExhaustedResource() const;
+  const char* FindExhaustedResource(uint64_t byte_count) const;
   void ProcessQueue();
   void RecordAdmission(uint64_t byte_count);
   Waiter TakeWaiter(Queue::iterator entry);
   void Refuse(Waiter waiter);
 
   ServerContext& context_;
-  const uint64_t budget_bytes_;  // Applies separately to the queue and to the bytes in flight.
+  const uint64_t budget_bytes_;  // Of the bytes in flight.
   std::shared_ptr<uint64_t> bytes_in_flight_ = std::make_shared<uint64_t>(0);
+  uint64_t large_request_bytes_ = 0;  // Of the last one that was admitted.
   Queue queue_;
   uint64_t queued_bytes_ = 0;
   Timer poll_timer_;

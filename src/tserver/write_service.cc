@@ -61,17 +61,17 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
   }
   const uint64_t byte_count = attachment.size() + kOverheadBytesPerWrite * writes.size();
   const ServerId suspect_server_id(request.header().suspect_server_id());
-  if (admission_.TryAdmit(byte_count)) {
+  Timestamp issue_timestamp = std::numeric_limits<Timestamp>::max();
+  for (const TabletWrite& write : writes) {
+    issue_timestamp = std::min(issue_timestamp, write.attempt.identity.issue_timestamp);
+  }
+  if (admission_.TryAdmit(byte_count, issue_timestamp)) {
     call->CountBytesInFlight(admission_.bytes_in_flight(), byte_count);
     return SubmitWrites(writes, suspect_server_id);
   }
   // A server that does not lead says so even when it is busy, or the client would stay with it.
   RedirectWrites(writes);
   if (writes.empty()) return;
-  Timestamp issue_timestamp = std::numeric_limits<Timestamp>::max();
-  for (const TabletWrite& write : writes) {
-    issue_timestamp = std::min(issue_timestamp, write.attempt.identity.issue_timestamp);
-  }
   admission_.WaitForAdmission(
       byte_count, issue_timestamp,
       [this, call, byte_count, suspect_server_id,

@@ -11,7 +11,8 @@ namespace {
 using proto::TabletError;
 
 constexpr uint8_t kMaxTimeoutDoublings = 4;
-constexpr uint64_t kMinBulkRequestBytes = 256 * kKiB;  // Would delay a point read behind it.
+// A server may leave a request of twice this size in its socket, with any point read behind it.
+constexpr uint64_t kMinBulkRequestBytes = 64 * kKiB;
 
 std::string DescribeTablet(const TabletCall& call) {
   return absl::StrCat("tablet ", call.tablet->id.value(), " of table '",

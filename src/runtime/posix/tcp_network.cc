@@ -106,6 +106,12 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     if (was_empty && has_connected_) SendQueuedBuffers();
   }
 
+  void SetReadingPaused(bool is_paused) {
+    is_reading_paused_ = is_paused;
+    if (!is_paused && !is_closed_ && std::exchange(has_stopped_reading_, false))
+      WaitUntilReadable();
+  }
+
   void Close() {
     is_closed_ = true;
     handler_ = nullptr;
@@ -150,6 +156,10 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
 
   void ReadBytes() {
     for (size_t total_bytes = 0; total_bytes < kMaxReadBytesPerIteration;) {
+      if (is_reading_paused_) {
+        has_stopped_reading_ = true;
+        return;
+      }
       const std::span<char> buffer = handler_->GetReadBuffer();
       const ssize_t count =
           recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
@@ -231,6 +241,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   absl::Status failure_;
   bool has_connected_ = false;
   bool is_closed_ = false;
+  bool is_reading_paused_ = false;
+  bool has_stopped_reading_ = false;  // No wait for bytes is pending, because of a pause.
 };
 
 class TcpStream final : public Stream {
@@ -239,6 +251,7 @@ class TcpStream final : public Stream {
   ~TcpStream() override { socket_->Close(); }
 
   void Start(StreamHandler& handler) override { socket_->Start(handler); }
+  void SetReadingPaused(bool is_paused) override { socket_->SetReadingPaused(is_paused); }
   void Write(std::vector<SharedBuffer> buffers) override { socket_->Write(std::move(buffers)); }
   size_t GetQueuedWriteBytes() const override { return socket_->queued_bytes(); }
   bool HasConnected() const override { return socket_->has_connected(); }

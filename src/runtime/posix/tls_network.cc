@@ -20,6 +20,7 @@ class TlsStream : public Stream {
   }
 
   void Start(StreamHandler& handler) override { session_->Start(handler); }
+  void SetReadingPaused(bool is_paused) override { session_->SetReadingPaused(is_paused); }
   void Write(std::vector<SharedBuffer> buffers) override { session_->Write(std::move(buffers)); }
   size_t GetQueuedWriteBytes() const override { return session_->GetQueuedWriteBytes(); }
   bool HasConnected() const override { return session_->is_established(); }

@@ -64,6 +64,9 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   TlsSession(TlsEnvironment& environment, std::unique_ptr<Stream> transport, Side side);
 
   void Start(StreamHandler& handler);
+  void SetReadingPaused(bool is_paused) {
+    if (transport_) transport_->SetReadingPaused(is_paused);
+  }
   void Write(std::vector<SharedBuffer> buffers);
   size_t GetQueuedWriteBytes() const;
 

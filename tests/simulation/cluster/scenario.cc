@@ -62,6 +62,7 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
   shrinker.Shrink(options.history_segment_bytes, 1 * kKiB, 64 * kKiB);
   shrinker.Shrink(options.compaction_step_bytes, 256, 16 * kKiB);
   shrinker.Shrink(options.max_concurrent_compactions, 1, 2);
+  shrinker.Shrink(options.max_live_segment_count, 1, 4);
   shrinker.Shrink(options.maintenance_interval, 200ms, 5s);
   shrinker.Shrink(options.segment_visit_bytes, 1, 256);
   shrinker.Shrink(options.idle_memtable_scan_count, 1, 8);
@@ -73,6 +74,8 @@ void ShrinkLimits(LimitShrinker& shrinker, tserver::TabletServerOptions& options
   ShrinkLimits(shrinker, options.host);
   ShrinkLimits(shrinker, options.storage);
   shrinker.Shrink(options.memory_limit_bytes, 128 * kKiB, 16 * kMiB);
+  shrinker.Shrink(options.rpc_server.min_large_request_bytes, 32, 1 * kKiB);
+  shrinker.Shrink(options.rpc_server.large_request_budget_bytes, 1, 4 * kKiB);
   shrinker.Shrink(options.election_hold_timeout, 20ms, 1s);
   shrinker.Shrink(options.retry_record_lifetime, 4s, 30s);
   shrinker.Shrink(options.max_scan_response_bytes, 128, 16 * kKiB);

@@ -19,6 +19,10 @@ class SimulatedConnection::EndStream final : public Stream {
     connection_->ends_[side_].handler = &handler;
     connection_->SchedulePoll(side_);
   }
+  void SetReadingPaused(bool is_paused) override {
+    connection_->ends_[side_].is_reading_paused = is_paused;
+    if (!is_paused) connection_->SchedulePoll(side_);
+  }
   void Write(std::vector<SharedBuffer> buffers) override {
     connection_->Write(side_, std::move(buffers));
   }
@@ -206,12 +210,12 @@ void SimulatedConnection::SchedulePoll(size_t side) {
 void SimulatedConnection::Poll(size_t side) {
   End& end = ends_[side];
   end.is_poll_scheduled = false;
-  while (!end.is_closed && !end.received_buffers.empty()) ReadChunk(side);
+  while (!end.is_closed && !end.is_reading_paused && !end.received_buffers.empty()) ReadChunk(side);
   if (!end.is_closed && !end.close_status && !end.write_queue.empty() && is_established_) {
     FillSocketBuffer(side);
     if (end.write_queue.empty()) end.handler->OnWriteQueueEmpty();
   }
-  if (!end.is_closed && end.close_status) {
+  if (!end.is_closed && !end.is_reading_paused && end.close_status) {
     Close(side, /*notify_peer=*/true);
     end.handler->OnClosed(*end.close_status);
   }

@@ -48,6 +48,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     SimulatedHost* host = nullptr;
     StreamHandler* handler = nullptr;
     bool is_closed = false;
+    bool is_reading_paused = false;
     bool is_poll_scheduled = false;
     bool is_delivery_scheduled = false;
     std::deque<SharedBuffer> write_queue;

@@ -115,6 +115,38 @@ TEST(TabletStoreTest, MemoryPressureFlushesTheLargestMemtableOnly) {
   EXPECT_EQ(small.store->GetStatistics().segment_count, 0);
 }
 
+TEST(TabletStoreTest, SmallerBudgetFlushesWithoutAWrite) {
+  TestServer server({.memtable_budget_bytes = 10 * kMiB});
+  WriteRows(server, server.AddTablet(MakeSchema()), 0, 3000);
+  server.world().RunFor(5s);
+  EXPECT_FALSE(server.engine().IsOverMemoryBudget());
+  server.engine().SetBudgetPercent(10);
+  EXPECT_TRUE(server.engine().IsOverMemoryReserve());
+  server.world().RunFor(5s);
+  EXPECT_EQ(server.engine().GetMemtableBytes(), 0);
+}
+
+TEST(TabletStoreTest, FlushesWaitForACompactionThatFallsBehind) {
+  const auto measure_max_segment_count = [](uint32_t max_live_segment_count) {
+    // Short steps make a compaction much slower than a flush.
+    TestServer server({.segment = {.block_row_count = 2},
+                       .min_tier_bytes = 1 * kKiB,
+                       .compaction_step_bytes = 1 * kKiB,
+                       .max_live_segment_count = max_live_segment_count});
+    TestTablet& tablet = server.AddTablet(MakeSchema());
+    uint64_t max_segment_count = 0;
+    for (int flush_index = 0; flush_index < 600; ++flush_index) {
+      WriteRows(server, tablet, flush_index * 20, 20);
+      tablet.RequestCheckpoint();
+      EXPECT_TRUE(server.world().RunUntil([&] { return server.engine().GetMemtableBytes() == 0; }));
+      max_segment_count = std::max(max_segment_count, tablet.store->GetStatistics().segment_count);
+    }
+    EXPECT_EQ(CountRows(tablet), 600 * 20);
+    return max_segment_count;
+  };
+  EXPECT_LT(2 * measure_max_segment_count(16), measure_max_segment_count(1'000'000));
+}
+
 TEST(TabletStoreTest, HistoryExpiresAndScansBelowTheFloorAreRefused) {
   TestServer server({});
   TestTablet& tablet = server.AddTablet(MakeSchema(), 1min);

@@ -157,6 +157,8 @@ class AdmissionTest : public TserverFixture {
  protected:
   void SetUp() override {
     options_.host.disk_stall_timeout = 1min;
+    // Otherwise most of these requests would wait in their sockets.
+    options_.rpc_server.min_large_request_bytes = rpc::kMaxFrameBytes;
     StartCluster();
     leader_ = WaitForLeader();
     SetDisksHanging(true);
@@ -194,7 +196,7 @@ TEST_F(AdmissionTest, WriteWaitsForRoomAndASmallOneDoesNot) {
 }
 
 TEST_F(AdmissionTest, RefusedWritesAreToldToReturnOneAfterAnother) {
-  const auto queued_call = StartSizedWrite(leader_, budget_bytes_);
+  const auto queued_call = StartSizedWrite(leader_, 3 * budget_bytes_);
   uint32_t previous_delay_ms = 0;
   for (int attempt = 0; attempt < 3; ++attempt) {
     const WriteResult result = WaitForResult(StartSizedWrite(leader_, budget_bytes_ / 4));
@@ -208,8 +210,8 @@ TEST_F(AdmissionTest, RefusedWritesAreToldToReturnOneAfterAnother) {
 }
 
 TEST_F(AdmissionTest, RetryDisplacesALaterWrite) {
-  const WriteMessage earlier_write =
-      MakeWrite(EncodeRow(Operation::kUpsert, 2, 2, std::string(budget_bytes_, 'x')), ++writer_id_);
+  const WriteMessage earlier_write = MakeWrite(
+      EncodeRow(Operation::kUpsert, 2, 2, std::string(3 * budget_bytes_, 'x')), ++writer_id_);
   world_.RunFor(10ms);
   const auto later_call = StartSizedWrite(leader_, budget_bytes_);
   const auto earlier_call = StartWrite(leader_, earlier_write);

@@ -1,0 +1,87 @@
+#include "rpc/large_request_gate.h"
+
+#include <utility>
+
+namespace nyala::rpc {
+
+class LargeRequestGate::Reservation {
+ public:
+  Reservation(std::shared_ptr<LargeRequestGate*> gate, uint64_t byte_count, MonotonicTime deadline)
+      : receive_deadline(deadline), gate_(std::move(gate)), byte_count_(byte_count) {}
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { ReleaseBytes(); }
+
+  void ReleaseBytes() {
+    if (*gate_ != nullptr) (*gate_)->ReleaseBytes(std::exchange(byte_count_, 0));
+  }
+
+  const MonotonicTime receive_deadline;
+  bool is_received = false;
+
+ private:
+  const std::shared_ptr<LargeRequestGate*> gate_;
+  uint64_t byte_count_;
+};
+
+LargeRequestGate::LargeRequestGate(const Runtime& runtime, Options options)
+    : runtime_(runtime),
+      options_(options),
+      resume_timer_(runtime.executor),
+      check_timer_(runtime.executor) {}
+
+LargeRequestGate::~LargeRequestGate() { *self_ = nullptr; }
+
+LargeRequestGate::ReservationRef LargeRequestGate::Reserve(uint64_t byte_count) {
+  std::erase_if(arriving_, [](const std::weak_ptr<Reservation>& entry) {
+    const ReservationRef reservation = entry.lock();
+    return !reservation || reservation->is_received;
+  });
+  reserved_bytes_ += byte_count;
+  auto reservation = std::make_shared<Reservation>(
+      self_, byte_count, runtime_.clock.GetMonotonicTime() + options_.receive_timeout);
+  arriving_.push_back(reservation);
+  return reservation;
+}
+
+void LargeRequestGate::MarkReceived(Reservation& reservation) { reservation.is_received = true; }
+
+void LargeRequestGate::AddWaiter(std::weak_ptr<Waiter> waiter) {
+  runtime_.metrics.CountEvent("rpc_delayed_large_requests_total");
+  waiters_.push_back(std::move(waiter));
+  if (check_timer_.is_pending()) return;
+  check_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.keepalive_interval,
+                     [this] { CheckWaiters(); });
+}
+
+void LargeRequestGate::ReleaseBytes(uint64_t byte_count) {
+  reserved_bytes_ -= byte_count;
+  if (waiters_.empty() || resume_timer_.is_pending()) return;
+  resume_timer_.Start(runtime_.clock.GetMonotonicTime(), [this] { ResumeWaiters(); });
+}
+
+void LargeRequestGate::ResumeWaiters() {
+  while (!waiters_.empty() && reserved_bytes_ < options_.budget_bytes) {
+    const std::shared_ptr<Waiter> waiter = waiters_.front().lock();
+    waiters_.pop_front();
+    if (waiter) waiter->ResumeReading();
+  }
+}
+
+void LargeRequestGate::CheckWaiters() {
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  for (; !arriving_.empty(); arriving_.pop_front()) {
+    const ReservationRef reservation = arriving_.front().lock();
+    if (!reservation || reservation->is_received) continue;
+    if (now < reservation->receive_deadline) break;
+    runtime_.metrics.CountEvent("rpc_slow_large_requests_total");
+    reservation->ReleaseBytes();
+  }
+  for (const std::weak_ptr<Waiter>& entry : waiters_) {
+    if (const std::shared_ptr<Waiter> waiter = entry.lock()) waiter->SendKeepalive();
+  }
+  if (waiters_.empty()) return;
+  check_timer_.Start(now + options_.keepalive_interval, [this] { CheckWaiters(); });
+}
+
+}  // namespace nyala::rpc

@@ -1,0 +1,69 @@
+// Bounds the memory of large requests by leaving them in their sockets. See journal/overload.md.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace nyala::rpc {
+
+// A large request reserves its size from its first bytes until its call is destroyed. While the
+// budget is in use, connections with another one wait in FIFO order, and TCP stops their senders.
+// Used on the loop only.
+class LargeRequestGate {
+ public:
+  // Releases its bytes when it is destroyed, and may outlive the gate.
+  class Reservation;
+  using ReservationRef = std::shared_ptr<Reservation>;
+
+  class Waiter {
+   public:
+    virtual ~Waiter() = default;
+
+    // Called at each `keepalive_interval` of the wait.
+    virtual void SendKeepalive() = 0;
+
+    // Ends the wait. The waiter may call Reserve().
+    virtual void ResumeReading() = 0;
+  };
+
+  struct Options {
+    uint64_t budget_bytes = 0;
+    Duration keepalive_interval{};
+    // After this time a request that is still arriving stops counting, so that a slow or stopped
+    // sender cannot block the others.
+    Duration receive_timeout{};
+  };
+
+  LargeRequestGate(const Runtime& runtime, Options options);
+  LargeRequestGate(const LargeRequestGate&) = delete;
+  LargeRequestGate& operator=(const LargeRequestGate&) = delete;
+  ~LargeRequestGate();
+
+  // A request of any size is admitted below the budget, so that the largest do not starve.
+  bool CanAdmit() const { return waiters_.empty() && reserved_bytes_ < options_.budget_bytes; }
+
+  ReservationRef Reserve(uint64_t byte_count);
+  static void MarkReceived(Reservation& reservation);
+
+  void AddWaiter(std::weak_ptr<Waiter> waiter);
+
+ private:
+  void ReleaseBytes(uint64_t byte_count);
+  void ResumeWaiters();
+  void CheckWaiters();
+
+  const Runtime runtime_;
+  const Options options_;
+  // Points to this gate, and to null after its destruction.
+  const std::shared_ptr<LargeRequestGate*> self_ = std::make_shared<LargeRequestGate*>(this);
+  uint64_t reserved_bytes_ = 0;
+  std::deque<std::weak_ptr<Waiter>> waiters_;
+  std::deque<std::weak_ptr<Reservation>> arriving_;  // Oldest first; some have arrived since.
+  Timer resume_timer_;
+  Timer check_timer_;
+};
+
+}  // namespace nyala::rpc
