@@ -63,6 +63,24 @@ TEST(DurabilityTest, FenceIsNotConfirmedBeforeItsClockBoundIsSynced) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return is_fenced; }, 1s));
 }
 
+TEST(DurabilityTest, FenceWithinTheClockBoundWaitsForAnUncommittedCommand) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  Replica& leader = cluster.GetLeader(kTablet);
+  int fence_count = 0;
+  const auto count_fence = [&](const auto& index) { fence_count += index.ok() ? 1 : 0; };
+  leader.FenceTimestamp(cluster.GetHost(0).GetHybridClock().GetTimestamp(), count_fence);
+  cluster.world().RunFor(100ms);
+
+  for (size_t server = 0; server < 3; ++server) cluster.GetNode(server).SetDiskHanging(true);
+  leader.FenceTimestamp(leader.Propose(SharedBuffer("command"))->timestamp, count_fence);
+  cluster.world().RunFor(100ms);
+  EXPECT_EQ(fence_count, 1);
+  for (size_t server = 0; server < 3; ++server) cluster.GetNode(server).SetDiskHanging(false);
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return fence_count == 2; }));
+  EXPECT_EQ(cluster.FindList(0, kTablet)->commands().size(), 1);
+}
+
 TEST(DurabilityTest, LeaderThatMissedAFenceLearnsItFromItsVoter) {
   ListCluster cluster(3);
   cluster.CreateTablets(1);
