@@ -16,11 +16,15 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
 GO_PACKAGES := $(if $(shell command -v go),,golang-go)
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
+FUZZ_PACKAGES := clang libclang-rt-dev
 LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 GO_MODULES = $(dir $(shell git ls-files '*go.mod'))
 SANITIZED_DIRECTORY := $(BUILD_DIRECTORY)-sanitized
+THREADS_DIRECTORY := $(BUILD_DIRECTORY)-threads
+FUZZ_DIRECTORY := $(BUILD_DIRECTORY)-fuzz
+FUZZ_SECONDS ?= 20
 CTEST := ctest --parallel $(JOB_COUNT) --output-on-failure --no-tests=error
 export PYTHONPATH := $(abspath $(BUILD_DIRECTORY))/python
 
@@ -48,7 +52,8 @@ $(VENV)/bin/python -m pip install --quiet --disable-pip-version-check --requirem
 endef
 
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
-  test-history history-dependencies dependencies lint-dependencies configure package clean
+  test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
+  configure package clean
 .NOTPARALLEL:
 
 build: configure
@@ -75,6 +80,36 @@ test-sanitized: dependencies
 	  $(CMAKE_ARGUMENTS)
 	cmake --build $(SANITIZED_DIRECTORY) --parallel $(JOB_COUNT)
 	$(CTEST) --test-dir $(SANITIZED_DIRECTORY)
+
+# The multithreaded unit tests, and the cluster tests' servers, under ThreadSanitizer. The tests
+# restart servers that end, so reports go to files, and any file fails the target. The demo offers a
+# fixed load, which instrumented servers cannot carry.
+test-threads: REPORT_DIRECTORY := $(abspath $(THREADS_DIRECTORY))/reports
+test-threads: package $(VENV)/requirements-test
+	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
+	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
+	  --target nyalad client_test posix_runtime_test storage_test
+	$(THREADS_DIRECTORY)/bin/client_test --gtest_brief --gtest_filter='PublicApiTest.*'
+	$(THREADS_DIRECTORY)/bin/posix_runtime_test --gtest_brief
+	$(THREADS_DIRECTORY)/bin/storage_test --gtest_brief --gtest_filter='Concurrency*:Memtable*'
+	@rm -rf $(REPORT_DIRECTORY) $(THREADS_DIRECTORY)/package
+	@mkdir $(REPORT_DIRECTORY)
+	@cp -a $(BUILD_DIRECTORY)/python $(THREADS_DIRECTORY)/package
+	@ln -sfn $(abspath $(THREADS_DIRECTORY))/bin $(THREADS_DIRECTORY)/package/nyala/bin
+	@ln -sf -t $(THREADS_DIRECTORY)/bin $(addprefix $(abspath $(BUILD_DIRECTORY))/bin/,nyala nyala-bench)
+	PYTHONPATH=$(abspath $(THREADS_DIRECTORY))/package TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/report \
+	  $(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/cluster \
+	  --deselect tests/cluster/test_bench.py::test_demo_prints_working_program; \
+	  status=$$?; ! grep -r '' $(REPORT_DIRECTORY) --no-filename && exit $$status
+
+# Runs each fuzzer for FUZZ_SECONDS.
+test-fuzz: dependencies
+	$(call install_packages,$(FUZZ_PACKAGES))
+	cmake -S . -B $(FUZZ_DIRECTORY) -G Ninja -DCMAKE_CXX_COMPILER=clang++ \
+	  -DNYALA_SANITIZERS=fuzzer-no-link,address,undefined -DNYALA_FUZZ_SECONDS=$(FUZZ_SECONDS) \
+	  $(CMAKE_ARGUMENTS)
+	cmake --build $(FUZZ_DIRECTORY) --parallel $(JOB_COUNT) --target fuzzers
+	$(CTEST) --test-dir $(FUZZ_DIRECTORY)/tests/fuzz
 
 # Builds the committed tree again, as a user would, and installs it outside the checkout.
 test-packaging: build $(VENV)/requirements-test
@@ -124,4 +159,5 @@ $(VENV)/requirements-%: pyproject.toml | $(VENV)/pyvenv.cfg
 	$(call install_requirements,$*)
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(SANITIZED_DIRECTORY) $(VENV) dist
+	rm -rf $(BUILD_DIRECTORY) $(SANITIZED_DIRECTORY) $(THREADS_DIRECTORY) $(FUZZ_DIRECTORY) \
+	  $(VENV) dist
