@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "raft/group.h"
+#include "replication/command_compression.h"
 #include "replication/message_coding.h"
 
 namespace nyala::replication {
@@ -90,7 +91,10 @@ void DeliverMessages(std::string_view input, bool starts_as_leader) {
       group.Receive({sender_id, header.sender_added_index}, header.term, message);
     }
     NYALA_CHECK(group.commit_index() <= group.log().last_index());
-    while (group.applied_index() < group.commit_index()) group.TakeNextCommittedEntry();
+    while (group.applied_index() < group.commit_index()) {
+      const raft::Entry entry = group.TakeNextCommittedEntry();
+      if (entry.is_compressed) DecompressCommand(entry.payload.view());
+    }
     group.Flush();
     group.DropReplicatedEntries();
   }
