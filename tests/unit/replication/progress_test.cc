@@ -80,5 +80,27 @@ TEST(ProgressTest, GroupsSleepDespiteADeadFollowerWhoseReturnWritesOnlyToThoseTh
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 100);
 }
 
+TEST(ProgressTest, LeaderThatIsHeardButUnreachableOnItsPortIsReplacedOnceProbed) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  const auto probe_leader_at = [&](const std::string& address) {
+    for (const size_t server : {1, 2}) {
+      // The established connection is unaffected.
+      cluster.GetHost(server).SetServerAddress(cluster.GetHost(0).GetServerId(), address);
+      GetReplica(cluster, server).ProbeLeader();
+    }
+    cluster.world().RunFor(1s);
+  };
+  cluster.world().RunFor(1s);
+  probe_leader_at("server0:7000");
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
+  probe_leader_at("server0:7001");
+  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
+
+  probe_leader_at("server0:7000");
+  cluster.AppendToAll(1);
+  EXPECT_TRUE(WaitForConvergence(cluster, 3s));
+}
+
 }  // namespace
 }  // namespace nyala::replication
