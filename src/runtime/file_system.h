@@ -33,12 +33,6 @@ class File {
   // even if a later call succeeds.
   virtual absl::Status Sync() = 0;
 
-  // Writes the range to the device and waits for that, without making it durable. A bulk writer
-  // calls this as it goes, so that its Sync() puts no burst of writes in front of the log's syncs.
-  virtual absl::Status WriteBack(uint64_t /*offset*/, uint64_t /*size*/) {
-    return absl::OkStatus();
-  }
-
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
 };
 

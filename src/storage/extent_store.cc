@@ -19,7 +19,6 @@ namespace {
 
 constexpr size_t kMaxOpenFiles = 64;
 constexpr size_t kWriteBufferBytes = 256 * kKiB;
-constexpr uint64_t kWriteBackBytes = 2 * kMiB;
 constexpr absl::string_view kFileSuffix = ".extents";
 
 // The state that files share with the store, which they may outlive.
@@ -225,11 +224,7 @@ class PackedFileWriter final : public ExtentFileWriter {
     NYALA_RETURN_IF_ERROR(file_->Write(written_bytes_, pieces));
     written_bytes_ += buffer_.size() + suffix.size();
     buffer_.clear();
-    const uint64_t dirty_bytes =
-        (written_bytes_ - written_back_bytes_) / kWriteBackBytes * kWriteBackBytes;
-    if (dirty_bytes == 0) return absl::OkStatus();
-    written_back_bytes_ += dirty_bytes;
-    return file_->WriteBack(written_back_bytes_ - dirty_bytes, dirty_bytes);
+    return absl::OkStatus();
   }
 
   const std::shared_ptr<Directory> directory_;
@@ -240,7 +235,6 @@ class PackedFileWriter final : public ExtentFileWriter {
   std::string buffer_;
   uint64_t appended_bytes_ = 0;
   uint64_t written_bytes_ = 0;
-  uint64_t written_back_bytes_ = 0;
   ChecksumBuilder checksum_;
   std::vector<ExtentLocation> locations_;
 };

@@ -73,13 +73,6 @@ class PosixFile final : public File {
     return fdatasync(descriptor_) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path_);
   }
 
-  absl::Status WriteBack(uint64_t offset, uint64_t size) override {
-    const int result =
-        sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),
-                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
-    return result == 0 ? absl::OkStatus() : MakeError(errno, "write back", path_);
-  }
-
   absl::StatusOr<uint64_t> GetSize() override {
     struct stat attributes {};
     if (fstat(descriptor_, &attributes) != 0) return MakeError(errno, "get the size of", path_);
