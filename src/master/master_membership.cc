@@ -105,10 +105,19 @@ absl::StatusOr<bool> MasterMembership::RemoveMaster(const std::string& address) 
       return absl::FailedPreconditionError(
           absl::StrFormat("%s is the only master; add another one first", address));
     }
+    if (!HaveServersHeardOf(configuration.index)) return false;
     NYALA_RETURN_IF_ERROR(ReplaceMember(ServerId(master.server_id()), {}, {}));
     return false;
   }
   return true;
+}
+
+// Tablet servers learn of new masters from the heartbeat responses of the old ones.
+bool MasterMembership::HaveServersHeardOf(LogIndex configuration_index) {
+  const Duration now = context_.view.running_time();
+  if (std::exchange(observed_index_, configuration_index) != configuration_index)
+    observed_time_ = now;
+  return now - observed_time_ >= 2 * context_.options.heartbeat_interval;
 }
 
 absl::Status MasterMembership::ReplaceMember(ServerId old_id, ServerId new_id,

@@ -22,11 +22,14 @@ class MasterMembership {
   absl::StatusOr<bool> RemoveMaster(const std::string& address);
 
   // Starts a change unless one is pending. Either ID may be zero.
+  bool HaveServersHeardOf(LogIndex configuration_index);
   absl::Status ReplaceMember(ServerId old_id, ServerId new_id, const std::string& new_address);
   Configuration GetConfiguration() const;
 
   MasterContext& context_;
   Duration next_poll_time_{};
+  LogIndex observed_index_ = 0;  // Of the configuration that was first seen at `observed_time_`.
+  Duration observed_time_{};
   absl::btree_set<ServerId> polled_ids_;
   CallbackGuard guard_;
 };

@@ -152,6 +152,14 @@ void Group::Flush() {
   if (is_leader()) FlushLeader();
 }
 
+void Group::ForceCommit() {
+  commit_index_ = log_.last_index();
+  // A leader that was removing itself would delete the group's last replica.
+  for (Configuration& configuration : unapplied_configurations_) {
+    if (configuration.Excludes(self_)) configuration.members = applied_configuration_.members;
+  }
+}
+
 Entry Group::TakeNextCommittedEntry() {
   NYALA_CHECK(applied_index_ < commit_index_);
   Entry& entry = log_.GetEntry(++applied_index_);

@@ -84,8 +84,9 @@ class Group {
   // Sends what the inputs have made due.
   void Flush();
 
-  // Treats the whole log as committed. Unsafe, unless the other members are lost for good.
-  void ForceCommit() { commit_index_ = log_.last_index(); }
+  // Treats the whole log as committed, except that this replica stays a member. Unsafe, unless the
+  // other members are lost for good.
+  void ForceCommit();
 
   // Applying.
 
@@ -121,8 +122,10 @@ class Group {
   uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
 
   // Starts to replace the voter on `old_server_id` by a new replica. Either ID may be zero.
+  // `annotation` follows the configuration in its entry, for the host to interpret.
   absl::Status ReplaceReplica(LogIndex expected_configuration_index, ServerId old_server_id,
-                              ServerId new_server_id, bool is_repair);
+                              ServerId new_server_id, bool is_repair,
+                              std::string_view annotation = {});
 
   // Steps down in favor of `server_id` if that is a caught-up voter (3.10). Returns whether it did.
   bool TransferLeadership(ServerId server_id);
@@ -229,7 +232,7 @@ class Group {
   void Handle(const ReplicaId& sender, const ConfirmAck& ack);
 
   // membership.cc
-  void AppendConfiguration(Configuration configuration);
+  void AppendConfiguration(Configuration configuration, std::string_view annotation = {});
   void ApplyNextConfiguration();
   void AdvanceMembership();
   bool ShouldDropLearner(const Member& learner) const;

@@ -31,7 +31,8 @@ Configuration MakeFinalConfiguration(const Configuration& configuration, Role re
 }  // namespace
 
 absl::Status Group::ReplaceReplica(LogIndex expected_configuration_index, ServerId old_server_id,
-                                   ServerId new_server_id, bool is_repair) {
+                                   ServerId new_server_id, bool is_repair,
+                                   std::string_view annotation) {
   // Before an entry of this term commits, another leader's change may survive elsewhere.
   if (!IsReadyLeader()) return absl::UnavailableError("the leader has not committed in its term");
   Configuration next = GetActiveConfiguration();
@@ -69,14 +70,15 @@ absl::Status Group::ReplaceReplica(LogIndex expected_configuration_index, Server
     return absl::FailedPreconditionError("the remaining replicas have no live majority");
   }
   environment_.CountEvent("replacements_started_total");
-  AppendConfiguration(std::move(next));
+  AppendConfiguration(std::move(next), annotation);
   return absl::OkStatus();
 }
 
-void Group::AppendConfiguration(Configuration configuration) {
+void Group::AppendConfiguration(Configuration configuration, std::string_view annotation) {
   configuration.index = log_.last_index() + 1;
   std::string payload;
   EncodeConfiguration(configuration, payload);
+  payload += annotation;
   AppendEntry({.term = term(),
                .timestamp = environment_.IssueTimestamp(),
                .payload = SharedBuffer(std::move(payload)),

@@ -91,8 +91,19 @@ void HostedReplica::ApplyCommittedEntries() {
       state_machine_->Apply(
           {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
     } else if (entry.type == raft::EntryType::kConfiguration) {
+      LearnAddressOfLearner(entry.payload.view());
       context_.delegate->OnReplicaChanged(tablet_id_);
     }
+  }
+}
+
+// A later leader may never have heard from the learner, and no master may be there to ask.
+void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) {
+  ByteReader reader(configuration_entry);
+  const raft::Configuration configuration = raft::DecodeConfiguration(reader);
+  if (const raft::Member* learner = configuration.FindLearner()) {
+    context_.transport->SetAddressIfUnknown(
+        MakeServerAddress(learner->id.server_id, std::string(reader.remaining())));
   }
 }
 
@@ -214,7 +225,8 @@ absl::Status HostedReplica::ReplaceReplica(
   context_.transport->SetAddressIfUnknown(replacement.new_server());
   return GetGroupForInput().ReplaceReplica(
       replacement.expected_configuration_index(), ServerId(replacement.old_server_id()),
-      ServerId(replacement.new_server().server_id()), replacement.is_repair());
+      ServerId(replacement.new_server().server_id()), replacement.is_repair(),
+      replacement.new_server().address());
 }
 
 proto::ReplicaStatus HostedReplica::GetStatus() const {
@@ -248,7 +260,7 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
 
 // An election takes three syncs in a row: the candidate's, the voter's and the first entry's.
 Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
-  return context_.runtime.random.AddJitter(mean) + 4 * context_.log->GetSyncLatency();
+  return context_.runtime.random.AddJitter(mean) + 4 * context_.log->GetPeakSyncLatency();
 }
 
 bool HostedReplica::IsReachable(ServerId server_id) const {

@@ -91,6 +91,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   void CompleteWaiters();
   void FailWaiters();
   void ApplyCommittedEntries();
+  void LearnAddressOfLearner(std::string_view configuration_entry);
   void ReportLeadership();
   void SetPeers(ServerIdList peer_ids);
   ServerIdList ListPeers() const;

@@ -10,7 +10,7 @@
 namespace nyala::replication {
 
 // Covers every record type, and the checkpoints in copies.
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // The first byte of a record.
 enum class RecordType : uint8_t {

@@ -14,7 +14,7 @@
 namespace nyala::replication {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 constexpr size_t kTargetFrameBytes = 1 * kMiB;
 constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;

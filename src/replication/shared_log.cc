@@ -11,6 +11,8 @@
 namespace nyala::replication {
 namespace {
 
+constexpr Duration kPeakLifetime = 5s;
+
 std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
 
 }  // namespace
@@ -99,15 +101,23 @@ void SharedLog::OnSynced() {
     position_ = log_->GetSyncedOffset();
     const MonotonicTime now = context_.GetTime();
     last_sync_duration_ = now - std::exchange(sync_start_time_, now);
+    if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {
+      peak_sync_duration_ = last_sync_duration_;
+      peak_expiry_time_ = now + kPeakLifetime;
+    }
   }
   context_.checkpointer->OnLogSynced();
   context_.replicas->Flush();
 }
 
-// A pause of the process lengthens one sync arbitrarily, so the figure is capped.
 Duration SharedLog::GetSyncLatency() const {
-  return std::min(std::max(last_sync_duration_, log_->GetSyncDuration()),
-                  context_.options.suspicion_timeout);
+  return std::max(last_sync_duration_, log_->GetSyncDuration());
+}
+
+// A pause of the process lengthens one sync arbitrarily, so the figure is capped.
+Duration SharedLog::GetPeakSyncLatency() const {
+  const Duration peak = context_.GetTime() < peak_expiry_time_ ? peak_sync_duration_ : Duration();
+  return std::min(std::max(peak, GetSyncLatency()), context_.options.max_suspicion_timeout / 2);
 }
 
 }  // namespace nyala::replication

@@ -50,6 +50,9 @@ class SharedLog {
   // The duration of the last sync, or of the running one if that is longer.
   Duration GetSyncLatency() const;
 
+  // The same for the slowest sync of the last few seconds.
+  Duration GetPeakSyncLatency() const;
+
   wal::WriteAheadLog& file_log() { return *log_; }
 
  private:
@@ -64,6 +67,8 @@ class SharedLog {
   wal::LogOffset position_ = 0;
   MonotonicTime sync_start_time_;
   Duration last_sync_duration_{};
+  Duration peak_sync_duration_{};
+  MonotonicTime peak_expiry_time_;
   std::deque<std::pair<wal::LogOffset, Task>> waiting_tasks_;
 };
 

@@ -116,7 +116,7 @@ TEST(MasterGroupTest, AllMastersAreReplacedAndTheRemovedOnesCannotFoundAGroup) {
     EXPECT_TRUE(removed.GetHost().ListTablets().empty());
     removed.node.Crash(CrashKind::kKill);
   }
-  EXPECT_TRUE(cluster.CreateTable(MakeCreateRequest("b", 8)).ok());
+  EXPECT_EQ(cluster.CreateTable(MakeCreateRequest("b", 8)).status(), absl::OkStatus());
 }
 
 TEST(MasterGroupTest, RefusesToAddAServerThatIsNotAMaster) {

@@ -243,6 +243,37 @@ TEST(HostTest, ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers) {
   EXPECT_EQ(ListFiles(cluster, 2, "/data"), std::vector<std::string>{"current"});
 }
 
+TEST(HostTest, ForcedRecoveryKeepsASurvivorWhoseLogEndsWithItsOwnRemoval) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(3);
+  cluster.world().RunFor(1s);
+  const std::vector lost_ids = {cluster.GetHost(1).GetServerId(), cluster.GetHost(2).GetServerId()};
+  raft::Group& group = GetReplica(cluster, 0).GetGroupForInput();
+  ASSERT_TRUE(group.ReplaceReplica(0, group.self().server_id, ServerId(), false).ok());
+  ASSERT_TRUE(cluster.world().RunUntil(
+      [&] { return !group.GetActiveConfiguration().Contains(group.self()); }));
+  cluster.GetNode(1).Crash(CrashKind::kPowerLoss);
+  cluster.GetNode(2).Crash(CrashKind::kPowerLoss);
+  cluster.world().RunFor(2s);
+
+  EXPECT_EQ(RecoverOnServerZero(cluster, lost_ids).refusal(), "");
+  cluster.world().RunFor(2s);
+  ASSERT_NE(cluster.FindList(0, kTablet), nullptr);
+  EXPECT_EQ(cluster.FindList(0, kTablet)->commands().size(), 3);
+  EXPECT_EQ(cluster.FindLeader(kTablet), 0);
+}
+
+TEST(HostTest, FollowersLearnTheAddressOfALearnerFromTheLog) {
+  ListCluster cluster(4);
+  cluster.CreateTablets(1);
+  const ServerId learner_id = cluster.GetHost(3).GetServerId();
+  cluster.world().network().Partition({"server3"});
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, cluster.GetHost(2).GetServerId(), 3).ok());
+  cluster.world().RunFor(1s);
+  EXPECT_EQ(cluster.GetHost(1).GetServerAddress(learner_id), "server3:7000");
+}
+
 TEST(HostTest, HandOverMovesEveryLeadership) {
   ListCluster cluster(3);
   cluster.CreateTablets(50);
