@@ -5,6 +5,7 @@
 #include <new>
 
 #include "base/units.h"
+#include "storage/row_transposer.h"
 #include "storage/version_sort.h"
 
 namespace nyala::storage {
@@ -14,7 +15,9 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 768;
-constexpr size_t kIndexBytesPerVersion = sizeof(SortedVersion) + 2 * sizeof(uintptr_t);
+constexpr size_t kMaxSortedColumnCount = 2;
+constexpr size_t kIndexBytesPerVersion =
+    sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + kMaxSortedColumnCount * sizeof(int64_t);
 
 size_t GetRecordSize(size_t key_size) {
   return (sizeof(Version) + key_size + alignof(Version) - 1) / alignof(Version) * alignof(Version);
@@ -31,9 +34,11 @@ size_t Gallop(std::span<const SortedVersion> versions, size_t from, IsBefore is_
   return from + (std::ranges::partition_point(candidates, is_before) - candidates.begin());
 }
 
-// Every version in `newer` was applied after all in `older`.
+// Every version in `newer` was applied after all in `older`. Appends to `positions`, for each of
+// `newer`, the number of older versions that precede it.
 PodBuffer<SortedVersion> MergeVersions(std::span<const SortedVersion> older,
-                                       std::span<const SortedVersion> newer) {
+                                       std::span<const SortedVersion> newer,
+                                       PodBuffer<uint32_t>& positions) {
   PodBuffer<SortedVersion> merged(older.size() + newer.size());
   SortedVersion* next = merged.data();
   size_t copied_count = 0;
@@ -48,8 +53,34 @@ PodBuffer<SortedVersion> MergeVersions(std::span<const SortedVersion> older,
       copied_count = position;
     }
     *next++ = added;
+    positions.Append(static_cast<uint32_t>(position));
   }
   std::ranges::copy(older.subspan(copied_count), next);
+  return merged;
+}
+
+ColumnVector TransposeVersions(const schema::Schema& schema, size_t column_index,
+                               std::span<const SortedVersion> versions) {
+  PodBuffer<const SortedVersion*> rows(versions.size());
+  for (size_t row = 0; row < rows.size(); ++row) rows[row] = &versions[row];
+  ColumnVector column(true);
+  TransposeColumn(schema, column_index, rows, column);
+  return column;
+}
+
+// Repeats the MergeVersions() that gave `positions`.
+ColumnVector MergeColumns(const ColumnVector& older, const ColumnVector& newer,
+                          std::span<const uint32_t> positions) {
+  ColumnVector merged(true);
+  merged.codes.Resize((size_t{older.row_count} + newer.row_count) * sizeof(int64_t));
+  merged.codes.Clear();  // Keeps the capacity.
+  uint32_t copied_count = 0;
+  for (uint32_t row = 0; row < newer.row_count; ++row) {
+    merged.AppendPlainIntegers(older, copied_count, positions[row]);
+    merged.AppendPlainIntegers(newer, row, row + 1);
+    copied_count = positions[row];
+  }
+  merged.AppendPlainIntegers(older, copied_count, older.row_count);
   return merged;
 }
 
@@ -149,8 +180,30 @@ std::shared_ptr<const Memtable::SortedIndex> Memtable::GetSortedVersions(
   PodBuffer<const Version*> added(version_count - index->cursor.count);
   for (const Version*& version : added) version = ReadNextVersion(index->cursor);
   index->versions = SortVersions(added);
-  if (sorted_index_) index->versions = MergeVersions(sorted_index_->versions, index->versions);
+  if (!sorted_index_) return sorted_index_ = std::move(index);
+
+  const PodBuffer<SortedVersion> newer = std::move(index->versions);
+  PodBuffer<uint32_t> positions;
+  index->versions = MergeVersions(sorted_index_->versions, newer, positions);
+  for (const auto& [column_index, older] : sorted_index_->columns) {
+    index->columns.emplace_back(
+        column_index, std::make_shared<ColumnVector>(MergeColumns(
+                          *older, TransposeVersions(*schema_, column_index, newer), positions)));
+  }
   return sorted_index_ = std::move(index);
+}
+
+std::shared_ptr<const ColumnVector> Memtable::GetSortedColumn(const SortedIndex& index,
+                                                              size_t column_index) const {
+  const std::lock_guard lock(sorted_index_mutex_);
+  for (const auto& [existing_index, column] : index.columns) {
+    if (existing_index == column_index) return column;
+  }
+  if (index.columns.size() == kMaxSortedColumnCount) return nullptr;
+  auto column =
+      std::make_shared<ColumnVector>(TransposeVersions(*schema_, column_index, index.versions));
+  index.columns.emplace_back(column_index, column);
+  return column;
 }
 
 void Memtable::ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter) {

@@ -8,10 +8,12 @@
 #include <mutex>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/ids.h"
 #include "schema/schema.h"
+#include "storage/column_vector.h"
 #include "storage/pod_buffer.h"
 
 namespace nyala::storage {
@@ -43,8 +45,8 @@ struct SortedVersion {
 // and the sorted index for scans and flushes are brought up to date by those who need them; a
 // follower builds no hash index, and sorts once.
 //
-// GetSortedVersions() and schema() are thread-safe. The other methods are called on the loop, or on
-// any thread after the last Append().
+// GetSortedVersions(), GetSortedColumn() and schema() are thread-safe. The other methods are called
+// on the loop, or on any thread after the last Append().
 class Memtable {
   struct Chunk;
 
@@ -64,6 +66,8 @@ class Memtable {
 
     PodBuffer<SortedVersion> versions;
     Cursor cursor;
+    // By column index. Guarded by the memtable's mutex; see GetSortedColumn().
+    mutable std::vector<std::pair<size_t, std::shared_ptr<const ColumnVector>>> columns;
   };
 
   explicit Memtable(schema::SchemaRef schema) : schema_(std::move(schema)) {}
@@ -81,13 +85,18 @@ class Memtable {
   // caller's task was submitted.
   std::shared_ptr<const SortedIndex> GetSortedVersions(uint32_t version_count) const;
 
+  // Returns the plain vector of an integer column, with one row for each of index.versions. Later
+  // indexes extend it. Returns null if other columns have reached the limit on such copies.
+  std::shared_ptr<const ColumnVector> GetSortedColumn(const SortedIndex& index,
+                                                      size_t column_index) const;
+
   // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
   void ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter);
 
   const schema::SchemaRef& schema() const { return schema_; }
   uint32_t version_count() const { return version_count_; }
   Timestamp last_timestamp() const { return last_timestamp_; }
-  // Includes an allowance for both indexes.
+  // Includes an allowance for both indexes and the sorted columns.
   uint64_t memory_bytes() const { return memory_bytes_; }
 
  private:

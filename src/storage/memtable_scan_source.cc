@@ -15,6 +15,18 @@ MemtableScanSource::MemtableScanSource(ScanContext& context,
   for (const MemtablePrefix& newer : memtables.subspan(1)) {
     newer_indexes_.push_back(newer.memtable->GetSortedVersions(newer.version_count));
   }
+  for (const ColumnFilter& filter : context.filters) {
+    const std::optional<size_t> column_index = schema_.FindColumnById(filter.column().id);
+    std::shared_ptr<const ColumnVector> column;
+    if (column_index && IsStoredAsInteger(filter.column().type)) {
+      column = memtables[0].memtable->GetSortedColumn(*index_, *column_index);
+    }
+    if (column) {
+      sorted_filters_.push_back({&filter, std::move(column)});
+    } else {
+      row_filters_.push_back(&filter);
+    }
+  }
 }
 
 absl::Status MemtableScanSource::ScanBlock(std::string_view end_key) {
@@ -22,8 +34,8 @@ absl::Status MemtableScanSource::ScanBlock(std::string_view end_key) {
   SelectVisibleRows(position_,
                     cuts_end ? index_->FindLowerBound(end_key, position_) : GetBlockEnd());
   position_ = GetBlockEnd();
-  for (const ColumnFilter& filter : context_.filters) {
-    if (!rows_.empty()) RemoveUnmatchedRows(filter);
+  for (const ColumnFilter* filter : row_filters_) {
+    if (!rows_.empty()) RemoveUnmatchedRows(*filter);
   }
   for (const auto& newer : newer_indexes_) RemoveSupersededRows(*newer);
   if (!rows_.empty()) ProjectRows();
@@ -33,9 +45,20 @@ absl::Status MemtableScanSource::ScanBlock(std::string_view end_key) {
 void MemtableScanSource::SelectVisibleRows(size_t begin, size_t end) {
   const Timestamp timestamp = context_.timestamp;
   context_.examined_row_count += end - begin;
-  rows_.Resize(end - begin);
+  PodBuffer<uint8_t>& mask = context_.mask;
+  mask.Resize(end - begin);
+  std::ranges::fill(mask, 1);
+  for (const auto& [filter, column] : sorted_filters_) {
+    context_.vector.Clear();
+    context_.vector.is_integer = true;
+    context_.vector.AppendPlainIntegers(*column, begin, end);
+    filter->FilterRows(context_.vector, mask);
+  }
+  ListSelectedRows(mask, begin, context_.selected_rows);
+  rows_.Resize(context_.selected_rows.size());
   const SortedVersion** next = rows_.data();
-  for (const SortedVersion& row : std::span(index_->versions.data() + begin, end - begin)) {
+  for (const uint32_t position : context_.selected_rows) {
+    const SortedVersion& row = index_->versions[position];
     *next = &row;
     next += (row.begin <= timestamp) & (row.end > timestamp) & (row.value != nullptr);
   }

@@ -1,10 +1,11 @@
-// Scans a memtable: transposes the predicates' columns of the visible rows, and the projected
-// columns of the rows that match.
+// Scans a memtable: filters by its sorted columns, then transposes the other predicates' columns of
+// the visible rows, and the projected columns of the rows that match.
 #pragma once
 
 #include <memory>
 #include <vector>
 
+#include "absl/container/inlined_vector.h"
 #include "storage/scan_source.h"
 #include "storage/tablet_contents.h"
 
@@ -26,6 +27,11 @@ class MemtableScanSource final : public ScanSource {
   absl::Status ScanBlock(std::string_view end_key) override;
 
  private:
+  struct SortedFilter {
+    const ColumnFilter* filter;
+    std::shared_ptr<const ColumnVector> column;
+  };
+
   size_t GetBlockEnd() const {
     return std::min(position_ + block_row_count_, index_->versions.size());
   }
@@ -41,6 +47,8 @@ class MemtableScanSource final : public ScanSource {
   const size_t block_row_count_;
   const std::shared_ptr<const Memtable::SortedIndex> index_;
   std::vector<std::shared_ptr<const Memtable::SortedIndex>> newer_indexes_;
+  absl::InlinedVector<SortedFilter, 2> sorted_filters_;
+  absl::InlinedVector<const ColumnFilter*, 4> row_filters_;  // The others.
   size_t position_;
   PodBuffer<const SortedVersion*> rows_;  // Those of the current block that are still selected.
 };

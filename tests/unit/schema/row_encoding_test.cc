@@ -182,5 +182,36 @@ RC_GTEST_PROP(ColumnBatchTest, DecodesAlignedBuffersWithTheSameCells, ()) {
   }
 }
 
+TEST(CompressedBatchTest, DecodesToPlainBuffersAndRejectsEveryTruncation) {
+  const std::vector<TypeKind> types = {TypeKind::kBinary, TypeKind::kInt8};
+  ColumnBatchBuilder builder(types);
+  ColumnBuilder& strings = builder.column(0);
+  strings.AppendBytes("first");
+  // One literal, a match of 100 bytes at distance 1, and five literals.
+  strings.AppendCompressedValues({"\x1fx\x01\x00\x51\x50xxxxx", 11}, 106);
+  strings.AppendBytes({});
+  strings.AppendBytes("last");
+  for (const char* cell : {"a", "b", "c"}) builder.column(1).AppendBytes(cell);
+  builder.AddRows(3);
+  std::string bytes;
+  for (const SharedBuffer& piece : builder.Finish().pieces) bytes += piece.view();
+  EXPECT_EQ(bytes.size() % kBufferAlignment, 0);
+
+  const ColumnBatch batch = ColumnBatch::Decode(SharedBuffer(bytes), types).value();
+  EXPECT_GT(batch.buffer().size(), bytes.size());
+  EXPECT_EQ(batch.columns()[0].GetCell(1).bytes, std::string(106, 'x'));
+  EXPECT_EQ(batch.columns()[0].GetCell(2).bytes, "last");
+  EXPECT_EQ(batch.columns()[1].values, "abc");
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(ColumnBatch::Decode(SharedBuffer(bytes.substr(0, size)), types).ok());
+  }
+  // The run count, the body size, and the run's three fields.
+  for (size_t offset = 4; offset < 24; ++offset) {
+    std::string damaged = bytes;
+    damaged[offset] ^= 0x40;
+    EXPECT_FALSE(ColumnBatch::Decode(SharedBuffer(damaged), types).ok()) << "offset " << offset;
+  }
+}
+
 }  // namespace
 }  // namespace nyala::schema
