@@ -26,9 +26,7 @@ include(cmake/targets.cmake)
 # Each directory may depend only on the directories before it.
 foreach(directory IN ITEMS src/base src/runtime src/schema proto src/rpc src/raft src/wal
         src/storage src/replication src/tserver src/master src/client src/daemon bench python)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
 
 if(NOT SKBUILD)

@@ -2,9 +2,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-if(TARGET nyalad)
-  install(TARGETS nyalad COMPONENT server)
-endif()
+install(TARGETS nyalad COMPONENT server)
 
 add_library(nyala_installed_client STATIC)
 foreach(library IN ITEMS base runtime posix_runtime schema proto rpc client_core client)
@@ -32,6 +30,6 @@ install(FILES cmake/nyala-config.cmake ${PROJECT_BINARY_DIR}/nyala-config-versio
   DESTINATION ${package_directory} COMPONENT client)
 
 # tests/python installs the client from the build tree.
-if(TARGET python_package)
+if(NYALA_BUILD_PYTHON)
   add_dependencies(python_package nyala_installed_client)
 endif()

@@ -19,13 +19,9 @@ set_target_properties(_native PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${package_directory} INSTALL_RPATH $ORIGIN/lib)
 
 # The target `python_package` builds everything that the `nyala` command runs.
-add_custom_target(python_package DEPENDS _native)
-foreach(executable IN ITEMS nyalad nyala-bench)
-  if(TARGET ${executable})
-    add_dependencies(python_package ${executable})
-    list(APPEND executables ${executable})
-  endif()
-endforeach()
+set(executables nyalad nyala-bench)
+add_custom_target(python_package)
+add_dependencies(python_package _native ${executables})
 
 if(SKBUILD)
   install(TARGETS ${executables} RUNTIME DESTINATION ${SKBUILD_SCRIPTS_DIR} COMPONENT python)

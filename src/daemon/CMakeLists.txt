@@ -10,4 +10,3 @@ if(NOT NYALA_SANITIZERS)
 endif()
 
 nyala_add_executable(nyalad SOURCES main.cc LIBRARIES nyala_daemon nyala_master nyala_tserver)
-install(TARGETS nyalad RUNTIME)
