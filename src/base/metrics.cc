@@ -8,9 +8,9 @@ Metric& Metrics::GetMetric(std::string_view name) {
   return found != metrics_.end() ? found->second : metrics_[std::string(name)];
 }
 
-std::map<std::string, int64_t> Metrics::GetValues() const {
+MetricValues Metrics::GetValues() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, int64_t> values;
+  MetricValues values;
   for (const auto& [name, metric] : metrics_) values.emplace(name, metric.value());
   return values;
 }

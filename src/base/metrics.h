@@ -10,6 +10,9 @@
 
 namespace nyala {
 
+// By name. A name may end in Prometheus labels: table_replicas{table_id="7"}.
+using MetricValues = std::map<std::string, int64_t>;
+
 class Metric {
  public:
   void Add(int64_t amount = 1) { value_.fetch_add(amount, std::memory_order_relaxed); }
@@ -29,7 +32,7 @@ class Metrics {
 
   void CountEvent(std::string_view name) { GetMetric(name).Add(); }
 
-  std::map<std::string, int64_t> GetValues() const;
+  MetricValues GetValues() const;
 
  private:
   mutable std::mutex mutex_;

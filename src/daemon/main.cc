@@ -39,6 +39,9 @@ struct Server {
   std::string GetAddress() const {
     return master ? master->GetAddress() : tablet_server->GetAddress();
   }
+  MetricValues GetTableMetrics() const {
+    return master ? master->GetTableMetrics() : tablet_server->GetTableMetrics();
+  }
 };
 
 absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& options) {
@@ -56,7 +59,12 @@ absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& 
 HttpResponse ServePage(const Runtime& runtime, const Server& server, uint64_t start_wall_time_nanos,
                        const std::string& path) {
   if (path == "/metrics") {
-    return {200, FormatMetrics(runtime.metrics) + FormatProcessMetrics(start_wall_time_nanos),
+    // A rejoin restarts the server, which resets every counter, so alerts need this gauge.
+    runtime.metrics.GetMetric("has_discarded_data")
+        .Set(server.GetHost().HasDiscardedData() ? 1 : 0);
+    return {200,
+            FormatMetrics(runtime.metrics.GetValues()) + FormatMetrics(server.GetTableMetrics()) +
+                FormatProcessMetrics(start_wall_time_nanos),
             "text/plain; version=0.0.4; charset=utf-8"};
   }
   if (path == "/healthz") return {200, "ok\n"};

@@ -14,10 +14,10 @@ void AppendTypeLine(std::string& text, const std::string& family) {
 
 }  // namespace
 
-std::string FormatMetrics(const Metrics& metrics) {
+std::string FormatMetrics(const MetricValues& values) {
   std::string text;
   std::string previous_family;
-  for (const auto& [name, value] : metrics.GetValues()) {
+  for (const auto& [name, value] : values) {
     const std::string family = name.substr(0, name.find('{'));
     if (family != previous_family) AppendTypeLine(text, family);
     previous_family = family;

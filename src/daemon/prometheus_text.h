@@ -8,8 +8,8 @@
 
 namespace nyala::daemon {
 
-// Each name gets the prefix "nyala_". A name may end in labels: rows_total{table="events"}.
-std::string FormatMetrics(const Metrics& metrics);
+// Each name gets the prefix "nyala_".
+std::string FormatMetrics(const MetricValues& values);
 
 // The CPU time, memory, threads, descriptors and start time of this process.
 std::string FormatProcessMetrics(uint64_t start_wall_time_nanos);

@@ -10,6 +10,7 @@
 #include "master/leader.h"
 #include "master/metadata_service.h"
 #include "master/status_page.h"
+#include "master/table_metrics.h"
 
 namespace nyala::master {
 namespace {
@@ -52,6 +53,11 @@ class MasterServer final : public Master, public replication::HostDelegate {
 
   std::string RenderStatusPage() override {
     return master::RenderStatusPage(context_, leader_ ? &leader_->replica_manager : nullptr);
+  }
+
+  MetricValues GetTableMetrics() override {
+    if (!leader_) return {};
+    return master::GetTableMetrics(catalog_, leader_->replica_manager.repair_planner());
   }
 
   absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(

@@ -27,6 +27,9 @@ class Master {
 
   // The status page, a complete HTML document without outside assets.
   virtual std::string RenderStatusPage() = 0;
+
+  // Empty unless this master leads, so that a sum over the masters is right.
+  virtual MetricValues GetTableMetrics() = 0;
 };
 
 }  // namespace nyala::master

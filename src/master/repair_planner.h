@@ -35,6 +35,10 @@ inline constexpr size_t kTabletConditionCount = static_cast<size_t>(TabletCondit
 const char* DescribeCondition(TabletCondition condition);
 
 struct TabletProblem {
+  bool IsUnavailable() const {
+    return condition == TabletCondition::kNoMajority || condition == TabletCondition::kNoLeader;
+  }
+
   TabletCondition condition = TabletCondition::kNoLeader;
   bool is_under_replicated = false;
   ServerId last_target_id;  // Avoided if the tablet needs another target.

@@ -161,11 +161,13 @@ void ReplicaSet::WaitForHandOver(std::vector<TabletId> tablet_ids, MonotonicTime
   context_.runtime.executor.ScheduleTimer(
       context_.GetTime() + kHandOverPollInterval,
       [this, tablet_ids = std::move(tablet_ids), deadline, on_done = std::move(on_done)]() mutable {
-        std::erase_if(tablet_ids, [&](TabletId tablet_id) {
+        const size_t handed_over_count = std::ranges::count_if(tablet_ids, [&](TabletId tablet_id) {
           const HostedReplica* replica = FindReplica(tablet_id);
           return replica == nullptr || (replica->GetLeaderId() && !replica->group().is_leader());
         });
-        if (tablet_ids.empty() || context_.GetTime() >= deadline) {
+        if (handed_over_count == tablet_ids.size() || context_.GetTime() >= deadline) {
+          context_.runtime.logger.LogInfo("Handed over %d of %d leaderships", handed_over_count,
+                                          tablet_ids.size());
           on_done();
         } else {
           WaitForHandOver(std::move(tablet_ids), deadline, std::move(on_done));

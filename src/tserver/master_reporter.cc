@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
 
 namespace nyala::tserver {
 namespace {
@@ -158,6 +159,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   host_.GetHybridClock().ObserveTimestamp(response.timestamp());
   if (response.is_cluster_healthy() && host_.HasDiscardedData()) host_.RemoveDiscardedData();
   link.state = Link::State::kConfirmed;
+  has_been_confirmed_ = true;
   link.needs_full_report |= response.needs_full_report();
   link.directory_version = response.directory_version();
   for (const proto::ServerAddress& server : response.changed_servers()) {
@@ -179,6 +181,16 @@ void MasterReporter::OnFailure(Link& link, const absl::Status& status) {
   link.state = Link::State::kFailed;
   link.needs_full_report = true;
   link.changed_tablet_ids.clear();
+  link.is_in_another_cluster = absl::IsPermissionDenied(status);
+
+  // One address may have passed to another cluster. A majority, at the start, is a wrong --masters.
+  const size_t foreign_count = std::ranges::count_if(links_, &Link::is_in_another_cluster);
+  if (!has_been_confirmed_ && foreign_count > links_.size() / 2) {
+    runtime_.process.Terminate(absl::FailedPreconditionError(absl::StrFormat(
+        "the data directory %s belongs to cluster %016x, and the masters belong to another "
+        "cluster; correct --masters, or pass an empty --data-dir",
+        options_.host.data_directory, host_.GetClusterId().value())));
+  }
 }
 
 // Keeps a link to each configured address, and to each address that a reachable master lists.

@@ -36,6 +36,7 @@ class MasterReporter {
 
     std::string address;
     State state = State::kUntried;
+    bool is_in_another_cluster = false;
     bool is_in_flight = false;
     bool is_heartbeat_due = true;
     bool needs_full_report = true;
@@ -68,6 +69,7 @@ class MasterReporter {
   std::vector<LinkRef> links_;  // The configured addresses come first.
   Timer heartbeat_timer_;
   Timer report_timer_;
+  bool has_been_confirmed_ = false;  // By any master, since the start.
   bool is_activation_allowed_ = false;
   bool is_waiting_for_peers_ = false;
 };

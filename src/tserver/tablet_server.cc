@@ -1,6 +1,7 @@
 #include "tserver/tablet_server.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -22,6 +23,21 @@ constexpr uint64_t kMinMemoryLimitBytes = 64 * kKiB;
 constexpr Duration kMaxMaintenanceInterval = 2s;
 // While the retry records exceed their budget, their lifetime is divided by this.
 constexpr int kLifetimeDivisorOverBudget = 20;
+
+struct ReplicaTotals {
+  void AddTablet(Tablet& tablet) {
+    const storage::TabletStoreStatistics statistics = tablet.store().GetStatistics();
+    ++replica_count;
+    leader_count += tablet.replica().IsReadyLeader() ? 1 : 0;
+    stored_bytes += static_cast<int64_t>(statistics.stored_bytes);
+    segment_count += static_cast<int64_t>(statistics.segment_count);
+  }
+
+  int64_t replica_count = 0;
+  int64_t leader_count = 0;
+  int64_t stored_bytes = 0;
+  int64_t segment_count = 0;
+};
 
 class TabletServerImpl final : public TabletServer, private replication::HostDelegate {
  public:
@@ -62,6 +78,21 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   replication::Host& GetHost() override { return *host_; }
   void SetMemoryBudgetPercent(uint32_t percent) override {
     context_.storage->SetBudgetPercent(percent);
+  }
+
+  MetricValues GetTableMetrics() override {
+    std::map<TableId, ReplicaTotals> totals_by_table;
+    context_.tablets.VisitTablets(
+        [&](Tablet& tablet) { totals_by_table[tablet.table().table_id()].AddTablet(tablet); });
+    MetricValues values;
+    for (const auto& [table_id, totals] : totals_by_table) {
+      const std::string labels = absl::StrCat("{table_id=\"", table_id.value(), "\"}");
+      values["table_replicas" + labels] = totals.replica_count;
+      values["table_leaders" + labels] = totals.leader_count;
+      values["table_stored_bytes" + labels] = totals.stored_bytes;
+      values["table_segments" + labels] = totals.segment_count;
+    }
+    return values;
   }
 
  private:
@@ -107,23 +138,17 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   }
 
   void UpdateGauges() {
-    uint64_t replica_count = 0;
-    uint64_t leader_count = 0;
+    ReplicaTotals total;
     uint64_t record_count = 0;
-    storage::TabletStoreStatistics total;
     context_.tablets.VisitTablets([&](Tablet& tablet) {
-      ++replica_count;
-      leader_count += tablet.replica().IsReadyLeader() ? 1 : 0;
+      total.AddTablet(tablet);
       record_count += tablet.retry_records().size();
-      const storage::TabletStoreStatistics statistics = tablet.store().GetStatistics();
-      total.stored_bytes += statistics.stored_bytes;
-      total.segment_count += statistics.segment_count;
     });
     const auto set_gauge = [&](std::string_view name, uint64_t value) {
       context_.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
     };
-    set_gauge("tablet_replicas", replica_count);
-    set_gauge("tablet_leaders", leader_count);
+    set_gauge("tablet_replicas", total.replica_count);
+    set_gauge("tablet_leaders", total.leader_count);
     set_gauge("tablet_stored_bytes", total.stored_bytes);
     set_gauge("tablet_segments", total.segment_count);
     set_gauge("tablet_memtable_bytes", context_.storage->GetMemtableBytes());

@@ -95,7 +95,7 @@ TEST(PrometheusTextTest, WritesOneTypeLinePerFamily) {
   metrics.GetMetric("replicas").Set(3);
   metrics.CountEvent("rows_total{table=\"a\"}");
   metrics.CountEvent("rows_total{table=\"b\"}");
-  EXPECT_EQ(FormatMetrics(metrics),
+  EXPECT_EQ(FormatMetrics(metrics.GetValues()),
             "# TYPE nyala_replicas gauge\n"
             "nyala_replicas 3\n"
             "# TYPE nyala_rows_total counter\n"
