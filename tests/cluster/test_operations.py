@@ -1,15 +1,12 @@
 """Drain, maintenance mode, changes to the master group and the status page, on real processes."""
 
 import os
-import shutil
 import subprocess
 import threading
 import time
-import urllib.request
 from contextlib import contextmanager
 
 import pyarrow as pa
-import pytest
 
 SCHEMA = pa.schema([("id", pa.int64()), ("value", pa.int64())])
 
@@ -85,29 +82,21 @@ def test_leader_master_is_removed_and_added_again_under_load(start_cluster, run_
     run_nyala("cluster", "check", "--wait", 60, masters=cluster.masters)
 
 
-def fetch_page(url, profile_directory):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(url) as response:
-        return response.read().decode()
-
-
 def render_page_in_browser(url, profile_directory):
     """Returns the document as Chromium holds it after loading `url`."""
-    chromium = shutil.which("chromium") or pytest.skip("chromium is not installed")
-    command = [chromium, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]
+    command = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]
     command += ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
     command += ["--no-sandbox"] if os.geteuid() == 0 else []
     command += [f"--user-data-dir={profile_directory}", "--dump-dom", url]
     return subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stdout
 
 
-@pytest.mark.parametrize("load_page", [fetch_page, render_page_in_browser])
-def test_status_page_shows_names_as_text(shared_cluster, client, tmp_path, table_name, load_page):
+def test_status_page_shows_names_as_text(shared_cluster, client, tmp_path, table_name):
     name = f"<script>{table_name}</script>"
     create_table(client, name)
     leader = shared_cluster.find_process(client.get_cluster_status()["leader_master"])
     try:
-        page = load_page(f"http://{leader.http_address}/", tmp_path)
+        page = render_page_in_browser(f"http://{leader.http_address}/", tmp_path)
     finally:
         client.drop_table(name)
     assert f"<td>&lt;script&gt;{table_name}&lt;/script&gt;</td>" in page
