@@ -15,6 +15,7 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
 GO_PACKAGES := $(if $(shell command -v go),,golang-go)
+PYTHON_TEST_PACKAGES := chromium
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
 LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES)
@@ -53,7 +54,7 @@ endef
 
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
-  configure package clean
+  python-test-dependencies configure package clean
 .NOTPARALLEL:
 
 build: configure
@@ -67,7 +68,7 @@ test: test-cpp test-python test-history
 test-cpp: build
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
-test-python: package $(VENV)/requirements-test
+test-python: package python-test-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile
 
 # About a minute of faults on real processes. docs/guarantees.md describes longer runs.
@@ -85,7 +86,7 @@ test-sanitized: dependencies
 # restart servers that end, so reports go to files, and any file fails the target. The demo offers a
 # fixed load, which instrumented servers cannot carry.
 test-threads: REPORT_DIRECTORY := $(abspath $(THREADS_DIRECTORY))/reports
-test-threads: package $(VENV)/requirements-test
+test-threads: package python-test-dependencies $(VENV)/requirements-test
 	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
 	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
 	  --target nyalad client_test posix_runtime_test storage_test
@@ -133,6 +134,9 @@ format: lint-dependencies $(VENV)/requirements-lint
 
 dependencies:
 	$(call install_packages,$(BUILD_PACKAGES))
+
+python-test-dependencies:
+	$(call install_packages,$(PYTHON_TEST_PACKAGES))
 
 history-dependencies:
 	$(call install_packages,$(HISTORY_PACKAGES))

@@ -12,7 +12,7 @@ from nyala.local import LocalCluster
 
 REPOSITORY = Path(__file__).parents[2]
 
-pytestmark = pytest.mark.timeout(3600)  # Each installation compiles the C++ code.
+pytestmark = pytest.mark.timeout(3600)  # The installation compiles the C++ code.
 
 
 def run_command(*arguments, cwd=None):
@@ -21,16 +21,14 @@ def run_command(*arguments, cwd=None):
     return subprocess.check_output(command, cwd=cwd, env=environment, text=True)
 
 
-@pytest.mark.parametrize("source", ["wheel", "git"])
-def test_demo_runs_from_a_clean_environment(tmp_path, source):
+def test_demo_runs_from_a_clean_environment(tmp_path):
     checkout, scripts = tmp_path / "checkout", tmp_path / "venv" / "bin"
     run_command("git", "clone", "--quiet", REPOSITORY, checkout)
     run_command(sys.executable, "-m", "venv", scripts.parent)
     requirement = f"git+{checkout.as_uri()}"
-    if source == "wheel":
-        run_command(scripts / "pip", "wheel", "--no-deps", "--wheel-dir", tmp_path, checkout)
-        [requirement] = tmp_path.glob("nyala-*.whl")
-    run_command(scripts / "pip", "install", requirement)
+    run_command(scripts / "pip", "wheel", "--no-deps", "--wheel-dir", tmp_path, requirement)
+    [wheel] = tmp_path.glob("nyala-*.whl")
+    run_command(scripts / "pip", "install", wheel)
     shutil.rmtree(checkout)
 
     [extension] = scripts.parent.glob("lib/*/site-packages/nyala/_native.*.so")
