@@ -1,0 +1,28 @@
+# Failure detection and elections without per-group heartbeats
+
+**Connections.** One per pair of servers, dialed by either side. One per direction would need no
+tie-break, but has twice the descriptors, cannot piggyback TCP acknowledgements, and makes "were
+messages lost?" a question about two connections. That was decided by reasoning.
+
+**No retransmission timers.** Messages arrive in order or the connection reports a gap, after which
+both sides probe their shared groups. A leader's 1 s probe is only a backstop.
+
+**Refused pre-votes.** The design had a voter store a pre-vote that it refused, and reconsider it when
+its own suspicion starts. It sends the higher-ranked candidates a prompt instead, which costs one more
+round trip and no state.
+
+**Measured,** on a quiet 32-core machine, `dense` at 400,000 rows/s, single runs: the longest write in
+the second of the fault took 0.11, 0.12 and 0.15 s after SIGKILL, and 0.42 and 0.44 s after a silent
+loss. Losing 667 leaders started 667 elections plus one per leadership transfer, so no vote split.
+
+## What the first design missed
+
+| Finding | How it showed | Change |
+|---|---|---|
+| Every client paid the 400 ms of silence itself, the first time it called the dead server | On real machines, 400 ms maxima for all 8 s of a partition | Responses list suspect servers |
+| A server whose port is firewalled, but whose own connections work, kept leading | `dense/blocked-inbound`: a 16.5 s outage, no election | A follower that hears a client's complaint probes the leader's port. Outage 0.87 s. Clients still pay 400 ms now and then while it lasts, since the server is not in the suspect lists. |
+| With a 2 s disk-stall limit, six servers on one saturated disk all gave up their leaderships | 18,843 elections in one run on an overloaded machine | 5 s. The limit is not urgent: a leader with a hung disk still commits through its two followers (outage 0.46 s). |
+| Election timeouts followed only the last sync | With syncs of up to 800 ms, 34 of 100 seeds needed extra rounds | They follow the slowest sync of the last 5 s |
+| A restarted server with no master majority trusted its reachable peers | The history test restored an old disk while the only witnesses were down, and got a stale read and two leaders in one term | It waits for a master majority or for all peers |
+
+The last change has a price: with the masters and one peer down, a restarted server does not serve.
