@@ -163,11 +163,16 @@ absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<master::MasterOptions>(flags));
   NYALA_ASSIGN_OR_RETURN(options.repair_delay,
                          AnnotateWithFlag("--repair-delay", ParseDuration(flags.repair_delay)));
+  options.heartbeat_interval =
+      std::max(options.heartbeat_interval, 2 * options.host.heartbeat_interval);
+  options.liveness_timeout = kHeartbeatsPerSuspicion * options.heartbeat_interval;
   return options;
 }
 
 absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
+  options.master_heartbeat_interval =
+      std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
   options.location = flags.location;
   options.http_address = flags.http_address;
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,

@@ -14,15 +14,21 @@ constexpr Duration kHeartbeatTimeout = 5s;
 // Until the server is active, heartbeats are this many times more frequent.
 constexpr int kStartupSpeedup = 5;
 
+// If thousands of servers gave up on a busy master as quickly as a client does, their pings and
+// reconnections would keep it busy.
+rpc::RpcClientOptions MakeRpcOptions(Duration heartbeat_interval) {
+  return {.ping_interval = 2 * heartbeat_interval, .silence_timeout = 4 * heartbeat_interval};
+}
+
 }  // namespace
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                               replication::Host& host, rpc::RpcClient& rpc_client,
-                               SuspectList& suspects)
+                               replication::Host& host, SuspectList& suspects)
     : runtime_(runtime),
       options_(options),
       host_(host),
-      rpc_client_(rpc_client),
+      rpc_client_(
+          rpc::RpcClient::Create(runtime, MakeRpcOptions(options.master_heartbeat_interval))),
       suspects_(suspects),
       heartbeat_timer_(runtime.executor),
       report_timer_(runtime.executor) {
@@ -121,7 +127,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
 
   link->is_in_flight = true;
   link->is_heartbeat_due = false;
-  rpc_client_.Call<proto::HeartbeatResponse>(
+  rpc_client_->Call<proto::HeartbeatResponse>(
       {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
       proto::METHOD_HEARTBEAT, request, {},
       [this, link](const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {

@@ -22,7 +22,7 @@ class MasterReporter {
  public:
   // The arguments outlive the reporter.
   MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                 replication::Host& host, rpc::RpcClient& rpc_client, SuspectList& suspects);
+                 replication::Host& host, SuspectList& suspects);
 
   void Start();
 
@@ -64,7 +64,7 @@ class MasterReporter {
   Runtime runtime_;
   const TabletServerOptions& options_;
   replication::Host& host_;
-  rpc::RpcClient& rpc_client_;
+  std::unique_ptr<rpc::RpcClient> rpc_client_;
   SuspectList& suspects_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
   Timer heartbeat_timer_;

@@ -62,8 +62,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.storage =
         storage::StorageEngine::Create(runtime, context_.options.storage, host_->GetExtentStore(),
                                        [this] { return host_->GetHybridClock().GetTimestamp(); });
-    reporter_ = std::make_unique<MasterReporter>(runtime, context_.options, *host_, *rpc_client_,
-                                                 context_.suspects);
+    reporter_ =
+        std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
     RegisterReadService(context_, *rpc_server_);
     RegisterScanService(context_, *rpc_server_);
     RegisterChecksumService(context_, *rpc_server_);

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 
-ROUTER_ADDRESS = "10.77.0.254"
+ROUTER_ADDRESS = "192.168.213.254"
 NAMESPACE_VARIABLE = "NYALA_HISTORY_NAMESPACE"
 # Ends a child when this process dies, even by SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
@@ -47,7 +47,7 @@ class LoopbackNetwork:
 
 class NamespaceNetwork:
     def __init__(self, host_names: list[str]):
-        self.addresses = {name: f"10.77.0.{index + 1}" for index, name in enumerate(host_names)}
+        self.addresses = {name: f"192.168.213.{index + 1}" for index, name in enumerate(host_names)}
         self._namespace_holders = {}
         self._rules = []
         with open("/proc/sys/net/ipv4/ip_forward", "w") as file:
