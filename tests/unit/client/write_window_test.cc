@@ -21,7 +21,7 @@ TEST(WriteWindowTest, FollowsTheThroughputOfASaturatedCluster) {
     for (int step = 0; step < 2000; ++step)
       window.RecordResult(bytes_per_second / 100, now += 10ms);
     EXPECT_NEAR(window.GetSizeBytes(), WriteWindow::kMinBytes + 2 * bytes_per_second,
-                bytes_per_second / 50);
+                0.02 * bytes_per_second);
   }
   window.RecordResult(0, now += 1min);
   EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kMinBytes);
