@@ -26,6 +26,7 @@ NETWORK_FAULT_NAMES = [
     "cut_links",
     "reset_connections",
     "delay_commits",
+    "drop_replies",
 ]
 
 
@@ -116,6 +117,16 @@ class TransientFaults:
             self._drop_packets([(clients, servers)], condition, "reject with tcp reset"),
         ):
             yield servers
+
+    @contextmanager
+    def drop_replies(self):
+        """One client's writes lose their replies, and are retried after every server restarted."""
+        client_name = self._random.choice(list(self._client_processes))
+        tserver_names = self._cluster.tserver_names
+        with self._drop_packets([(tserver_names, [client_name])]):
+            yield [client_name]
+            with self._kill_servers(tserver_names):
+                pass
 
     def choose_master(self) -> str:
         """Returns the leader, three times out of four, if there is one."""
