@@ -39,6 +39,19 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   }
   response.set_cluster_id(cluster_id.value());
 
+  const uint64_t boot_id = context_.host.GetBootId().value();
+  if (request.rolled_back_master_boot_id() == boot_id) {
+    context_.host.RejoinAsNewServer(
+        absl::StrFormat("tablet server %s has witnessed a log position that this disk lacks",
+                        request.server().address()));
+    return absl::UnavailableError("this master's disk is rolled back");
+  }
+  if (!first_confirmation_time_ && request.directory_version().master_boot_id() == boot_id) {
+    first_confirmation_time_ = context_.view.running_time();
+  }
+  response.set_master_id(context_.host.GetServerId().value());
+  *response.mutable_boot_history() = context_.host.GetBootHistory();
+
   if (context_.catalog.lost_server_ids().contains(server_id) ||
       !context_.host.WitnessServer(server_id, request.boot_history())) {
     context_.runtime.metrics.CountEvent("master_rolled_back_heartbeats_total");
@@ -60,6 +73,13 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   AddDirectoryChanges(request.directory_version(), response);
   AddSuspectServers(response);
   return response;
+}
+
+// A catalog without tablets may have no tablet servers to wait for.
+bool HeartbeatService::HaveWitnessesAnswered() const {
+  if (!first_confirmation_time_ && context_.catalog.tablets().size() > 0) return false;
+  return context_.view.running_time() - first_confirmation_time_.value_or(Duration()) >=
+         2 * context_.options.heartbeat_interval;
 }
 
 // The period outlasts the liveness timeout, so it shows the loss of the server's earlier identity.

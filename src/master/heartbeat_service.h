@@ -1,6 +1,7 @@
 // Receives tablet servers' heartbeats, on every master.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "master/master_context.h"
@@ -13,6 +14,10 @@ class HeartbeatService {
  public:
   HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server);
 
+  // The tablet servers' part of this master's rejoin check: whether each reachable one has had the
+  // time to contradict its boot history.
+  bool HaveWitnessesAnswered() const;
+
  private:
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
@@ -21,6 +26,8 @@ class HeartbeatService {
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;
+  // The running time at which a tablet server first confirmed this boot's history.
+  std::optional<Duration> first_confirmation_time_;
   std::vector<ServerId> suspect_server_ids_;
   Duration suspect_list_time_{-1};  // The running time at which that list was made.
 };

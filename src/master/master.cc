@@ -42,7 +42,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
 
   absl::Status StartHost() {
     NYALA_RETURN_IF_ERROR(host_->Start(*this));
-    host_->AllowActivation();
+    host_->AllowActivationByAllPeers();
     last_tick_time_ = runtime_.clock.GetMonotonicTime();
     tick_timer_.Start(last_tick_time_, [this] { RunTick(); });
     return absl::OkStatus();
@@ -160,6 +160,10 @@ class MasterServer final : public Master, public replication::HostDelegate {
   void RunTick() {
     const MonotonicTime now = runtime_.clock.GetMonotonicTime();
     view_.AdvanceTime(now - std::exchange(last_tick_time_, now));
+    if (!is_activation_allowed_ && heartbeat_service_.HaveWitnessesAnswered()) {
+      is_activation_allowed_ = true;
+      host_->AllowActivation();
+    }
     cluster_initializer_.SearchForCluster();
     RunStep();
     UpdateGauges();
@@ -238,6 +242,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   Timer step_timer_;
   MonotonicTime last_tick_time_;
   MonotonicTime next_step_time_;
+  bool is_activation_allowed_ = false;
   bool is_in_step_ = false;
   bool needs_step_ = false;
 

@@ -80,12 +80,12 @@ class Host {
   // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
   // has confirmed its boot history and the role has called AllowActivation().
 
-  // A master calls this at once. A tablet server calls it when a majority of the masters has
-  // confirmed its boot history.
+  // Called when the other role has confirmed the boot history: a majority of the masters that of a
+  // tablet server, and the reachable tablet servers that of a master.
   virtual void AllowActivation() = 0;
 
-  // Too few masters can be reached. An unreachable peer may then be the only witness of a rollback,
-  // so the server waits until all of its peers have confirmed its boot history.
+  // Until then an unreachable peer may be the only witness of a rollback, so the server waits until
+  // all of its peers have confirmed its boot history.
   virtual void AllowActivationByAllPeers() = 0;
   virtual bool IsActive() const = 0;
   virtual proto::BootHistory GetBootHistory() const = 0;

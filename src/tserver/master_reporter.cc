@@ -105,6 +105,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.set_is_active(link->has_reported_active = host_.IsActive());
   request.set_sequence_number(++link->sequence_number);
   *request.mutable_directory_version() = link->directory_version;
+  request.set_rolled_back_master_boot_id(link->rolled_back_boot_id);
 
   // An unreachable master is probed without a report, and asks for a full one when it is back.
   std::vector<TabletId> tablet_ids(link->changed_tablet_ids.begin(),
@@ -158,6 +159,12 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   } else if (cluster_id != host_.GetClusterId()) {
     return OnFailure(link, absl::PermissionDeniedError(absl::StrCat(
                                "it belongs to cluster ", absl::Hex(cluster_id.value()))));
+  }
+  if (response.has_boot_history() &&
+      !host_.WitnessServer(ServerId(response.master_id()), response.boot_history())) {
+    const uint64_t boot_id = response.directory_version().master_boot_id();
+    link.is_heartbeat_due |= std::exchange(link.rolled_back_boot_id, boot_id) != boot_id;
+    return OnFailure(link, absl::DataLossError("its disk is rolled back"));
   }
   if (link.state == Link::State::kFailed) {
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);

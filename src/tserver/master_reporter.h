@@ -1,5 +1,5 @@
 // Sends heartbeats and replica reports to every master. Their answers make the server join the
-// cluster, and are the masters' part of the rejoin check.
+// cluster. Each side is a witness in the other's rejoin check.
 #pragma once
 
 #include <memory>
@@ -42,6 +42,7 @@ class MasterReporter {
     bool needs_full_report = true;
     bool has_reported_active = false;
     uint64_t sequence_number = 0;
+    uint64_t rolled_back_boot_id = 0;  // A boot of the master that failed the rejoin check.
     absl::btree_set<TabletId> changed_tablet_ids;  // Unused while a full report is needed.
     proto::DirectoryVersion directory_version;
     std::vector<std::string> listed_addresses;  // The masters in its last response.

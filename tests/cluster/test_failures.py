@@ -155,6 +155,32 @@ def test_rolled_back_and_lagging_servers_wait_for_a_witness(start_cluster, tmp_p
     wait_until(lambda: client.check_cluster(checksum=True)["healthy"])
 
 
+def test_tablet_servers_witness_a_rolled_back_master(start_cluster, tmp_path):
+    """It and a lagging master are a majority that lacks a table, and the third master is down."""
+    cluster = start_cluster(tserver_count=3)
+    client = cluster.connect()
+    client.create_table("first", SIMPLE_SCHEMA, ["id"])
+    data_directory = cluster.find_process("master-1").data_directory
+    cluster.kill("master-2")
+    cluster.kill("master-1")
+    shutil.copytree(data_directory, tmp_path / "copy")
+    cluster.restart("master-1")
+    client.create_table("second", SIMPLE_SCHEMA, ["id"])
+    time.sleep(2)  # A heartbeat follows within 0.5 s.
+    cluster.kill("master-0")
+    cluster.kill("master-1")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "copy", data_directory)
+    cluster.restart("master-1")
+    cluster.restart("master-2")
+
+    with pytest.raises(nyala.Unavailable):
+        client.list_tables(timeout=3)
+    cluster.restart("master-0")
+    assert client.list_tables() == ["first", "second"]
+    wait_until(lambda: client.check_cluster()["healthy"])
+
+
 def test_ctrl_c_interrupts_a_blocked_call(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=0)
     cluster.pause("master-0")

@@ -1,7 +1,7 @@
 """Injects faults in rounds, within the assumptions of docs/guarantees.md.
 
 Data is destroyed on one server at a time, and only while the cluster is healthy. A server starts on
-an old copy of its disk only if no other fault is active, or if the masters know a later state.
+an old copy of its disk only if no other fault is active, or if the other role saw a later state.
 """
 
 import itertools
@@ -30,12 +30,13 @@ PROCEDURE_NAMES = [
     "wipe_master",
     "roll_back_tserver",
     "roll_back_master",
-    "roll_back_in_outage",
+    "roll_back_tserver_in_outage",
+    "roll_back_master_in_outage",
     "replace_tserver",
     "replace_master",
     "restart_one_by_one",
 ]
-# Long enough for a heartbeat and a sync on each master, and shorter than the repair delay.
+# Long enough for a heartbeat and a sync on each witness, and shorter than the repair delay.
 WITNESS_SECONDS = 2.5
 FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
 
@@ -92,13 +93,19 @@ class Injector:
     def roll_back_master(self):
         return self._roll_back_server(self._transient_faults.choose_master())
 
-    def roll_back_in_outage(self):
+    def roll_back_tserver_in_outage(self):
+        return self._roll_back_in_outage(self._cluster.tserver_names)
+
+    def roll_back_master_in_outage(self):
+        return self._roll_back_in_outage(self._cluster.master_names)
+
+    def _roll_back_in_outage(self, names: list[str]):
         """After a full outage, the first servers to return are one that lags and one rolled back.
 
-        Together they are a majority of some tablets, and both lack acknowledged writes.
+        Together they are a majority of some groups, and both lack acknowledged writes.
         """
         cluster = self._cluster
-        first_names = self._random.sample(cluster.tserver_names, 2)
+        first_names = self._random.sample(names, 2)
         lagging_name, restored_name = first_names
         cluster.stop_servers([lagging_name])
         cluster.copy_data_directory(restored_name)
