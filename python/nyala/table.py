@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 
     from nyala.dataset import Dataset
 
-# Bounds the wait for a newer schema, so that a bad argument is reported with the masters down too.
+# Bounds the wait for a newer schema, so that a doubtful argument is named with the masters down.
 SCHEMA_REFRESH_TIMEOUT = 2.0
 
 Result = TypeVar("Result")
@@ -223,8 +223,11 @@ class Table(WriteOperations[WriteResult]):
 
     def _fetch_newer_version(self, version: TableVersion) -> bool:
         """Returns whether another client has altered the table, which may explain a refusal."""
-        with contextlib.suppress(Unavailable):
+        try:
             self._native.refresh(SCHEMA_REFRESH_TIMEOUT)
+        except Unavailable:
+            if self._native.get_description().version == version.native.version:
+                raise
         return self._native.get_description().version != version.native.version
 
     def _call_with_version(self, function: Callable[[TableVersion], Result]) -> Result:
@@ -232,9 +235,13 @@ class Table(WriteOperations[WriteResult]):
             version = self._get_version()
             try:
                 return function(version)
-            except InvalidArgument:
-                if not self._fetch_newer_version(version):
-                    raise
+            except InvalidArgument as error:
+                try:
+                    if not self._fetch_newer_version(version):
+                        raise
+                except Unavailable as cause:
+                    # The arguments may fit an alteration that has already returned.
+                    raise Unavailable(f"{error} in the cached schema, and {cause}") from None
 
     def _convert_rows(self, rows: Rows) -> _native.Rows:
         if (arrow_rows := import_arrow_rows(rows)) is not None:
@@ -246,7 +253,11 @@ class Table(WriteOperations[WriteResult]):
             version.description.check_columns(names)
             reader = version.create_reader(sorted(names.union(version.description.primary_key)))
             native_rows, invalid_row_count = reader.read_rows(dict_rows)
-            if invalid_row_count and self._fetch_newer_version(version):
+            # Without a master, the cached schema decides on values, so that valid rows go on.
+            has_newer_version = False
+            with contextlib.suppress(Unavailable):
+                has_newer_version = invalid_row_count > 0 and self._fetch_newer_version(version)
+            if has_newer_version:
                 return read_rows(self._get_version())
             return native_rows
 

@@ -181,6 +181,20 @@ def test_tablet_servers_witness_a_rolled_back_master(start_cluster, tmp_path):
     wait_until(lambda: client.check_cluster()["healthy"])
 
 
+def test_stale_client_does_not_deny_a_new_column_without_masters(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    table = cluster.connect().create_table("counter", SIMPLE_SCHEMA, ["id"])
+    stale_table = cluster.connect().open_table("counter")
+    table.alter(add_columns=[pa.field("note", pa.string())])
+    cluster.kill("master-0")
+    with pytest.raises(nyala.Unavailable, match="'note'"):
+        stale_table.upsert([{"id": 1, "note": "a"}])
+    with pytest.raises(nyala.Unavailable, match="'note'"):
+        stale_table.scan(["note"])
+    cluster.start()
+    stale_table.upsert([{"id": 1, "note": "a"}])
+
+
 def test_ctrl_c_interrupts_a_blocked_call(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=0)
     cluster.pause("master-0")
