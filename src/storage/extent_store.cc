@@ -71,6 +71,10 @@ class Directory : public std::enable_shared_from_this<Directory> {
     ScheduleRemoval();
   }
 
+  // The sums of the PackedFile members.
+  std::atomic<uint64_t> total_file_bytes = 0;
+  std::atomic<uint64_t> total_referenced_bytes = 0;
+
  private:
   struct OpenFile {
     uint64_t file_id;
@@ -128,7 +132,15 @@ class Directory : public std::enable_shared_from_this<Directory> {
 struct PackedFile {
   PackedFile(std::shared_ptr<Directory> parent, uint64_t id)
       : directory(std::move(parent)), file_id(id) {}
-  ~PackedFile() { directory->ReleaseFile(file_id); }
+  ~PackedFile() {
+    directory->total_file_bytes -= size.value_or(0);
+    directory->ReleaseFile(file_id);
+  }
+
+  void SetSize(uint64_t byte_count) {
+    size = byte_count;
+    directory->total_file_bytes += byte_count;
+  }
 
   const std::shared_ptr<Directory> directory;
   const uint64_t file_id;
@@ -141,8 +153,12 @@ class PackedExtent final : public Extent {
   PackedExtent(std::shared_ptr<PackedFile> file, const ExtentLocation& location)
       : file_(std::move(file)), location_(location) {
     file_->referenced_bytes += location_.size;
+    file_->directory->total_referenced_bytes += location_.size;
   }
-  ~PackedExtent() override { file_->referenced_bytes -= location_.size; }
+  ~PackedExtent() override {
+    file_->referenced_bytes -= location_.size;
+    file_->directory->total_referenced_bytes -= location_.size;
+  }
 
   const ExtentLocation& location() const override { return location_; }
 
@@ -162,7 +178,14 @@ class PackedExtent final : public Extent {
     return status;
   }
 
-  bool IsInSparseFile() const { return file_->referenced_bytes * 2 < file_->size.value_or(0); }
+  // Most extents of a half-empty file are about to be merged anyway, so copying them is worthwhile
+  // only once a third of all files' bytes is unreferenced. See journal/sustained-ingest.md.
+  bool IsInSparseFile() const {
+    const Directory& directory = *file_->directory;
+    const bool has_much_garbage =
+        directory.total_referenced_bytes * 3 < directory.total_file_bytes * 2;
+    return file_->referenced_bytes * (has_much_garbage ? 2 : 8) < file_->size.value_or(0);
+  }
 
  private:
   const std::shared_ptr<PackedFile> file_;
@@ -202,7 +225,7 @@ class PackedFileWriter final : public ExtentFileWriter {
     NYALA_RETURN_IF_ERROR(file_->Sync());
     file_.reset();
     NYALA_RETURN_IF_ERROR(directory_->file_system().SyncDirectory(directory_->path()));
-    packed_file_->size = written_bytes_;
+    packed_file_->SetSize(written_bytes_);
     extents.reserve(locations_.size());
     for (const ExtentLocation& location : locations_) {
       extents.push_back(std::make_shared<PackedExtent>(packed_file_, location));
@@ -271,10 +294,11 @@ class PackedExtentStore final : public ExtentStore {
     if (found == listed_files_.end()) {
       return absl::DataLossError(directory_->GetFilePath(location.file_id) + " is missing");
     }
-    std::optional<uint64_t>& size = found->second->size;
+    const std::optional<uint64_t>& size = found->second->size;
     if (!size) {
       NYALA_ASSIGN_OR_RETURN(const auto file, directory_->OpenForReading(location.file_id));
-      NYALA_ASSIGN_OR_RETURN(size, file->GetSize());
+      NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
+      found->second->SetSize(file_bytes);
     }
     if (location.offset > *size || location.size > *size - location.offset) {
       return absl::DataLossError(absl::StrFormat(

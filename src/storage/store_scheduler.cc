@@ -303,6 +303,9 @@ void StoreScheduler::CompleteCompaction(const CompactionJob& job,
     for (size_t index = 0; index < task.copies.size(); ++index) {
       copies.push_back(job.GetSegment(task.copies[index], task.plan.relocated[index]->cache_id));
     }
+    for (const SegmentRef& copy : copies) {
+      metrics.GetMetric("storage_relocated_bytes_total").Add(static_cast<int64_t>(copy->GetSize()));
+    }
     if (!task.plan.merged.empty()) metrics.CountEvent("storage_merges_total");
     if (!copies.empty())
       metrics.GetMetric("storage_relocated_segments_total").Add(std::ssize(copies));
