@@ -41,7 +41,5 @@ never delays a flush, even with one thread.
 
 ## Not done
 
-- Nothing slows writes when compaction falls behind. Merges then take up to 32 inputs, which lowers
-  their cost per row, but a server that is short of CPU for long accumulates segments.
 - A merge rewrites whole segments, so a full merge needs free space for one more copy of that tablet.
 - The target of 1.5 us per row holds up to a write amplification of about 2, not at the depth above.

@@ -21,9 +21,36 @@ Peak RSS of the largest server after 1.5 million rows, glibc's allocator, one ru
 room to spare; that case was not measured again. Smaller memtables cost compaction: 2.56 GB against
 2.11 GB at 64 MiB, and 1.94 against 1.67 GB at 128 MiB.
 
-**Not solved.** With 2,000 replicas and 2,000 clients, about 55 MiB is outside every budget, so a limit of
-64 MiB is exceeded. The limit is a plan, and nothing measures the heap to enforce it.
+That was not enough. With 2,000 replicas and 2,000 clients, about 55 MiB was outside every budget, and
+nothing measured the process.
 
 **Wrong guess.** The log's size was tied to the limit too, to save disk when hundreds of servers share one.
 At 64 MiB that was 2 s of log, so a follower that lagged for 2 s got copies, and lagged more. The log may
 now always grow to 1 GiB.
+
+## Enforcing the limit
+
+An overloaded server with 128 MiB peaked at 172 to 202 MiB (the workload of [overload.md](overload.md)).
+
+| Change, each on top of the last | Peak RSS, MiB |
+|---|---|
+| The `Writer`'s window | 155; 158 |
+| Large requests wait in their sockets | 144 |
+| Blocks and concurrent compactions sized by the limit, memtables at 30% instead of 35%, and `MemoryLimiter` | 99 to 103 in seven runs |
+
+The parts of the last step were not measured apart. `MemoryLimiter` reads the RSS. Above 75% of the limit
+it purges jemalloc's free pages, and if that does not suffice it cuts the memtable budget and the cache by a
+tenth, every 20 ms. Refusing writes while the RSS is high was rejected by reasoning: memory that no write
+frees, such as that of connections, would stop a server for good.
+
+| Limit | Workload | Peak RSS, MiB |
+|---|---|---|
+| 64 MiB | `dense/larger-than-memory`, 1.5 million rows, 2,000 replicas and 2,000 clients | 48 (74 in the table above) |
+| 64 MiB | Overload | 59 |
+| 32 MiB | Overload | 46 |
+
+So the minimum limit is now 64 MiB, not 8. Under overload at 128 MiB, each server purges 5 times per
+second; what that costs in page faults was not measured.
+
+**Not solved.** A single request of tens of MiB is admitted whatever the limit, and is held more than once.
+Scans are not slowed while their responses wait to be read: past a bound, the connection is closed.

@@ -28,11 +28,21 @@ The wrong guess was that a handshake is one unit. In TLS 1.3 the client is finis
 its request, so it can no longer hand the connection to a retry. The server's check of its
 certificate then waited behind thousands of new handshakes.
 
-Starting 2,000 clients at once is still slow: their first requests took up to 9 to 21 s. Most of the
+Starting 2,000 clients at once was still slow: their first requests took up to 9 to 21 s. Most of the
 handshake CPU was generic big-number arithmetic, because this machine's OpenSSL configuration prefers
-P-384 for the key exchange, and OpenSSL 3.0 has no fast code for it. Nyala leaves that choice to the
-host's configuration. X25519, OpenSSL's default, was not measured in a cluster. Running handshakes
+P-384 for the key exchange, and OpenSSL 3.0 has no fast code for it. Running handshakes
 on worker threads, and session resumption, were not tried.
+
+Nyala's contexts now prefer X25519. 2,000 new clients, 3 tablet servers, 1,000 rows/s, the first 10 s,
+everything on 4 cores, three alternating runs at a load average of 70 to 90:
+
+| | P-384 | X25519 |
+|---|---|---|
+| Slowest point read, ms | 10,879; 12,059; 11,534 | 209; 287; 332 |
+| Median point read, ms | 1,786; 2,327; 2,425 | 1.2; 2.7; 1.2 |
+| CPU-seconds of the servers | 17.2; 17.7; 19.4 | 11.8; 9.0; 9.5 |
+
+The cost is that a host can no longer impose its own list of groups on Nyala.
 
 ## Cost once connected
 

@@ -34,3 +34,4 @@ single-row writes timed out for 30 s behind bulk writes on a server whose follow
 apply, far from the goal of goodput within 10% of the peak. The likely cause is that a client keeps up to
 32 MiB in flight to each server, whose budget here is 1.6 MiB, and sends later rows to the other tablets
 while one waits. The next step is a client window that shrinks on `OVERLOADED`, oldest rows first.
+[overload.md](overload.md) has what solved it.

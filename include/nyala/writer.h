@@ -22,7 +22,7 @@ class Writer {
  public:
   explicit Writer(Table table, WriterOptions options = {});
 
-  // First blocks until the pending bytes are below the limit, so it must not be called inside a
+  // First blocks until the pending bytes are below both limits, so it must not be called inside a
   // callback. `timeout` starts after that.
   Future<WriteResult> WriteAsync(Operation operation, RowBatch rows,
                                  Duration timeout = kDefaultTimeout);

@@ -92,7 +92,10 @@ class Table(WriteOperations[WriteResult]):
         return WriteFuture(self, pending_write).result()
 
     def writer(self, max_pending_bytes: int = 64 << 20) -> Writer:
-        """Returns a pipelined writer, which blocks while `max_pending_bytes` are in flight."""
+        """Returns a pipelined writer, with at most `max_pending_bytes` in flight.
+
+        It blocks sooner if the cluster needs more than about 2 s for the bytes in flight.
+        """
         return Writer(self, max_pending_bytes)
 
     def get(

@@ -21,7 +21,8 @@
 namespace nyala::daemon {
 namespace {
 
-constexpr uint64_t kMinMemoryLimitBytes = 32 * kMiB;
+// An overloaded server exceeds a limit of 32 MiB (journal/memory-limit.md).
+constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
 // A peer is suspect after this many heartbeat intervals, unless the default timeout is longer.
 constexpr int kHeartbeatsPerSuspicion = 4;
 

@@ -212,7 +212,7 @@ except KeyboardInterrupt:
 
 
 def test_table_of_ten_times_the_memory_limit(start_cluster):
-    memory_limit_mib, cell_bytes, batch_row_count = 32, 1024, 1024
+    memory_limit_mib, cell_bytes, batch_row_count = 64, 1024, 1024
     batch_count = 10 * memory_limit_mib
     cluster = start_cluster(tserver_count=3, memory_limit=f"{memory_limit_mib}MiB")
     client = cluster.connect()

@@ -50,7 +50,7 @@ class Cluster:
         if role == "master":
             command += ["--repair-delay", f"{REPAIR_DELAY_SECONDS}s"]
         else:
-            command += ["--memory-limit", "32MiB"]
+            command += ["--memory-limit", "64MiB"]
         with (self.directory / f"{name}.log").open("a") as log_file:
             self._processes[name] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file

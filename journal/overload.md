@@ -1,0 +1,57 @@
+# Back pressure starts in the client's window, and large requests wait in their sockets
+
+**Problem.** Offered three times its capacity, a cluster kept applying rows, but almost no write succeeded:
+7,396 of 7,580 failed, and the rate of completed rows fell to about 100 per second
+([write-admission.md](write-admission.md)).
+
+**Method.** `dense/overload` with 3 tablet servers pinned to one core, 128 MiB each, 440 tablets, 16 writers,
+200 small clients and one analyst, a 10 s timeout, 15 to 20 s. Goodput counts the rows of completed batches.
+The machine was shared, with a load average of 80 to 290 on 32 cores, so the capacity itself varied between
+55,000 and 115,000 rows/s. No run had an election or a wrong answer.
+
+**Cause.** Each `Writer` kept 64 MiB pending. Sixteen of them hold 1 GiB, over 30 s of work, so every write
+waited past its timeout. Its rows were still applied afterwards, ahead of newer ones.
+
+| Option, each on top of the last | Offered | Goodput, rows/s | Requests refused | Small writes, p99 in ms |
+|---|---|---|---|---|
+| 1. Before | 225,000 | 22,300; 16,500, all in the first seconds | 62%; 63% | 5,243; 6,029 |
+| 2. The window is 1 MiB plus the bytes completed in the last 2 s | 225,000 | 82,200; 62,800 | 37%; 38% | 2,425; 3,310 |
+| 3. Large requests wait in their sockets | 150,000 | 65,900 | 12% | 2,015 |
+| 4. A memtable reserve for small writes, and the enforced memory limit | 210,000 | 76,800 | 18% | 2,720 |
+| 5. Small writes go first in the admission queue | 210,000 | 77,500 | 7% | 991 |
+| 5, with the other changes of that hour | 225,000 | 114,800; 76,800 | 4%; 5% | 500; 655 |
+
+The rows with two values were run alternately. The window alone restores the goodput. The later steps save
+memory ([memory-limit.md](memory-limit.md)) and protect small writes.
+
+| Three alternating runs of option 5 | Goodput, rows/s |
+|---|---|
+| Closed loop, one batch per writer | 55,300; 67,500; 70,400 |
+| 300,000 rows/s offered | 66,400; 62,900; 69,100 |
+
+The writes that fail now are the ones that the generator drops, because its `Writer` has blocked for 10 s.
+
+**Fairness,** one run each on the same saturated core, with no failed small request:
+
+| Load | Small writes, p50 and p99 in ms | Point reads |
+|---|---|---|
+| 208,000 rows/s offered to one tablet, which took about 85,000 | 43, 991 | 10, 73 |
+| 8 analysts scan all columns back to back; all 10,000 rows/s are written | 67, 279 | 32, 172 |
+
+**Wrong guesses.**
+- The plan was a window per server that shrinks on `OVERLOADED`. It was dropped by reasoning: it moves the
+  queue inside the client without shortening it, so the writes would still time out.
+- The first run of option 2 gave 4,000 rows/s, and looked like a failure. Log syncs took 90 ms on average
+  in it, because of other users of the disk, and the servers used half a core.
+- A reserve for small writes did nothing by itself (option 4). They queued behind bulk writes, and as the
+  newest they were the first to be refused.
+
+**Compaction.** A tablet with over 48 live segments delays its flushes in proportion to the backlog, and
+the full memtables then slow leaders and followers. A hard stop was rejected by reasoning: one long merge
+would stop a server for minutes. In a unit test with slow compactions, a limit of 16 more than halves the
+peak segment count. No cluster run was long enough at overload to reach the limit.
+
+**Not solved.**
+- `Table::WriteAsync` has no window, so an open-loop caller can still queue past its timeout.
+- The window cannot go below 1 MiB or one batch, so thousands of bulk writers on a small cluster can too.
+- The drain after a failover was not measured.
