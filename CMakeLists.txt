@@ -19,6 +19,10 @@ if(NYALA_SANITIZERS)
   add_compile_options(-fsanitize=${NYALA_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${NYALA_SANITIZERS})
 endif()
+if(NYALA_SANITIZERS MATCHES address)
+  # -O2 takes almost twice as long to compile. The instrumentation gives GCC false warnings.
+  add_compile_options(-O1 $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

@@ -3,6 +3,8 @@ BUILD_DIRECTORY ?= build
 VENV ?= .venv
 PYTHON ?= python3
 CMAKE_ARGUMENTS ?=
+# The directories whose sources clang-tidy checks.
+TIDY_DIRECTORIES ?= .
 # One job per core, and at most one per GiB of memory.
 JOB_COUNT ?= $(shell awk -v cores=$$(nproc) \
   '/^MemTotal/ { gib = int($$2 / 1048576 + 0.5); print (gib < 1 ? 1 : gib < cores ? gib : cores) }' \
@@ -123,7 +125,7 @@ lint: build lint-dependencies $(VENV)/requirements-test $(VENV)/requirements-lin
 	env -u PYTHONPATH $(VENV)/bin/mypy
 	$(foreach module,$(GO_MODULES),(cd $(module) && go vet ./...) &&) true
 	@grep -o '"file": ".*"' $(BUILD_DIRECTORY)/compile_commands.json | cut -d '"' -f 4 | \
-	  grep -F "$$(git ls-files '*.cc')" | sort -u | \
+	  grep -F "$$(git ls-files $(TIDY_DIRECTORIES) | grep '\.cc$$')" | sort -u | \
 	  xargs -d '\n' -n 1 -P $(JOB_COUNT) clang-tidy --quiet -p $(BUILD_DIRECTORY) \
 	  --extra-arg=-fno-caret-diagnostics
 
