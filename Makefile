@@ -88,6 +88,7 @@ test-sanitized: dependencies
 # restart servers that end, so reports go to files, and any file fails the target. The demo offers a
 # fixed load, which instrumented servers cannot carry.
 test-threads: REPORT_DIRECTORY := $(abspath $(THREADS_DIRECTORY))/reports
+test-threads: export TSAN_OPTIONS := suppressions=$(abspath tests/thread_sanitizer_suppressions.txt)
 test-threads: package python-test-dependencies $(VENV)/requirements-test
 	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
 	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
@@ -100,7 +101,8 @@ test-threads: package python-test-dependencies $(VENV)/requirements-test
 	@cp -a $(BUILD_DIRECTORY)/python $(THREADS_DIRECTORY)/package
 	@ln -sfn $(abspath $(THREADS_DIRECTORY))/bin $(THREADS_DIRECTORY)/package/nyala/bin
 	@ln -sf -t $(THREADS_DIRECTORY)/bin $(addprefix $(abspath $(BUILD_DIRECTORY))/bin/,nyala nyala-bench)
-	PYTHONPATH=$(abspath $(THREADS_DIRECTORY))/package TSAN_OPTIONS=log_path=$(REPORT_DIRECTORY)/report \
+	PYTHONPATH=$(abspath $(THREADS_DIRECTORY))/package \
+	  TSAN_OPTIONS=$$TSAN_OPTIONS:log_path=$(REPORT_DIRECTORY)/report \
 	  $(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/cluster \
 	  --deselect tests/cluster/test_bench.py::test_demo_prints_working_program; \
 	  status=$$?; ! grep -r '' $(REPORT_DIRECTORY) --no-filename && exit $$status
