@@ -45,7 +45,12 @@ bool TabletCreator::RunStep(const Table& table) {
       waiting_count < kWindowBatchCount * context_.options.batch_tablet_count;
 
   if (!proposed_slots_.empty() && proposal_index_ <= context_.applied_index) {
-    batches_.push_back({std::exchange(proposed_slots_, {})});
+    placed_slots_.insert(placed_slots_.end(), proposed_slots_.begin(), proposed_slots_.end());
+    proposed_slots_.clear();
+    // With many servers a placement step is short, and would cost one request per replica.
+    if (unplaced_slots_.empty() || placed_slots_.size() >= context_.options.batch_tablet_count) {
+      batches_.push_back({std::exchange(placed_slots_, {})});
+    }
   } else if (is_window_open && !resumed_batches_.empty()) {
     batches_.push_back({std::move(resumed_batches_.front())});
     resumed_batches_.pop_front();

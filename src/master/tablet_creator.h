@@ -46,6 +46,7 @@ class TabletCreator final : public StageTask {
   uint64_t request_id_;
   std::deque<Slot> unplaced_slots_;
   std::vector<Slot> proposed_slots_;
+  std::vector<Slot> placed_slots_;  // Committed, and waiting for a full batch.
   LogIndex proposal_index_ = 0;
   std::deque<std::vector<Slot>> resumed_batches_;  // Placed by an earlier leader.
   std::list<Batch> batches_;  // A batch with an open call stays at its address.
