@@ -50,10 +50,15 @@ All on one shared 32-core machine, with 4 client processes. Seconds are those re
 | f8496bb | 22 | 400 | 200 | 295,190 | Finding 5 |
 | d9d9b0f | 22 | 400 | 200 | 203,345 | Passed |
 | d9d9b0f | 23 | 400 | 12 | 201,162 | Passed |
+| a2636a4 | 22 | 270 | 200 | 232,204 | Passed |
+| a2636a4 | 31 | 270 | 12 | 225,213 | Passed |
+| 979cd4c | 41 | 300 | 200 | 245,600 | Passed |
+| 979cd4c | 42 | 300 | 12 | 251,822 | Passed |
+| 979cd4c | 43, with faults of 2 s | 300 | 12 | 256,168 | Passed |
 
-Some of these hashes are from before a rebase. The longest wait for a healthy cluster was 32.4 s, in
-the second run of seed 22; that history was not kept, so the cause is unknown. In the other runs above
-it was at most 6.0 s.
+That is 79 minutes. Some of the hashes are from before a rebase. The longest wait for a healthy
+cluster was 32.4 s, in the second run of seed 22, at a load average of about 100. That history was not
+kept, so the cause is unknown. In the other runs it was at most 6.0 s.
 
 ## Planted bugs
 
