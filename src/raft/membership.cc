@@ -172,10 +172,13 @@ bool Group::HandOverLeadership() {
   });
 }
 
+// The copy includes what the member has acknowledged, such as the seal of a tablet that it has
+// deleted since.
 void Group::OrderCopy(const Progress& progress, BootId boot_id) {
-  CopyOrder order{.boot_id = boot_id,
-                  .minimum_index = std::max(log_.base_index(), progress.id.added_index),
-                  .preferred_source_id = self_.server_id};
+  CopyOrder order{
+      .boot_id = boot_id,
+      .minimum_index = std::max({log_.base_index(), progress.id.added_index, progress.match_index}),
+      .preferred_source_id = self_.server_id};
   for (const Progress& source : leader_->progress) {
     if (source.id != self_ && source.id != progress.id && !source.avoids_leadership &&
         IsCaughtUp(source.id.server_id)) {
