@@ -90,3 +90,27 @@ few milliseconds, and repair hides damage. So each got an aimed fault or a direc
 | A copy's checksum is not verified | 1 | The same | 816 (2 of 1,000) |
 
 The last and the fence are beyond the 200 seeds that CI runs, and need a longer run.
+
+## Two runs of 101,200 fresh seeds
+
+Neither found a stale read, a wrong scan or a repeated write. They had 3 and 8 failures. The seeds
+replay at 979cd4c (those below 9,000,000) and at the commit "Order a copy that reaches what its
+recipient has acknowledged"; any later change shifts them.
+
+**Fixed: a tablet lost its majority to one bad disk** (6550024, 8150866). The old disk of a server that
+had long been replaced was put back. All witnesses of its later log positions had been replaced too, so
+it rejoined and took new replicas. Then a second old disk returned, convicted it, and both identities
+were gone at once. The catalog now bans a replaced server when it drops its record, at 8 bytes each.
+`ReplacedServerTest` fails without that. The 100,000 seeds were not repeated afterwards.
+
+**Open.** Each ends with a cluster that serves, but is not healthy within the limit, or is a doubt about
+the checker:
+
+| Seeds | Symptom | What is known |
+|---|---|---|
+| 7520227, 9180093, 9470160, 9720054 | A learner is still pending after 180 s | In 7520227 the learner's replica was never created. Not diagnosed. |
+| 9270050 | A follower has not caught up | Not diagnosed |
+| 9980043 | A lost replica is never replaced | Every call from the leader master to one server times out, after a 48 ms partition. A guess: calls time out before the silence timeout, so a stuck connection is never replaced. |
+| 10840203 | The same | The leader is corrupt, one follower is wiped, and the master never sees a ready leader. The scenario may have destroyed two copies of three. |
+| 9600195 | 1.7 MB of log files remain | Not diagnosed |
+| 9010514 | The final drop finds no table | Probably the checker: an earlier drop of that table had timed out, and may have taken effect late |

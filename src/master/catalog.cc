@@ -112,6 +112,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
     case proto::CatalogCommand::kRemoveServerId: {
       const ServerId server_id(command.remove_server_id());
       if (load_.GetServerLoad(server_id).member_count == 0 && servers_.erase(server_id) != 0) {
+        // The witnesses of its log position may all be replaced in time. A copy of its disk could
+        // then rejoin unnoticed, take new replicas, and be found out at any later moment.
+        lost_server_ids_.insert(server_id);
         observer_->OnServerRecordChanged(server_id);
       }
       break;

@@ -150,5 +150,26 @@ TEST_F(RepairTest, MaintenanceMovesLeadersAndSuspendsRepair) {
   EXPECT_TRUE(cluster_.PollUntil([&] { return cluster_.CountLeaderships(victim_) >= 22; }, 10s));
 }
 
+// The image is not rolled back, so no witness objects to it: only the catalog can.
+TEST(ReplacedServerTest, DiskOfAFullyReplacedServerRejoinsAsANewServer) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 8)).ok());
+  TestServer& server = cluster.tservers[0];
+  const ServerId old_id = server.GetHost().GetServerId();
+  server.node.Crash(simulation::CrashKind::kKill);
+  const simulation::DiskImage image = server.node.disk().SaveImage();
+  server.RestartWithEmptyDisk();
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.HasHealthyTablets(8));
+
+  server.node.Crash(simulation::CrashKind::kKill);
+  server.node.disk().RestoreImage(image);
+  server.node.Start();
+  cluster.world.RunFor(10s);
+  EXPECT_NE(server.GetHost().GetServerId(), old_id);
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(8); }));
+}
+
 }  // namespace
 }  // namespace nyala::master
