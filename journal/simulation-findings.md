@@ -101,7 +101,7 @@ recipient has acknowledged"; any later change shifts them.
 had long been replaced was put back. All witnesses of its later log positions had been replaced too, so
 it rejoined and took new replicas. Then a second old disk returned, convicted it, and both identities
 were gone at once. The catalog now bans a replaced server when it drops its record, at 8 bytes each.
-`ReplacedServerTest` fails without that. The 100,000 seeds were not repeated afterwards.
+`ReplacedServerTest` fails without that.
 
 **Open.** Each ends with a cluster that serves, but is not healthy within the limit, or is a doubt about
 the checker:
@@ -114,3 +114,13 @@ the checker:
 | 10840203 | The same | The leader is corrupt, one follower is wiped, and the master never sees a ready leader. The scenario may have destroyed two copies of three. |
 | 9600195 | 1.7 MB of log files remain | Not diagnosed |
 | 9010514 | The final drop finds no table | Probably the checker: an earlier drop of that table had timed out, and may have taken effect late |
+
+A third run, of 100,800 seeds at b058c67 (with the ban), had 9 failures, none of them diagnosed:
+
+| Seeds | Symptom |
+|---|---|
+| 20100524, 20191412, 20230373 | A change is still pending after 180 s |
+| 20091808, 20120523, 20140476 | 1.6 to 3.2 MB of log files remain |
+| 20071632 | A master's replica is never replaced |
+| 20032472 | A scan is refused, because its timestamp is over 10 s ahead of a server's clock |
+| 20330712 | The linearizability search exceeded its limit, so this history is undecided |
