@@ -1,6 +1,7 @@
 #include "replication/copy_download.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
 #include "replication/peer_transport.h"
@@ -11,8 +12,10 @@ namespace {
 
 // A silent source fails much sooner. This bounds a source that answers pings but makes no progress.
 constexpr Duration kCallTimeout = 60s;
+// Chunks that are requested or not yet written.
+constexpr uint64_t kWindowChunkCount = 8;
 
-// One step runs at a time, and its callback keeps the download alive.
+// Fetches overlap with each other and with one write. Their callbacks keep the download alive.
 class Download : public std::enable_shared_from_this<Download> {
  public:
   Download(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
@@ -24,6 +27,9 @@ class Download : public std::enable_shared_from_this<Download> {
                       .server_id = source_id,
                       .timeout = kCallTimeout,
                       .lane = rpc::Lane::kBulk},
+        // At a low rate, a window of full chunks would wait beyond the timeouts.
+        chunk_bytes_(std::clamp<uint64_t>(context.options.copy_bytes_per_second / kWindowChunkCount,
+                                          1, context.options.copy_chunk_bytes)),
         on_done_(std::move(on_done)) {}
 
   void Begin(const proto::BeginCopyRequest& request) {
@@ -52,49 +58,79 @@ class Download : public std::enable_shared_from_this<Download> {
       return;
     }
     writer_ = context_.extent_store->CreateFileWriter();
-    OnChunkWritten(WriteChunk({}));
+    OnChunksWritten(0, WriteChunk({}));
   }
 
-  void OnChunkWritten(const absl::Status& status) {
+  // One reservation of the rate is pending at a time, so that the downloads share it evenly.
+  void ScheduleFetch() {
+    if (is_fetch_scheduled_ || requested_bytes_ == total_bytes_ ||
+        requested_bytes_ - written_bytes_ >= kWindowChunkCount * chunk_bytes_) {
+      return;
+    }
+    is_fetch_scheduled_ = true;
+    const uint64_t size = std::min(chunk_bytes_, total_bytes_ - requested_bytes_);
+    context_.runtime.executor.ScheduleTimer(
+        rate_limiter_.Reserve(size, context_.GetTime()),
+        std::bind_front(&Download::FetchChunk, shared_from_this(), size));
+  }
+
+  void FetchChunk(uint64_t size) {
+    if (!on_done_) return;
+    is_fetch_scheduled_ = false;
+    proto::FetchCopyRequest request;
+    request.set_copy_id(manifest_.copy_id());
+    request.set_offset(requested_bytes_);
+    request.set_size(size);
+    context_.rpc_client.Call<proto::FetchCopyResponse>(
+        call_options_, proto::METHOD_FETCH_COPY, request, {},
+        std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size));
+    requested_bytes_ += size;
+    ScheduleFetch();
+  }
+
+  void OnChunkFetched(uint64_t offset, uint64_t size,
+                      absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
+    if (!on_done_) return;
+    if (!reply.ok() || reply->attachment.size() != size) {
+      Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
+      return;
+    }
+    context_.runtime.metrics.GetMetric("copy_bytes_received_total").Add(static_cast<int64_t>(size));
+    fetched_chunks_.emplace(offset, std::move(reply->attachment));
+    if (!is_writing_) WriteFetchedChunks();
+  }
+
+  void WriteFetchedChunks() {
+    std::vector<SharedBuffer> chunks;
+    uint64_t end_offset = written_bytes_;
+    while (auto chunk = fetched_chunks_.extract(end_offset)) {
+      end_offset += chunks.emplace_back(std::move(chunk.mapped())).size();
+    }
+    if (chunks.empty()) return;
+    is_writing_ = true;
+    ComputeOnWorker(
+        context_.runtime.executor, WorkQueue::kBackground,
+        [this, chunks = std::move(chunks)] {
+          for (const SharedBuffer& chunk : chunks) NYALA_RETURN_IF_ERROR(WriteChunk(chunk.view()));
+          return absl::OkStatus();
+        },
+        std::bind_front(&Download::OnChunksWritten, shared_from_this(), end_offset));
+  }
+
+  void OnChunksWritten(uint64_t end_offset, const absl::Status& status) {
+    if (!on_done_) return;
+    is_writing_ = false;
+    written_bytes_ = end_offset;
     if (!status.ok()) {
       Finish(status);
-    } else if (fetched_bytes_ == total_bytes_) {
+    } else if (written_bytes_ == total_bytes_) {
       ComputeOnWorker(
           context_.runtime.executor, WorkQueue::kBackground, [this] { return writer_->Finish(); },
           std::bind_front(&Download::Finish, shared_from_this()));
     } else {
-      context_.runtime.executor.ScheduleTimer(
-          rate_limiter_.Reserve(GetChunkBytes(), context_.GetTime()),
-          std::bind_front(&Download::FetchChunk, shared_from_this()));
+      WriteFetchedChunks();
+      ScheduleFetch();
     }
-  }
-
-  uint64_t GetChunkBytes() const {
-    return std::min(context_.options.copy_chunk_bytes, total_bytes_ - fetched_bytes_);
-  }
-
-  void FetchChunk() {
-    proto::FetchCopyRequest request;
-    request.set_copy_id(manifest_.copy_id());
-    request.set_offset(fetched_bytes_);
-    request.set_size(GetChunkBytes());
-    context_.rpc_client.Call<proto::FetchCopyResponse>(
-        call_options_, proto::METHOD_FETCH_COPY, request, {},
-        std::bind_front(&Download::OnChunkFetched, shared_from_this()));
-  }
-
-  void OnChunkFetched(absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
-    if (!reply.ok() || reply->attachment.size() != GetChunkBytes()) {
-      Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
-      return;
-    }
-    fetched_bytes_ += reply->attachment.size();
-    context_.runtime.metrics.GetMetric("copy_bytes_received_total")
-        .Add(static_cast<int64_t>(reply->attachment.size()));
-    ComputeOnWorker(
-        context_.runtime.executor, WorkQueue::kBackground,
-        [this, chunk = std::move(reply->attachment)] { return WriteChunk(chunk.view()); },
-        std::bind_front(&Download::OnChunkWritten, shared_from_this()));
   }
 
   // Blocks, unless `chunk` is empty.
@@ -122,7 +158,7 @@ class Download : public std::enable_shared_from_this<Download> {
     for (const proto::ServerAddress& address : manifest_.addresses()) {
       context_.transport->SetAddressIfUnknown(address);
     }
-    on_done_(std::move(result));
+    std::exchange(on_done_, nullptr)(std::move(result));
   }
 
   // Compares the checksums of what was written here with those from when the source wrote it.
@@ -153,13 +189,18 @@ class Download : public std::enable_shared_from_this<Download> {
   HostContext& context_;
   ByteRateLimiter& rate_limiter_;
   const rpc::CallOptions call_options_;
-  DownloadCallback on_done_;
+  const uint64_t chunk_bytes_;
+  DownloadCallback on_done_;  // Null once the download has finished.
   proto::BeginCopyResponse manifest_;
   std::unique_ptr<storage::ExtentFileWriter> writer_;
   std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
   size_t extent_index_ = 0;
   uint64_t total_bytes_ = 0;
-  uint64_t fetched_bytes_ = 0;
+  uint64_t requested_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  std::map<uint64_t, SharedBuffer> fetched_chunks_;  // By offset, until they are written.
+  bool is_fetch_scheduled_ = false;
+  bool is_writing_ = false;
 };
 
 }  // namespace

@@ -44,7 +44,7 @@ struct HostOptions {
 
   // Applies separately to the copies that this server sends and to those that it receives.
   uint64_t copy_bytes_per_second = 200 * kMiB;
-  uint64_t copy_chunk_bytes = 1 * kMiB;
+  uint64_t copy_chunk_bytes = 512 * kKiB;  // A copy has up to 8 chunks in flight.
   uint32_t max_concurrent_copies = 8;
   // Small tablets share one copy, up to these limits.
   uint32_t max_tablets_per_copy = 128;

@@ -50,7 +50,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   replication::HostOptions& host = options.host;
   lower_to(host.max_retained_entry_count, memory / 10 / kBytesPerRetainedEntry);
   lower_to(host.peer_window_bytes, memory / 64);
-  lower_to(host.copy_chunk_bytes, memory / 64);
+  lower_to(host.copy_chunk_bytes, std::max(memory / 512, 1 * kKiB));
   // The log is on disk, but a server with little memory shares its disk with many others. A short
   // log would turn a brief lag of a follower into copies.
   lower_to(host.log_file_bytes, std::max(memory / 64, 64 * kKiB));

@@ -86,6 +86,23 @@ TEST(CopyTest, IsOneCutAndInvisibleUntilCompleteWhileTheSourceWritesAndElects) {
   EXPECT_EQ(cluster.GetCounter("copies_started_total"), 1);
 }
 
+TEST(CopyTest, SeveralChunksShareARoundTrip) {
+  constexpr int kChunkCount = 1024;
+  constexpr Duration kLatency = 10ms;
+  ListCluster cluster(4, {.copy_chunk_bytes = 1 * kKiB});
+  cluster.CreateTablets(1);
+  const std::string command(kChunkCount * kKiB, 'x');
+  ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer(command)).ok());
+  cluster.world().RunFor(1s);
+  cluster.world().network().options().min_latency = kLatency;
+  cluster.world().network().options().max_latency = kLatency;
+  const Duration start_time = cluster.world().now();
+  StartMoves(cluster, 2, 3);
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.FindList(3, kTablet) != nullptr; }));
+  EXPECT_EQ(cluster.FindList(3, kTablet)->commands().front(), command);
+  EXPECT_LT(cluster.world().now() - start_time, kChunkCount * 2 * kLatency / 4);
+}
+
 TEST(CopyTest, StuckCopyPinsTheLogOnlyUpToTwiceItsLimit) {
   constexpr uint64_t kMaxLogBytes = 64 * kKiB;
   ListCluster cluster(4, {.log_file_bytes = 4 * kKiB,
