@@ -11,6 +11,18 @@
 namespace nyala::replication {
 namespace {
 
+// A release frees an eighth of the log's limit at once, and those files are the next to be written.
+wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& directory) {
+  constexpr uint64_t kMaxSpareFileCount = 48;  // Each start reads the beginning of every spare.
+  return {.directory = directory,
+          .file_bytes = options.log_file_bytes,
+          .max_spare_file_count = std::clamp<uint64_t>(
+              options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount)};
+}
+
+}  // namespace
+namespace {
+
 constexpr Duration kPeakLifetime = 5s;
 
 std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
@@ -18,14 +30,12 @@ std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
 }  // namespace
 
 absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
-  NYALA_ASSIGN_OR_RETURN(
-      log_,
-      wal::WriteAheadLog::Open(
-          context_.runtime, {.directory = directory, .file_bytes = context_.options.log_file_bytes},
-          [&](wal::RecordLocation location, std::string_view record) {
-            return replay.AddRecord(location, record);
-          },
-          [this] { OnSynced(); }));
+  NYALA_ASSIGN_OR_RETURN(log_, wal::WriteAheadLog::Open(
+                                   context_.runtime, GetLogOptions(context_.options, directory),
+                                   [&](wal::RecordLocation location, std::string_view record) {
+                                     return replay.AddRecord(location, record);
+                                   },
+                                   [this] { OnSynced(); }));
   return replay.CheckComplete();
 }
 

@@ -287,7 +287,7 @@ void FileLog::MaintainFiles() {
                                directory_.OpenFile(*released_sequence, OpenMode::kReadOnly));
         NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
         // An oversized file would keep its space for ever.
-        const bool is_recycled = has_room && file_bytes <= 4 * options_.file_bytes;
+        const bool is_recycled = has_room && file_bytes <= 2 * options_.file_bytes;
         NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)
                                           : directory_.RemoveFile(*released_sequence));
         runtime_.metrics.CountEvent(is_recycled ? "wal_recycled_files_total"

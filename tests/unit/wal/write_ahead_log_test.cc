@@ -129,6 +129,21 @@ TEST(WriteAheadLogTest, ReleasedFilesAreRecycledOrRemoved) {
   EXPECT_TRUE(checked.Open().ok());
 }
 
+TEST(WriteAheadLogTest, FileOfOverTwiceTheConfiguredSizeIsNotKeptAsASpare) {
+  CheckedLog checked(1, 4 * kKiB, /*max_spare_file_count=*/16);
+  ASSERT_TRUE(checked.Open().ok());
+  for (int batch_count = 0; batch_count < 20; ++batch_count) {
+    const wal::LogOffset start_offset = checked.log().GetAppendedOffset();
+    while (checked.log().GetAppendedOffset() < start_offset + 9 * kKiB) checked.AppendRecord();
+    ASSERT_TRUE(checked.SyncAndWait());
+    checked.world().RunFor(1s);
+  }
+  checked.ReleaseBefore(checked.records().back().location.offset);
+  checked.world().RunFor(5s);
+  EXPECT_EQ(checked.GetCounter("wal_recycled_files_total"), 0);
+  EXPECT_LE(checked.ListFiles().size(), 3);
+}
+
 TEST(WriteAheadLogTest, FailedSyncStopsTheServerAndConfirmsNothing) {
   CheckedLog checked(1, 16 * kMiB);
   ASSERT_TRUE(checked.Open().ok());
