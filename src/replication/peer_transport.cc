@@ -93,7 +93,9 @@ void PeerTransport::ProbeServer(ServerId server_id) {
       {.address = context_.server_state->GetAddress(server_id), .server_id = server_id},
       proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
       [this, server_id](const auto& reply) {
-        if (Peer* probed = FindPeer(server_id)) probed->SetPortBlocked(!reply.ok());
+        // A call that lasts until its deadline has received keepalives from that port.
+        const bool is_blocked = !reply.ok() && !absl::IsDeadlineExceeded(reply.status());
+        if (Peer* probed = FindPeer(server_id)) probed->SetPortBlocked(is_blocked);
         context_.runtime.executor.ScheduleTimer(
             context_.GetTime() + context_.options.heartbeat_interval,
             [this, server_id] { probed_server_ids_.erase(server_id); });

@@ -7,7 +7,7 @@ namespace nyala::rpc {
 class LargeRequestGate::Reservation {
  public:
   Reservation(std::shared_ptr<LargeRequestGate*> gate, uint64_t byte_count, MonotonicTime deadline)
-      : receive_deadline(deadline), gate_(std::move(gate)), byte_count_(byte_count) {}
+      : deadline(deadline), gate_(std::move(gate)), byte_count_(byte_count) {}
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { ReleaseBytes(); }
@@ -16,8 +16,7 @@ class LargeRequestGate::Reservation {
     if (*gate_ != nullptr) (*gate_)->ReleaseBytes(std::exchange(byte_count_, 0));
   }
 
-  const MonotonicTime receive_deadline;
-  bool is_received = false;
+  MonotonicTime deadline;  // For receiving the request, and then that of its call.
 
  private:
   const std::shared_ptr<LargeRequestGate*> gate_;
@@ -33,18 +32,17 @@ LargeRequestGate::LargeRequestGate(const Runtime& runtime, Options options)
 LargeRequestGate::~LargeRequestGate() { *self_ = nullptr; }
 
 LargeRequestGate::ReservationRef LargeRequestGate::Reserve(uint64_t byte_count) {
-  std::erase_if(arriving_, [](const std::weak_ptr<Reservation>& entry) {
-    const ReservationRef reservation = entry.lock();
-    return !reservation || reservation->is_received;
-  });
+  std::erase_if(reservations_, [](const auto& entry) { return entry.expired(); });
   reserved_bytes_ += byte_count;
   auto reservation = std::make_shared<Reservation>(
       self_, byte_count, runtime_.clock.GetMonotonicTime() + options_.receive_timeout);
-  arriving_.push_back(reservation);
+  reservations_.push_back(reservation);
   return reservation;
 }
 
-void LargeRequestGate::MarkReceived(Reservation& reservation) { reservation.is_received = true; }
+void LargeRequestGate::MarkReceived(Reservation& reservation, MonotonicTime call_deadline) {
+  reservation.deadline = call_deadline;
+}
 
 void LargeRequestGate::AddWaiter(std::weak_ptr<Waiter> waiter) {
   runtime_.metrics.CountEvent("rpc_delayed_large_requests_total");
@@ -70,12 +68,12 @@ void LargeRequestGate::ResumeWaiters() {
 
 void LargeRequestGate::CheckWaiters() {
   const MonotonicTime now = runtime_.clock.GetMonotonicTime();
-  for (; !arriving_.empty(); arriving_.pop_front()) {
-    const ReservationRef reservation = arriving_.front().lock();
-    if (!reservation || reservation->is_received) continue;
-    if (now < reservation->receive_deadline) break;
+  for (std::weak_ptr<Reservation>& entry : reservations_) {
+    const ReservationRef reservation = entry.lock();
+    if (!reservation || now < reservation->deadline) continue;
     runtime_.metrics.CountEvent("rpc_slow_large_requests_total");
     reservation->ReleaseBytes();
+    entry.reset();
   }
   for (const std::weak_ptr<Waiter>& entry : waiters_) {
     if (const std::shared_ptr<Waiter> waiter = entry.lock()) waiter->SendKeepalive();

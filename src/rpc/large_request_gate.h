@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "runtime/runtime.h"
 
@@ -46,7 +47,8 @@ class LargeRequestGate {
   bool CanAdmit() const { return waiters_.empty() && reserved_bytes_ < options_.budget_bytes; }
 
   ReservationRef Reserve(uint64_t byte_count);
-  static void MarkReceived(Reservation& reservation);
+  // A call stops counting at `call_deadline`: it may depend on a request that waits at this gate.
+  static void MarkReceived(Reservation& reservation, MonotonicTime call_deadline);
 
   void AddWaiter(std::weak_ptr<Waiter> waiter);
 
@@ -61,7 +63,7 @@ class LargeRequestGate {
   const std::shared_ptr<LargeRequestGate*> self_ = std::make_shared<LargeRequestGate*>(this);
   uint64_t reserved_bytes_ = 0;
   std::deque<std::weak_ptr<Waiter>> waiters_;
-  std::deque<std::weak_ptr<Reservation>> arriving_;  // Oldest first; some have arrived since.
+  std::vector<std::weak_ptr<Reservation>> reservations_;
   Timer resume_timer_;
   Timer check_timer_;
 };

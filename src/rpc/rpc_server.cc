@@ -256,10 +256,11 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
     return;
   }
   request_count_.Add();
-  if (connection->reservation) LargeRequestGate::MarkReceived(*connection->reservation);
   const RequestHeader& header = request->header;
+  const MonotonicTime deadline = runtime_.clock.GetMonotonicTime() + header.timeout;
+  if (connection->reservation) LargeRequestGate::MarkReceived(*connection->reservation, deadline);
   auto call = std::make_unique<FrameServerCall>(
-      connection, header.call_id, runtime_.clock.GetMonotonicTime() + header.timeout,
+      connection, header.call_id, deadline,
       request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment),
       std::move(connection->reservation));
   if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {

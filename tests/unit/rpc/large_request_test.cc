@@ -28,6 +28,15 @@ TEST_F(RpcLargeRequestTest, RequestWaitsUntilTheHeldCallEndsAndSmallCallsDoNot) 
   EXPECT_EQ(GetServerMetric("rpc_delayed_large_requests_total"), 1);
 }
 
+TEST_F(RpcLargeRequestTest, CallPastItsDeadlineBlocksNoOtherRequest) {
+  StartCall(kHoldMethod, {.address = kAddress, .timeout = 2s}, std::string(2 * kMiB, 'x'));
+  WaitForHeldCalls(1);
+  const Duration start_time = world_.now();
+  EXPECT_EQ(WaitForStatus(StartBulkCall(kEchoMethod, 1 * kMiB)), absl::OkStatus());
+  EXPECT_GT(world_.now() - start_time, 1s);
+  EXPECT_LT(world_.now() - start_time, 3s);
+}
+
 TEST_F(RpcLargeRequestTest, StoppedSenderBlocksOthersForTheReceiveTimeoutOnly) {
   simulation::SimulatedNode& stopped_node = world_.AddNode("stopped");
   const std::unique_ptr<FrameConnection> connection = FrameConnection::Create(
