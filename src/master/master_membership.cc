@@ -35,15 +35,28 @@ void MasterMembership::RunStep() {
           const ServerId new_id(reply->message.server_id());
           const Configuration configuration = GetConfiguration();
           if (configuration.FindMember(new_id) != nullptr ||
-              configuration.FindMember(member_id) == nullptr || configuration.HasPendingChange() ||
-              !ReplaceMember(member_id, new_id, address).ok()) {
+              configuration.FindMember(member_id) == nullptr || configuration.HasPendingChange()) {
             return;
           }
+          if (reply->message.has_restarted()) return RenewIdentity(new_id, address);
+          if (!ReplaceMember(member_id, new_id, address).ok()) return;
           context_.runtime.metrics.CountEvent("master_replaced_masters_total");
           context_.runtime.logger.LogWarning(
               "Master %s has returned without its data; copying the catalog to it", address);
         }));
   }
+}
+
+// An identity with a past may be a rolled-back disk whose witnesses have been replaced. As a
+// member, it would be discarded whenever the old disk of such a witness returned.
+void MasterMembership::RenewIdentity(ServerId server_id, const std::string& address) {
+  context_.runtime.metrics.CountEvent("master_renewed_identities_total");
+  proto::RenewIdentityRequest request;
+  *request.mutable_configuration() =
+      context_.FindCatalogReplica()->GetStatus().committed_configuration();
+  context_.rpc_client.Call<proto::RenewIdentityResponse>(
+      {.address = address, .server_id = server_id, .timeout = context_.options.rpc_timeout},
+      proto::METHOD_RENEW_IDENTITY, request, {}, [](const auto& /*reply*/) {});
 }
 
 void MasterMembership::HandleChangeMasters(const proto::ChangeMastersRequest& request,

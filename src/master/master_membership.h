@@ -16,6 +16,7 @@ class MasterMembership {
   void HandleChangeMasters(const proto::ChangeMastersRequest& request, rpc::ServerCallPtr call);
 
  private:
+  void RenewIdentity(ServerId server_id, const std::string& address);
   // Each returns whether the change is complete.
   absl::StatusOr<bool> AddMaster(const std::string& address,
                                  const proto::GetServerStatusResponse& identity);

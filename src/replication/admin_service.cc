@@ -4,7 +4,9 @@
 
 #include "proto/replication.pb.h"
 #include "replication/catch_up_sender.h"
+#include "replication/host.h"
 #include "replication/peer_transport.h"
+#include "replication/proto_conversion.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 
@@ -38,6 +40,7 @@ void GetServerStatus(HostContext& context, const proto::GetServerStatusRequest& 
   response.set_cluster_id(state.cluster_id().value());
   response.set_is_master(state.is_master());
   response.set_is_active(context.transport->is_serving());
+  response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : context.replicas->replicas()) {
       *response.add_replicas() = GetDetailedStatus(*replica);
@@ -83,6 +86,19 @@ void TransferLeaderships(HostContext& context, const proto::TransferLeadershipRe
   call->Respond(proto::TransferLeadershipResponse());
 }
 
+void RenewIdentity(HostContext& context, const proto::RenewIdentityRequest& request,
+                   rpc::ServerCallPtr call) {
+  const absl::StatusOr<raft::Configuration> proof = FromProto(request.configuration());
+  const HostedReplica* replica = context.replicas->FindReplica(kCatalogTabletId);
+  if (!context.server_state->is_master() || !proof.ok() ||
+      (replica != nullptr && !proof->Excludes(replica->group().self()))) {
+    call->RespondWithError(absl::FailedPreconditionError("the server may hold a current replica"));
+    return;
+  }
+  call->Respond(proto::RenewIdentityResponse());
+  context.host->RejoinAsNewServer("this disk's identity is not a member of the master group");
+}
+
 }  // namespace
 
 void RegisterAdminService(HostContext& context) {
@@ -93,6 +109,8 @@ void RegisterAdminService(HostContext& context) {
       proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(context)));
   server.RegisterMethod<proto::TransferLeadershipRequest>(
       proto::METHOD_TRANSFER_LEADERSHIP, std::bind_front(&TransferLeaderships, std::ref(context)));
+  server.RegisterMethod<proto::RenewIdentityRequest>(
+      proto::METHOD_RENEW_IDENTITY, std::bind_front(&RenewIdentity, std::ref(context)));
 }
 
 }  // namespace nyala::replication

@@ -92,6 +92,27 @@ TEST(MasterGroupTest, MastersOfANewClusterLeaveTheOldTabletServersAlone) {
   EXPECT_EQ(cluster.SumMetric("replicas_deleted_total"), 0);
 }
 
+// The image is not rolled back, so no witness objects to it.
+TEST(MasterGroupTest, DiskOfAReplacedMasterRejoinsAsANewServer) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 8)).ok());
+  TestServer& master = cluster.masters[0];
+  const ServerId old_id = master.GetHost().GetServerId();
+  master.node.Crash(CrashKind::kKill);
+  const simulation::DiskImage image = master.node.disk().SaveImage();
+  master.RestartWithEmptyDisk();
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.HasHealthyMasters(3));
+
+  master.node.Crash(CrashKind::kKill);
+  master.node.disk().RestoreImage(image);
+  master.node.Start();
+  cluster.world.RunFor(10s);
+  EXPECT_NE(master.GetHost().GetServerId(), old_id);
+  EXPECT_TRUE(cluster.HasHealthyMasters(3));
+}
+
 TEST(MasterGroupTest, AllMastersAreReplacedAndTheRemovedOnesCannotFoundAGroup) {
   TestCluster cluster(3);
   cluster.InitializeCluster();
