@@ -64,7 +64,7 @@ void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallP
     return;
   }
   if (const absl::Status status =
-          context_.host.GetHybridClock().ObserveClientTimestamp(fence_timestamp);
+          context_.host.GetHybridClock().ObserveRequestedTimestamp(fence_timestamp);
       !status.ok()) {
     call->RespondWithError(status);
     return;

@@ -11,11 +11,19 @@ constexpr Duration kMaxLeadOverPeers = 500ms;
 }  // namespace
 
 absl::Status HybridClock::ObserveClientTimestamp(Timestamp timestamp) {
-  if (timestamp <= latest_) return absl::OkStatus();
-  if (timestamp > GetTimestamp() + kMaxClientLead.count()) {
+  return timestamp <= latest_ ? absl::OkStatus() : ObserveUnlessFarAhead(timestamp, GetTimestamp());
+}
+
+absl::Status HybridClock::ObserveRequestedTimestamp(Timestamp timestamp) {
+  return timestamp <= latest_ ? absl::OkStatus()
+                              : ObserveUnlessFarAhead(timestamp, GetPhysicalTime());
+}
+
+absl::Status HybridClock::ObserveUnlessFarAhead(Timestamp timestamp, Timestamp reference_time) {
+  if (timestamp > reference_time + kMaxClientLead.count()) {
     return absl::OutOfRangeError(
         absl::StrFormat("timestamp %d is more than %d s ahead of the server's clock, %d", timestamp,
-                        kMaxClientLead / 1s, latest_));
+                        kMaxClientLead / 1s, reference_time));
   }
   ObserveTimestamp(timestamp);
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "absl/strings/str_cat.h"
 #include "client/routing/tablet.h"
 #include "nyala/types.h"
 #include "schema/scan_spec.h"
@@ -29,15 +30,22 @@ struct ScanToken {
 };
 
 struct ScanQuery {
-  // Whether the caller chose a timestamp that no server is known to have reached. If one refuses it
-  // as in the future, it is wrong; any other is refused only until the clocks agree.
-  bool IsTimestampUnproven(Timestamp observed_timestamp) const {
-    return options.timestamp > observed_timestamp;
+  // Whether the caller chose a timestamp that is over an hour ahead of every one that a server is
+  // known to have reached. If a server refuses it, it is wrong. A nearer one may come from a write
+  // of another client after a clock jump, and is refused only until the clocks agree.
+  bool IsTimestampImplausible(Timestamp observed_timestamp) const {
+    return options.timestamp > observed_timestamp + Duration(1h).count();
+  }
+
+  absl::Status MakeTimeoutError(const std::string& delay_cause) const {
+    return absl::UnavailableError(absl::StrCat(
+        "the scan timed out: ", clock_refusal.ok() ? delay_cause : clock_refusal.message()));
   }
 
   ScanOptions options;
   std::optional<ScanToken> token;  // Replaces the columns and filters of `options`.
   bool confirms_schema = false;    // With the master, because no tablet will be asked.
+  absl::Status clock_refusal;      // The last refusal of the timestamp as in the future.
 };
 
 struct ScanPlan {

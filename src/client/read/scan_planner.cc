@@ -143,10 +143,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       return table_.description() == plan_.table ? CheckDroppedRanges() : StartRound();
     }
     if (!absl::IsOutOfRange(status)) return Finish(status);
-    if (query_.IsTimestampUnproven(context_.observed_timestamp())) {
+    if (query_.IsTimestampImplausible(context_.observed_timestamp())) {
       return Finish(AddTableName(*plan_.table, absl::InvalidArgumentError(status.message())));
     }
     // The master's clock has yet to follow a tablet server's.
+    query_.clock_refusal = status;
     context_.scheduler().RecordFailure(fence_retry_);
     context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->StartRound();
@@ -191,9 +192,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   void HandleTimeout() {
     const auto pending =
         std::ranges::find_if(calls_, [](const auto& call) { return !call->IsAbandoned(); });
-    Finish(absl::UnavailableError(absl::StrCat(
-        "the scan timed out: ",
-        pending != calls_.end() ? (*pending)->DescribeDelay() : table_.DescribeMasterDelay())));
+    Finish(query_.MakeTimeoutError(pending != calls_.end() ? (*pending)->DescribeDelay()
+                                                           : table_.DescribeMasterDelay()));
   }
 
   void AbandonCalls() {
@@ -210,7 +210,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   CoreContext& context_;
   TimestampDispatcher& timestamps_;
   CachedTable& table_;
-  const ScanQuery query_;
+  ScanQuery query_;
   const MonotonicTime deadline_;
   ResultCallback<ScanPlan> on_done_;
   TaskScheduler::TimerKey timer_;

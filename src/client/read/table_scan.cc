@@ -135,6 +135,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
                   std::optional<std::string> resume_key) {
     TabletProgress& progress = tablets_[request.tablet_index];
     progress.call.reset();
+    query_.clock_refusal = absl::OkStatus();
     buffer_->AddPage(request, std::move(rows), resume_key.has_value());
     progress.start_key = std::move(resume_key).value_or("");
     CancelTimer();
@@ -149,7 +150,8 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
       return RefreshSchema(call.request, call.parameters->schema_version);
     }
     if (failure.code == TabletError::TIMESTAMP_IN_FUTURE &&
-        !query_.IsTimestampUnproven(services_.context.observed_timestamp())) {
+        !query_.IsTimestampImplausible(services_.context.observed_timestamp())) {
+      query_.clock_refusal = failure.status;
       return WaitForClocks(call.request);
     }
     if (failure.code != TabletError::TABLET_DROPPED) return Fail(failure.status);
@@ -226,10 +228,9 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     timer_ = scheduler_.ScheduleTimer(deadline, [self = shared_from_this()] {
       const auto waiting = std::ranges::find_if(
           self->tablets_, [](const TabletProgress& progress) { return progress.call != nullptr; });
-      self->Fail(absl::UnavailableError(
-          absl::StrCat("the scan timed out: ", waiting != self->tablets_.end()
+      self->Fail(self->query_.MakeTimeoutError(waiting != self->tablets_.end()
                                                    ? waiting->call->DescribeDelay()
-                                                   : self->table_.DescribeMasterDelay())));
+                                                   : self->table_.DescribeMasterDelay()));
     });
   }
 
@@ -259,7 +260,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
   const ScanServices services_;
   TaskScheduler& scheduler_;
   CachedTable& table_;
-  const ScanQuery query_;
+  ScanQuery query_;
   ResultCallback<std::shared_ptr<ScanStream>> on_open_;
   const MonotonicTime open_deadline_;
   uint64_t remaining_row_count_;

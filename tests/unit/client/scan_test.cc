@@ -106,6 +106,25 @@ TEST_F(ScanTest, RefusesBadArguments) {
   EXPECT_THAT(reader().Write(Operation::kUpsert, {{1, 1}}), IsOk());
 }
 
+TEST_F(ScanTest, NearFutureTimestampIsAwaitedUntilTheTimeout) {
+  const Timestamp timestamp =
+      reader().Write(Operation::kUpsert, {{1, 1}}).timestamp + Duration(40s).count();
+  EXPECT_THAT(reader().OpenScan({.timestamp = timestamp, .timeout = 2s}),
+              HasError(StatusCode::kUnavailable, "ahead of the server's clock"));
+  EXPECT_EQ(reader().ScanSorted({.timestamp = timestamp}).value().size(), kRowCount);
+}
+
+TEST_F(ScanTest, FutureTimestampsCannotMoveTheClocksFurtherAndFurther) {
+  const Timestamp start_timestamp = reader().Write(Operation::kUpsert, {{1, 1}}).timestamp;
+  const Duration start_time = world().now();
+  Timestamp timestamp = start_timestamp;
+  for (int scan_count = 0; scan_count < 10; ++scan_count) {
+    ASSERT_THAT(reader().ScanSorted({.timestamp = timestamp + Duration(9s).count()}), IsOk());
+    timestamp = reader().Write(Operation::kUpsert, {{1, 1}}).timestamp;
+  }
+  EXPECT_LT(Duration(timestamp - start_timestamp), world().now() - start_time + 11s);
+}
+
 TEST_F(ScanTest, OpenScanKeepsItsColumnsThroughAnAlteration) {
   const auto kept = reader().OpenScan().value();
   const auto broken = reader().OpenScan().value();
