@@ -56,15 +56,15 @@ bool MetadataService::ShedCall(rpc::ServerCall& call) {
 }
 
 template <typename Response, typename ReadCatalog>
-void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallPtr call,
+void MetadataService::AnswerAsLeader(Fence fence, rpc::ServerCallPtr call,
                                      ReadCatalog read_catalog) {
   replication::Replica* replica = context_.FindCatalogReplica();
   if (replica == nullptr || !replica->IsReadyLeader()) {
     context_.RedirectCall<Response>(*call);
     return;
   }
-  if (const absl::Status status =
-          context_.host.GetHybridClock().ObserveRequestedTimestamp(fence_timestamp);
+  if (const absl::Status status = context_.host.GetHybridClock().ObserveClientTimestamp(
+          fence.timestamp, fence.is_from_user);
       !status.ok()) {
     call->RespondWithError(status);
     return;
@@ -82,16 +82,16 @@ void MetadataService::AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallP
       }
     });
   };
-  if (fence_timestamp == 0) {
+  if (fence.timestamp == 0) {
     replica->ConfirmRead(std::move(on_confirmed));
   } else {
-    replica->FenceTimestamp(fence_timestamp, std::move(on_confirmed));
+    replica->FenceTimestamp(fence.timestamp, std::move(on_confirmed));
   }
 }
 
 void MetadataService::HandleListTables(rpc::ServerCallPtr call) {
   AnswerAsLeader<proto::ListTablesResponse>(
-      0, std::move(call), [this]() -> absl::StatusOr<proto::ListTablesResponse> {
+      Fence(), std::move(call), [this]() -> absl::StatusOr<proto::ListTablesResponse> {
         proto::ListTablesResponse response;
         for (const auto& [table_id, table] : context_.catalog.tables()) {
           if (table.IsVisible()) *response.add_tables() = table.info;
@@ -101,9 +101,9 @@ void MetadataService::HandleListTables(rpc::ServerCallPtr call) {
 }
 
 void MetadataService::HandleGetTable(proto::GetTableRequest request, rpc::ServerCallPtr call) {
-  const Timestamp fence_timestamp = request.fence_timestamp();
+  const Fence fence{request.fence_timestamp(), request.is_timestamp_from_user()};
   AnswerAsLeader<proto::GetTableResponse>(
-      fence_timestamp, std::move(call),
+      fence, std::move(call),
       [this, request = std::move(request)]() -> absl::StatusOr<proto::GetTableResponse> {
         const TableId table_id(request.table_id());
         const Table* table = table_id ? context_.catalog.FindVisibleTable(table_id)
@@ -139,9 +139,9 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
     });
     return;
   }
-  const Timestamp fence_timestamp = request.fence_timestamp();
+  const Fence fence{request.fence_timestamp()};
   AnswerAsLeader<proto::GetLocationsResponse>(
-      fence_timestamp, std::move(call),
+      fence, std::move(call),
       [this, table_id, limit,
        request = std::move(request)]() -> absl::StatusOr<proto::EncodedMessage> {
         const Table* table = context_.catalog.FindVisibleTable(table_id);

@@ -16,10 +16,15 @@ class MetadataService {
   MetadataService(MasterContext& context, rpc::RpcServer& rpc_server);
 
  private:
+  struct Fence {
+    Timestamp timestamp = 0;  // Zero for none.
+    bool is_from_user = false;
+  };
+
   // Answers `call` with the absl::StatusOr of a message that `read_catalog` returns once leadership
-  // is confirmed. `fence_timestamp` may be zero.
+  // is confirmed.
   template <typename Response, typename ReadCatalog>
-  void AnswerAsLeader(Timestamp fence_timestamp, rpc::ServerCallPtr call, ReadCatalog read_catalog);
+  void AnswerAsLeader(Fence fence, rpc::ServerCallPtr call, ReadCatalog read_catalog);
 
   // Runs `answer` in a later loop iteration. One quorum round can confirm thousands of calls, and
   // answering them together would delay the heartbeats that keep this master the leader.

@@ -10,16 +10,9 @@ constexpr Duration kMaxLeadOverPeers = 500ms;
 
 }  // namespace
 
-absl::Status HybridClock::ObserveClientTimestamp(Timestamp timestamp) {
-  return timestamp <= latest_ ? absl::OkStatus() : ObserveUnlessFarAhead(timestamp, GetTimestamp());
-}
-
-absl::Status HybridClock::ObserveRequestedTimestamp(Timestamp timestamp) {
-  return timestamp <= latest_ ? absl::OkStatus()
-                              : ObserveUnlessFarAhead(timestamp, GetPhysicalTime());
-}
-
-absl::Status HybridClock::ObserveUnlessFarAhead(Timestamp timestamp, Timestamp reference_time) {
+absl::Status HybridClock::ObserveClientTimestamp(Timestamp timestamp, bool is_from_user) {
+  if (timestamp <= latest_) return absl::OkStatus();
+  const Timestamp reference_time = is_from_user ? GetPhysicalTime() : GetTimestamp();
   if (timestamp > reference_time + kMaxClientLead.count()) {
     return absl::OutOfRangeError(
         absl::StrFormat("timestamp %d is more than %d s ahead of the server's clock, %d", timestamp,

@@ -32,13 +32,10 @@ class HybridClock {
   Timestamp GetDurableTimestamp() const { return durable_; }
   void RecordDurableTimestamp(Timestamp timestamp) { durable_ = std::max(durable_, timestamp); }
 
-  // Adopts a timestamp that a client has from another server, or gives OutOfRange if it is far
-  // ahead of this clock.
-  absl::Status ObserveClientTimestamp(Timestamp timestamp);
-
-  // The same for a timestamp that a user may have chosen. Its lead counts from the physical time,
-  // so that a series of requests cannot move the clock further and further.
-  absl::Status ObserveRequestedTimestamp(Timestamp timestamp);
+  // Adopts a timestamp from a client, or gives OutOfRange if it is far in the future. For one that
+  // no server has issued, that counts from the physical time, so that a series of requests cannot
+  // move the clock further and further.
+  absl::Status ObserveClientTimestamp(Timestamp timestamp, bool is_from_user = false);
 
   // Bounds the wall clock by the peers' median, so that one server whose clock jumps forward does
   // not move the cluster's timestamps. `median_offset` is that median minus the monotonic time.
@@ -46,7 +43,6 @@ class HybridClock {
 
  private:
   Timestamp GetPhysicalTime() const;
-  absl::Status ObserveUnlessFarAhead(Timestamp timestamp, Timestamp reference_time);
 
   const Clock& clock_;
   Timestamp latest_ = 0;

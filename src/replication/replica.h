@@ -47,7 +47,7 @@ class Replica {
 
   // Like ConfirmRead(). On success, also every command that will ever commit with a timestamp of at
   // most `timestamp` is at or below the reported index. The caller has checked `timestamp` with
-  // HybridClock::ObserveRequestedTimestamp().
+  // HybridClock::ObserveClientTimestamp().
   virtual void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) = 0;
 
   // The timestamp of the last applied entry. Zero if none was applied since the replica was opened.

@@ -29,7 +29,7 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
 
   void Start() {
     const absl::Status status =
-        context_.GetHybridClock().ObserveRequestedTimestamp(request_.timestamp());
+        context_.GetHybridClock().ObserveClientTimestamp(request_.timestamp());
     for (int index = 0; index < request_.replicas_size(); ++index) {
       if (!status.ok()) {
         AddError(index, MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message()));

@@ -100,7 +100,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   std::optional<proto::TabletError> CheckAdmission() {
     replication::HybridClock& clock = context_.GetHybridClock();
     clock.ObserveClientTimestamp(request_.header().observed_timestamp()).IgnoreError();
-    if (const absl::Status status = clock.ObserveRequestedTimestamp(request_.timestamp());
+    if (const absl::Status status =
+            clock.ObserveClientTimestamp(request_.timestamp(), request_.is_timestamp_from_user());
         !status.ok()) {
       return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
     }

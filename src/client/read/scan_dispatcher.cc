@@ -16,6 +16,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
   proto::ScanRequest message;
   message.set_timestamp(parameters.timestamp);
   message.set_planning_timestamp(parameters.planning_timestamp);
+  message.set_is_timestamp_from_user(parameters.is_timestamp_from_user);
   message.set_schema_version(parameters.schema_version);
   message.set_scan_spec(parameters.encoded_spec);
   message.set_ordered(parameters.is_ordered);

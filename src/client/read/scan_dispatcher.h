@@ -14,6 +14,7 @@ namespace nyala::client {
 struct ScanParameters {
   Timestamp timestamp = 0;
   Timestamp planning_timestamp = 0;
+  bool is_timestamp_from_user = false;
   schema::SchemaVersion schema_version = 0;
   std::string encoded_spec;
   std::vector<TypeKind> types;

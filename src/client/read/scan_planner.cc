@@ -131,10 +131,12 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
       return CheckDroppedRanges();
     }
-    table_.FenceDescription(plan_.timestamp, deadline_,
-                            [weak = weak_from_this()](const absl::Status& status) {
-                              if (const auto self = weak.lock()) self->HandleFence(status);
-                            });
+    table_.FenceDescription(
+        plan_.timestamp, deadline_,
+        [weak = weak_from_this()](const absl::Status& status) {
+          if (const auto self = weak.lock()) self->HandleFence(status);
+        },
+        query_.options.timestamp.has_value());
   }
 
   void HandleFence(const absl::Status& status) {

@@ -110,6 +110,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     parameters_ = std::make_shared<ScanParameters>(
         ScanParameters{.timestamp = plan_.timestamp,
                        .planning_timestamp = plan_.planning_timestamp,
+                       .is_timestamp_from_user = query_.options.timestamp.has_value(),
                        .schema_version = schema.version(),
                        .encoded_spec = spec_.Encode(),
                        .types = spec_.GetProjectedTypes(schema),

@@ -76,10 +76,11 @@ void CachedTable::StartRefresh() {
 }
 
 void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime deadline,
-                                   StatusCallback on_done) {
+                                   StatusCallback on_done, bool is_timestamp_from_user) {
   proto::GetTableRequest request;
   request.set_table_id(description_->id.value());
   request.set_fence_timestamp(fence_timestamp);
+  request.set_is_timestamp_from_user(is_timestamp_from_user);
   context_.runtime().metrics.CountEvent("table_refreshes_total");
   masters_.Call<proto::GetTableResponse>(
       proto::METHOD_GET_TABLE, std::move(request), deadline,

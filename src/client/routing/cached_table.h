@@ -45,7 +45,8 @@ class CachedTable {
   void RefreshDescription(StatusCallback on_done);
 
   // Likewise, in a request of its own. See GetTableRequest::fence_timestamp.
-  void FenceDescription(Timestamp fence_timestamp, MonotonicTime deadline, StatusCallback on_done);
+  void FenceDescription(Timestamp fence_timestamp, MonotonicTime deadline, StatusCallback on_done,
+                        bool is_timestamp_from_user = false);
 
   // Whether a lookup has shown a later version than that of description().
   bool IsDescriptionOutdated() const { return location_version_ > description_->version; }

@@ -114,6 +114,16 @@ TEST_F(ScanTest, NearFutureTimestampIsAwaitedUntilTheTimeout) {
   EXPECT_EQ(reader().ScanSorted({.timestamp = timestamp}).value().size(), kRowCount);
 }
 
+TEST_F(ScanTest, MastersWithSlowClocksDelayNoScan) {
+  for (const std::string& address : master_addresses()) GetNode(address).clock().SetWallSkew(-1min);
+  world().RunFor(2s);
+  // A scan without a tablet is fenced by the masters alone.
+  ASSERT_THAT(reader().Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  EXPECT_THAT(reader().OpenScan({.filters = {{"id", PredicateKind::kLess, {int64_t{-1000000}}}},
+                                 .timeout = 50ms}),
+              IsOk());
+}
+
 TEST_F(ScanTest, FutureTimestampsCannotMoveTheClocksFurtherAndFurther) {
   const Timestamp start_timestamp = reader().Write(Operation::kUpsert, {{1, 1}}).timestamp;
   const Duration start_time = world().now();
