@@ -178,7 +178,8 @@ void Checkpointer::PlanRelease() {
 
   const uint64_t worthwhile_bytes = 2 * options.log_file_bytes + 4 * rewrite_bytes;
   const uint64_t max_bytes = std::max(options.max_log_bytes, 2 * worthwhile_bytes);
-  const uint64_t max_unflushed_bytes = std::max(options.max_log_bytes / 2, 2 * worthwhile_bytes);
+  const uint64_t max_unflushed_bytes = std::max(
+      std::min(options.max_unflushed_log_bytes, options.max_log_bytes / 2), 2 * worthwhile_bytes);
   const wal::LogOffset unneeded_offset = std::min(first_entry_offset, first_command_offset);
   if (unneeded_offset >= std::max(start_offset, release_target_) + worthwhile_bytes) {
     release_target_ = unneeded_offset;

@@ -25,7 +25,8 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<storage::ExtentRef>& 
     const uint64_t skipped = std::min(offset, extent->location().size);
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
-    if (count > 0) NYALA_RETURN_IF_ERROR(extent->Read(skipped, unread.first(count)));
+    if (count > 0)
+      NYALA_RETURN_IF_ERROR(extent->Read(skipped, unread.first(count), CacheMode::kBypass));
     unread = unread.subspan(count);
   }
   if (!unread.empty()) return absl::OutOfRangeError("the range ends after the copy's last extent");

@@ -34,8 +34,10 @@ struct HostOptions {
   Duration disk_stall_timeout = 5s;
 
   uint64_t log_file_bytes = 16 * kMiB;
-  // Checkpoints keep the log below half of this size, unless a follower lags. One that lags by more
-  // than this gets a copy.
+  // Checkpoints keep the log below this size and half of `max_log_bytes`, unless a follower lags.
+  // It bounds the replay at a start, and the page cache that the log's recycled files occupy.
+  uint64_t max_unflushed_log_bytes = 768 * kMiB;
+  // A follower that lags by more than this gets a copy.
   uint64_t max_log_bytes = 4 * kGiB;
   // The number of applied entries whose log locations are kept in memory for lagging followers.
   uint64_t max_retained_entry_count = 8'000'000;

@@ -27,7 +27,7 @@ absl::Status VerifyExtent(const storage::Extent& extent) {
   ChecksumBuilder checksum;
   for (uint64_t offset = 0; offset < location.size; offset += kReadBytes) {
     const std::span part = std::span(buffer).first(std::min(kReadBytes, location.size - offset));
-    NYALA_RETURN_IF_ERROR(extent.Read(offset, part));
+    NYALA_RETURN_IF_ERROR(extent.Read(offset, part, CacheMode::kBypass));
     checksum.Append({part.data(), part.size()});
   }
   if (checksum.GetChecksum() == location.checksum) return absl::OkStatus();

@@ -13,6 +13,16 @@
 
 namespace nyala {
 
+// How a file uses the operating system's page cache. It affects only speed.
+enum class CacheMode {
+  kSequential,  // The default. Reads may load what follows them.
+  kRandom,      // Reads load only what they ask for.
+  // Reads and writes go to the device, and add no page. The offset and the size of a write must be
+  // multiples of kDeviceBlockBytes.
+  kBypass,
+};
+inline constexpr uint64_t kDeviceBlockBytes = 4096;
+
 // All methods of File and FileSystem block and are thread-safe. They are called on worker threads,
 // or at start-up before the loop runs. A full disk gives ResourceExhausted, and a missing file
 // NotFound.
@@ -34,6 +44,9 @@ class File {
   virtual absl::Status Sync() = 0;
 
   virtual absl::StatusOr<uint64_t> GetSize() = 0;
+
+  // Not thread-safe.
+  virtual void SetCacheMode(CacheMode mode) = 0;
 };
 
 enum class OpenMode { kReadOnly, kReadWrite, kCreateNew };

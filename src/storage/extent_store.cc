@@ -18,7 +18,8 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 64;
-constexpr size_t kWriteBufferBytes = 256 * kKiB;
+// Full buffers bypass the page cache. See journal/page-cache.md.
+constexpr size_t kWriteBufferBytes = 1 * kMiB;
 constexpr absl::string_view kFileSuffix = ".extents";
 
 // The state that files share with the store, which they may outlive.
@@ -33,10 +34,12 @@ class Directory : public std::enable_shared_from_this<Directory> {
     return absl::StrFormat("%s/%016x%s", path_, file_id, kFileSuffix);
   }
 
-  absl::StatusOr<std::shared_ptr<File>> OpenForReading(uint64_t file_id) {
+  absl::StatusOr<std::shared_ptr<File>> OpenForReading(uint64_t file_id, CacheMode mode) {
     {
       const std::lock_guard lock(mutex_);
-      const auto found = std::ranges::find(open_files_, file_id, &OpenFile::file_id);
+      const auto found = std::ranges::find_if(open_files_, [&](const OpenFile& open_file) {
+        return open_file.file_id == file_id && open_file.mode == mode;
+      });
       if (found != open_files_.end()) {
         open_files_.splice(open_files_.begin(), open_files_, found);
         return found->file;
@@ -44,9 +47,10 @@ class Directory : public std::enable_shared_from_this<Directory> {
     }
     NYALA_ASSIGN_OR_RETURN(std::shared_ptr<File> file,
                            file_system().OpenFile(GetFilePath(file_id), OpenMode::kReadOnly));
+    file->SetCacheMode(mode);
     std::shared_ptr<File> evicted;  // Closed after the mutex is released.
     const std::lock_guard lock(mutex_);
-    open_files_.push_front({file_id, file});
+    open_files_.push_front({file_id, mode, file});
     if (open_files_.size() > kMaxOpenFiles) {
       evicted = std::move(open_files_.back().file);
       open_files_.pop_back();
@@ -78,6 +82,7 @@ class Directory : public std::enable_shared_from_this<Directory> {
  private:
   struct OpenFile {
     uint64_t file_id;
+    CacheMode mode;
     std::shared_ptr<File> file;
   };
 
@@ -162,13 +167,13 @@ class PackedExtent final : public Extent {
 
   const ExtentLocation& location() const override { return location_; }
 
-  absl::Status Read(uint64_t offset, std::span<char> target) const override {
+  absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const override {
     if (offset > location_.size || target.size() > location_.size - offset) {
       return absl::OutOfRangeError(
           absl::StrFormat("Read of %d bytes at offset %d exceeds extent size %d", target.size(),
                           offset, location_.size));
     }
-    const auto file = file_->directory->OpenForReading(location_.file_id);
+    const auto file = file_->directory->OpenForReading(location_.file_id, mode);
     absl::Status status =
         file.ok() ? (*file)->Read(location_.offset + offset, target) : file.status();
     if (absl::IsNotFound(status) || absl::IsOutOfRange(status)) {
@@ -205,7 +210,10 @@ class PackedFileWriter final : public ExtentFileWriter {
       buffer_.append(bytes);
       return absl::OkStatus();
     }
-    return status_ = WriteBuffer(bytes);
+    const size_t count = bytes.size() - (buffer_.size() + bytes.size()) % kDeviceBlockBytes;
+    status_ = WriteBuffer(bytes.substr(0, count), CacheMode::kBypass);
+    buffer_.assign(bytes.substr(count));
+    return status_;
   }
 
   ExtentLocation EndExtent() override {
@@ -221,7 +229,7 @@ class PackedFileWriter final : public ExtentFileWriter {
     status_ = absl::FailedPreconditionError("Finish() was already called on this extent file");
     std::vector<ExtentRef> extents;
     if (locations_.empty()) return extents;
-    NYALA_RETURN_IF_ERROR(WriteBuffer({}));
+    NYALA_RETURN_IF_ERROR(WriteBuffer({}, CacheMode::kSequential));
     NYALA_RETURN_IF_ERROR(file_->Sync());
     file_.reset();
     NYALA_RETURN_IF_ERROR(directory_->file_system().SyncDirectory(directory_->path()));
@@ -236,13 +244,14 @@ class PackedFileWriter final : public ExtentFileWriter {
 
  private:
   // Writes the buffer, followed by `suffix`.
-  absl::Status WriteBuffer(std::string_view suffix) {
+  absl::Status WriteBuffer(std::string_view suffix, CacheMode mode) {
     if (!file_) {
       NYALA_ASSIGN_OR_RETURN(file_, directory_->file_system().OpenFile(
                                         directory_->GetFilePath(file_id_), OpenMode::kCreateNew));
       packed_file_ = std::make_shared<PackedFile>(directory_, file_id_);
     }
     if (buffer_.empty() && suffix.empty()) return absl::OkStatus();
+    file_->SetCacheMode(mode);
     const std::string_view pieces[] = {buffer_, suffix};
     NYALA_RETURN_IF_ERROR(file_->Write(written_bytes_, pieces));
     written_bytes_ += buffer_.size() + suffix.size();
@@ -296,7 +305,8 @@ class PackedExtentStore final : public ExtentStore {
     }
     const std::optional<uint64_t>& size = found->second->size;
     if (!size) {
-      NYALA_ASSIGN_OR_RETURN(const auto file, directory_->OpenForReading(location.file_id));
+      NYALA_ASSIGN_OR_RETURN(const auto file,
+                             directory_->OpenForReading(location.file_id, CacheMode::kRandom));
       NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
       found->second->SetSize(file_bytes);
     }

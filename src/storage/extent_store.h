@@ -29,8 +29,9 @@ class Extent {
 
   virtual const ExtentLocation& location() const = 0;
 
-  // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum.
-  virtual absl::Status Read(uint64_t offset, std::span<char> target) const = 0;
+  // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum. `mode` is
+  // kRandom for queries, and kBypass for bytes that are read only once.
+  virtual absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const = 0;
 };
 
 using ExtentRef = std::shared_ptr<const Extent>;

@@ -9,7 +9,8 @@ namespace nyala::storage {
 
 // The current row of one input.
 struct SegmentMerger::Cursor {
-  Cursor(const Segment& segment, SegmentCaches& caches) : reader(segment, caches) {}
+  Cursor(const Segment& segment, SegmentCaches& caches)
+      : reader(segment, caches, CacheMode::kBypass) {}
 
   void MoveToRow(uint32_t new_row) {
     row = new_row;

@@ -31,7 +31,8 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
     }
     buffer_.Clear();
     buffer_.Resize(end - buffer_offset_);
-    if (absl::Status status = segment_->extent->Read(buffer_offset_, buffer_); !status.ok()) {
+    if (absl::Status status = segment_->extent->Read(buffer_offset_, buffer_, cache_mode_);
+        !status.ok()) {
       buffer_.Clear();
       return status;
     }

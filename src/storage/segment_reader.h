@@ -29,8 +29,9 @@ class SegmentReader {
   using DirectoryRef = std::shared_ptr<const BlockDirectory>;
   using PageRef = std::shared_ptr<const ColumnVector>;
 
-  SegmentReader(const Segment& segment, SegmentCaches& caches)
-      : segment_(&segment), caches_(&caches) {}
+  SegmentReader(const Segment& segment, SegmentCaches& caches,
+                CacheMode cache_mode = CacheMode::kRandom)
+      : segment_(&segment), caches_(&caches), cache_mode_(cache_mode) {}
 
   // Precedes the methods below. Repeating it costs nothing.
   absl::Status LoadIndex();
@@ -81,6 +82,7 @@ class SegmentReader {
 
   const Segment* segment_;
   SegmentCaches* caches_;
+  CacheMode cache_mode_;
   std::shared_ptr<const SegmentIndex> index_;
   uint64_t read_ahead_begin_ = 0;
   uint64_t read_ahead_end_ = 0;

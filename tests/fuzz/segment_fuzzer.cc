@@ -19,7 +19,7 @@ class MemoryExtent final : public Extent {
       : bytes_(std::move(bytes)), location_{1, 0, bytes_.size()} {}
 
   const ExtentLocation& location() const override { return location_; }
-  absl::Status Read(uint64_t offset, std::span<char> target) const override {
+  absl::Status Read(uint64_t offset, std::span<char> target, CacheMode /*mode*/) const override {
     bytes_.copy(target.data(), target.size(), offset);
     return absl::OkStatus();
   }

@@ -9,11 +9,13 @@
 #include <cerrno>
 #include <climits>
 #include <filesystem>
+#include <new>
 #include <utility>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "base/units.h"
 
 namespace nyala::posix {
 namespace {
@@ -22,24 +24,41 @@ absl::Status MakeError(int error_number, const char* operation, const std::strin
   return absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
 }
 
+size_t RoundUpToBlock(size_t byte_count) {
+  return (byte_count + kDeviceBlockBytes - 1) / kDeviceBlockBytes * kDeviceBlockBytes;
+}
+
+// O_DIRECT needs aligned memory. The size limit bounds how long one transfer delays a log sync.
+struct AlignedBuffer {
+  static constexpr size_t kMaxBytes = 1 * kMiB;
+  static constexpr std::align_val_t kAlignment{kDeviceBlockBytes};
+  struct Deleter {
+    void operator()(char* bytes) const { ::operator delete(bytes, kAlignment); }
+  };
+
+  explicit AlignedBuffer(size_t byte_count)
+      : size(std::min(RoundUpToBlock(byte_count), kMaxBytes)),
+        data(static_cast<char*>(::operator new(size, kAlignment))) {}
+
+  size_t size;
+  std::unique_ptr<char, Deleter> data;
+};
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
   ~PosixFile() override { close(descriptor_); }
 
   absl::Status Read(uint64_t offset, std::span<char> target) override {
+    if (!is_direct_) return ReadAtLeast(offset, target, target.size());
+    const AlignedBuffer buffer(target.size() + kDeviceBlockBytes);
     while (!target.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pread(descriptor_, target.data(), target.size(), static_cast<off_t>(offset)));
-      if (count < 0) {
-        const int error_number = errno;
-        const absl::Status status = MakeError(error_number, "read", path_);
-        return error_number == EIO ? absl::DataLossError(status.message()) : status;
-      }
-      if (count == 0) {
-        return absl::OutOfRangeError(
-            absl::StrFormat("%s ends before offset %d", path_, offset + 1));
-      }
+      const size_t skipped_bytes = offset % kDeviceBlockBytes;
+      const size_t count = std::min(target.size(), buffer.size - skipped_bytes);
+      NYALA_RETURN_IF_ERROR(ReadAtLeast(offset - skipped_bytes,
+                                        {buffer.data.get(), RoundUpToBlock(skipped_bytes + count)},
+                                        skipped_bytes + count));
+      std::copy_n(buffer.data.get() + skipped_bytes, count, target.data());
       offset += count;
       target = target.subspan(count);
     }
@@ -47,6 +66,66 @@ class PosixFile final : public File {
   }
 
   absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) override {
+    if (!is_direct_) return WritePieces(offset, pieces);
+    size_t remaining_bytes = 0;
+    for (const std::string_view piece : pieces) remaining_bytes += piece.size();
+    const AlignedBuffer buffer(remaining_bytes);
+    size_t filled_bytes = 0;
+    for (std::string_view piece : pieces) {
+      while (!piece.empty()) {
+        const size_t count =
+            piece.copy(buffer.data.get() + filled_bytes, buffer.size - filled_bytes);
+        piece.remove_prefix(count);
+        filled_bytes += count;
+        remaining_bytes -= count;
+        if (filled_bytes < buffer.size && remaining_bytes > 0) continue;
+        NYALA_RETURN_IF_ERROR(WritePieces(offset, {{{buffer.data.get(), filled_bytes}}}));
+        offset += std::exchange(filled_bytes, 0);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Sync() override {
+    return fdatasync(descriptor_) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path_);
+  }
+
+  absl::StatusOr<uint64_t> GetSize() override {
+    struct stat attributes {};
+    if (fstat(descriptor_, &attributes) != 0) return MakeError(errno, "get the size of", path_);
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  // A file system without O_DIRECT refuses the flag, and keeps using its cache.
+  void SetCacheMode(CacheMode mode) override {
+    const bool is_bypass = mode == CacheMode::kBypass;
+    is_direct_ = fcntl(descriptor_, F_SETFL, is_bypass ? O_DIRECT : 0) == 0 && is_bypass;
+    posix_fadvise(descriptor_, 0, 0,
+                  mode == CacheMode::kRandom ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
+  }
+
+ private:
+  absl::Status ReadAtLeast(uint64_t offset, std::span<char> target, size_t min_bytes) {
+    for (const uint64_t end_offset = offset + min_bytes; offset < end_offset;) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pread(descriptor_, target.data(), target.size(), static_cast<off_t>(offset)));
+      if (count < 0) {
+        const int error_number = errno;
+        const absl::Status status = MakeError(error_number, "read", path_);
+        return error_number == EIO ? absl::DataLossError(status.message()) : status;
+      }
+      offset += count;
+      target = target.subspan(count);
+      // A direct read ends inside a block only at the end of the file.
+      if (offset < end_offset && (count == 0 || (is_direct_ && offset % kDeviceBlockBytes != 0))) {
+        return absl::OutOfRangeError(
+            absl::StrFormat("%s ends before offset %d", path_, offset + 1));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WritePieces(uint64_t offset, std::span<const std::string_view> pieces) {
     absl::InlinedVector<iovec, 8> vectors;
     for (const std::string_view piece : pieces) {
       if (!piece.empty()) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
@@ -69,19 +148,9 @@ class PosixFile final : public File {
     return absl::OkStatus();
   }
 
-  absl::Status Sync() override {
-    return fdatasync(descriptor_) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path_);
-  }
-
-  absl::StatusOr<uint64_t> GetSize() override {
-    struct stat attributes {};
-    if (fstat(descriptor_, &attributes) != 0) return MakeError(errno, "get the size of", path_);
-    return static_cast<uint64_t>(attributes.st_size);
-  }
-
- private:
   const int descriptor_;
   const std::string path_;
+  bool is_direct_ = false;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -53,6 +53,9 @@ class SimulatedDisk::OpenedFile final : public File {
     NYALA_RETURN_IF_ERROR(disk_.BeginOperation());
     std::string data;
     for (const std::string_view piece : pieces) data.append(piece);
+    NYALA_CHECK(
+        cache_mode_ != CacheMode::kBypass || (offset | data.size()) % kDeviceBlockBytes == 0, path_,
+        ": unaligned direct write of ", data.size(), " bytes at offset ", offset);
     disk_.events_.AddToTrace(ComputeChecksum(data, offset));
     const uint64_t size = inode_->contents.bytes().size();
     if (disk_.is_full_ && offset + data.size() > size) {
@@ -63,6 +66,8 @@ class SimulatedDisk::OpenedFile final : public File {
     inode_->contents.Write(offset, data);
     return absl::OkStatus();
   }
+
+  void SetCacheMode(CacheMode mode) override { cache_mode_ = mode; }
 
   absl::Status Sync() override {
     NYALA_RETURN_IF_ERROR(disk_.BeginOperation());
@@ -85,6 +90,7 @@ class SimulatedDisk::OpenedFile final : public File {
   InodePointer inode_;
   std::string path_;
   OpenMode mode_;
+  CacheMode cache_mode_ = CacheMode::kSequential;
 };
 
 SimulatedDisk::SimulatedDisk(EventQueue& events, SeededRandom& random)

@@ -176,7 +176,7 @@ TEST(CopyTest, DamagedExtentIsRefusedAndOnlyItsSourceIsRestored) {
   for (const size_t server : {1, 3}) {
     const storage::ExtentRef extent = cluster.FindList(server, kTablet)->extents().front();
     char first_byte = 0;
-    ASSERT_TRUE(extent->Read(0, {&first_byte, 1}).ok());
+    ASSERT_TRUE(extent->Read(0, {&first_byte, 1}, CacheMode::kRandom).ok());
     EXPECT_EQ(first_byte, cluster.FindList(0, kTablet)->commands().front().front());
   }
 }

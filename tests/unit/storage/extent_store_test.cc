@@ -24,7 +24,7 @@ class ExtentStoreTest : public testing::Test {
 
   static std::string ReadExtent(const Extent& extent) {
     std::string bytes(extent.location().size, '\0');
-    EXPECT_TRUE(extent.Read(0, bytes).ok());
+    EXPECT_TRUE(extent.Read(0, bytes, CacheMode::kRandom).ok());
     return bytes;
   }
 
