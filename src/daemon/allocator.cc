@@ -6,9 +6,10 @@
 #ifdef NYALA_USES_JEMALLOC
 #include <jemalloc/jemalloc.h>
 
-// Each arena keeps its own free pages, so there are few. Free pages are returned within 2 s.
+// Each arena keeps its own free pages, so there are few. Free pages are returned within 10 s,
+// which spares a busy loop most page faults. An idle or full server returns them at once.
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc reads this symbol.
-const char* malloc_conf = "narenas:2,dirty_decay_ms:2000,muzzy_decay_ms:0";
+const char* malloc_conf = "narenas:2,dirty_decay_ms:10000,muzzy_decay_ms:0";
 #endif
 
 namespace nyala::daemon {

@@ -195,6 +195,7 @@ void StoreScheduler::CompleteFlush(FlushJob& job) {
   metrics.GetMetric("storage_flushed_tablets_total").Add(std::ssize(job.tasks()));
   metrics.GetMetric("storage_flush_bytes_total")
       .Add(static_cast<int64_t>(job.file().appended_bytes()));
+  compaction_pacer_.RecordFlush(job.file().appended_bytes(), runtime_.clock.GetMonotonicTime());
   std::vector<SegmentRef> outputs;
   for (FlushTask& task : job.tasks()) {
     SegmentedStore* store = FindStore(task.store_id);
@@ -255,9 +256,28 @@ void StoreScheduler::StartCompactions() {
              tasks.size() < kMaxTasksPerJob);
     if (tasks.empty()) continue;
     ++running_compaction_count_;
-    RunCompactionStep(std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks)));
+    ScheduleCompactionStep(
+        std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks)));
   }
   runtime_.metrics.GetMetric("storage_running_compactions").Set(running_compaction_count_);
+}
+
+void StoreScheduler::ScheduleCompactionStep(std::unique_ptr<CompactionJob> job) {
+  uint64_t input_bytes = 0;
+  uint64_t segment_count = delayed_flushes_.empty() ? 0 : options().max_live_segment_count;
+  for (const CompactionTask& task : job->tasks()) {
+    input_bytes += task.plan.GetInputBytes();
+    if (const SegmentedStore* store = FindStore(task.store_id)) {
+      segment_count = std::max<uint64_t>(segment_count, store->live_segment_count());
+    }
+  }
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  const MonotonicTime start_time = compaction_pacer_.ReserveStep(
+      std::min(input_bytes, options().compaction_step_bytes), segment_count, now);
+  if (start_time == now) return RunCompactionStep(std::move(job));
+  runtime_.metrics.CountEvent("storage_paced_compaction_steps_total");
+  runtime_.executor.ScheduleTimer(
+      start_time, [this, job = std::move(job)]() mutable { RunCompactionStep(std::move(job)); });
 }
 
 void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
@@ -266,7 +286,7 @@ void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
                   [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
                     if (is_complete.ok() && !*is_complete) {
                       ResumeDelayedFlushes();
-                      return RunCompactionStep(std::move(job));
+                      return ScheduleCompactionStep(std::move(job));
                     }
                     CompleteCompaction(*job, is_complete.status());
                     // The next plans must see which files the inputs leave sparse.

@@ -8,6 +8,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "storage/compaction_job.h"
+#include "storage/compaction_pacer.h"
 #include "storage/flush_job.h"
 #include "storage/history_pins.h"
 #include "storage/storage_engine.h"
@@ -77,6 +78,7 @@ class StoreScheduler final : public StorageEngine {
   void RetryFlushLater(FlushJob& job, const absl::Status& cause);
 
   void StartCompactions();
+  void ScheduleCompactionStep(std::unique_ptr<CompactionJob> job);
   void RunCompactionStep(std::unique_ptr<CompactionJob> job);
   void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
 
@@ -106,6 +108,7 @@ class StoreScheduler final : public StorageEngine {
 
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;
+  CompactionPacer compaction_pacer_{options()};
   uint32_t running_compaction_count_ = 0;
   bool is_compaction_failing_ = false;
   bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
