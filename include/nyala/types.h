@@ -191,6 +191,9 @@ struct ClusterStatus {
   std::vector<std::string> masters;
   std::vector<TabletServerStatus> tservers;
   std::string repair_blocked_reason;  // Empty unless a repair has no target.
+  uint64_t tablet_count = 0;
+  uint64_t under_replicated_count = 0;
+  uint64_t unavailable_count = 0;
 };
 
 struct ClusterCheckOptions {

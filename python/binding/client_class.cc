@@ -48,6 +48,9 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
   result["masters"] = status.masters;
   result["tservers"] = tservers;
   result["repair_blocked_reason"] = status.repair_blocked_reason;
+  result["tablet_count"] = status.tablet_count;
+  result["under_replicated_count"] = status.under_replicated_count;
+  result["unavailable_count"] = status.unavailable_count;
   return result;
 }
 
@@ -75,13 +78,12 @@ nb::dict ExportClusterHealth(const ClusterHealth& health) {
     tablet["reason"] = unhealthy.reason;
     unhealthy_tablets.append(tablet);
   }
-  nb::dict result;
+  nb::dict result = ExportClusterStatus(health.status);
   result["healthy"] = health.is_healthy;
   result["tablet_count"] = health.tablet_count;
   result["under_replicated_count"] = health.under_replicated_count;
   result["unavailable_count"] = health.unavailable_count;
   result["checksum_mismatch_count"] = health.checksum_mismatch_count;
-  result.update(ExportClusterStatus(health.status));
   result["problems"] = health.problems;
   result["unhealthy_tablets"] = unhealthy_tablets;
   return result;

@@ -130,7 +130,11 @@ class Client:
         return self._native.initialize_cluster(timeout)
 
     def get_cluster_status(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, Any]:
-        """Returns the leader master's view: "leader_master", "masters" and "tservers"."""
+        """Returns the leader master's view: "leader_master", "masters" and "tservers".
+
+        Its "tablet_count", "under_replicated_count" and "unavailable_count" lag behind those of
+        `check_cluster`, but cost no request to a tablet server.
+        """
         return self._native.get_cluster_status(timeout)
 
     def set_server_mode(self, address: str, mode: str, timeout: float = DEFAULT_TIMEOUT) -> None:

@@ -170,12 +170,26 @@ absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
   return options;
 }
 
+// Others cannot connect to an address that names no interface. The flags have been validated.
+std::string GetAdvertisedHttpAddress(const Flags& flags) {
+  if (flags.http_address.empty() ||
+      posix::GetAddressScope(flags.http_address).value() != posix::AddressScope::kAllInterfaces) {
+    return flags.http_address;
+  }
+  posix::HostAndPort address = posix::ParseAddress(flags.http_address).value();
+  address.host = posix::ParseAddress(flags.advertised_address.empty() ? flags.listen_address
+                                                                      : flags.advertised_address)
+                     .value()
+                     .host;
+  return address.ToString();
+}
+
 absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
   options.location = flags.location;
-  options.http_address = flags.http_address;
+  options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
                          AnnotateWithFlag("--memory-limit", ParseByteSize(flags.memory_limit)));
   if (options.memory_limit_bytes < kMinMemoryLimitBytes) {

@@ -91,7 +91,27 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
   return absl::OkStatus();
 }
 
+void ClusterInitializer::CheckClusterOfOtherMasters() {
+  const uint64_t cluster_id = context_.host.GetClusterId().value();
+  if (cluster_id == 0) return;
+  for (const std::string& address : context_.options.master_addresses) {
+    if (address == context_.options.host.advertised_address) continue;
+    context_.IdentifyServer(address, [this, cluster_id](const auto& reply) {
+      if (!reply.ok() || !HasRunningCatalog(reply->message) ||
+          reply->message.cluster_id() == cluster_id ||
+          ++foreign_master_count_ <= context_.options.master_addresses.size() / 2) {
+        return;
+      }
+      context_.runtime.process.Terminate(absl::FailedPreconditionError(absl::StrFormat(
+          "the data directory %s belongs to cluster %016x, and the masters belong to another "
+          "cluster; correct --masters, or pass an empty --data-dir",
+          context_.options.host.data_directory, cluster_id)));
+    });
+  }
+}
+
 void ClusterInitializer::SearchForCluster() {
+  if (!std::exchange(has_checked_other_masters_, true)) CheckClusterOfOtherMasters();
   if (context_.host.GetClusterId() || open_call_count_ != 0) return;
   for (const std::string& address : context_.options.master_addresses) {
     if (address == context_.options.host.advertised_address) continue;

@@ -16,10 +16,14 @@ class ClusterInitializer {
   void SearchForCluster();
 
  private:
+  // Stops the process if most configured masters belong to another cluster.
+  void CheckClusterOfOtherMasters();
   absl::Status InitializeCluster(proto::InitializeClusterRequest request);
 
   MasterContext& context_;
   size_t open_call_count_ = 0;
+  size_t foreign_master_count_ = 0;
+  bool has_checked_other_masters_ = false;
 };
 
 }  // namespace nyala::master

@@ -32,7 +32,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     for (int index = 0; index < request_.reads_size(); ++index) {
       const TabletId tablet_id(request_.reads(index).tablet_id());
       context_.tablets.ConfirmLeader(
-          tablet_id, ServerId(request_.header().suspect_server_id()), 0,
+          tablet_id, context_.GetSuspectServerId(request_.header()), 0,
           [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->ReadRows(index, tablet); });
     }
   }
@@ -119,7 +119,7 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
     const Tablet* leader = context.tablets.FindReadyLeader(tablet_id);
     const Timestamp min_timestamp = leader != nullptr ? leader->GetMinSnapshotTimestamp() : 0;
     context.tablets.ConfirmLeader(
-        tablet_id, ServerId(request.header().suspect_server_id()), fence,
+        tablet_id, context.GetSuspectServerId(request.header()), fence,
         [&context, call, tablet_id, index, min_timestamp](Tablet* tablet, LogIndex) {
           auto& result = call->StartResult();
           result.set_tablet_index(index);

@@ -79,7 +79,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       }
       metrics_.fences.Add();
       tablets.ConfirmLeader(
-          tablet_id, ServerId(request_.header().suspect_server_id()), request_.timestamp(),
+          tablet_id, context_.GetSuspectServerId(request_.header()), request_.timestamp(),
           [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->AddPage(index, tablet); });
     }
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "proto/tserver.pb.h"
 #include "replication/host.h"
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
@@ -26,6 +27,14 @@ struct ServerContext {
         applied_row_counter(runtime.metrics.GetMetric("rows_applied_total")) {}
 
   replication::HybridClock& GetHybridClock() const { return host->GetHybridClock(); }
+
+  // Zero for a server that has moved: the client needs its address rather than an election.
+  ServerId GetSuspectServerId(const proto::RequestHeader& header) const {
+    const ServerId server_id(header.suspect_server_id());
+    const bool has_moved = !header.suspect_address().empty() &&
+                           header.suspect_address() != host->GetServerAddress(server_id);
+    return has_moved ? ServerId() : server_id;
+  }
 
   const Runtime runtime;
   const TabletServerOptions options;

@@ -60,7 +60,7 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
     return RefuseWrites(writes, *error);
   }
   const uint64_t byte_count = attachment.size() + kOverheadBytesPerWrite * writes.size();
-  const ServerId suspect_server_id(request.header().suspect_server_id());
+  const ServerId suspect_server_id = context_.GetSuspectServerId(request.header());
   Timestamp issue_timestamp = std::numeric_limits<Timestamp>::max();
   for (const TabletWrite& write : writes) {
     issue_timestamp = std::min(issue_timestamp, write.attempt.identity.issue_timestamp);

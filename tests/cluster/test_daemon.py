@@ -88,15 +88,16 @@ def test_unknown_format_version_is_refused_and_changes_no_file(tmp_path):
     assert {path: path.read_bytes() for path in tmp_path.rglob("*.wal")} == contents_by_path
 
 
-def test_masters_of_another_cluster_are_refused(start_cluster, shared_cluster):
+@pytest.mark.parametrize("name", ["tserver-0", "master-0"])
+def test_masters_of_another_cluster_are_refused(start_cluster, shared_cluster, name):
     cluster = start_cluster(master_count=1, tserver_count=1)
     table = cluster.connect().create_table("kept", SIMPLE_SCHEMA, ["id"], replication_factor=1)
     table.insert([{"id": 1}])
-    tserver = cluster.find_process("tserver-0")
-    cluster.kill(tserver.name)
-    tserver.spawn(find_executable("nyalad"), shared_cluster.masters)
-    assert tserver.wait_for_exit(timeout=60)
-    assert "the masters belong to another cluster" in tserver.read_log_tail(1)
+    process = cluster.find_process(name)
+    cluster.kill(process.name)
+    process.spawn(find_executable("nyalad"), shared_cluster.masters)
+    assert process.wait_for_exit(timeout=60)
+    assert "the masters belong to another cluster" in process.read_log_tail(1)
     cluster.start()
     assert table.scan().count_rows() == 1
 

@@ -54,6 +54,10 @@ class Cluster(ABC):
     def check_health(self, checksum: bool = False) -> dict[str, Any]:
         """Returns the fields of `nyala cluster check --json`."""
 
+    def poll_health(self) -> dict[str, Any]:
+        """Returns "healthy" and the tablet counts of check_health(), while the traffic runs."""
+        return self.check_health()
+
     @abstractmethod
     def read_metrics(self, http_address: str) -> dict[str, float]:
         """Returns one server's metrics. Counters end in "_total"."""
@@ -95,6 +99,17 @@ class NyalaCluster(Cluster):
 
     def check_health(self, checksum: bool = False) -> dict[str, Any]:
         return self._client.check_cluster(checksum=checksum)
+
+    def poll_health(self) -> dict[str, Any]:
+        if self._processes:
+            return self.check_health()
+        # A survey of every replica would saturate the link of the machine that runs the probes.
+        try:
+            status = self._client.get_cluster_status(timeout=HTTP_TIMEOUT_SECONDS)
+        except Error:
+            return {"healthy": False, "tablet_count": 0}
+        unhealthy_count = status["under_replicated_count"] + status["unavailable_count"]
+        return status | {"healthy": unhealthy_count == 0}
 
     def read_metrics(self, http_address: str) -> dict[str, float]:
         metrics: dict[str, float] = {}

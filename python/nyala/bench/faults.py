@@ -190,7 +190,7 @@ class FaultDriver:
         while self.events:
             self._sleep_until(self._get_time() + HEALTH_POLL_SECONDS)
             have_faults_ended = injection.done()
-            health = self._cluster.check_health()
+            health = self._cluster.poll_health()
             # Without a leader master, the check lists no tablets.
             if health["tablet_count"] > 0:
                 self._add_health_sample(health)

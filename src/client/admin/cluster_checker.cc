@@ -151,7 +151,10 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
 
 ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& response) {
   ClusterStatus status{.cluster_id = response.cluster_id(),
-                       .repair_blocked_reason = response.repair_blocked_reason()};
+                       .repair_blocked_reason = response.repair_blocked_reason(),
+                       .tablet_count = response.tablet_count(),
+                       .under_replicated_count = response.under_replicated_count(),
+                       .unavailable_count = response.unavailable_count()};
   for (const proto::ServerAddress& master : response.masters()) {
     status.masters.push_back(master.address());
     if (master.server_id() == response.leader_master_id()) status.leader_master = master.address();

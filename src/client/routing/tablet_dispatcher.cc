@@ -97,6 +97,7 @@ void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& 
   header.set_observed_timestamp(context_.observed_timestamp());
   if (const Server* suspect = request.destination.suspect) {
     header.set_suspect_server_id(suspect->id.value());
+    header.set_suspect_address(suspect->address);
   }
 }
 
