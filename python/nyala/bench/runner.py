@@ -75,8 +75,11 @@ class Runner:
         workload = self._workload
         input_path = self._output_directory / GENERATOR_INPUT_FILE_NAME
         input_path.write_text(json.dumps(workload.build_generator_input(shard.count)))
-        first_index = shard.index * workload.process_count
-        process_indexes = range(first_index, first_index + workload.process_count)
+        # The lowest indexes get the writers and analysts. They are dealt out over the shards, last
+        # to shard 0, whose probes must not share a saturated link.
+        process_indexes = range(
+            shard.count - 1 - shard.index, shard.count * workload.process_count, shard.count
+        )
         record: dict[str, Any] = {
             "system": self._cluster.system,
             "workload": workload.model_dump(),
