@@ -26,3 +26,18 @@ loss. Losing 667 leaders started 667 elections plus one per leadership transfer,
 | A restarted server with no master majority trusted its reachable peers | The history test restored an old disk while the only witnesses were down, and got a stale read and two leaders in one term | It waits for a master majority or for all peers |
 
 The last change has a price: with the masters and one peer down, a restarted server does not serve.
+
+## Tried: listing a peer with a blocked port as a suspect
+
+`dense/blocked-inbound` at `15d9c24`, with 10,000 rows/s and an 8 s fault, three alternating runs each
+on a shared machine. All passed. The change makes `ListSuspectPeers()` include `is_port_blocked()`.
+
+| | Without | With |
+|---|---|---|
+| Intervals of 0.1 s with a small write over 300 ms | 60, 51, 77 | 31, 27, 26 |
+| Small write p99 during the fault | 406, 406, 410 ms | 406 ms in each |
+| Longest write outage | 0.86, 0.61, 0.86 s | 0.86 s in each |
+
+Slow writes become rare after 4 s instead of lasting through the fault, but p99 is unchanged. The
+likely cause, not confirmed, is that a client learns the hint only from a response, so one whose next
+call goes to the victim still waits. The change is not merged: it has no test and no simulator run.

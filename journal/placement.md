@@ -48,3 +48,16 @@ most), but at 3,000 a batch rarely contains a suitable tablet, and the new serve
 peers. Now a server that is at the bound takes more only after a whole round without a move. In the
 scaled-down regression test (bound 8), the maximum fell from 45 to 17. The 3,000-server run
 with the new rule had not settled when it was stopped after 15 minutes: a round takes 4,800 steps there.
+
+**The bound doubles the leadership transfers after a server joins.** `master_benchmark 300 200000 3 N`
+at `15d9c24` adds one server after a repair. The new server needs about 650 leaderships. With the
+bound it can take them only from its 32 peers, which then take some from theirs.
+
+| Bound | Transfers | Leaders after them | Placing and applying, three runs |
+|---|---|---|---|
+| none | 652 | 651-676 | 1.04, 1.30, 0.85 s |
+| 32 | 1,329 | 644-687 | 1.01, 1.02, 0.64 s |
+| 32, with no transfer between two servers that are within the tolerance of the mean | 1,052 | 641-691 | |
+
+The last rule is not merged: it ran only in this benchmark. The 1,800 transfers in master-view.md come
+from a run on real processes, and were not reproduced.
