@@ -26,7 +26,8 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<storage::ExtentRef>& 
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
     if (count > 0)
-      NYALA_RETURN_IF_ERROR(extent->Read(skipped, unread.first(count), CacheMode::kBypass));
+      NYALA_RETURN_IF_ERROR(
+          extent->Read(skipped, unread.first(count), storage::GetSinglePassCacheMode(*extent)));
     unread = unread.subspan(count);
   }
   if (!unread.empty()) return absl::OutOfRangeError("the range ends after the copy's last extent");

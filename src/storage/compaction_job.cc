@@ -43,7 +43,8 @@ absl::Status CompactionJob::ContinueCopy(CompactionTask& task) {
   SegmentFile& file = segment.summary.kind == SegmentKind::kLive ? live_file_ : history_file_;
   if (copied_bytes_ == 0) copy_checksum_ = ChecksumBuilder();
   copy_buffer_.Resize(std::min(kCopyChunkBytes, segment.GetSize() - copied_bytes_));
-  NYALA_RETURN_IF_ERROR(segment.extent->Read(copied_bytes_, copy_buffer_, CacheMode::kBypass));
+  NYALA_RETURN_IF_ERROR(
+      segment.extent->Read(copied_bytes_, copy_buffer_, GetSinglePassCacheMode(*segment.extent)));
   copy_checksum_.Append(AsStringView(copy_buffer_));
   file.Append(AsStringView(copy_buffer_));
   copied_bytes_ += copy_buffer_.size();

@@ -18,7 +18,7 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 64;
-// Full buffers bypass the page cache. See journal/page-cache.md.
+// Full buffers of large extents bypass the page cache. See journal/page-cache.md.
 constexpr size_t kWriteBufferBytes = 1 * kMiB;
 constexpr absl::string_view kFileSuffix = ".extents";
 
@@ -211,7 +211,9 @@ class PackedFileWriter final : public ExtentFileWriter {
       return absl::OkStatus();
     }
     const size_t count = bytes.size() - (buffer_.size() + bytes.size()) % kDeviceBlockBytes;
-    status_ = WriteBuffer(bytes.substr(0, count), CacheMode::kBypass);
+    const bool are_extents_small = appended_bytes_ < locations_.size() * kMinUncachedExtentBytes;
+    status_ = WriteBuffer(bytes.substr(0, count),
+                          are_extents_small ? CacheMode::kSequential : CacheMode::kBypass);
     buffer_.assign(bytes.substr(count));
     return status_;
   }

@@ -29,10 +29,17 @@ class Extent {
 
   virtual const ExtentLocation& location() const = 0;
 
-  // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum. `mode` is
-  // kRandom for queries, and kBypass for bytes that are read only once.
+  // Fills `target` from `offset` within the extent. Blocks, and verifies no checksum.
   virtual absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const = 0;
 };
+
+// A device request for each smaller extent would cost more than its pages in the page cache.
+inline constexpr uint64_t kMinUncachedExtentBytes = 128 * kKiB;
+
+// For a compaction or a copy, which reads each byte of `extent` once.
+inline CacheMode GetSinglePassCacheMode(const Extent& extent) {
+  return extent.location().size < kMinUncachedExtentBytes ? CacheMode::kRandom : CacheMode::kBypass;
+}
 
 using ExtentRef = std::shared_ptr<const Extent>;
 

@@ -10,7 +10,7 @@ namespace nyala::storage {
 // The current row of one input.
 struct SegmentMerger::Cursor {
   Cursor(const Segment& segment, SegmentCaches& caches)
-      : reader(segment, caches, CacheMode::kBypass) {}
+      : reader(segment, caches, GetSinglePassCacheMode(*segment.extent)) {}
 
   void MoveToRow(uint32_t new_row) {
     row = new_row;
