@@ -22,3 +22,5 @@ decided the matter.
 not tried, because Debian ships no static archive of it. The same commit keeps four slots in an idle
 Raft log, and builds frames from 28 KiB pieces instead of one growing string; their gains were not
 measured separately.
+
+Free pages are now kept for 10 s: see compaction-pacing.md. Transparent huge pages failed: see page-cache.md.

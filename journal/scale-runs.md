@@ -10,11 +10,24 @@ figures.
 | 3,000 servers | The cluster never formed. Heartbeats gave up on a master after 400 ms of silence, like a client's calls, and the reconnections kept all three masters at 100% with about 500 servers live. | Heartbeats wait four of their intervals, and follow `--heartbeat-interval`. All 3,000 were live within 3 s. The two changes were not measured apart. |
 | 3,000 servers | Creation ran at 3,700 tablets/s. A placement step is 200 tablets at this size, which is about one request per replica. | Placed tablets are now sent in full batches. This was not measured again. Placement itself still visits every server for every replica. |
 
-## Open: the load generator's first shard
+## The load generator's first shard
 
-In the second 300-server run, shard 0 completed under 60 rows/s from the start and stopped reporting
-after 28 s, while the other 15 ran. It alone creates the tables, runs the probes and watches the
-servers, and its machine's tunnel was busy. Whether the harness or the client is at fault is unknown.
+In the second 300-server run, shard 0 completed under 60 rows/s and stopped reporting, so the run had no
+outage figure. The client was suspected. In fact the generators' processes were numbered shard by shard,
+which gave shard 0 four analysts and most of the writers, and its tunnel was saturated. The numbers are
+now interleaved. Its health polling also asked all 300 servers ten times a second, and now uses the
+leader master's counts.
 
-In the five-server run the harness reported recovery after 120 s, although the master's log shows it
-29 s after the fault. That run used `--start-at` and an `observe` fault; the cause was not looked for.
+## Runs with that fix
+
+One-core servers, whose CPUs were 82 to 100% busy with the tunnels included. The analysts' selectivity was
+0.01. Every run passed its checks and read back every row.
+
+| Servers | Rows/s | Fault | Outage | Repair | Notes |
+|---|---|---|---|---|---|
+| 60 | 82,000 | Partition, then power loss | 0.79 s | 1.9 s | Write p99.9 389 ms, against 344 ms before |
+| 300 | 404,744 | Pause, then power loss | 1.06 s | 0.43 s by the master's log | Write p50 and p99 119 and 287 ms before the fault |
+| 300 | 405,018 | SIGSTOP; SIGKILL of another 40 s later; the leader master killed 0.4 s into that repair | 1.72 s; at most 0.6 s | 1.9 s; 3.4 s | The next master resumed 0.13 s after the kill. 4,001 replacements for 4,001 tablets. |
+
+The last run's result says 0.598 s. It is wrong: the harness recorded the fault 2 s after it happened, so
+the slow probe writes fell into the phase before it.
