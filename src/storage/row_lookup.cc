@@ -116,7 +116,7 @@ class RowAssembler {
 }  // namespace
 
 absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
-    const TabletContents& contents, std::span<const std::string> keys) {
+    const TabletContents& contents, std::span<const std::string> keys, ValueLimits limits) {
   const std::vector<SegmentRef>& segments = contents.segments->live;
   std::vector<SegmentReader> newest_first;
   newest_first.reserve(segments.size());
@@ -126,13 +126,17 @@ absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
   PrefetchIndexes(newest_first);
   RowAssembler assembler(*contents.schema);
   std::vector<std::optional<std::string>> values(keys.size());
+  uint64_t byte_count = 0;
   for (size_t index = 0; index < keys.size(); ++index) {
     const uint64_t key_hash = HashKey(keys[index]);
     for (SegmentReader& reader : newest_first) {
       NYALA_ASSIGN_OR_RETURN(const RowLocation location, FindRow(reader, keys[index], key_hash));
       if (!location.directory) continue;
-      if (!location.is_tombstone) {
-        NYALA_ASSIGN_OR_RETURN(values[index], assembler.AssembleRow(reader, location));
+      if (location.is_tombstone) break;
+      std::string& value = values[index].emplace();
+      if (index < limits.key_count && byte_count <= limits.byte_count) {
+        NYALA_ASSIGN_OR_RETURN(value, assembler.AssembleRow(reader, location));
+        byte_count += value.size();
       }
       break;
     }

@@ -8,11 +8,12 @@
 
 #include "absl/status/statusor.h"
 #include "storage/tablet_contents.h"
+#include "storage/tablet_view.h"
 
 namespace nyala::storage {
 
 // Returns the row value of each key in contents.schema, or nullopt if the row does not exist.
 absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
-    const TabletContents& contents, std::span<const std::string> keys);
+    const TabletContents& contents, std::span<const std::string> keys, ValueLimits limits);
 
 }  // namespace nyala::storage

@@ -57,8 +57,8 @@ uint64_t SumRowHashes(const VectorSink& sink) {
 const schema::SchemaRef& TabletView::schema() const { return contents_->schema; }
 
 absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
-    std::span<const std::string> keys) const {
-  return ReportIfDataLoss(*contents_, LookUpInSegments(*contents_, keys));
+    std::span<const std::string> keys, ValueLimits limits) const {
+  return ReportIfDataLoss(*contents_, LookUpInSegments(*contents_, keys, limits));
 }
 
 absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(

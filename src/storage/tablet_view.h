@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -27,6 +28,12 @@ struct ScanPageRequest {
   bool is_ordered = false;       // Whether rows are returned in key order.
 };
 
+// Which values a lookup reads. For any other row that exists, it returns an empty string.
+struct ValueLimits {
+  size_t key_count = std::numeric_limits<size_t>::max();       // Only those of the first keys.
+  uint64_t byte_count = std::numeric_limits<uint64_t>::max();  // Until they exceed this together.
+};
+
 struct RowChecksum {
   uint64_t row_count = 0;
   uint64_t checksum = 0;
@@ -50,7 +57,7 @@ class TabletView {
   // Only for a view from TabletStore::CreateLookupView(). Returns the row value of each key in
   // schema(), or nullopt if the row does not exist.
   absl::StatusOr<std::vector<std::optional<std::string>>> LookUpRows(
-      std::span<const std::string> keys) const;
+      std::span<const std::string> keys, ValueLimits limits = {}) const;
 
   // Appends all matching rows of [request.start_key, resume key) to `output`, which is empty and
   // has the projected types. Returns the resume key, or nullopt if the scan is complete.

@@ -71,6 +71,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     if (unknown_keys.empty()) return AddRows(read_index, std::move(values));
     context_.row_reader.LookUpRows(
         tablet->store().CreateLookupView(), std::move(unknown_keys),
+        {.byte_count = kMaxResultBytes - byte_count},
         [self = GetSelf(), read_index, values = std::move(values),
          indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
                                                absl::StatusOr<RowReader::Values> stored) mutable {

@@ -43,12 +43,26 @@ RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
   return is_new ? &entry->second : nullptr;
 }
 
-EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_invalid_values) {
+bool RowEvaluator::IsValueUnread(std::string_view key) const {
+  const RowState& state = states_.at(key);
+  return state && state->size() < schema_->fixed_bytes();
+}
+
+EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_invalid_values,
+                                           size_t max_bytes) {
   EvaluatedWrite write;
   write.rows.reserve(batch.size());
   schema::WriteBatchReader reader(*schema_, batch);
   schema::WriteRow row;
   for (uint32_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    if (!write.has_deferred_rows && NeedsExistingValue(row)) {
+      write.lacks_value = IsValueUnread(row.key);
+      write.has_deferred_rows = write.lacks_value || write.rows.size() > max_bytes;
+    }
+    if (write.has_deferred_rows) {
+      AppendRowError(write.row_errors, row_index, proto::RowError::DEFERRED);
+      continue;
+    }
     const absl::Status status =
         has_invalid_values ? schema::ValidateWriteValue(*schema_, row) : absl::OkStatus();
     if (status.ok()) {
@@ -83,14 +97,8 @@ void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
     return;
   }
   std::string_view value = row.value;
-  if (!row.presence.empty() || row.operation == Operation::kIncrement) {
-    absl::Status status = MergeRow(row, state);
-    if (status.ok() && write.rows.size() + merged_value_.size() > kMaxWriteBytes) {
-      status = absl::InvalidArgumentError(
-          absl::StrCat("with the columns that were left out, the batch exceeds ", kMaxWriteBytes,
-                       " bytes in one tablet; send this row again in a smaller batch"));
-    }
-    if (!status.ok()) {
+  if (NeedsExistingValue(row)) {
+    if (const absl::Status status = MergeRow(row, state); !status.ok()) {
       AppendValueError(write, row_index, status);
       return;
     }

@@ -7,28 +7,32 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "base/units.h"
 #include "schema/write_batch.h"
 
 namespace nyala::tserver {
-
-// Of the rows of one write to one tablet, both as sent and as logged.
-inline constexpr size_t kMaxWriteBytes = 64 * kMiB;
 
 // Whether the effect of `row` depends on the existing row.
 inline bool NeedsExistingRow(const schema::WriteRow& row) {
   return row.operation != schema::Operation::kUpsert || !row.presence.empty();
 }
 
+// Whether it depends on that row's cells, and not only on its existence.
+inline bool NeedsExistingValue(const schema::WriteRow& row) {
+  return row.operation == schema::Operation::kIncrement || !row.presence.empty();
+}
+
 struct EvaluatedWrite {
   std::string rows;
   std::string row_errors;  // From AppendRowError().
+  bool has_deferred_rows = false;
+  bool lacks_value = false;  // The rows were deferred because a value was not read.
 };
 
 // Evaluates consecutive writes, each row seeing the effect of all rows before it.
 class RowEvaluator {
  public:
-  using RowState = std::optional<std::string>;  // The row value, or nullopt if there is no row.
+  // The row value, an empty string if that was not read, or nullopt if there is no row.
+  using RowState = std::optional<std::string>;
 
   explicit RowEvaluator(schema::SchemaRef schema) : schema_(std::move(schema)) {}
 
@@ -38,10 +42,13 @@ class RowEvaluator {
   void SetRowState(std::string_view key, RowState state) { states_.at(key) = std::move(state); }
 
   // `batch` is well-formed and has valid keys, and every key of a row that NeedsExistingRow() is
-  // tracked. Values are validated here if `has_invalid_values`.
-  EvaluatedWrite EvaluateBatch(std::string_view batch, bool has_invalid_values);
+  // tracked. Values are validated here if `has_invalid_values`. Defers the rows from the first that
+  // NeedsExistingValue() when that was not read, or when the output already exceeds `max_bytes`.
+  EvaluatedWrite EvaluateBatch(std::string_view batch, bool has_invalid_values, size_t max_bytes);
 
  private:
+  bool IsValueUnread(std::string_view key) const;
+
   // Appends the effect of `row` to `write.rows`, or an error to `write.row_errors`.
   void EvaluateRow(const schema::WriteRow& row, uint32_t row_index, EvaluatedWrite& write);
 

@@ -16,9 +16,9 @@ RowReader::RowReader(const Runtime& runtime)
       key_counter_(runtime.metrics.GetMetric("segment_lookup_keys_total")) {}
 
 void RowReader::LookUpRows(storage::TabletView view, std::vector<std::string> keys,
-                           Callback on_done) {
+                           storage::ValueLimits limits, Callback on_done) {
   key_count_ += keys.size();
-  lookups_.push_back({std::move(view), std::move(keys), std::move(on_done)});
+  lookups_.push_back({std::move(view), std::move(keys), limits, std::move(on_done)});
   if (key_count_ >= kKeysPerTask) {
     StartTask();
   } else if (!std::exchange(is_task_scheduled_, true)) {
@@ -35,7 +35,8 @@ void RowReader::StartTask() {
   executor_.RunOnWorker(
       WorkQueue::kRead,
       [lookups] {
-        for (Lookup& lookup : *lookups) lookup.values = lookup.view.LookUpRows(lookup.keys);
+        for (Lookup& lookup : *lookups)
+          lookup.values = lookup.view.LookUpRows(lookup.keys, lookup.limits);
       },
       [lookups] {
         for (Lookup& lookup : *lookups) {

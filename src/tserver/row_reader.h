@@ -22,12 +22,14 @@ class RowReader {
   explicit RowReader(const Runtime& runtime);
 
   // `on_done` runs on the loop, never inside this call.
-  void LookUpRows(storage::TabletView view, std::vector<std::string> keys, Callback on_done);
+  void LookUpRows(storage::TabletView view, std::vector<std::string> keys,
+                  storage::ValueLimits limits, Callback on_done);
 
  private:
   struct Lookup {
     storage::TabletView view;
     std::vector<std::string> keys;
+    storage::ValueLimits limits;
     Callback on_done;
     absl::StatusOr<Values> values = Values();
   };

@@ -54,6 +54,7 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
 
 void AppendRowError(std::string& row_errors, uint32_t row_index, proto::RowError::Code code,
                     std::string_view message) {
+  if (code == proto::RowError::DEFERRED) code = proto::RowError::INVALID_VALUE;
   AppendVarint(row_errors, row_index, code);
   if (code == proto::RowError::INVALID_VALUE) AppendLengthPrefixed(row_errors, message);
 }
@@ -69,9 +70,12 @@ void DecodeRowErrors(std::string_view row_errors, proto::WriteResponse::TabletRe
     } else if (code == proto::RowError::KEY_NOT_FOUND) {
       error.set_code(proto::RowError::KEY_NOT_FOUND);
       error.set_message("no row has this primary key");
+    } else if (const std::string_view message = reader.ReadLengthPrefixed(); message.empty()) {
+      error.set_code(proto::RowError::DEFERRED);
+      error.set_message("batch too large; send this row again");
     } else {
       error.set_code(proto::RowError::INVALID_VALUE);
-      error.set_message(std::string(reader.ReadLengthPrefixed()));
+      error.set_message(std::string(message));
     }
   }
 }

@@ -35,7 +35,7 @@ struct TabletCommand {
   std::string_view body;
 };
 
-// Only INVALID_VALUE stores its `message`; the other codes imply theirs.
+// Only INVALID_VALUE has a `message`, which is not empty; the other codes imply theirs.
 void AppendRowError(std::string& row_errors, uint32_t row_index, proto::RowError::Code code,
                     std::string_view message = {});
 void DecodeRowErrors(std::string_view row_errors, proto::WriteResponse::TabletResult& result);

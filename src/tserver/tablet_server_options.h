@@ -37,6 +37,10 @@ struct TabletServerOptions {
   Duration election_hold_timeout = 1s;
   // The retry record of a writer that has vanished is dropped after this long.
   Duration retry_record_lifetime = 10min;
+  // Bounds the existing cells that one request's partial rows and increments read and log. Past it
+  // the remaining rows are deferred, and the client sends them again.
+  uint64_t max_merged_bytes = 32 * kMiB;
+
   // Caps ScanRequest.max_bytes.
   uint64_t max_scan_response_bytes = 16 * kMiB;
 };

@@ -27,6 +27,12 @@ class WriteCall : public TabletCall<proto::WriteResponse> {
     *bytes_in_flight_ += byte_count;
   }
 
+  // For what evaluation adds to the rows of an admitted call.
+  void AddBytesInFlight(uint64_t byte_count) {
+    byte_count_ += byte_count;
+    *bytes_in_flight_ += byte_count;
+  }
+
   void AddOutcome(uint32_t write_index, Timestamp timestamp, std::string_view row_errors) {
     Result& result = StartResult();
     result.set_write_index(write_index);

@@ -136,6 +136,7 @@ void WritePipeline::ValidateRows(Write& write) {
       return;
     }
     write.needs_existing_rows |= NeedsExistingRow(row);
+    write.needs_existing_values |= NeedsExistingValue(row);
     write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
   }
   if (!reader.ok()) write.batch_status = absl::InvalidArgumentError("malformed write batch");
@@ -145,38 +146,60 @@ void WritePipeline::ValidateRows(Write& write) {
 void WritePipeline::StartEvaluation() {
   evaluation_ = std::make_shared<Evaluation>(tablet_.table().schema());
   IndexProposedRows();
-  std::vector<std::string> unknown_keys;
+  std::vector<const Write*> readers;
+  uint64_t total_share_bytes = 0;
   for (Write& write : queue_) {
     write.has_tracked_keys = true;
     if (write.schema_version != tablet_.schema().version()) continue;
     ValidateRows(write);
-    if (write.batch_status.ok() && write.needs_existing_rows) TrackKeys(write, unknown_keys);
+    if (!write.batch_status.ok() || !write.needs_existing_rows) continue;
+    readers.push_back(&write);
+    evaluation_->key_owners.push_back(write.call);
+    total_share_bytes += write.max_merged_bytes;
   }
-  if (unknown_keys.empty()) return;
+  queue_.front().starts_evaluation = true;
+  storage::ValueLimits limits{
+      .byte_count =
+          std::max(std::min(total_share_bytes, tablet_.context().options.max_merged_bytes),
+                   queue_.front().max_merged_bytes)};
+  // The first value that the first write needs is read whatever its size, so it makes progress.
+  evaluation_->remaining_value_bytes = static_cast<int64_t>(limits.byte_count);
+  for (const Write* write : readers) {
+    if (write->needs_existing_values) TrackKeys(*write, /*reads_values=*/true);
+  }
+  limits.key_count = evaluation_->unknown_keys.size();
+  for (const Write* write : readers) TrackKeys(*write, /*reads_values=*/false);
+  if (evaluation_->unknown_keys.empty()) return;
   evaluation_->is_reading = true;
   tablet_.context().row_reader.LookUpRows(
-      tablet_.store().CreateLookupView(), std::move(unknown_keys),
+      tablet_.store().CreateLookupView(), std::move(evaluation_->unknown_keys), limits,
       [this, evaluation = std::weak_ptr(evaluation_)](const std::vector<std::string>& keys,
                                                       absl::StatusOr<RowReader::Values> values) {
         if (!evaluation.expired()) OnRowsRead(keys, std::move(values));
       });
 }
 
-void WritePipeline::TrackKeys(const Write& write, std::vector<std::string>& unknown_keys) {
-  evaluation_->key_owners.push_back(write.call);
+// Tracks either the rows that need existing values, or those that need only existence.
+void WritePipeline::TrackKeys(const Write& write, bool reads_values) {
   schema::WriteBatchReader reader(tablet_.schema(), write.rows);
   for (schema::WriteRow row; reader.ReadRow(row);) {
-    if (!NeedsExistingRow(row)) continue;
+    if (!NeedsExistingRow(row) || NeedsExistingValue(row) != reads_values) continue;
     RowEvaluator::RowState* state = evaluation_->evaluator.TrackKey(row.key);
     if (state == nullptr) continue;
+    std::string value;
+    const bool reads_value = reads_values && evaluation_->remaining_value_bytes >= 0;
     if (const auto proposed = proposed_rows_.find(row.key); proposed != proposed_rows_.end()) {
-      *state = proposed->second;
-      continue;
+      if (!proposed->second) continue;
+      if (reads_value) value = *proposed->second;
+    } else {
+      const storage::RowPresence presence =
+          tablet_.store().LookUpInMemory(row.key, reads_value ? &value : nullptr);
+      if (presence == storage::RowPresence::kUnknown)
+        evaluation_->unknown_keys.emplace_back(row.key);
+      if (presence != storage::RowPresence::kPresent) continue;
     }
-    const storage::RowPresence presence =
-        tablet_.store().LookUpInMemory(row.key, &state->emplace());
-    if (presence != storage::RowPresence::kPresent) state->reset();
-    if (presence == storage::RowPresence::kUnknown) unknown_keys.emplace_back(row.key);
+    evaluation_->remaining_value_bytes -= std::ssize(value);
+    *state = std::move(value);
   }
 }
 
@@ -229,7 +252,15 @@ void WritePipeline::ProposeFirstWrite() {
       TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
   EvaluatedWrite evaluated;
   if (evaluation_) {
-    evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values);
+    evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values,
+                                                     write.rows.size() + write.max_merged_bytes);
+    // Earlier writes have used up the limit on values, so a new evaluation starts with this one.
+    if (evaluated.lacks_value && !write.starts_evaluation) return evaluation_.reset();
+    if (evaluated.has_deferred_rows) {
+      tablet_.context().runtime.metrics.CountEvent("writes_with_deferred_rows_total");
+    }
+    write.call->AddBytesInFlight(evaluated.rows.size() -
+                                 std::min(evaluated.rows.size(), write.rows.size()));
     command.row_errors = evaluated.row_errors;
     command.body = evaluated.rows;
   }

@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/any_invocable.h"
 #include "base/shared_buffer.h"
+#include "base/units.h"
 #include "replication/state_machine.h"
 #include "tserver/row_evaluator.h"
 #include "tserver/row_reader.h"
@@ -20,12 +21,16 @@ namespace nyala::tserver {
 
 class Tablet;
 
+// Of the rows that one write sends to one tablet.
+inline constexpr size_t kMaxWriteBytes = 64 * kMiB;
+
 struct WriteAttempt {
   std::shared_ptr<WriteCall> call;
   uint32_t write_index = 0;
   schema::SchemaVersion schema_version = 0;
   WriteIdentity identity;
-  std::string_view rows;  // Untrusted; lies in the attachment of `call`.
+  std::string_view rows;          // Untrusted; lies in the attachment of `call`.
+  uint64_t max_merged_bytes = 0;  // Its share of TabletServerOptions::max_merged_bytes.
 };
 
 // Proposes writes in arrival order. A write is evaluated against the state that the log will have
@@ -59,10 +64,12 @@ class WritePipeline {
     // Set by ValidateRows().
     bool is_validated = false;
     bool needs_existing_rows = false;
+    bool needs_existing_values = false;
     bool has_invalid_values = false;
     absl::Status batch_status;
 
-    bool has_tracked_keys = false;  // In `evaluator_`.
+    bool has_tracked_keys = false;   // In `evaluator_`.
+    bool starts_evaluation = false;  // Its values are read before those of other writes.
 
     // Set when it is proposed. A repeated attempt has the index of the first, and no payload.
     LogIndex index = 0;
@@ -83,6 +90,8 @@ class WritePipeline {
 
     RowEvaluator evaluator;
     std::vector<std::shared_ptr<WriteCall>> key_owners;
+    std::vector<std::string> unknown_keys;  // Those that only the segments can resolve.
+    int64_t remaining_value_bytes = 0;      // Values are read from memory until this is negative.
     bool is_reading = false;
   };
 
@@ -96,7 +105,7 @@ class WritePipeline {
 
   void ValidateRows(Write& write);
   void StartEvaluation();
-  void TrackKeys(const Write& write, std::vector<std::string>& unknown_keys);
+  void TrackKeys(const Write& write, bool reads_values);
   void OnRowsRead(const std::vector<std::string>& keys, absl::StatusOr<RowReader::Values> values);
   void IndexProposedRows();
   void UnindexProposedRows(const Write& write);

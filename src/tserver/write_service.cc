@@ -52,9 +52,14 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
   for (const auto& write : request.writes()) {
     const WriteIdentity identity{WriterId(request.writer_id()), write.sequence_number(),
                                  request.watermark(), write.issue_timestamp()};
+    // A client that takes deferred rows for rejected ones keeps the limit of release 0.1.0.
+    const uint64_t max_merged_bytes =
+        request.resends_deferred_rows()
+            ? context_.options.max_merged_bytes * write.rows_size() / (attachment.size() + 1)
+            : kMaxWriteBytes;
     writes.push_back({TabletId(write.tablet_id()),
                       {call, static_cast<uint32_t>(writes.size()), write.schema_version(), identity,
-                       rows.ReadBytes(write.rows_size())}});
+                       rows.ReadBytes(write.rows_size()), max_merged_bytes}});
   }
   if (const std::optional<proto::TabletError> error = CheckRequest(request)) {
     return RefuseWrites(writes, *error);

@@ -174,18 +174,28 @@ void TabletWriteQueue::HandleApplied(const proto::WriteResponse::TabletResult& r
 
   auto error = errors.begin();
   size_t run_start = 0;
+  RowRuns deferred_runs;
   for (const RowRun& run : batch->runs) {
     const size_t run_end = run_start + run.row_indexes.size();
     size_t applied_count = run.row_indexes.size();
+    RowRun deferred_run{run.operation};
     for (; error != errors.end() && (*error)->row_index() < run_end; ++error, --applied_count) {
       if (IsRunFinished(run)) continue;
-      RecordRowError(run, run.row_indexes[(*error)->row_index() - run_start], **error);
+      const uint32_t row_index = run.row_indexes[(*error)->row_index() - run_start];
+      if ((*error)->code() == proto::RowError::DEFERRED) {
+        deferred_run.row_indexes.push_back(row_index);
+        deferred_run.byte_count += run.encoded_rows->GetRow(row_index).size();
+      } else {
+        RecordRowError(run, row_index, **error);
+      }
     }
     run_start = run_end;
     if (IsRunFinished(run)) continue;
+    if (!deferred_run.row_indexes.empty()) deferred_runs.push_back(std::move(deferred_run));
     run.operation->RecordApplied(applied_count, result.timestamp());
     services_.tracker.FinishIfResolved(run.operation);
   }
+  RequeueRuns(std::move(deferred_runs));
   owner_.OnQueueReady(*this);
 }
 

@@ -21,6 +21,7 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
   proto::WriteRequest message;
   message.set_writer_id(writer_id_.value());
   message.set_watermark(*unresolved_numbers_.begin());
+  message.set_resends_deferred_rows(true);
   message.mutable_writes()->Reserve(static_cast<int>(request->calls.size()));
   schema::ByteBuffer rows;
   char* target = rows.Extend(request->byte_count);

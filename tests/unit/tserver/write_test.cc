@@ -54,6 +54,63 @@ TEST_F(WriteTest, BadValuesAreRowErrorsAndOtherRowsAreApplied) {
   ExpectEqualChecksums(2);
 }
 
+class MergeLimitTest : public TserverFixture {
+ protected:
+  // The value of any one row exceeds the limit.
+  void SetUp() override {
+    options_.max_merged_bytes = 100;
+    StartCluster();
+    std::string rows;
+    for (int64_t id = 1; id <= 3; ++id) rows += EncodeRow(Operation::kUpsert, id, 0, note_);
+    ASSERT_THAT(WriteRows(rows).row_errors(), testing::IsEmpty());
+  }
+
+  WriteMessage MakeResendableWrite(std::string rows, uint64_t writer_id = 1) {
+    WriteMessage write = MakeWrite(std::move(rows), writer_id);
+    write.request.set_resends_deferred_rows(true);
+    return write;
+  }
+
+  const std::string note_ = std::string(200, 'x');
+};
+
+TEST_F(MergeLimitTest, DefersASuffixAndRepeatsThatOutcome) {
+  const WriteMessage write = MakeResendableWrite(EncodeRow(Operation::kIncrement, 1, 1) +
+                                                 EncodeRow(Operation::kIncrement, 2, 1) +
+                                                 EncodeRow(Operation::kDelete, 3));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(ListRowErrors(SendWrite(write)),
+                ElementsAre(Pair(1, RowError::DEFERRED), Pair(2, RowError::DEFERRED)));
+    EXPECT_EQ(GetRow(1), "1," + note_);
+    EXPECT_EQ(GetRow(2), "0," + note_);
+    EXPECT_EQ(GetRow(3), "0," + note_);
+    CheckpointAllReplicas();
+    RestartAllServers();
+  }
+}
+
+TEST_F(MergeLimitTest, EachWriteThatWaitsForASegmentAppliesItsFirstRow) {
+  CheckpointAllReplicas();
+  std::vector<WriteMessage> writes;
+  for (int64_t id = 1; id <= 3; ++id) {
+    writes.push_back(MakeResendableWrite(EncodeRow(Operation::kIncrement, id, 1), id + 1));
+  }
+  const int leader = WaitForLeader();
+  std::vector<CallRef<proto::WriteResponse>> calls;
+  calls.reserve(writes.size());
+  for (const WriteMessage& write : writes) calls.push_back(StartWrite(leader, write));
+  for (const auto& call : calls) EXPECT_EQ(WaitForResult(call).row_errors_size(), 0);
+  for (int64_t id = 1; id <= 3; ++id) EXPECT_EQ(GetRow(id), "1," + note_);
+}
+
+TEST_F(MergeLimitTest, DoesNotApplyToAClientThatCannotResend) {
+  CheckpointAllReplicas();
+  const WriteResult result =
+      WriteRows(EncodeRow(Operation::kIncrement, 1, 1) + EncodeRow(Operation::kIncrement, 2, 1));
+  EXPECT_EQ(result.row_errors_size(), 0);
+  EXPECT_EQ(GetRow(2), "1," + note_);
+}
+
 TEST_F(WriteTest, MalformedOrMisroutedBatchAppliesNothing) {
   StartCluster();
   const std::string valid_row = EncodeRow(Operation::kUpsert, 1, 1, "a");
