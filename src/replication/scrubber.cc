@@ -75,9 +75,16 @@ void Scrubber::RunRound() {
       [this, bytes](const std::vector<ScrubItem>& items) {
         for (const ScrubItem& item : items) {
           HostedReplica* replica = context_.replicas->FindReplica(item.tablet_id);
-          if (!item.status.ok() && replica != nullptr &&
-              std::ranges::count(replica->recovery().extents, item.extent) > 0) {
+          if (item.status.ok() || replica == nullptr ||
+              std::ranges::count(replica->recovery().extents, item.extent) == 0) {
+            continue;
+          }
+          if (absl::IsDataLoss(item.status)) {
             replica->ReportCorruption(item.status);
+          } else {
+            // Such as a lack of file descriptors, which may affect all replicas of a tablet at
+            // once.
+            context_.runtime.metrics.CountEvent("scrub_read_failures_total");
           }
         }
         ScheduleRound(bytes);

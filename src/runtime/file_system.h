@@ -33,7 +33,7 @@ class File {
  public:
   virtual ~File() = default;
 
-  // Fills all of `target`. Gives OutOfRange if the file ends first.
+  // Fills all of `target`. Gives OutOfRange if the file ends first, and DataLoss if it is damaged.
   virtual absl::Status Read(uint64_t offset, std::span<char> target) = 0;
 
   // Writes the concatenation of `pieces`.

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "base/units.h"
@@ -22,6 +23,18 @@ namespace {
 
 absl::Status MakeError(int error_number, const char* operation, const std::string& path) {
   return absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
+}
+
+// A direct read reports the block layer's code, where a buffered one reports EIO. The last two are
+// the codes of ext4 and XFS for damaged metadata.
+bool IsDamage(int error_number) {
+  return error_number == EIO || error_number == ENODATA || error_number == EILSEQ ||
+         error_number == EREMOTEIO || error_number == EUCLEAN || error_number == EBADMSG;
+}
+
+absl::Status MakeReadError(int error_number, const char* operation, const std::string& path) {
+  const absl::Status status = MakeError(error_number, operation, path);
+  return IsDamage(error_number) ? absl::DataLossError(status.message()) : status;
 }
 
 size_t RoundUpToBlock(size_t byte_count) {
@@ -105,15 +118,21 @@ class PosixFile final : public File {
   }
 
  private:
+  // A file system may accept O_DIRECT and refuse the transfer: overlayfs over one without direct
+  // I/O, or a device whose blocks exceed kDeviceBlockBytes. The file then uses the page cache.
+  ssize_t RunTransfer(absl::FunctionRef<ssize_t()> transfer) {
+    const ssize_t count = TEMP_FAILURE_RETRY(transfer());
+    if (count >= 0 || errno != EINVAL || !is_direct_) return count;
+    fcntl(descriptor_, F_SETFL, 0);
+    return TEMP_FAILURE_RETRY(transfer());
+  }
+
   absl::Status ReadAtLeast(uint64_t offset, std::span<char> target, size_t min_bytes) {
     for (const uint64_t end_offset = offset + min_bytes; offset < end_offset;) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pread(descriptor_, target.data(), target.size(), static_cast<off_t>(offset)));
-      if (count < 0) {
-        const int error_number = errno;
-        const absl::Status status = MakeError(error_number, "read", path_);
-        return error_number == EIO ? absl::DataLossError(status.message()) : status;
-      }
+      const ssize_t count = RunTransfer([&] {
+        return pread(descriptor_, target.data(), target.size(), static_cast<off_t>(offset));
+      });
+      if (count < 0) return MakeReadError(errno, "read", path_);
       offset += count;
       target = target.subspan(count);
       // A direct read ends inside a block only at the end of the file.
@@ -132,8 +151,9 @@ class PosixFile final : public File {
     }
     for (std::span<iovec> remaining(vectors); !remaining.empty();) {
       const int vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          pwritev(descriptor_, remaining.data(), vector_count, static_cast<off_t>(offset)));
+      const ssize_t count = RunTransfer([&] {
+        return pwritev(descriptor_, remaining.data(), vector_count, static_cast<off_t>(offset));
+      });
       if (count < 0) return MakeError(errno, "write", path_);
       offset += count;
       for (size_t unconsumed_bytes = count; unconsumed_bytes > 0;) {
@@ -159,7 +179,10 @@ class PosixFileSystem final : public FileSystem {
     int flags = O_CLOEXEC | (mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR);
     if (mode == OpenMode::kCreateNew) flags |= O_CREAT | O_EXCL;
     const auto descriptor = static_cast<int>(TEMP_FAILURE_RETRY(open(path.c_str(), flags, 0600)));
-    if (descriptor < 0) return MakeError(errno, "open", path);
+    if (descriptor < 0) {
+      return mode == OpenMode::kReadOnly ? MakeReadError(errno, "open", path)
+                                         : MakeError(errno, "open", path);
+    }
     return std::make_unique<PosixFile>(descriptor, path);
   }
 

@@ -15,6 +15,9 @@ constexpr size_t kReadBufferBytes = 128 * kKiB;
 constexpr Duration kHandshakeTimePerIteration = 2ms;
 // A step with more input than this runs at once, which bounds the memory of the queue.
 constexpr size_t kMaxQueuedInputBytes = 32 * kKiB;
+// One AES-GCM key may protect 2^24.5 records (RFC 8446, section 5.5), and OpenSSL does not update
+// it by itself. An update is cheap, so a far lower limit lets ordinary traffic exercise it.
+constexpr size_t kMaxRecordsPerKey = 2048;
 
 // A fatal handshake_failure alert (RFC 8446, sections 5.1 and 6).
 constexpr std::string_view kHandshakeFailureAlert("\x15\x03\x03\x00\x02\x02\x28", 7);
@@ -59,6 +62,7 @@ TlsEnvironment::TlsEnvironment(TlsContextPtr context, Executor& executor, Logger
       executor_(executor),
       logger_(logger),
       failure_count_(metrics.GetMetric("tls_failed_handshakes_total")),
+      key_update_count_(metrics.GetMetric("tls_key_updates_total")),
       read_buffer_(kReadBufferBytes) {}
 
 void TlsEnvironment::QueueHandshakeStep(std::weak_ptr<TlsSession> session, bool is_first_step) {
@@ -256,6 +260,12 @@ void TlsSession::SendPlaintext() {
   ciphertext_.output.reserve(ciphertext_.output.size() + plaintext_bytes_ + plaintext_bytes_ / 512 +
                              32 * plaintext_.size());
   for (const SharedBuffer& buffer : plaintext_) {
+    if (key_record_count_ >= kMaxRecordsPerKey &&
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      key_record_count_ = 0;
+      environment_.RecordKeyUpdate();
+    }
+    key_record_count_ += 1 + buffer.size() / SSL3_RT_MAX_PLAIN_LENGTH;
     size_t written_count = 0;
     // The BIO takes everything, so this fails only in a session whose reads fail too.
     SSL_write_ex(ssl_.get(), buffer.data(), buffer.size(), &written_count);

@@ -35,6 +35,7 @@ class TlsEnvironment {
   void QueueHandshakeStep(std::weak_ptr<TlsSession> session, bool is_first_step);
 
   void RecordHandshakeFailure(const std::string& reason);
+  void RecordKeyUpdate() { key_update_count_.Add(); }
 
  private:
   bool HasQueuedSteps() const { return !first_steps_.empty() || !later_steps_.empty(); }
@@ -45,6 +46,7 @@ class TlsEnvironment {
   Executor& executor_;
   Logger& logger_;
   Metric& failure_count_;
+  Metric& key_update_count_;
   std::vector<char> read_buffer_;
   std::deque<std::weak_ptr<TlsSession>> first_steps_;
   std::deque<std::weak_ptr<TlsSession>> later_steps_;
@@ -106,6 +108,7 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   std::string handshake_input_;          // Not empty while a step is queued.
   std::vector<SharedBuffer> plaintext_;  // Waits for the handshake.
   size_t plaintext_bytes_ = 0;
+  size_t key_record_count_ = 0;  // The records that were sent under the current key.
   absl::Status failure_;
   PeerRole peer_role_ = PeerRole::kNone;
   bool is_transport_started_ = false;

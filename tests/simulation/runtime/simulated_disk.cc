@@ -39,6 +39,7 @@ class SimulatedDisk::OpenedFile final : public File {
 
   absl::Status Read(uint64_t offset, std::span<char> target) override {
     NYALA_RETURN_IF_ERROR(disk_.CheckAttached());
+    NYALA_RETURN_IF_ERROR(disk_.read_status_);
     const std::string& bytes = inode_->contents.bytes();
     if (offset > bytes.size() || target.size() > bytes.size() - offset) {
       return absl::OutOfRangeError(absl::StrCat(path_, ": cannot read ", target.size(),

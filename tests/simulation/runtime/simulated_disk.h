@@ -46,6 +46,8 @@ class SimulatedDisk final : public FileSystem {
   void SetFull(bool is_full) { is_full_ = is_full; }
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // Unless `status` is OK, File::Read() returns it.
+  void SetReadStatus(absl::Status status) { read_status_ = std::move(status); }
 
   // Runs `callback` just before the `operation_count`-th next write, sync, creation, rename or
   // removal; 1 means the next. A null `callback` cancels the previous one.
@@ -101,6 +103,7 @@ class SimulatedDisk final : public FileSystem {
   bool is_attached_ = true;
   bool is_full_ = false;
   bool is_sync_failing_ = false;
+  absl::Status read_status_;
   uint64_t operation_count_ = 0;
   uint64_t sync_count_ = 0;
   uint64_t callback_operation_number_ = 0;

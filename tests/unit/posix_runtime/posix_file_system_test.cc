@@ -32,6 +32,42 @@ TEST_F(PosixFileSystemTest, WritesMorePiecesThanOneSystemCallTakes) {
   EXPECT_TRUE(absl::IsOutOfRange(file->Read(4, bytes)));
 }
 
+TEST_F(PosixFileSystemTest, MixesDirectAndBufferedTransfersOnOneFile) {
+  const std::unique_ptr<File> file = *file_system_->OpenFile(path_, OpenMode::kCreateNew);
+  std::string expected_bytes;
+  for (const auto& [mode, size] : {std::pair{CacheMode::kSequential, kDeviceBlockBytes},
+                                   {CacheMode::kBypass, 600 * kDeviceBlockBytes},
+                                   {CacheMode::kSequential, 777}}) {
+    std::string bytes(size, '\0');
+    for (size_t index = 0; index < size; ++index) bytes[index] = static_cast<char>(index % 251);
+    file->SetCacheMode(mode);
+    const std::string_view view = bytes;
+    ASSERT_EQ(file->Write(expected_bytes.size(), {{view.substr(0, 5), view.substr(5)}}),
+              absl::OkStatus());
+    expected_bytes += bytes;
+  }
+  for (const CacheMode mode : {CacheMode::kBypass, CacheMode::kRandom}) {
+    const std::unique_ptr<File> reader = *file_system_->OpenFile(path_, OpenMode::kReadOnly);
+    reader->SetCacheMode(mode);
+    for (const size_t offset : {0UL, 1UL, kDeviceBlockBytes - 1, expected_bytes.size() - 1}) {
+      std::string bytes(expected_bytes.size() - offset, '\0');
+      ASSERT_EQ(reader->Read(offset, bytes), absl::OkStatus());
+      EXPECT_TRUE(bytes == expected_bytes.substr(offset)) << offset;
+      EXPECT_TRUE(absl::IsOutOfRange(reader->Read(offset + 1, bytes))) << offset;
+    }
+  }
+}
+
+// A misaligned write gets the same EINVAL as an aligned one on a device with larger blocks.
+TEST_F(PosixFileSystemTest, RefusedDirectTransferUsesThePageCache) {
+  const std::unique_ptr<File> file = *file_system_->OpenFile(path_, OpenMode::kCreateNew);
+  file->SetCacheMode(CacheMode::kBypass);
+  ASSERT_EQ(file->Write(1, {{"bytes"}}), absl::OkStatus());
+  std::string bytes(5, '\0');
+  ASSERT_EQ(file->Read(1, bytes), absl::OkStatus());
+  EXPECT_EQ(bytes, "bytes");
+}
+
 TEST_F(PosixFileSystemTest, ErrorsHaveTheDocumentedCodesAndNameThePath) {
   const absl::Status missing = file_system_->OpenFile(path_, OpenMode::kReadWrite).status();
   EXPECT_TRUE(absl::IsNotFound(missing));

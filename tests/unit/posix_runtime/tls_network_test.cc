@@ -83,6 +83,7 @@ TEST_F(TlsNetworkTest, CarriesMessagesOfAnySize) {
     ASSERT_TRUE(response.ok()) << response.status();
     EXPECT_TRUE(*response == bytes) << size;
   }
+  EXPECT_GT(server_.runtime().metrics.GetMetric("tls_key_updates_total").value(), 0);
 }
 
 TEST_F(TlsNetworkTest, EachRoleMayCallOnlyItsMethods) {

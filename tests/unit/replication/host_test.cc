@@ -175,6 +175,23 @@ TEST(HostTest, ScrubFindsADamagedExtentAndTheReplicaIsRestored) {
   EXPECT_TRUE(cluster.HasConverged());
 }
 
+TEST(HostTest, ScrubTakesOnlyDataLossForCorruption) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(5);
+  cluster.GetLeader(kTablet).RequestCheckpoint();
+  cluster.world().RunFor(1s);
+
+  cluster.GetNode(0).disk().SetReadStatus(absl::ResourceExhaustedError("too many open files"));
+  cluster.world().RunFor(5s);
+  EXPECT_GT(cluster.GetCounter("scrub_read_failures_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("corrupt_replicas_total"), 0);
+
+  cluster.GetNode(0).disk().SetReadStatus(absl::DataLossError("medium error"));
+  cluster.world().RunFor(5s);
+  EXPECT_GT(cluster.GetCounter("corrupt_replicas_total"), 0);
+}
+
 TEST(HostTest, RestoredDiskRejoinsAsANewServerAndNeverVotes) {
   ListCluster cluster(3);
   cluster.CreateTablets(1);
