@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from nyala.durable_files import replace_durably
 from nyala.errors import AlreadyExists, InvalidArgument
 
 ROLES = ("node", "admin", "writer", "reader")
@@ -219,7 +220,5 @@ def _write_file(path: Path, contents: bytes, mode: int) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
         file.write(contents)
-        file.flush()
         os.fchmod(file.fileno(), mode)
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
+    replace_durably(Path(file.name), path)

@@ -241,6 +241,38 @@ def test_quote_inside_an_unquoted_cell_is_text(open_text, monkeypatch):
     assert [row["city"] for row in rows.values()] == ['5" pipe'] + ["b"] * 50
 
 
+QUOTED_CSV = '"id","value"\r\n"1",""\r\n"2","a ""b"",\nc"\r\n'
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "expected_value"),
+    [
+        (QUOTED_CSV, {}, None),
+        (QUOTED_CSV.replace('","', '"|"'), {}, None),
+        (QUOTED_CSV, {"quoted_empty": "text"}, ""),
+        (QUOTED_CSV.replace('"1"', "1"), {}, ""),
+        (QUOTED_CSV.replace('"1"', "1"), {"quoted_empty": "null"}, None),
+        (QUOTED_CSV + '"3",\r\n', {}, ""),  # This file has another spelling of null.
+    ],
+)
+def test_quoted_empty_cell(open_text, monkeypatch, text, options, expected_value):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 8)
+    rows, _ = read_source(open_text(text, **options), create_schema(pa.string()))
+    assert rows[2] == {"id": 1, "value": expected_value}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        [("id", pa.string()), ("value", pa.string())],  # An export of it quotes every cell.
+        [("id", pa.int64()), pa.field("value", pa.string(), nullable=False)],
+    ],
+)
+def test_quoted_empty_cell_stays_text(open_text, fields):
+    rows, _ = read_source(open_text(QUOTED_CSV), pa.schema(fields))
+    assert rows[2]["value"] == ""
+
+
 @pytest.mark.parametrize("text", ["id,city", "id,city\n"])
 def test_header_without_rows(open_text, text):
     assert read_source(open_text(text)) == ({}, {})

@@ -73,6 +73,11 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @click.option("--delimiter", callback=parse_delimiter, help="Default: from the header row.")
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
 @click.option("--date-format", metavar="FORMAT", help="Of dates, such as %d/%m/%Y, without a time.")
+@click.option(
+    "--quoted-empty",
+    type=click.Choice(["null", "text"]),
+    help='What the CSV cell "" means. Default: text, unless the file quotes every cell.',
+)
 @click.option("--ignore-unknown-columns", is_flag=True)
 @click.option(
     "--unescape-formulas/--no-unescape-formulas",

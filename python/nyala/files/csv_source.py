@@ -1,6 +1,7 @@
 """Reads CSV files.
 
-A position is a row number as a spreadsheet shows it. An empty cell is null, and "" is empty text.
+A position is a row number as a spreadsheet shows it. An empty cell is null, and "" is empty text
+unless the file quotes every cell.
 """
 
 import codecs
@@ -17,7 +18,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from nyala.errors import InvalidArgument
-from nyala.files.formatting import unescape_formulas
+from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
 from nyala.files.source import (
     Chunk,
     ReadOptions,
@@ -34,6 +35,7 @@ DELIMITERS = ",;\t|"
 HEADER_SEARCH_BYTES = 512 << 10
 HEADER_SEARCH_ROW_COUNT = 100
 MAX_QUOTED_CELL_BYTES = 32 << 20
+TEXT_TYPES = (pa.string(), pa.binary())
 
 Result = TypeVar("Result")
 
@@ -63,15 +65,22 @@ class CsvSource(Source):
         fields = self.match_columns(self._names, schema)
         # Only a row of text columns can consist of nothing but empty strings.
         needs_visible_text = any(
-            not field.nullable and field.type not in (pa.string(), pa.binary())
-            for field in fields.values()
+            not field.nullable and field.type not in TEXT_TYPES for field in fields.values()
         )
+        is_empty_text_null = self._is_empty_text_null(list(fields.values()))
+
+        def prepare_texts(texts: pa.Array, field: pa.Field) -> pa.Array:
+            if field.type not in TEXT_TYPES:
+                return texts
+            if is_empty_text_null and field.nullable:
+                texts = pc.if_else(pc.equal(texts, ""), None, texts)
+            return unescape_formulas(texts) if self.options.unescape_formulas else texts
 
         def convert_chunk(chunk: Chunk) -> Chunk:
             chunk.remove_rows(_list_blank_rows(chunk.batch, needs_visible_text))
             self._check_unnamed_columns(chunk)
             chunk.batch = pa.record_batch(
-                {name: self._unescape_texts(chunk.batch[name], fields[name]) for name in fields}
+                {name: prepare_texts(chunk.batch[name], fields[name]) for name in fields}
             )
             return self.convert_chunk(chunk, fields)
 
@@ -201,9 +210,20 @@ class CsvSource(Source):
                     "pass --ignore-unknown-columns to leave it out"
                 )
 
-    def _unescape_texts(self, texts: pa.Array, field: pa.Field) -> pa.Array:
-        is_escaped = self.options.unescape_formulas and field.type in (pa.string(), pa.binary())
-        return unescape_formulas(texts) if is_escaped else texts
+    def _is_empty_text_null(self, fields: Sequence[pa.Field]) -> bool:
+        """A program that quotes every cell, even numbers, has only "" for a missing value."""
+        if self.options.quoted_empty is not None:
+            return self.options.quoted_empty == "null"
+        has_nullable_text = any(field.nullable and field.type in TEXT_TYPES for field in fields)
+        if not has_nullable_text or not any(is_unquoted_in_csv(field.type) for field in fields):
+            return False
+        cell = '(?:"[^"]*")+'
+        delimiter = rf"\x{ord(self._header.delimiter):02x} *"
+        pattern = rf"^(?:(?:{cell}(?:{delimiter}{cell})*)?(?:[\r\n]|$))*$"
+        return all(
+            pc.match_substring_regex(pa.scalar(data), pattern).as_py()
+            for data, _ in self.read_blocks(_find_end, self._header.byte_count)
+        )
 
 
 def _find_header_search_end(data: bytes) -> int:

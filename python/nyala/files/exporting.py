@@ -11,21 +11,20 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from nyala.description import TableDescription
+from nyala.durable_files import replace_durably
 from nyala.files.definitions import export_definition
 from nyala.files.formats import get_format_suffix
-from nyala.files.formatting import escape_formulas, format_as_text, format_json_objects
+from nyala.files.formatting import (
+    escape_formulas,
+    format_as_text,
+    format_json_objects,
+    is_unquoted_in_csv,
+)
 from nyala.files.parquet_source import DEFINITION_METADATA_KEY
 from nyala.files.source import COMPRESSIONS_BY_SUFFIX, map_in_parallel
 from nyala.scan import Scan
 
 ROW_GROUP_BYTES = 64 << 20
-UNQUOTED_CSV_TYPE_TESTS = (
-    pa.types.is_integer,
-    pa.types.is_floating,
-    pa.types.is_decimal,
-    pa.types.is_boolean,
-    pa.types.is_date,
-)
 
 
 def export_scan(
@@ -54,9 +53,7 @@ def export_scan(
                 write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
             else:
                 _write_json_lines(stream, read_batches())
-        with temporary_path.open("rb") as file:
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
+        replace_durably(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)
 
@@ -71,7 +68,7 @@ def write_csv(
     """Quotes all text, so that the empty string differs from null, which is an empty cell."""
 
     def format_column(values: pa.Array) -> pa.Array:
-        if any(is_type(values.type) for is_type in UNQUOTED_CSV_TYPE_TESTS):
+        if is_unquoted_in_csv(values.type):
             return values
         texts = format_as_text(values)
         return escape_formulas(texts) if should_escape_formulas else texts

@@ -12,6 +12,13 @@ import pyarrow.compute as pc
 FORMULA_START = r"'*[=+\-@\t\r]"
 SIGNED_NUMBER = r"^[+-]\d+(\.\d+)?$"
 
+UNQUOTED_CSV_TYPE_TESTS = (
+    pa.types.is_integer,
+    pa.types.is_floating,
+    pa.types.is_decimal,
+    pa.types.is_boolean,
+    pa.types.is_date,
+)
 UNQUOTED_JSON_TYPE_TESTS = (
     pa.types.is_integer,
     pa.types.is_decimal,
@@ -22,6 +29,10 @@ UNQUOTED_JSON_TYPE_TESTS = (
 
 def is_text_type(data_type: pa.DataType) -> bool:
     return data_type in (pa.string(), pa.large_string(), pa.string_view())
+
+
+def is_unquoted_in_csv(data_type: pa.DataType) -> bool:
+    return any(is_type(data_type) for is_type in UNQUOTED_CSV_TYPE_TESTS)
 
 
 def format_as_text(values: pa.Array) -> pa.Array:

@@ -34,6 +34,7 @@ class ReadOptions:
     delimiter: str | None = None
     decimal_separator: str | None = None
     date_format: str | None = None
+    quoted_empty: str | None = None  # What the CSV cell "" means: "null" or "text".
     ignore_unknown_columns: bool = False
     unescape_formulas: bool = True
 

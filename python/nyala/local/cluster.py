@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from nyala.client import Client, connect
+from nyala.durable_files import replace_durably
 from nyala.errors import Error
 from nyala.executables import find_executable
 from nyala.local.file_lock import open_locked
@@ -198,11 +199,8 @@ class LocalCluster:
 
     def _save_state(self, state: dict[str, Any]) -> None:
         temporary_path = self._state_path.with_suffix(".tmp")
-        with temporary_path.open("w") as file:
-            json.dump(state, file, indent=1)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self._state_path)
+        temporary_path.write_text(json.dumps(state, indent=1))
+        replace_durably(temporary_path, self._state_path)
 
     def _create_state(self, options: LocalClusterOptions) -> None:
         master_count = 0 if options.join else options.master_count
