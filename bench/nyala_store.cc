@@ -85,6 +85,8 @@ class NyalaTableClient : public TableClient {
       const ScanRequest& request,
       const std::function<void(const BatchView&)>& consume_batch) override {
     ScanOptions options{.timestamp = request.timestamp, .timeout = timeout_};
+    if (request.replicas == "follower") options.replicas = ScanReplicas::kFollower;
+    if (request.replicas == "any") options.replicas = ScanReplicas::kAny;
     options.columns.emplace();
     for (size_t index = 0; index < request.column_count; ++index) {
       options.columns->push_back(model_.columns()[index].name);

@@ -33,7 +33,8 @@ void Analyst::RunScan(uint64_t scan_index, double start_time) {
   RecentScanCheck check(table_, context_.violations);
   ScanRequest request{
       .column_count = spec.all_columns ? model.columns().size() : model.scan_column_count(),
-      .min_event_time = model.GetRecentTimeLimit()};
+      .min_event_time = model.GetRecentTimeLimit(),
+      .replicas = spec.replicas};
   if (spec.selectivity < 1) request.max_value = model.GetScanValueLimit();
   std::optional<Snapshot> repeated;
   if (scan_index % 3 == 1 && check.max_write_timestamp() > 0) {

@@ -25,6 +25,7 @@ struct ScanRequest {
   std::optional<int64_t> min_event_time;  // Inclusive.
   std::optional<double> max_value;        // Exclusive.
   std::optional<uint64_t> timestamp;
+  std::string replicas;  // As in AnalystSpec. Empty is the leader.
 };
 
 struct RowLocation {

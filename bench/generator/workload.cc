@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterSpec, rows_per_second, closed_loop, min
                                    max_batch_rows, max_pending_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_second,
                                    writes_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnalystSpec, table, count, interval, selectivity, all_columns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnalystSpec, table, count, interval, selectivity, all_columns,
+                                   replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeSpec, interval, unaffected_writes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, request_timeout, timeline_interval,
                                    process_count, tables, writers, small_clients, analysts, probe)

@@ -58,6 +58,7 @@ struct AnalystSpec {
   double interval = 0;
   double selectivity = 0.1;
   bool all_columns = false;
+  std::string replicas = "leader";
 };
 
 struct ProbeSpec {

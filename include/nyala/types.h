@@ -125,6 +125,14 @@ struct Filter {
   std::vector<Value> values;  // One for a comparison, any number for kIn, otherwise none.
 };
 
+// Which replica of each tablet reads its rows. The rows are the same in every case: the leaders fix
+// the snapshot, and take over from a follower that lags or fails.
+enum class ScanReplicas : uint8_t {
+  kLeader = 0,
+  kFollower = 1,  // A random follower.
+  kAny = 2,       // A random voter, which spreads concurrent scans of one tablet over its servers.
+};
+
 struct ScanOptions {
   std::optional<std::vector<std::string>> columns;  // Unset is all. Empty only counts the rows.
   std::vector<Filter> filters;                      // A row must satisfy all of them.
@@ -133,6 +141,7 @@ struct ScanOptions {
   std::optional<uint64_t> limit;
   bool is_ordered = false;             // By primary key.
   Duration timeout = kDefaultTimeout;  // For opening the scan, and for each page of each tablet.
+  ScanReplicas replicas = ScanReplicas::kLeader;
 };
 
 // Independent parts of one snapshot scan, one per tablet, for Client::OpenScanToken().

@@ -16,6 +16,7 @@ from nyala.description import import_schema
 from nyala.errors import Error, InvalidArgument
 
 TOKEN_FORMAT_VERSION = 1
+SCAN_REPLICAS = ("leader", "follower", "any")  # In the order of the C++ enum ScanReplicas.
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ from nyala.arrow_filters import FilterPlan, plan_filter
 from nyala.description import Range, TableDescription, encode_columns, encode_range, list_names
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument, Unavailable
 from nyala.predicates import Predicate
-from nyala.scan import LocalSteps, Scan
+from nyala.scan import SCAN_REPLICAS, LocalSteps, Scan
 from nyala.writing import (
     Operation,
     Rows,
@@ -129,13 +129,17 @@ class Table(WriteOperations[WriteResult]):
         limit: int | None = None,
         ordered: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
+        replicas: str = "leader",
     ) -> Scan:
         """Opens a scan of the snapshot at `timestamp`.
 
         Without `timestamp`, the snapshot includes every write acknowledged before the call.
         `filter` is any pyarrow expression; the servers evaluate the parts that they can. `ordered`
         gives the rows in primary key order. `timeout` applies to each request, not the whole scan.
+        `replicas` is "leader", "follower" or "any": which replica of each tablet reads the rows.
         """
+        if replicas not in SCAN_REPLICAS:
+            raise InvalidArgument(f"replicas must be one of {SCAN_REPLICAS}, not {replicas!r}")
         if filter is not None and not isinstance(filter, pc.Expression):
             raise InvalidArgument(
                 f"filter must be an expression such as pc.field('a') > 1, not {filter!r}"
@@ -160,7 +164,7 @@ class Table(WriteOperations[WriteResult]):
                 limit=limit,
             )
             return self._open_scan(
-                server_columns, plan.predicates, timestamp, steps, ordered, timeout
+                server_columns, plan.predicates, timestamp, steps, ordered, timeout, replicas
             )
 
         return self._call_with_version(open_scan)
@@ -274,6 +278,7 @@ class Table(WriteOperations[WriteResult]):
         steps: LocalSteps,
         ordered: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
+        replicas: str = "leader",
     ) -> Scan:
         options = {
             "columns": columns,
@@ -281,6 +286,7 @@ class Table(WriteOperations[WriteResult]):
             "timestamp": timestamp,
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
+            "replicas": SCAN_REPLICAS.index(replicas),
             "timeout": timeout,
         }
 

@@ -24,7 +24,8 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .schema_version = plan.table->schema->version(),
                   .spec = std::move(plan.spec),
                   .limit = options.limit,
-                  .is_ordered = options.is_ordered};
+                  .is_ordered = options.is_ordered,
+                  .replicas = options.replicas};
   ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
   for (const TabletRef& tablet : plan.tablets) {
     token.partition = tablet->partition;
@@ -181,7 +182,8 @@ void ClientCore::OpenScanToken(const std::string& token, Duration timeout,
   ScanQuery query{.options = {.timestamp = decoded->timestamp,
                               .limit = decoded->limit,
                               .is_ordered = decoded->is_ordered,
-                              .timeout = timeout},
+                              .timeout = timeout,
+                              .replicas = decoded->replicas},
                   .token = *decoded};
   auto open_scan = [&core, query = std::move(query), on_done = std::move(on_done)](
                        const absl::StatusOr<TableHandleRef>& table) mutable {

@@ -44,6 +44,7 @@ class Group {
   bool is_leader() const { return leader_ != nullptr; }
   const Log& log() const { return log_; }
   LogIndex commit_index() const { return commit_index_; }
+  Timestamp applied_timestamp() const { return applied_timestamp_; }
   LogIndex applied_index() const { return applied_index_; }
   MonotonicTime deadline() const { return deadline_; }
   bool avoids_leadership() const { return avoids_leadership_; }
@@ -119,6 +120,10 @@ class Group {
   // is proven once GetConfirmedRound() reaches it (6.4), and so is `fence`: every later leader's
   // timestamps are above it.
   uint64_t RequestConfirmation(Timestamp fence);
+
+  // Sends the commit index now to the followers that would otherwise get it with the next tick.
+  // Requires is_leader().
+  void BroadcastCommitIndex();
   uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
 
   // Starts to replace the voter on `old_server_id` by a new replica. Either ID may be zero.

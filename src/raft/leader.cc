@@ -167,6 +167,12 @@ void Group::AnnounceCommit(Progress& progress) {
   }
 }
 
+void Group::BroadcastCommitIndex() {
+  for (Progress& progress : leader_->progress) {
+    if (environment_.IsReachable(progress.id.server_id)) AnnounceCommit(progress);
+  }
+}
+
 std::optional<LogIndex> Group::GetDeferredIndex(ServerId server_id) const {
   const Progress* progress = FindProgress(server_id);
   if (progress == nullptr || progress->state != Progress::State::kStreaming ||

@@ -64,6 +64,12 @@ class HostedReplica final : public Replica, private raft::Environment {
   void ConfirmRead(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
   Timestamp GetAppliedTimestamp() const override { return applied_timestamp_; }
+  AppliedEntry GetAppliedEntry() const override {
+    return {group_.applied_index(), group_.applied_timestamp()};
+  }
+  void BroadcastCommitIndex() override {
+    if (IsReadyLeader()) group_.BroadcastCommitIndex();
+  }
   Timestamp GetCompleteTimestamp() const override {
     return std::max(applied_timestamp_, fenced_timestamp_);
   }

@@ -16,6 +16,11 @@ struct Proposal {
   Timestamp timestamp = 0;
 };
 
+struct AppliedEntry {
+  LogIndex index = 0;
+  Timestamp timestamp = 0;
+};
+
 // Used on the loop only. No method calls the state machine or a callback before it returns. Code
 // outside the state machine looks a replica up again after each asynchronous step.
 class Replica {
@@ -56,6 +61,13 @@ class Replica {
   // Every command that will ever commit with a timestamp of at most this one has been applied here.
   // It follows from applied entries and completed fences, so it needs no leadership.
   virtual Timestamp GetCompleteTimestamp() const = 0;
+
+  // The last entry that the state machine reflects, also if it came with a snapshot.
+  virtual AppliedEntry GetAppliedEntry() const = 0;
+
+  // Lets the followers apply what this leader has applied, without waiting for its next entry or
+  // tick. Does nothing unless IsReadyLeader().
+  virtual void BroadcastCommitIndex() = 0;
 
   // Works on followers too. The caller applies its own timeout.
   virtual void WaitUntilApplied(LogIndex index, IndexCallback on_done) = 0;

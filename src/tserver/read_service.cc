@@ -109,6 +109,17 @@ class GetCall : public TabletCall<proto::GetResponse> {
   proto::GetRequest request_;
 };
 
+// The leader will not see the pages that its followers serve, so it records their highest possible
+// timestamp now.
+void PrepareFollowerScan(Tablet& leader, proto::FenceEntry& fence_entry) {
+  replication::Replica& replica = leader.replica();
+  leader.RecordScan(replica.GetCompleteTimestamp());
+  replica.BroadcastCommitIndex();
+  const replication::AppliedEntry entry = replica.GetAppliedEntry();
+  fence_entry.set_index(entry.index);
+  fence_entry.set_timestamp(entry.timestamp);
+}
+
 void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest& request,
                         rpc::ServerCallPtr rpc_call) {
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
@@ -121,7 +132,8 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
     const Timestamp min_timestamp = leader != nullptr ? leader->GetMinSnapshotTimestamp() : 0;
     context.tablets.ConfirmLeader(
         tablet_id, context.GetSuspectServerId(request.header()), fence,
-        [&context, call, tablet_id, index, min_timestamp](Tablet* tablet, LogIndex) {
+        [&context, call, tablet_id, index, min_timestamp,
+         is_for_followers = request.is_for_followers()](Tablet* tablet, LogIndex) {
           auto& result = call->StartResult();
           result.set_tablet_index(index);
           if (tablet == nullptr) {
@@ -132,6 +144,7 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
             result.set_min_snapshot_timestamp(
                 min_timestamp != 0 ? min_timestamp : tablet->GetMinSnapshotTimestamp());
             result.set_fenced_timestamp(tablet->replica().GetCompleteTimestamp());
+            if (is_for_followers) PrepareFollowerScan(*tablet, *result.mutable_fence_entry());
           }
           call->FinishResult();
         });

@@ -28,12 +28,16 @@ struct ScanMetrics {
         rows(metrics.GetMetric("scan_rows_returned_total")),
         bytes(metrics.GetMetric("scan_bytes_returned_total")),
         fences(metrics.GetMetric("scan_tablet_fences_total")),
+        follower_pages(metrics.GetMetric("scan_follower_pages_total")),
+        follower_refusals(metrics.GetMetric("scan_follower_refusals_total")),
         queued_tasks(metrics.GetMetric("scan_tasks_queued")) {}
 
   Metric& requests;
   Metric& rows;
   Metric& bytes;
   Metric& fences;
+  Metric& follower_pages;
+  Metric& follower_refusals;
   Metric& queued_tasks;
 };
 
@@ -71,6 +75,10 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       Tablet* leader = tablets.FindReadyLeader(tablet_id);
       if (refusal) {
         AddError(index, leader != nullptr ? *refusal : tablets.MakeRoutingError(tablet_id));
+        continue;
+      }
+      if (request_.scans(index).has_fence_entry()) {
+        AddFollowerPage(index, tablets.FindTablet(tablet_id));
         continue;
       }
       if (leader != nullptr && IsFenced(*leader)) {
@@ -123,6 +131,17 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     if (!status.ok()) return MakeInvalidRequestError(status);
     schema_ = tablet.table().schema();
     return std::nullopt;
+  }
+
+  // A follower that lags refuses instead of waiting, which bounds its cost to one round trip.
+  void AddFollowerPage(int scan_index, Tablet* tablet) {
+    const proto::FenceEntry& fence = request_.scans(scan_index).fence_entry();
+    const replication::AppliedEntry applied =
+        tablet != nullptr ? tablet->replica().GetAppliedEntry() : replication::AppliedEntry();
+    const bool has_applied_fence =
+        applied.index >= fence.index() && applied.timestamp >= fence.timestamp();
+    (has_applied_fence ? metrics_.follower_pages : metrics_.follower_refusals).Add();
+    AddPage(scan_index, has_applied_fence ? tablet : nullptr);
   }
 
   void AddPage(int scan_index, Tablet* tablet) {

@@ -61,6 +61,8 @@ def test_get_and_scan(run_nyala, table):
         "table", "scan", table.name, "--where", "count > 5", "--columns", "id", "--json"
     )
     assert json.loads(result.stdout) == [{"id": 2}]
+    follower_result = run_nyala("table", "scan", table.name, "--replicas", "follower")
+    assert follower_result.stdout == run_nyala("table", "scan", table.name).stdout
     assert r"[red]\x1b[2J" in run_nyala("table", "scan", table.name).stdout
     assert r"[red]\x1b[2J" in run_nyala("table", "get", table.name, "id=1").stdout
 

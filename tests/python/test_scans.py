@@ -60,6 +60,16 @@ def test_projection_keeps_its_order(table):
     assert table.scan([], pc.ends_with(pc.field("name"), "3")).count_rows() == ROW_COUNT // 10
 
 
+@pytest.mark.parametrize("replicas", ["follower", "any"])
+def test_every_replica_gives_the_same_rows(table, client, replicas):
+    expected = table.scan(ordered=True).to_arrow()
+    scan = table.scan(ordered=True, replicas=replicas)
+    assert expected.num_rows > 0
+    assert scan.to_arrow() == expected
+    token_row_counts = [client.open_scan_token(token).count_rows() for token in scan.to_tokens()]
+    assert sum(token_row_counts) == expected.num_rows
+
+
 def test_scan_is_an_arrow_stream(table):
     scan = table.scan(["id"])
     assert pa.table(scan).num_rows == ROW_COUNT
@@ -92,6 +102,7 @@ def test_damaged_token_is_refused(table, client):
         ({"filter": pc.field("name") > 1}, "name"),
         ({"filter": "id > 1"}, "expression"),
         ({"limit": -1}, "limit"),
+        ({"replicas": "nearest"}, "replicas must be one of"),
         ({"timestamp": -1}, "timestamp"),
         ({"timestamp": 2**63}, "ahead of the server's clock"),
         ({"timeout": -1}, "seconds"),

@@ -104,6 +104,7 @@ class AnalystSpec(Section):
     interval: NonNegative = 1
     selectivity: Annotated[float, Field(ge=0.00001, le=1)] = 0.1
     all_columns: bool = False
+    replicas: Literal["leader", "follower", "any"] = "leader"
 
 
 class ProbeSpec(Section):

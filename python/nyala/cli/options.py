@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 from nyala.client import connect
+from nyala.scan import SCAN_REPLICAS
 
 masters_option = click.option(
     "--masters",
@@ -44,6 +45,14 @@ timestamp_option = click.option(
     type=click.IntRange(1, 2**64 - 1),
     metavar="T",
     help="Read the snapshot at this timestamp of a write, scan or export, instead of the latest.",
+)
+
+replicas_option = click.option(
+    "--replicas",
+    type=click.Choice(SCAN_REPLICAS),
+    default="leader",
+    show_default=True,
+    help="Which replica of each tablet reads the rows. The result is the same.",
 )
 
 

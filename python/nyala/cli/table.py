@@ -6,7 +6,13 @@ import click
 import pyarrow as pa
 
 from nyala.cli import table_arguments as arguments
-from nyala.cli.options import client_option, json_option, split_names, timestamp_option
+from nyala.cli.options import (
+    client_option,
+    json_option,
+    replicas_option,
+    split_names,
+    timestamp_option,
+)
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.rows import print_rows
 from nyala.cli.table_files import export_table, import_files
@@ -217,6 +223,7 @@ def get_row(client: Client, name: str, key_texts: list[str], as_json: bool) -> N
 @click.option("--limit", type=click.IntRange(0))
 @click.option("--ordered/--unordered", default=True, help="Primary key order is the default.")
 @timestamp_option
+@replicas_option
 @client_option
 @json_option
 def scan_table(
@@ -226,13 +233,16 @@ def scan_table(
     condition_texts: list[str],
     limit: int | None,
     ordered: bool,
+    replicas: str,
     timestamp: int | None,
     as_json: bool,
 ) -> None:
     """Print the rows of one snapshot."""
     opened_table = client.open_table(name)
     condition = arguments.parse_conditions(condition_texts, opened_table.schema)
-    scan = opened_table.scan(columns or None, condition, timestamp, limit=limit, ordered=ordered)
+    scan = opened_table.scan(
+        columns or None, condition, timestamp, limit=limit, ordered=ordered, replicas=replicas
+    )
     print_rows(scan.schema, scan.to_batches(), as_json)
 
 

@@ -10,7 +10,13 @@ import pyarrow as pa
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
-from nyala.cli.options import client_option, json_option, split_names, timestamp_option
+from nyala.cli.options import (
+    client_option,
+    json_option,
+    replicas_option,
+    split_names,
+    timestamp_option,
+)
 from nyala.cli.output import escape_control_characters, print_json
 from nyala.cli.rows import format_row_count
 from nyala.cli.table_arguments import parse_field
@@ -165,6 +171,7 @@ def import_files(
 @click.argument("name", metavar="TABLE")
 @click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
 @timestamp_option
+@replicas_option
 @format_option
 @click.option("--ordered", is_flag=True, help="Write the rows in primary key order.")
 @click.option(
@@ -181,6 +188,7 @@ def export_table(
     timestamp: int | None,
     file_format: str | None,
     ordered: bool,
+    replicas: str,
     escape_formulas: bool,
     as_json: bool,
 ) -> None:
@@ -192,7 +200,7 @@ def export_table(
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise Error(f"{path} must be a regular file in an existing directory")
     table = client.open_table(name)
-    scan = table.scan(timestamp=timestamp, ordered=ordered)
+    scan = table.scan(timestamp=timestamp, ordered=ordered, replicas=replicas)
     row_count = 0
     with _show_progress() as progress:
         total_count = None

@@ -24,7 +24,12 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
   for (const TabletCallRef& call : request->calls) {
     proto::ScanRequest::TabletScan& scan = *message.add_scans();
     scan.set_tablet_id(call->tablet->id.value());
-    scan.set_start_key(static_cast<const PageCall&>(*call).start_key);
+    const auto& page_call = static_cast<const PageCall&>(*call);
+    scan.set_start_key(page_call.start_key);
+    if (call->IsFollowerAttempt(request->destination.server)) {
+      scan.mutable_fence_entry()->set_index(page_call.fence.entry_index);
+      scan.mutable_fence_entry()->set_timestamp(page_call.fence.entry_timestamp);
+    }
   }
   Send<proto::ScanResponse>(request, proto::METHOD_SCAN, rpc::Lane::kBulk, message, {},
                             [this, &request = *request](const auto& result, ByteReader& reader,

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/read/scan_plan.h"
 #include "client/routing/tablet_dispatcher.h"
 
 namespace nyala::client {
@@ -30,6 +31,7 @@ struct PageCall : TabletCall {
 
   std::shared_ptr<const ScanParameters> parameters;
   std::string start_key;
+  TabletFence fence;  // Sent to `follower`.
 };
 
 class ScanDispatcher : public TabletDispatcher {

@@ -7,7 +7,9 @@
 namespace nyala::client {
 namespace {
 
-constexpr uint64_t kTokenFormatVersion = 1;
+// Version 2 adds `replicas`, and is written only for a value that version 1 cannot express.
+constexpr uint64_t kLeaderTokenFormatVersion = 1;
+constexpr uint64_t kTokenFormatVersion = 2;
 
 absl::StatusOr<const Column*> FindColumn(const schema::Schema& schema, const std::string& name) {
   const std::optional<size_t> index = schema.FindColumnByName(name);
@@ -19,18 +21,23 @@ absl::StatusOr<const Column*> FindColumn(const schema::Schema& schema, const std
 
 std::string ScanToken::Encode() const {
   std::string bytes;
-  AppendVarint(bytes, kTokenFormatVersion, cluster_id.value(), table_id.value(), timestamp,
-               schema_version, is_ordered, limit.has_value(), limit.value_or(0));
+  const bool has_replicas = replicas != ScanReplicas::kLeader;
+  AppendVarint(bytes, has_replicas ? kTokenFormatVersion : kLeaderTokenFormatVersion,
+               cluster_id.value(), table_id.value(), timestamp, schema_version, is_ordered,
+               limit.has_value(), limit.value_or(0));
   AppendLengthPrefixed(bytes, spec.Encode());
   AppendLengthPrefixed(bytes, partition.lower);
   AppendLengthPrefixed(bytes, partition.upper);
+  if (has_replicas) AppendVarint(bytes, static_cast<uint8_t>(replicas));
   AppendFixed(bytes, ComputeChecksum(bytes));
   return bytes;
 }
 
 absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
-  const bool is_known_version = reader.ReadVarint() == kTokenFormatVersion;
+  const uint64_t version = reader.ReadVarint();
+  const bool is_known_version =
+      version == kLeaderTokenFormatVersion || version == kTokenFormatVersion;
   ScanToken token;
   token.cluster_id = ClusterId(reader.ReadVarint());
   token.table_id = TableId(reader.ReadVarint());
@@ -42,6 +49,8 @@ absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   const std::string_view encoded_spec = reader.ReadLengthPrefixed();
   token.partition.lower = reader.ReadLengthPrefixed();
   token.partition.upper = reader.ReadLengthPrefixed();
+  if (version == kTokenFormatVersion)
+    token.replicas = static_cast<ScanReplicas>(reader.ReadVarint());
   const uint64_t checksum =
       ComputeChecksum(bytes.substr(0, bytes.size() - reader.remaining().size()));
   if (!is_known_version || reader.ReadFixed<uint64_t>() != checksum || !reader.ok() ||

@@ -27,6 +27,7 @@ struct ScanToken {
   schema::KeyRange partition;
   std::optional<uint64_t> limit;
   bool is_ordered = false;
+  ScanReplicas replicas = ScanReplicas::kLeader;
 };
 
 struct ScanQuery {
@@ -48,6 +49,13 @@ struct ScanQuery {
   absl::Status clock_refusal;      // The last refusal of the timestamp as in the future.
 };
 
+// A replica that has applied the entry can serve a scan at any timestamp up to `timestamp`.
+struct TabletFence {
+  Timestamp timestamp = 0;
+  LogIndex entry_index = 0;  // Zero if the leader reported no entry.
+  Timestamp entry_timestamp = 0;
+};
+
 struct ScanPlan {
   TableDescriptionRef table;
   Timestamp timestamp = 0;
@@ -55,6 +63,7 @@ struct ScanPlan {
   schema::ScanSpec spec;
   std::vector<Column> columns;  // Of `spec.projection`.
   std::vector<TabletRef> tablets;
+  std::vector<TabletFence> fences;  // Of `tablets`. Empty with ScanReplicas::kLeader.
 };
 
 // Resolves the names and values of `query` in `schema`.

@@ -36,8 +36,12 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
  private:
   struct Call : TimestampCall {
-    Call(ScanPlanner& planner, TabletRef tablet)
-        : TimestampCall(planner.table_, std::move(tablet)), planner(&planner) {}
+    Call(ScanPlanner& planner, size_t tablet_index)
+        : TimestampCall(planner.table_, planner.plan_.tablets[tablet_index]),
+          planner(&planner),
+          tablet_index(tablet_index) {
+      is_for_followers = !planner.plan_.fences.empty();
+    }
 
     bool IsAbandoned() const override { return planner == nullptr; }
     void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
@@ -46,10 +50,15 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       Timestamp& planning_timestamp = owner.plan_.planning_timestamp;
       planning_timestamp = std::max(planning_timestamp, result.min_snapshot_timestamp());
       owner.common_fence_ = std::min(owner.common_fence_, result.fenced_timestamp());
+      if (is_for_followers) {
+        owner.plan_.fences[tablet_index] = {result.fenced_timestamp(), result.fence_entry().index(),
+                                            result.fence_entry().timestamp()};
+      }
       if (--owner.pending_call_count_ == 0) owner.FixTimestamp();
     }
 
     ScanPlanner* planner;
+    const size_t tablet_index;
   };
 
   void StartRound() {
@@ -72,8 +81,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     plan_.timestamp = context_.observed_timestamp();
     common_fence_ = plan_.tablets.empty() ? 0 : std::numeric_limits<Timestamp>::max();
     pending_call_count_ = plan_.tablets.size();
-    for (const TabletRef& tablet : plan_.tablets) {
-      timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, tablet)));
+    if (query_.options.replicas != ScanReplicas::kLeader) plan_.fences.resize(plan_.tablets.size());
+    for (size_t index = 0; index < plan_.tablets.size(); ++index) {
+      timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, index)));
     }
     if (calls_.empty()) FixTimestamp();
   }

@@ -60,6 +60,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
       scan->shared_from_this()->HandleFailure(*this, failure);
     }
     void OnPageRead(ColumnBatch rows, std::optional<std::string> resume_key) override {
+      if (last_server != nullptr) scan->tablets_[request.tablet_index].follower = nullptr;
       scan->shared_from_this()->HandlePage(request, std::move(rows), std::move(resume_key));
     }
 
@@ -70,17 +71,34 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
   struct TabletProgress {
     std::string start_key;
     std::shared_ptr<Call> call;
+    Server* follower = nullptr;  // Serves every page until one of its attempts fails.
   };
 
   void StartReading(ScanPlan plan) {
     plan_ = std::move(plan);
     spec_ = plan_.spec;
     tablets_.assign(plan_.tablets.size(), {});
+    for (size_t index = 0; index < plan_.fences.size(); ++index) {
+      tablets_[index].follower = SelectFollower(*plan_.tablets[index], plan_.fences[index]);
+    }
     buffer_ = CreateBuffer();
     SetParameters(*plan_.table->schema);
     if (tablets_.empty() || remaining_row_count_ == 0) return ReportOpen();
     StartTimer(open_deadline_);
     RequestPages();
+  }
+
+  // Returns null for the leader, which alone can fence a later timestamp than `fence`.
+  Server* SelectFollower(const Tablet& tablet, const TabletFence& fence) const {
+    if (fence.entry_index == 0 || fence.timestamp < plan_.timestamp) return nullptr;
+    absl::InlinedVector<Server*, 3> candidates;
+    for (Server* voter : tablet.voters) {
+      if (voter != tablet.leader && !voter->is_suspect) candidates.push_back(voter);
+    }
+    if (candidates.empty() || query_.options.replicas == ScanReplicas::kAny) {
+      candidates.push_back(nullptr);
+    }
+    return candidates[services_.context.runtime().random.GenerateBelow(candidates.size())];
   }
 
   // Adds the key columns to `spec_` if the pages must be merged.
@@ -129,6 +147,8 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     progress.call->byte_count = request.byte_count;
     progress.call->group_id = group_id_;
     progress.call->handles_future_timestamp = true;
+    progress.call->follower = progress.follower;
+    if (progress.follower != nullptr) progress.call->fence = plan_.fences[request.tablet_index];
     services_.pages.Dispatch(progress.call);
   }
 

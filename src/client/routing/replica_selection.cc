@@ -5,6 +5,9 @@
 namespace nyala::client {
 
 Destination SelectReplica(const TabletCall& call) {
+  if (call.follower != nullptr && call.last_server == nullptr && !call.follower->is_suspect) {
+    return {.server = call.follower};
+  }
   const Tablet& tablet = *call.tablet;
   Server* leader = tablet.leader;
   const bool avoids_leader = call.avoids_last_server && call.last_server == leader;

@@ -10,8 +10,9 @@ struct Destination {
   Server* suspect = nullptr;  // See RequestHeader::suspect_server_id.
 };
 
-// The leader, unless it is unknown, is suspect or has just failed this call. Otherwise the next
-// voter in election order that is not suspect: the likeliest new leader comes first.
+// TabletCall::follower, or the leader, unless it is unknown, is suspect or has just failed this
+// call. Otherwise the next voter in election order that is not suspect: the likeliest new leader
+// comes first.
 Destination SelectReplica(const TabletCall& call);
 
 }  // namespace nyala::client

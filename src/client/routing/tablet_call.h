@@ -24,6 +24,10 @@ struct TabletCall {
   virtual bool IsAbandoned() const = 0;
   virtual void OnFailure(const CallFailure& failure) = 0;
 
+  bool IsFollowerAttempt(const Server* server) const {
+    return server == follower && last_server == nullptr;
+  }
+
   // Such as `tablet 7 of table 't': 10.0.0.1:7100: connection refused`.
   std::string DescribeDelay() const;
 
@@ -32,6 +36,8 @@ struct TabletCall {
   uint64_t byte_count = 0;                // Its share of the size limits of a request.
   uint64_t group_id = 0;                  // Only calls of one group share a request.
   bool handles_future_timestamp = false;  // TIMESTAMP_IN_FUTURE goes to OnFailure().
+  // Gets the first attempt, unless it is suspect. After any error from it, the leader decides.
+  Server* follower = nullptr;
 
   // The dispatcher maintains the rest.
   bool is_in_flight = false;

@@ -127,6 +127,13 @@ TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_inde
                                               const TabletError* error, bool was_not_executed) {
   TabletCallRef call = TakeCall(request, call_index);
   if (!call) return nullptr;
+  if (call->IsFollowerAttempt(request.destination.server)) {
+    if (error == nullptr) return call;
+    call->last_server = request.destination.server;
+    call->last_error = TabletError::Code_Name(error->code());
+    RetryOnOtherReplica(std::move(call));
+    return nullptr;
+  }
   if (error == nullptr) {
     call->tablet->leader = request.destination.server;
     return call;

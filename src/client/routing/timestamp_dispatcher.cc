@@ -12,6 +12,9 @@ void TimestampDispatcher::SendRequest(const RequestRef& request) {
   proto::GetTimestampRequest message;
   for (const TabletCallRef& call : request->calls) {
     message.add_tablet_ids(call->tablet->id.value());
+    if (static_cast<const TimestampCall&>(*call).is_for_followers) {
+      message.set_is_for_followers(true);
+    }
   }
   Send<proto::GetTimestampResponse>(
       request, proto::METHOD_GET_TIMESTAMP, rpc::Lane::kInteractive, message, {},

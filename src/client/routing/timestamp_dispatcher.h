@@ -10,6 +10,8 @@ struct TimestampCall : TabletCall {
 
   // The client's observed timestamp is recent by then.
   virtual void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) = 0;
+
+  bool is_for_followers = false;  // As in GetTimestampRequest.
 };
 
 class TimestampDispatcher : public TabletDispatcher {

@@ -95,6 +95,9 @@ void ScanWorkload::Scan(ClientSession& session, const Query& query, const Result
     if (!handle.ok()) return scan->on_done(handle.status());
     ScanOptions options = MakeOptions(scan->result.query);
     options.timeout = session.GenerateTimeout();
+    // A repetition draws again, so it compares the replicas with each other.
+    options.replicas = static_cast<ScanReplicas>(
+        session.context().random().GenerateBelow(static_cast<uint64_t>(ScanReplicas::kAny) + 1));
     if (options.is_ordered || session.context().random().GenerateBool(80)) {
       session.core().OpenScan(**handle, std::move(options), MakeOpenCallback(std::move(scan)));
       return;

@@ -1,4 +1,6 @@
 // Snapshot scans.
+#include <set>
+
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -151,6 +153,58 @@ TEST_F(ScanTest, OpenScanFailsWhenItsRangeIsDropped) {
   ASSERT_THAT(client().AlterTable({.drop_ranges = {{.lower = {kRowCount / 2}}}}), IsOk());
   EXPECT_THAT(reader().ReadPairs(*scan), HasError(StatusCode::kFailedPrecondition, "dropped"));
   EXPECT_THAT(reader().ReadBatch(*scan), HasError(StatusCode::kFailedPrecondition, "dropped"));
+}
+
+class FollowerScanTest : public ScanTest {
+ protected:
+  int64_t SumServerCounter(std::string_view name) {
+    std::set<std::string> addresses;
+    for (const TabletLocation& tablet : client().ListTablets()) {
+      addresses.insert(tablet.voter_addresses.begin(), tablet.voter_addresses.end());
+    }
+    int64_t sum = 0;
+    for (const std::string& address : addresses) {
+      sum += GetNode(address).metrics().GetMetric(name).value();
+    }
+    return sum;
+  }
+};
+
+TEST_F(FollowerScanTest, FollowersServeTheLastWriteOfAnIdleTablet) {
+  for (int64_t amount = 2; amount < 6; ++amount) {
+    ASSERT_THAT(client().Write(Operation::kUpsert, MakePairs(0, kRowCount, amount)), IsOk());
+    EXPECT_EQ(client().ScanSorted({.replicas = ScanReplicas::kFollower}).value(),
+              MakePairs(0, kRowCount, amount));
+  }
+  // Without the broadcast of the commit index, no follower would have applied those writes.
+  EXPECT_GE(SumServerCounter("scan_follower_pages_total"), 12);
+}
+
+TEST_F(FollowerScanTest, LeaderServesWhenTheFollowerLags) {
+  const TabletLocation tablet = LocateId(7);
+  const ScanOptions options{.filters = {{"id", PredicateKind::kEqual, {int64_t{7}}}},
+                            .replicas = ScanReplicas::kFollower};
+  const std::string& lagging_address =
+      tablet.voter_addresses[tablet.voter_addresses[0] == tablet.leader_address ? 1 : 0];
+  world().network().SetLinkBlocked(GetNode(tablet.leader_address).name(),
+                                   GetNode(lagging_address).name(), true);
+  for (int64_t amount = 2; amount < 12; ++amount) {
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{7, amount}}), IsOk());
+    EXPECT_EQ(reader().ScanSorted(options).value(), (Pairs{{7, amount}}));
+  }
+  EXPECT_GT(SumServerCounter("scan_follower_refusals_total"), 0);
+  EXPECT_GT(SumServerCounter("scan_follower_pages_total"), 0);
+}
+
+TEST_F(FollowerScanTest, ResumesAfterTheLossOfAnyServer) {
+  for (const std::string& address : LocateId(kRowCount - 1).voter_addresses) {
+    const auto scan =
+        reader().OpenScan({.is_ordered = true, .replicas = ScanReplicas::kFollower}).value();
+    GetNode(address).Crash(simulation::CrashKind::kPowerLoss);
+    EXPECT_EQ(reader().ReadPairs(*scan).value(), MakePairs(0, kRowCount, 1));
+    GetNode(address).Start();
+    world().RunFor(5s);
+  }
 }
 
 TEST_F(ScanTest, TokensShareOneSnapshot) {
