@@ -33,7 +33,9 @@ MonotonicTime CompactionPacer::ReserveStep(uint64_t byte_count, uint64_t live_se
   const Seconds duration(static_cast<double>(byte_count) /
                          std::max(min_rate, flush_rate * backlog * backlog));
   const MonotonicTime start_time = std::max(now, next_step_time_);
-  next_step_time_ = start_time + std::chrono::duration_cast<Duration>(duration);
+  // A waiting step pins its input files, and `flush_rate` predicts nothing beyond its window.
+  next_step_time_ = now + std::chrono::duration_cast<Duration>(
+                              std::min<Seconds>(start_time - now + duration, kRateWindow));
   return start_time;
 }
 

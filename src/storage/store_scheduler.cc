@@ -44,6 +44,7 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       pressure_timer_(runtime.executor),
       flush_retry_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
+      pacing_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {
   resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
     runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
@@ -143,6 +144,8 @@ void StoreScheduler::SubmitFlush(FlushTask task) {
   const uint64_t compaction_bytes =
       task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
   delayed_flushes_.push_back({std::move(task), compaction_bytes});
+  // Writes may now wait for compactions, so those must not wait for the pacer.
+  RunPacedSteps(MonotonicTime::max());
 }
 
 // Called after each compaction step.
@@ -276,8 +279,17 @@ void StoreScheduler::ScheduleCompactionStep(std::unique_ptr<CompactionJob> job) 
       std::min(input_bytes, options().compaction_step_bytes), segment_count, now);
   if (start_time == now) return RunCompactionStep(std::move(job));
   runtime_.metrics.CountEvent("storage_paced_compaction_steps_total");
-  runtime_.executor.ScheduleTimer(
-      start_time, [this, job = std::move(job)]() mutable { RunCompactionStep(std::move(job)); });
+  paced_jobs_.emplace(start_time, std::move(job));
+  RunPacedSteps(now);
+}
+
+void StoreScheduler::RunPacedSteps(MonotonicTime max_start_time) {
+  while (!paced_jobs_.empty() && paced_jobs_.begin()->first <= max_start_time) {
+    RunCompactionStep(std::move(paced_jobs_.extract(paced_jobs_.begin()).mapped()));
+  }
+  if (paced_jobs_.empty()) return pacing_timer_.Cancel();
+  const MonotonicTime start_time = paced_jobs_.begin()->first;
+  pacing_timer_.Start(start_time, [this, start_time] { RunPacedSteps(start_time); });
 }
 
 void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {

@@ -79,6 +79,7 @@ class StoreScheduler final : public StorageEngine {
 
   void StartCompactions();
   void ScheduleCompactionStep(std::unique_ptr<CompactionJob> job);
+  void RunPacedSteps(MonotonicTime max_start_time);
   void RunCompactionStep(std::unique_ptr<CompactionJob> job);
   void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
 
@@ -109,6 +110,8 @@ class StoreScheduler final : public StorageEngine {
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;
   CompactionPacer compaction_pacer_{options()};
+  // Running jobs whose next step waits for the pacer, by its start time.
+  absl::btree_multimap<MonotonicTime, std::unique_ptr<CompactionJob>> paced_jobs_;
   uint32_t running_compaction_count_ = 0;
   bool is_compaction_failing_ = false;
   bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
@@ -116,6 +119,7 @@ class StoreScheduler final : public StorageEngine {
   Timer pressure_timer_;
   Timer flush_retry_timer_;
   Timer compaction_timer_;
+  Timer pacing_timer_;
   Timer maintenance_timer_;
 };
 

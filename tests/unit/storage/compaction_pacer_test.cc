@@ -29,6 +29,16 @@ TEST(CompactionPacerTest, RateFollowsTheFlushesAndRisesWithTheSegmentCount) {
   EXPECT_NEAR(MeasureRate(200 * kMiB, 32), 800, 20);
 }
 
+TEST(CompactionPacerTest, NoStepWaitsLongerThanTheFlushRateIsKnown) {
+  const StorageOptions options;
+  CompactionPacer pacer(options);
+  const MonotonicTime now;
+  pacer.RecordFlush(100 * kMiB, now);
+  pacer.ReserveStep(1 * kGiB, 2, now);
+  pacer.ReserveStep(1 * kGiB, 2, now);
+  EXPECT_EQ(pacer.ReserveStep(1 * kGiB, 2, now) - now, 4s);
+}
+
 TEST(CompactionPacerTest, LightIngestAndALongBacklogAreNotPaced) {
   EXPECT_EQ(MeasureRate(1 * kMiB, 8), INFINITY);
   EXPECT_EQ(MeasureRate(100 * kMiB, 8, /*idle_duration=*/15s), INFINITY);
