@@ -1,4 +1,4 @@
-"""One client process. It runs every workload until its standard input is closed."""
+"""One client process. It runs a group of workloads until its standard input is closed."""
 
 import functools
 import json
@@ -10,12 +10,15 @@ from random import Random
 
 import nyala
 from history.recording import Recorder
-from history.workloads import bulk, rows
+from history.workloads import bulk, creation, rows
 from history.workloads.context import Context
 from history.workloads.ddl import DdlWorkload
+from history.workloads.typed import TypedWorkload
 
 REGISTER_THREAD_COUNT = 3
 SEQUENCE_THREAD_COUNT = 2
+# The typed and large-row workloads have their own process, because they hold the GIL for long.
+TYPED_PROCESS_NAME = "typed-client"
 
 
 def run_workload(context: Context, workload, random: Random) -> None:
@@ -25,19 +28,36 @@ def run_workload(context: Context, workload, random: Random) -> None:
         context.recorder.record_error(traceback.format_exc())
 
 
-def run_client_process(output_directory: str, seed: int, **settings) -> None:
-    process_index = settings["process_index"]
-    recorder = Recorder(Path(output_directory), f"client-{process_index}")
-    context = Context(recorder=recorder, client=nyala.connect(settings["masters"]), **settings)
+def list_small_call_workloads(context: Context) -> list:
     functions = [rows.run_register_workload] * REGISTER_THREAD_COUNT
     functions += [rows.run_read_probe, rows.run_write_probe, rows.run_scan_workload]
-    functions.append(bulk.run_bulk_workload)
+    functions += [bulk.run_bulk_workload, creation.run_creation_workload]
     for index in range(SEQUENCE_THREAD_COUNT):
-        writer_index = process_index * SEQUENCE_THREAD_COUNT + index
+        writer_index = context.process_index * SEQUENCE_THREAD_COUNT + index
         functions.append(functools.partial(rows.run_sequence_workload, writer_index=writer_index))
     ddl_workload = DdlWorkload(context)
     workloads = [functools.partial(function, context) for function in functions]
-    workloads += [ddl_workload.run_changes, ddl_workload.run_observer]
+    return [*workloads, ddl_workload.run_changes, ddl_workload.run_observer]
+
+
+def list_typed_workloads(context: Context, output_directory: Path) -> list:
+    workload = TypedWorkload(context)
+    run_changes = functools.partial(workload.run_changes, output_directory=output_directory)
+    return [
+        run_changes,
+        workload.run_scans,
+        functools.partial(rows.run_large_row_workload, context),
+    ]
+
+
+def run_client_process(name: str, output_directory: str, seed: int, **settings) -> None:
+    process_index = settings["process_index"]
+    recorder = Recorder(Path(output_directory), name)
+    context = Context(recorder=recorder, client=nyala.connect(settings["masters"]), **settings)
+    if name == TYPED_PROCESS_NAME:
+        workloads = list_typed_workloads(context, Path(output_directory))
+    else:
+        workloads = list_small_call_workloads(context)
     threads = [
         threading.Thread(
             target=run_workload, args=(context, workload, Random(f"{seed}/{process_index}/{index}"))

@@ -40,6 +40,17 @@ class History:
         for event in sorted(events, key=lambda event: event["start"]):
             self._events_by_type[event["type"]].append(event)
 
+    def add_minority_interval(self, unix_start: float, unix_end: float) -> None:
+        """Declares that no process reached a majority of any group between these Unix times."""
+        [clock] = self.select_events("clock")
+        start, end = (
+            clock["start"] + int((unix_time - clock["unix_time"]) * 1e9)
+            for unix_time in (unix_start, unix_end)
+        )
+        clients = {event["process"] for each in self._events_by_type.values() for event in each}
+        event = {"type": "minority", "start": start, "end": end, "clients": clients}
+        self._events_by_type["minority"].append(event)
+
     def select_events(self, event_type: str, **fields) -> list[dict]:
         """Returns the events of `event_type` that have the given `fields`, ordered by start."""
         return [

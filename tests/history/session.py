@@ -10,8 +10,9 @@ from pathlib import Path
 from random import Random
 
 import nyala
+from history.client_process import TYPED_PROCESS_NAME
 from history.recording import Recorder, load_history, read_clock
-from history.workloads import bulk, ddl, rows
+from history.workloads import bulk, creation, ddl, rows, typed
 from history.workloads.context import RESOLUTION_TIMEOUT_SECONDS, Context, RecordedTable
 
 CONVERGENCE_TIMEOUT_SECONDS = 120
@@ -26,6 +27,9 @@ class SessionOptions:
     client_count: int
     tablet_count: int
     pause_seconds: float
+
+    def list_client_names(self) -> list[str]:
+        return [*(f"client-{index}" for index in range(self.client_count)), TYPED_PROCESS_NAME]
 
 
 def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
@@ -61,9 +65,13 @@ class Session:
         with nyala.connect(self._settings["masters"]) as client:
             rows.create_tables(client, table_prefix, options.tablet_count)
             bulk.create_table(client, table_prefix, options.tablet_count)
-        for index in range(options.client_count):
-            name = f"client-{index}"
-            arguments = self._settings | {"process_index": index, "seed": options.seed}
+            typed.create_table(client, table_prefix)
+        for index, name in enumerate(options.list_client_names()):
+            arguments = self._settings | {
+                "name": name,
+                "process_index": index,
+                "seed": options.seed,
+            }
             arguments["output_directory"] = str(options.output_directory)
             command = [sys.executable, "-m", "history.client_process", json.dumps(arguments)]
             self.client_processes[name] = subprocess.Popen(
@@ -98,6 +106,8 @@ class Session:
                 for scan in random.sample(candidates, min(len(candidates), FINAL_REPETITION_COUNT)):
                     events.append(table.scan_rows(scan["key_range"], scan["timestamp"], 60))
             bulk.record_final_blocks(context)
+            typed.record_final_rows(context, self._options.output_directory)
+            creation.record_creation(context, creation.FINAL_TABLE_NAME, 60)
             is_complete = all(event["outcome"] == "ok" for event in events)
             if ddl.record_catalog(context, client, 60) and is_complete:
                 self._recorder.record_event("final_read", start)
@@ -106,6 +116,7 @@ class Session:
 def record_existing_cluster(options: SessionOptions, masters: str) -> None:
     """Injects no faults. Those of the caller must end before `options.seconds` have passed."""
     recorder = Recorder(options.output_directory, "controller")
+    recorder.record_event("clock", read_clock(), unix_time=time.time())
     session = Session(options, masters, recorder)
     session.start_clients()
     print("recording", flush=True)

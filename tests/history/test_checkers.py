@@ -4,7 +4,10 @@ import pytest
 
 from history import checkers
 from history.ddl_model import get_definition, get_row
+from history.large_text import collapse_value, expand_token, make_token
 from history.recording import History
+from history.workloads.creation import FINAL_TABLE_NAME
+from history.workloads.typed import FINAL_SCAN_NAME
 
 
 def make_event(event_type, start, end=None, **fields):
@@ -74,6 +77,12 @@ def make_valid_events():
         "added_range_write": make_ddl_write(2, 3, 2, "ok"),
         "bulk_write": make_event("bulk_write", 10, block=0, version=7),
         "bulk_scan": make_event("bulk_scan", 400, blocks=[[0, 7, 100]], row_count=100),
+        "creation": make_event("creation", 10, name="c", creator="client-0"),
+        "refused_creation": make_event("creation", 10, name="c", creator="client-0")
+        | {"process": "client-1", "outcome": "exists"},
+        "final_creation": make_event("creation", 400, name=FINAL_TABLE_NAME, creator="client-0"),
+        "typed_write": make_event("typed_write", 10, difference=None),
+        "typed_read": make_event("typed_read", 400, call=FINAL_SCAN_NAME, difference=None),
         "health": make_event("health", 390, reason="end", report=healthy_report),
         "final_read": make_event("final_read", 400),
     }
@@ -156,6 +165,20 @@ ANOMALIES = {
         ("old_version", "bulk_scan", {"blocks": [[0, 6, 1], [0, 7, 99]]}),
         ("damaged_extra_row", "bulk_scan", {"row_count": 101}),
     ],
+    checkers.check_concurrent_creation: [
+        ("two_successes", "refused_creation", {"outcome": "ok"}),
+        ("table_replaced", "refused_creation", {"outcome": "unknown", "creator": "client-1"}),
+        ("retry_conflicts_with_itself", "creation", {"outcome": "exists"}),
+        ("refused_creation_applied", "creation", {"outcome": "no_capacity"}),
+        ("lost_table", "creation", {"creator": None}),
+        ("conflict_with_no_table", "refused_creation", {"creator": None}),
+        ("healthy_cluster_refuses", "final_creation", {"outcome": "no_capacity", "creator": None}),
+    ],
+    checkers.check_typed_rows: [
+        ("wrong_row_error", "typed_write", {"difference": "expected the row error"}),
+        ("wrong_rows", "typed_read", {"difference": "expected 2 rows, got 1"}),
+        ("no_final_scan", "typed_read", {"call": "get_many"}),
+    ],
     checkers.check_convergence: [
         ("not_repaired", "health", {"report": {"healthy": False, "checksum_mismatch_count": 0}}),
         ("unequal_copies", "health", {"report": {"healthy": True, "checksum_mismatch_count": 1}}),
@@ -196,3 +219,21 @@ def test_search_timeout_is_a_violation():
     events.append(make_get("registers", 20, [None, None, 1]))
     [message] = checkers.check_linearizability(History(events), timeout="100ms")
     assert "timed out" in message
+
+
+@pytest.mark.parametrize(
+    ("unix_start", "unix_end", "violation_count"), [(100.5, 101.5, 1), (101.5, 102.5, 0)]
+)
+def test_declared_minority_interval(unix_start, unix_end, violation_count):
+    get = make_get("registers", 8 * 10**9, None)
+    history = History([make_event("clock", 7 * 10**9, unix_time=100.0), get])
+    history.add_minority_interval(unix_start, unix_end)
+    assert len(list(checkers.check_minority_refusal(history))) == violation_count
+
+
+def test_only_an_intact_large_text_collapses_to_its_token():
+    token = make_token("ab", 1000)
+    text = expand_token(token)
+    assert collapse_value(text) == token
+    for damaged_text in (text[:-1], text[:500] + "x" + text[501:], token):
+        assert collapse_value(damaged_text) != token

@@ -1,11 +1,13 @@
 """Each checker takes a History, and yields one message per violation."""
 
 from history.checkers.convergence import check_bulk_rows, check_convergence, check_errors
+from history.checkers.creation import check_concurrent_creation
 from history.checkers.ddl import check_ddl_atomicity
 from history.checkers.linearizability import check_linearizability
 from history.checkers.minority import check_minority_refusal
 from history.checkers.sequences import check_exactly_once_in_order
 from history.checkers.snapshots import check_snapshot_contents, check_snapshot_repetition
+from history.checkers.typed import check_typed_rows
 from history.recording import History
 
 CHECKERS = [
@@ -16,7 +18,9 @@ CHECKERS = [
     check_snapshot_repetition,
     check_minority_refusal,
     check_ddl_atomicity,
+    check_concurrent_creation,
     check_bulk_rows,
+    check_typed_rows,
     check_convergence,
 ]
 

@@ -5,10 +5,15 @@ from collections import Counter
 from history.checkers.minority import list_minority_calls
 from history.recording import History
 
+CALL_EVENT_TYPES = [
+    *("write", "get", "scan", "bulk_write", "ddl", "ddl_write", "ddl_scan"),
+    *("typed_write", "typed_read", "typed_alter", "creation"),
+]
+
 
 def compute_statistics(history: History) -> dict:
     counts = Counter()
-    for event_type in ("write", "get", "scan", "bulk_write", "ddl", "ddl_write", "ddl_scan"):
+    for event_type in CALL_EVENT_TYPES:
         counts.update(f"{event_type}_{e['outcome']}" for e in history.select_events(event_type))
     writes = history.select_events("write")
     counts["write_retried"] = sum(write["retry_count"] > 0 for write in writes)

@@ -1,8 +1,10 @@
 """Runs `nyalad` on the hosts of a network. `nyala local` cannot give each server its own host."""
 
+import os
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import nyala
@@ -14,6 +16,7 @@ PORT = 7051
 MASTER_NAMES = [f"master-{index}" for index in range(4)]
 TSERVER_NAMES = [f"tserver-{index}" for index in range(6)]
 REPAIR_DELAY_SECONDS = 3
+DAMAGE_INTERVAL_BYTES = 20_000
 
 
 class Cluster:
@@ -46,7 +49,9 @@ class Cluster:
         role = name.partition("-")[0]
         command = [*self._network.get_command_prefix(name), find_executable("nyalad"), role]
         command += ["--data-dir", self.get_data_directory(name), "--listen", self.get_address(name)]
-        command += ["--masters", self.format_masters(), "--insecure", "--threads", "2"]
+        command += ["--masters", self.format_masters(), "--threads", "2"]
+        certs_dir = os.environ.get("NYALA_CERTS_DIR")
+        command += ["--certs-dir", certs_dir] if certs_dir else ["--insecure"]
         if role == "master":
             command += ["--repair-delay", f"{REPAIR_DELAY_SECONDS}s"]
         else:
@@ -87,6 +92,19 @@ class Cluster:
     def restore_data_directory(self, name: str) -> None:
         self.delete_data_directory(name)
         shutil.copytree(self.get_copy_directory(name), self.get_data_directory(name))
+
+    def flip_bits(self, name: str, pattern: str, random) -> int:
+        """Flips a bit per DAMAGE_INTERVAL_BYTES of the files that match, and returns the count."""
+        flip_count = 0
+        for path in self.get_data_directory(name).glob(f"current/{pattern}"):
+            # A running server deletes files.
+            with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                contents = file.read()
+                first_offset = random.randrange(DAMAGE_INTERVAL_BYTES)
+                for offset in range(first_offset, len(contents), DAMAGE_INTERVAL_BYTES):
+                    damaged_byte = contents[offset] ^ 1 << random.randrange(8)
+                    flip_count += os.pwrite(file.fileno(), bytes([damaged_byte]), offset)
+        return flip_count
 
     def record_unexpected_exits(self) -> None:
         for name, process in list(self._processes.items()):

@@ -32,6 +32,9 @@ PROCEDURE_NAMES = [
     "roll_back_master",
     "roll_back_tserver_in_outage",
     "roll_back_master_in_outage",
+    "damage_extents",
+    "damage_log",
+    "maintain_tserver",
     "replace_tserver",
     "replace_master",
     "restart_one_by_one",
@@ -121,6 +124,41 @@ class Injector:
             time.sleep(self._random.uniform(0, self._max_seconds / 8))
         return first_names
 
+    def damage_extents(self):
+        """The server serves from damaged files, and must restore the replicas that it finds bad."""
+        cluster = self._cluster
+        name = self._random.choice(cluster.tserver_names)
+        flip_count = cluster.flip_bits(name, "extents/*", self._random)
+        if self._random.random() < 0.5:  # Empties its cache.
+            cluster.stop_servers([name])
+            cluster.start_server(name)
+        self._inject_overlapping_fault()
+        time.sleep(self._choose_duration())
+        self.require_health(f"with the damaged extents of {name}")
+        # Damage that the scrub has not reached must not add to that of a later fault.
+        cluster.stop_servers([name])
+        cluster.delete_data_directory(name)
+        cluster.start_server(name)
+        return [name, flip_count]
+
+    def damage_log(self):
+        """Damage to the last batch looks like a torn write, so only a witness can detect it."""
+        name = self._random.choice(self._cluster.server_names)
+        self._cluster.stop_servers([name])
+        flip_count = self._cluster.flip_bits(name, "log/*", self._random)
+        self._cluster.start_server(name)
+        return [name, flip_count]
+
+    def maintain_tserver(self):
+        name = self._random.choice(self._cluster.tserver_names)
+        self._set_server_mode(name, "maintenance")
+        self._inject_overlapping_fault()
+        self._cluster.stop_servers([name], signal.SIGTERM)
+        time.sleep(self._choose_duration())
+        self._cluster.start_server(name)
+        self._set_server_mode(name, "normal")
+        return [name]
+
     def replace_tserver(self):
         """Adds a tablet server, drains another, and deletes the drained one's disk."""
         cluster = self._cluster
@@ -128,11 +166,9 @@ class Injector:
         new_name = next(name for name in TSERVER_NAMES if name not in cluster.tserver_names)
         cluster.start_server(new_name)
         cluster.tserver_names.append(new_name)
-        address = cluster.get_address(old_name)
-        with cluster.connect_client() as client:
-            repeat_while_unavailable(lambda: client.set_server_mode(address, "draining"))
+        self._set_server_mode(old_name, "draining")
         self._inject_overlapping_fault()
-        self._run_nyala("cluster", "drain", address)
+        self._run_nyala("cluster", "drain", cluster.get_address(old_name))
         self._remove_server(old_name, cluster.tserver_names)
         return [old_name, new_name]
 
@@ -182,6 +218,11 @@ class Injector:
         cluster.start_server(name)
         return [name, kind]
 
+    def _set_server_mode(self, name: str, mode: str) -> None:
+        address = self._cluster.get_address(name)
+        with self._cluster.connect_client() as client:
+            repeat_while_unavailable(lambda: client.set_server_mode(address, mode))
+
     def _remove_server(self, name: str, member_names: list[str]) -> None:
         member_names.remove(name)
         self._cluster.stop_servers([name])
@@ -223,8 +264,7 @@ def record_with_faults(
 ) -> None:
     recorder = Recorder(options.output_directory, "controller")
     recorder.record_event("clock", read_clock(), unix_time=time.time())
-    host_names = MASTER_NAMES + TSERVER_NAMES
-    host_names += [f"client-{index}" for index in range(options.client_count)]
+    host_names = MASTER_NAMES + TSERVER_NAMES + options.list_client_names()
     network = (NamespaceNetwork if has_namespace else LoopbackNetwork)(host_names)
     fault_names = [name for name in fault_names if has_namespace or name not in NETWORK_FAULT_NAMES]
     cluster = Cluster(options.output_directory / "cluster", network, recorder)

@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import nyala
+from history.client_process import TYPED_PROCESS_NAME
 from history.faults.cluster import PORT, Cluster
 from history.recording import Recorder, read_clock
 
@@ -72,7 +73,9 @@ class TransientFaults:
     @contextmanager
     def isolate_minority(self):
         """Leaves one client with one master and one tablet server, which lead some groups."""
-        client_name = self._random.choice(list(self._client_processes))
+        # The typed client has no probes, whose calls start and end within the fault.
+        names = [name for name in self._client_processes if name != TYPED_PROCESS_NAME]
+        client_name = self._random.choice(names)
         side = [client_name, self.choose_master(), self._random.choice(self._cluster.tserver_names)]
         with self._partition_hosts(side):
             start = read_clock()

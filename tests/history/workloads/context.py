@@ -1,5 +1,6 @@
 """What the threads of one client process share, and the recorded forms of the client's calls."""
 
+import functools
 import threading
 import time
 from dataclasses import dataclass, field
@@ -7,6 +8,7 @@ from dataclasses import dataclass, field
 import pyarrow.compute as pc
 
 import nyala
+from history.large_text import collapse_value, expand_rows
 from history.recording import Recorder, read_clock
 from history.row_model import COLUMN_NAMES
 
@@ -94,10 +96,8 @@ class RecordedTable:
 
     def write_rows(self, operation: str, rows: list, timeout: float, should_retry=True) -> dict:
         start = read_clock()
-        function = getattr(self.table, operation)
-        return self.finish_write(
-            start, operation, rows, lambda: function(rows, timeout=timeout), should_retry
-        )
+        send = functools.partial(getattr(self.table, operation), expand_rows(rows), timeout=timeout)
+        return self.finish_write(start, operation, rows, send, should_retry)
 
     def finish_write(self, start, operation, rows, get_result, should_retry=True) -> dict:
         fields = resolve_write(get_result, should_retry)
@@ -112,7 +112,7 @@ class RecordedTable:
                 rows = [self.table.get({"key": keys[0]}, timeout=timeout)]
             else:
                 rows = self.table.get_many([{"key": key} for key in keys], timeout=timeout)
-            states = [row and [row[name] for name in COLUMN_NAMES] for row in rows]
+            states = [row and [collapse_value(row[name]) for name in COLUMN_NAMES] for row in rows]
             fields = {"outcome": "ok", "states": states}
         except nyala.Unavailable:
             fields = {"outcome": "unavailable"}
@@ -126,7 +126,9 @@ class RecordedTable:
             scan = self.table.scan(
                 ["key", *COLUMN_NAMES], key_filter, timestamp, ordered=ordered, timeout=timeout
             )
-            rows = list(zip(*scan.to_arrow().to_pydict().values(), strict=True))
+            columns = scan.to_arrow().to_pydict()
+            columns["text"] = list(map(collapse_value, columns["text"]))
+            rows = list(zip(*columns.values(), strict=True))
             fields = {"outcome": "ok", "timestamp": scan.timestamp, "rows": rows}
         except nyala.Unavailable:
             fields = {"outcome": "unavailable"}

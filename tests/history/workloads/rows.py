@@ -4,8 +4,11 @@ All threads share the keys of "registers", so its history needs a linearizabilit
 of "sequences" has one writing thread, so its exact sequence of states is known.
 """
 
+import time
+
 import pyarrow as pa
 
+from history.large_text import expand_rows, make_token
 from history.recording import read_clock
 from history.workloads.context import (
     KEYS_PER_GENERATION,
@@ -18,6 +21,10 @@ TABLE_NAMES = ("registers", "sequences")
 SHARED_KEY_COUNT = 48
 ZIPF_WEIGHTS = [1 / (rank + 2) for rank in range(SHARED_KEY_COUNT)]
 KEYS_PER_SEQUENCE_WRITER = 6
+# No run lasts until this generation, so only the large-row workload uses its keys.
+LARGE_ROW_GENERATION = 10**9
+LARGE_TEXT_WEIGHTS = {20_000: 6, 200_000: 3, 2_000_000: 1}
+MAX_SCAN_LEAD_NANOSECONDS = 300_000_000
 OPERATION_WEIGHTS = {"insert": 2, "upsert": 3, "update": 3, "increment": 5, "delete": 1}
 
 
@@ -99,35 +106,57 @@ def run_write_probe(context: Context, random) -> None:
         table.write_rows("upsert", [{"key": key, "number": random.getrandbits(40)}], 0.1, False)
 
 
+def run_burst(table: RecordedTable, writer, random, writes: list, keys, key_range) -> None:
+    """Sends one synchronous or several pipelined writes, may scan at one's timestamp, and reads."""
+    if len(writes) == 1:
+        events = [table.write_rows(*writes[0], choose_timeout(random))]
+    else:
+        pending_writes = []
+        for operation, rows in writes:
+            start = read_clock()
+            future = getattr(writer, operation)(expand_rows(rows), timeout=choose_timeout(random))
+            pending_writes.append((start, operation, rows, future.result))
+        events = [table.finish_write(*each) for each in pending_writes]
+    timestamp = random.choice(events).get("timestamp")
+    if timestamp is not None and random.random() < 0.3:
+        table.scan_rows(key_range, timestamp, choose_timeout(random))
+    table.get_rows(keys, choose_timeout(random))
+
+
+def generate_burst(random, keys: list[int], write_count: int) -> list[tuple[str, list[dict]]]:
+    return [
+        generate_write(random, random.sample(keys, random.randint(1, 3)))
+        for _ in range(write_count)
+    ]
+
+
 def run_sequence_workload(context: Context, random, writer_index: int) -> None:
-    """Sends pipelined bursts and synchronous writes, and scans at their timestamps."""
     table = RecordedTable(context, "sequences")
     with table.table.writer() as writer:
         while context.wait_for_next_call(random, 3):
             key_range = get_key_range(choose_generation(context, random))
             first_key = key_range[0] + writer_index * KEYS_PER_SEQUENCE_WRITER
-            own_keys = list(range(first_key, first_key + KEYS_PER_SEQUENCE_WRITER))
-            writes = [
-                generate_write(random, random.sample(own_keys, random.randint(1, 3)))
-                for _ in range(random.choice([1, 1, 4, 8, 24]))
-            ]
-            if len(writes) == 1:
-                events = [table.write_rows(*writes[0], choose_timeout(random))]
-            else:
-                pending_writes = []
-                for operation, rows in writes:
-                    start = read_clock()
-                    future = getattr(writer, operation)(rows, timeout=choose_timeout(random))
-                    pending_writes.append((start, operation, rows, future.result))
-                events = [table.finish_write(*each) for each in pending_writes]
-            timestamp = random.choice(events).get("timestamp")
-            if timestamp is not None and random.random() < 0.3:
-                table.scan_rows(key_range, timestamp, choose_timeout(random))
-            table.get_rows(own_keys, choose_timeout(random))
+            keys = list(range(first_key, first_key + KEYS_PER_SEQUENCE_WRITER))
+            writes = generate_burst(random, keys, random.choice([1, 1, 4, 8, 24]))
+            run_burst(table, writer, random, writes, keys, key_range)
+
+
+def run_large_row_workload(context: Context, random) -> None:
+    """The sequence workload with rows that exceed the sizes of requests, blocks and pages."""
+    table = RecordedTable(context, "sequences")
+    key_range = get_key_range(LARGE_ROW_GENERATION)
+    keys = list(range(key_range[0], key_range[0] + KEYS_PER_SEQUENCE_WRITER))
+    with table.table.writer() as writer:
+        while context.wait_for_next_call(random, 80):
+            writes = generate_burst(random, keys, random.choice([1, 3, 6]))
+            for row in (row for _, rows in writes for row in rows if "text" in row):
+                [length] = random.choices(list(LARGE_TEXT_WEIGHTS), LARGE_TEXT_WEIGHTS.values())
+                row["text"] = make_token(row["text"], length)
+            run_burst(table, writer, random, writes, keys, key_range)
 
 
 def run_scan_workload(context: Context, random) -> None:
-    """Scans without a timestamp, and repeats recent and old scans."""
+    """Scans without a timestamp or at one in the near future, and repeats recent and old scans."""
     tables = [RecordedTable(context, name) for name in TABLE_NAMES]
     earlier_scans = []
     while context.wait_for_next_call(random, 6):
@@ -139,6 +168,8 @@ def run_scan_workload(context: Context, random) -> None:
             continue
         table = random.choice(tables)
         key_range = get_key_range(choose_generation(context, random))
-        event = table.scan_rows(key_range, None, timeout, ordered)
+        future_timestamp = time.time_ns() + random.randrange(MAX_SCAN_LEAD_NANOSECONDS)
+        timestamp = future_timestamp if random.random() < 0.03 else None
+        event = table.scan_rows(key_range, timestamp, timeout, ordered)
         if event["outcome"] == "ok":
             earlier_scans.append((table, key_range, event["timestamp"]))
