@@ -225,3 +225,10 @@ def test_backup_restores_into_a_new_cluster(run_nyala, client, table_name, tmp_p
         restored_table = new_client.open_table(table_name)
         assert restored_table.description == table.description
         assert list_rows(restored_table) == expected
+
+
+def test_json_is_utf8_in_an_ascii_locale(run_nyala, table, monkeypatch):
+    table.upsert([{"id": 1, "name": "Zürich"}])
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    result = run_nyala("table", "scan", table.name, "--json")
+    assert json.loads(result.stdout)[0]["name"] == "Zürich"

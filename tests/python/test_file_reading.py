@@ -332,3 +332,9 @@ def test_json_strings_stay_text(open_text):
     assert list(read_source(source, schema)[0][1].values()) == [
         *(1, "123", date(2024, 1, 13), True, '[1, {"a": 2.5}]')
     ]
+
+
+def test_json_without_a_valid_line_names_the_cause(open_text):
+    source = open_text('{"id": 1}\r{"id": 2}\r', "rows.jsonl")
+    with pytest.raises(nyala.InvalidArgument, match=r"line 1: it is not a JSON object.*line feed"):
+        infer_schema([source], ["id"], {})

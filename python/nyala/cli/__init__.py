@@ -37,7 +37,6 @@ class RootGroup(click.Group):
 @click.group(cls=RootGroup, context_settings={"help_option_names": ["-h", "--help"]})
 def main() -> None:
     """Nyala: a replicated table store."""
-    if isinstance(
-        sys.stdout, io.TextIOWrapper
-    ):  # The locale's encoding may lack stored characters.
+    # The locale's encoding may lack stored characters.
+    if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

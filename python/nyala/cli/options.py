@@ -1,6 +1,8 @@
 """Options that several commands share."""
 
 import functools
+import io
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -26,7 +28,19 @@ certs_dir_option = click.option(
     help="Use mutual TLS with this directory from `nyala cert issue`.",
 )
 
-json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+def _select_json_encoding(
+    context: click.Context, parameter: click.Parameter, as_json: bool
+) -> bool:
+    """JSON is UTF-8 in every locale (RFC 8259, section 8.1)."""
+    if as_json and isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8", errors="backslashreplace")
+    return as_json
+
+
+json_option = click.option(
+    "--json", "as_json", is_flag=True, callback=_select_json_encoding, help="Print JSON."
+)
 
 
 def client_option(command: Callable[..., None]) -> Callable[..., None]:

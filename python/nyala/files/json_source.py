@@ -55,7 +55,14 @@ class JsonSource(Source):
         def list_types(lines: Lines) -> dict[str, Any]:
             if (types_by_name := _list_regular_types(lines.data)) is not None:
                 return types_by_name
-            rows = self._parse_lines(lines)[0].values()
+            rows_by_position, rejections = self._parse_lines(lines)
+            rows = rows_by_position.values()
+            if rejections and not rows and lines.positions[0] == 1:
+                position, message = rejections[0]
+                raise InvalidArgument(
+                    f"{self.path}, line {position}: {message}; JSON Lines has one object on each "
+                    "line, and a line ends with a line feed"
+                )
             names = dict.fromkeys(name for row in rows for name in row)
             return {name: _list_json_types([row.get(name) for row in rows]) for name in names}
 
