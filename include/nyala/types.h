@@ -142,6 +142,11 @@ struct ScanOptions {
   bool is_ordered = false;             // By primary key.
   Duration timeout = kDefaultTimeout;  // For opening the scan, and for each page of each tablet.
   ScanReplicas replicas = ScanReplicas::kLeader;
+  // Tablet by tablet, and by primary key within each. Cheaper than `is_ordered`, which overrides
+  // it.
+  bool has_repeatable_order = false;
+
+  bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }
 };
 
 // Independent parts of one snapshot scan, one per tablet, for Client::OpenScanToken().

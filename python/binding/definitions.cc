@@ -102,6 +102,7 @@ ScanOptions ImportScanOptions(const nb::dict& options) {
   ImportField(options, "timestamp", result.timestamp);
   ImportField(options, "limit", result.limit);
   ImportField(options, "ordered", result.is_ordered);
+  ImportField(options, "repeatable_order", result.has_repeatable_order);
   result.replicas = static_cast<ScanReplicas>(nb::cast<uint8_t>(options["replicas"]));
   result.timeout = ConvertSeconds(nb::cast<double>(options["timeout"]));
   return result;

@@ -49,7 +49,8 @@ def create_lazy_frame(table: "Table", schema: pa.Schema, timestamp: int) -> pl.L
         filter_columns = [] if filter is None else filter.meta.root_names()
         server_columns = list(dict.fromkeys(output_columns + filter_columns)) or schema.names[:1]
         steps = LocalSteps(limit=limit)
-        scan = table._open_scan(server_columns, predicates, timestamp, steps, limit is not None)
+        # Polars may read a source several times in one query, and matches the rows by position.
+        scan = table._open_scan(server_columns, predicates, timestamp, steps, repeatable_order=True)
         table.description.check_column_types((each.name, each.type) for each in schema)
         for batch in scan.to_batches():
             frame = pl.DataFrame(batch)

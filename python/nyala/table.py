@@ -279,6 +279,7 @@ class Table(WriteOperations[WriteResult]):
         ordered: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
         replicas: str = "leader",
+        repeatable_order: bool = False,
     ) -> Scan:
         options = {
             "columns": columns,
@@ -286,6 +287,7 @@ class Table(WriteOperations[WriteResult]):
             "timestamp": timestamp,
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
+            "repeatable_order": repeatable_order,
             "replicas": SCAN_REPLICAS.index(replicas),
             "timeout": timeout,
         }

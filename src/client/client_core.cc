@@ -24,7 +24,7 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .schema_version = plan.table->schema->version(),
                   .spec = std::move(plan.spec),
                   .limit = options.limit,
-                  .is_ordered = options.is_ordered,
+                  .is_ordered = options.IsOrderedWithinTablets(),
                   .replicas = options.replicas};
   ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
   for (const TabletRef& tablet : plan.tablets) {

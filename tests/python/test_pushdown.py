@@ -184,9 +184,9 @@ def server_requests(monkeypatch):
     requests = []
     open_scan = nyala.Table._open_scan
 
-    def record_scan(table, columns, predicates, *arguments):
+    def record_scan(table, columns, predicates, *arguments, **keywords):
         requests.append((set(columns or []), {(each.column, each.kind) for each in predicates}))
-        return open_scan(table, columns, predicates, *arguments)
+        return open_scan(table, columns, predicates, *arguments, **keywords)
 
     monkeypatch.setattr(nyala.Table, "_open_scan", record_scan)
     return requests
@@ -230,3 +230,16 @@ def test_counts_limits_and_joins(tables):
     join = duckdb.sql("SELECT count(*) FROM dataset a JOIN dataset b USING (id)")
     assert join.fetchall() == [(rows.num_rows,)]
     assert len(duckdb.sql("SELECT id FROM dataset LIMIT 3").fetchall()) == 3
+
+
+def test_polars_reads_the_rows_in_one_order(client):
+    rows = pa.table({"id": range(20_000), "copy": range(20_000)})
+    table = client.create_table(f"order_{uuid.uuid4().hex}", rows.schema, ["id"], hash_buckets=24)
+    table.insert(rows)
+    frame = table.to_polars()
+    pairs = pl.concat([frame.select("id"), frame.select("copy")], how="horizontal").collect()
+    assert pairs["id"].to_list() == pairs["copy"].to_list()
+    assert sorted(pairs["id"]) == rows["id"].to_pylist()
+    assert frame.head(1000).collect().equals(pairs.head(1000))
+    assert frame.slice(5000, 10).collect().equals(pairs.slice(5000, 10))
+    assert frame.filter(pl.col("id") < 99).collect().equals(pairs.filter(pl.col("id") < 99))

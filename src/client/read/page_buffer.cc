@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <list>
 #include <queue>
 
+#include "absl/container/btree_map.h"
 #include "base/check.h"
 #include "schema/key_encoding.h"
 
@@ -14,7 +16,7 @@ namespace {
 // The tablets of an unordered request share their bytes, so each needs few. With more, the first
 // pages of a large table would not fit the buffer together, and would be requested a few at a time.
 constexpr uint64_t kMinSharedPageBytes = 256;
-constexpr uint64_t kMinMergedPageBytes = 8 * kKiB;
+constexpr uint64_t kMinOrderedPageBytes = 8 * kKiB;
 constexpr uint64_t kPageGrowthFactor = 4;
 constexpr size_t kMaxMergedRowCount = 65'536;
 
@@ -42,13 +44,34 @@ ColumnBatch FinishBatch(schema::ColumnBatchBuilder& builder, std::span<const Typ
   return *std::move(batch);
 }
 
+// Counts the requested and the unread bytes.
+class BufferSpace {
+ public:
+  explicit BufferSpace(uint64_t buffer_bytes) : buffer_bytes_(buffer_bytes) {}
+
+  // A full buffer resumes with a quarter of it free, so that many pages share each request.
+  bool CheckRoom(uint64_t byte_count) {
+    const uint64_t limit = is_full_ ? buffer_bytes_ - buffer_bytes_ / 4 : buffer_bytes_;
+    is_full_ = held_bytes_ > 0 && held_bytes_ + byte_count > limit;
+    return !is_full_;
+  }
+
+  void HoldBytes(uint64_t byte_count) { held_bytes_ += byte_count; }
+  void ReleaseBytes(uint64_t byte_count) { held_bytes_ -= byte_count; }
+
+ private:
+  const uint64_t buffer_bytes_;
+  uint64_t held_bytes_ = 0;
+  bool is_full_ = false;
+};
+
 // Starts with small pages of many tablets, so that small tablets share requests. A tablet that has
 // more gets larger pages, and goes first.
 class UnorderedPageBuffer : public PageBuffer {
  public:
   UnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes)
       : tablet_count_(tablet_count),
-        buffer_bytes_(buffer_bytes),
+        space_(buffer_bytes),
         page_bytes_(std::min(page_bytes, buffer_bytes)),
         first_page_bytes_(
             DividePageBytes(buffer_bytes, tablet_count, kMinSharedPageBytes, page_bytes_)),
@@ -60,21 +83,18 @@ class UnorderedPageBuffer : public PageBuffer {
     const PageRequest request = continues_tablet
                                     ? continuations_.front()
                                     : PageRequest{started_tablet_count_, first_page_bytes_};
-    // A full buffer resumes with a quarter of it free, so that many pages share each request.
-    const uint64_t limit = is_full_ ? buffer_bytes_ - buffer_bytes_ / 4 : buffer_bytes_;
-    is_full_ = held_bytes_ > 0 && held_bytes_ + request.byte_count > limit;
-    if (is_full_) return std::nullopt;
+    if (!space_.CheckRoom(request.byte_count)) return std::nullopt;
     if (continues_tablet) {
       continuations_.pop_front();
     } else {
       ++started_tablet_count_;
     }
-    held_bytes_ += request.byte_count;
+    space_.HoldBytes(request.byte_count);
     return request;
   }
 
   void AddPage(const PageRequest& request, ColumnBatch rows, bool has_more) override {
-    held_bytes_ -= request.byte_count;
+    space_.ReleaseBytes(request.byte_count);
     if (has_more) {
       continuations_.push_back(
           {request.tablet_index, std::min(request.byte_count * kPageGrowthFactor, page_bytes_)});
@@ -82,7 +102,7 @@ class UnorderedPageBuffer : public PageBuffer {
       --unfinished_tablet_count_;
     }
     if (rows.row_count() == 0) return;
-    held_bytes_ += rows.buffer().size();
+    space_.HoldBytes(rows.buffer().size());
     pages_.push_back(std::move(rows));
   }
 
@@ -90,7 +110,7 @@ class UnorderedPageBuffer : public PageBuffer {
     if (pages_.empty()) return std::nullopt;
     ColumnBatch page = std::move(pages_.front());
     pages_.pop_front();
-    held_bytes_ -= page.buffer().size();
+    space_.ReleaseBytes(page.buffer().size());
     return page;
   }
 
@@ -98,15 +118,84 @@ class UnorderedPageBuffer : public PageBuffer {
 
  private:
   const size_t tablet_count_;
-  const uint64_t buffer_bytes_;
+  BufferSpace space_;
   const uint64_t page_bytes_;
   const uint64_t first_page_bytes_;
   size_t unfinished_tablet_count_;
   size_t started_tablet_count_ = 0;
-  uint64_t held_bytes_ = 0;
-  bool is_full_ = false;
   std::deque<PageRequest> continuations_;
   std::deque<ColumnBatch> pages_;
+};
+
+// Gives the free space to the earliest tablets. The current one may exceed it by two pages, because
+// the pages of later ones cannot leave before its own.
+class SequentialPageBuffer : public PageBuffer {
+ public:
+  SequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes)
+      : space_(buffer_bytes),
+        page_bytes_(std::min(page_bytes, buffer_bytes)),
+        tablets_(tablet_count) {
+    const uint64_t first_page_bytes =
+        DividePageBytes(buffer_bytes, tablet_count, kMinOrderedPageBytes, page_bytes_);
+    for (size_t index = 0; index < tablet_count; ++index) request_bytes_[index] = first_page_bytes;
+  }
+
+  std::optional<PageRequest> TakeRequest() override {
+    if (request_bytes_.empty()) return std::nullopt;
+    const PageRequest request{request_bytes_.begin()->first, request_bytes_.begin()->second};
+    const bool is_needed_next =
+        request.tablet_index == current_index_ && tablets_[current_index_].pages.size() < 2;
+    if (!is_needed_next && !space_.CheckRoom(request.byte_count)) return std::nullopt;
+    request_bytes_.erase(request_bytes_.begin());
+    space_.HoldBytes(request.byte_count);
+    return request;
+  }
+
+  void AddPage(const PageRequest& request, ColumnBatch rows, bool has_more) override {
+    space_.ReleaseBytes(request.byte_count);
+    TabletPages& tablet = tablets_[request.tablet_index];
+    tablet.has_more = has_more;
+    if (has_more) {
+      request_bytes_[request.tablet_index] =
+          std::min(request.byte_count * kPageGrowthFactor, page_bytes_);
+    }
+    if (rows.row_count() != 0) {
+      space_.HoldBytes(rows.buffer().size());
+      tablet.pages.push_back(std::move(rows));
+    }
+    SkipFinishedTablets();
+  }
+
+  std::optional<ColumnBatch> TakeBatch() override {
+    if (IsExhausted() || tablets_[current_index_].pages.empty()) return std::nullopt;
+    std::list<ColumnBatch>& pages = tablets_[current_index_].pages;
+    ColumnBatch page = std::move(pages.front());
+    pages.pop_front();
+    space_.ReleaseBytes(page.buffer().size());
+    SkipFinishedTablets();
+    return page;
+  }
+
+  bool IsExhausted() const override { return current_index_ == tablets_.size(); }
+
+ private:
+  struct TabletPages {
+    std::list<ColumnBatch> pages;
+    bool has_more = true;
+  };
+
+  void SkipFinishedTablets() {
+    while (!IsExhausted() && !tablets_[current_index_].has_more &&
+           tablets_[current_index_].pages.empty()) {
+      ++current_index_;
+    }
+  }
+
+  BufferSpace space_;
+  const uint64_t page_bytes_;
+  std::vector<TabletPages> tablets_;
+  absl::btree_map<size_t, uint64_t> request_bytes_;  // Of each tablet that needs a request.
+  size_t current_index_ = 0;
 };
 
 class MergingPageBuffer : public PageBuffer {
@@ -115,7 +204,7 @@ class MergingPageBuffer : public PageBuffer {
                     std::vector<TypeKind> output_types, std::vector<size_t> key_positions)
       : output_bytes_(page_bytes / 4),
         request_bytes_(
-            DividePageBytes(buffer_bytes, 2 * tablet_count, kMinMergedPageBytes, page_bytes)),
+            DividePageBytes(buffer_bytes, 2 * tablet_count, kMinOrderedPageBytes, page_bytes)),
         output_types_(std::move(output_types)),
         key_positions_(std::move(key_positions)),
         cursors_(tablet_count),
@@ -214,6 +303,11 @@ class MergingPageBuffer : public PageBuffer {
 std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
                                                       uint64_t page_bytes) {
   return std::make_unique<UnorderedPageBuffer>(tablet_count, buffer_bytes, page_bytes);
+}
+
+std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
+                                                       uint64_t page_bytes) {
+  return std::make_unique<SequentialPageBuffer>(tablet_count, buffer_bytes, page_bytes);
 }
 
 std::unique_ptr<PageBuffer> CreateMergingPageBuffer(size_t tablet_count, uint64_t buffer_bytes,

@@ -36,6 +36,10 @@ class PageBuffer {
 std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
                                                       uint64_t page_bytes);
 
+// Passes on all pages of one tablet before those of the next, and reads ahead by `buffer_bytes`.
+std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
+                                                       uint64_t page_bytes);
+
 // Merges pages that are in primary key order, so it holds up to two of every tablet. The pages have
 // the columns of `output_types`, followed by whichever key columns those lack. `key_positions` has
 // the position in a page of each key column, in key order.

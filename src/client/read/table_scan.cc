@@ -109,8 +109,11 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
       buffer_bytes = std::min(buffer_bytes, std::max(remaining_row_count_ * kLimitBytesPerRow,
                                                      options.scan_page_bytes / 4));
     }
-    if (!query_.options.is_ordered || tablets_.size() <= 1) {
+    if (!query_.options.IsOrderedWithinTablets() || tablets_.size() <= 1) {
       return CreateUnorderedPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
+    }
+    if (!query_.options.is_ordered) {
+      return CreateSequentialPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
     }
     const schema::Schema& schema = *plan_.table->schema;
     std::vector<size_t> key_positions;
@@ -132,7 +135,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
                        .schema_version = schema.version(),
                        .encoded_spec = spec_.Encode(),
                        .types = spec_.GetProjectedTypes(schema),
-                       .is_ordered = query_.options.is_ordered});
+                       .is_ordered = query_.options.IsOrderedWithinTablets()});
   }
 
   void RequestPages() {

@@ -63,6 +63,7 @@ ScanWorkload::Query ScanWorkload::GenerateQuery(SeededRandom& random) const {
 ScanOptions ScanWorkload::MakeOptions(const Query& query) {
   ScanOptions options{
       .timestamp = query.timestamp, .limit = query.limit, .is_ordered = query.is_ordered};
+  options.has_repeatable_order = query.end_key % 2 == 1;  // An arbitrary share of the queries.
   if (query.start_key > 0) {
     options.filters.push_back(
         {"id", PredicateKind::kGreaterOrEqual, {static_cast<int64_t>(query.start_key)}});

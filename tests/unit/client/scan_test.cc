@@ -83,6 +83,23 @@ TEST_F(ScanTest, OrdersWithoutTheKeyInTheProjection) {
   EXPECT_EQ(reader().ReadPairs(*scan.value()).value(), pairs);
 }
 
+TEST_F(ScanTest, RepeatableOrderDependsOnNeitherPagesNorStorageNorFailures) {
+  const Pairs expected_pairs =
+      client().ReadPairs(*client().OpenScan({.has_repeatable_order = true}).value()).value();
+  EXPECT_THAT(expected_pairs, testing::SizeIs(kRowCount));
+  for (int64_t id = kRowCount - 1; id >= 0; id -= 997) {
+    ASSERT_THAT(client().Write(Operation::kUpsert, {{id, 1}}), IsOk());
+  }
+  const auto scan = reader().OpenScan({.has_repeatable_order = true}).value();
+  world().RunFor(5s);
+  EXPECT_LT(reader().GetCounter("tserver_requests_total"), 20);
+  GetNode(LocateId(0).leader_address).Crash(simulation::CrashKind::kPowerLoss);
+  Pairs pairs = reader().ReadPairs(*scan).value();
+  EXPECT_EQ(pairs, expected_pairs);
+  std::ranges::sort(pairs);
+  EXPECT_EQ(pairs, MakePairs(0, kRowCount, 1));
+}
+
 TEST_F(ScanTest, AppliesTheLimit) {
   for (const uint64_t limit : {0, 1, 777, 30'000}) {
     EXPECT_EQ(reader().ScanSorted({.limit = limit}).value().size(),
