@@ -199,6 +199,8 @@ std::string ScriptedCluster::Execute(const std::vector<std::string>& words) {
     }
   } else if (command == "copy") {
     InstallCopy(numbers.at(0), numbers.at(1));
+  } else if (command == "delete") {
+    GetServer(numbers.at(0)).group.reset();
   } else if (command == "run") {
     Run(numbers);
   } else if (command == "status") {

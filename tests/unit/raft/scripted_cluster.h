@@ -22,6 +22,7 @@ namespace nyala::raft {
 //   transfer S TARGET
 //   copy S SOURCE          Installs the applied state of SOURCE on S, and acknowledges it.
 //   compact S              Drops the applied entries of S.
+//   delete S               Deletes the replica of S.
 //   sync S                 Makes the writes of S durable.
 //   deliver FROM TO        Delivers the queued messages.
 //   drop FROM TO           Loses them.
