@@ -138,9 +138,13 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
 }
 
 void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call) {
-  if (copies_.erase(request.copy_id()) > 0) {
+  if (const auto ended = copies_.extract(request.copy_id())) {
+    const std::vector<storage::ExtentRef>& copied = ended.mapped().extents;
     for (const uint64_t tablet_id : request.corrupt_tablet_ids()) {
-      if (HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet_id))) {
+      // A replica that was restored during the copy has none of its extents, and is intact.
+      HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet_id));
+      if (replica != nullptr &&
+          std::ranges::find_first_of(copied, replica->recovery().extents) != copied.end()) {
         replica->ReportCorruption(absl::DataLossError("a copied extent failed its checksum"));
       }
     }

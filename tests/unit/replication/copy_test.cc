@@ -1,6 +1,7 @@
 // Copies, and the deletions that follow them.
 #include <gtest/gtest.h>
 
+#include "proto/replica_storage.pb.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
 
@@ -178,6 +179,35 @@ TEST(CopyTest, DamagedExtentIsRefusedAndOnlyItsSourceIsRestored) {
     char first_byte = 0;
     ASSERT_TRUE(extent->Read(0, {&first_byte, 1}, CacheMode::kRandom).ok());
     EXPECT_EQ(first_byte, cluster.FindList(0, kTablet)->commands().front().front());
+  }
+}
+
+// The source would otherwise refuse all copies, although it may be the only current replica.
+TEST(CopyTest, ChecksumFailureOfAnEarlierCopySparesARestoredSource) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(5);
+  const rpc::CallOptions source{.address = "server1:7000"};
+  const auto begin_copy = [&] {
+    proto::BeginCopyRequest request;
+    request.add_tablets()->set_tablet_id(kTablet.value());
+    uint64_t copy_id = 0;
+    cluster.GetRpcClient(2).Call<proto::BeginCopyResponse>(
+        source, proto::METHOD_BEGIN_COPY, request, {},
+        [&](const auto& reply) { copy_id = reply.value().message.copy_id(); });
+    EXPECT_TRUE(cluster.world().RunUntil([&] { return copy_id != 0; }));
+    return copy_id;
+  };
+  cluster.world().RunFor(200ms);
+  for (const uint64_t copy_id : {begin_copy(), begin_copy()}) {
+    proto::EndCopyRequest request;
+    request.set_copy_id(copy_id);
+    request.add_corrupt_tablet_ids(kTablet.value());
+    cluster.GetRpcClient(2).Call<proto::EndCopyResponse>(source, proto::METHOD_END_COPY, request,
+                                                         {}, [](const auto& /*reply*/) {});
+    cluster.world().RunFor(1s);
+    EXPECT_EQ(cluster.GetCounter("corrupt_replicas_total"), 1);
+    EXPECT_EQ(cluster.GetCounter("copies_installed_in_place_total"), 1);
   }
 }
 
