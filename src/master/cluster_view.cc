@@ -114,6 +114,7 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
              Term(status.term()) >= leader.term) {
     leader.term = Term(status.term());
     SetLeader(tablet_id, leader, server.id);
+    SetFailedVoter(tablet_id, ServerId(status.failed_voter_id()));
   }
 
   const proto::Configuration& reported = status.committed_configuration();
@@ -157,7 +158,18 @@ void ClusterView::SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId s
   changes_.tablet_ids.push_back(tablet_id);
 }
 
+void ClusterView::SetFailedVoter(TabletId tablet_id, ServerId server_id) {
+  if (FindFailedVoter(tablet_id) == server_id) return;
+  if (server_id) {
+    failed_voter_ids_[tablet_id] = server_id;
+  } else {
+    failed_voter_ids_.erase(tablet_id);
+  }
+  changes_.tablet_ids.push_back(tablet_id);
+}
+
 void ClusterView::ForgetTablet(TabletId tablet_id) {
+  failed_voter_ids_.erase(tablet_id);
   if (TabletLeader* leader = leaders_.Find(tablet_id)) {
     if (leader->server_id) --server_index_.at(leader->server_id)->leader_count;
     leaders_.Erase(tablet_id);
@@ -219,6 +231,11 @@ TabletLeader ClusterView::GetLeader(TabletId tablet_id) const {
 ServerId ClusterView::FindLiveLeader(TabletId tablet_id) const {
   const ServerId server_id = GetLeader(tablet_id).server_id;
   return IsServerLive(server_id) ? server_id : ServerId();
+}
+
+ServerId ClusterView::FindFailedVoter(TabletId tablet_id) const {
+  const auto entry = failed_voter_ids_.find(tablet_id);
+  return entry == failed_voter_ids_.end() ? ServerId() : entry->second;
 }
 
 bool ClusterView::IsTabletStable(TabletId tablet_id, const Configuration& configuration) const {

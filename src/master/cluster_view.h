@@ -90,6 +90,9 @@ class ClusterView final : public CatalogObserver {
   TabletLeader GetLeader(TabletId tablet_id) const;
   ServerId FindLiveLeader(TabletId tablet_id) const;  // Zero if there is none.
 
+  // The server of a voter whose copy keeps failing, according to the last leader. Usually zero.
+  ServerId FindFailedVoter(TabletId tablet_id) const;
+
   // Whether the tablet has a live leader, only live members, and no change that is pending or that
   // the catalog has yet to show.
   bool IsTabletStable(TabletId tablet_id, const Configuration& configuration) const;
@@ -122,6 +125,7 @@ class ClusterView final : public CatalogObserver {
   void RemoveMissingReplicas(ServerView& server, const proto::HeartbeatRequest& full_report);
   void ClearLeader(ServerView& server, TabletId tablet_id);
   void SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id);
+  void SetFailedVoter(TabletId tablet_id, ServerId server_id);
   void ForgetTablet(TabletId tablet_id);
 
   const Catalog& catalog_;
@@ -133,6 +137,7 @@ class ClusterView final : public CatalogObserver {
   absl::btree_map<uint64_t, ServerId> directory_;
   uint64_t directory_counter_ = 0;
   TabletMap<TabletLeader> leaders_;
+  absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;
   absl::btree_map<TabletId, Configuration> newer_configurations_;
   ClusterChanges changes_;
 };

@@ -118,6 +118,7 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
   ServerId lost_id;
   ServerId draining_id;
   bool has_voter_in_maintenance = false;
+  const ServerId failed_id = view_.FindFailedVoter(tablet_id);
   for (const Member& member : configuration.members) {
     if (member.role == proto::Member::LEARNER || member.role == proto::Member::INCOMING) {
       diagnosis.learner_id = member.server_id;
@@ -127,7 +128,9 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
     const ServerView* server = view_.FindServer(member.server_id);
     if (server == nullptr) continue;
     if (server->mode == proto::SERVER_MODE_DRAINING) draining_id = server->id;
-    if (server->IsLive()) {
+    if (server->IsLive() && server->id == failed_id) {
+      if (!lost_id) lost_id = failed_id;
+    } else if (server->IsLive()) {
       ++live_count;
     } else if (server->mode == proto::SERVER_MODE_MAINTENANCE &&
                server->state != ServerState::kLost) {

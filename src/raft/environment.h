@@ -27,7 +27,8 @@ struct GroupOptions {
   Duration leader_tick_interval = 100ms;
   // A follower that makes no progress for this long is probed again.
   Duration probe_interval = 1s;
-  // A learner that is unreachable, or whose copy keeps failing, is dropped after this long.
+  // A learner that is unreachable, or whose copy keeps failing, is dropped after this long. A
+  // voter whose copy keeps failing is then replaced.
   Duration learner_timeout = 20s;
 };
 

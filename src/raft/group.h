@@ -103,6 +103,9 @@ class Group {
   // Whether this replica leads, and dropping entries now would waste a member's copy.
   bool HasCopyInProgress() const;
 
+  // The server of a voter whose copy keeps failing. Zero if there is none, or on a follower.
+  ServerId FindFailedVoter() const;
+
   // Stores the unapplied entries again, so that their old records can be released.
   void RewriteUnappliedEntries();
 

@@ -213,7 +213,8 @@ void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
   if (answers_probe) {
     progress->next_index = progress->match_index + 1;
     progress->is_missing_entries = false;
-    progress->has_copy_failed = false;
+    // A corrupt replica acknowledges entries while its copy fails.
+    progress->has_copy_failed &= ack.avoids_leadership;
     progress->copy_round = 0;
     if (progress->state == Progress::State::kProbeSent) {
       progress->state = Progress::State::kStreaming;

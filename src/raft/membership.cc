@@ -46,7 +46,7 @@ absl::Status Group::ReplaceReplica(LogIndex expected_configuration_index, Server
     return absl::FailedPreconditionError(
         absl::StrFormat("server %016x is not a member", old_server_id.value()));
   }
-  // A voter that is reachable but behind is brought up to date where it is.
+  // A voter that is reachable but behind is brought up to date where it is, if that is possible.
   if (is_repair && old_server_id && environment_.IsReachable(old_server_id) &&
       !FindProgress(old_server_id)->has_copy_failed) {
     return absl::FailedPreconditionError(
@@ -140,9 +140,10 @@ bool Group::ShouldDropLearner(const Member& learner) const {
   const bool has_timed_out =
       !environment_.IsReachable(learner.id.server_id) &&
       progress.stalled_tick_count * options.leader_tick_interval >= options.learner_timeout;
+  const ServerId replaced_id = applied_configuration_.replaced_server_id;
   return has_timed_out || progress.has_copy_failed ||
-         (applied_configuration_.is_repair &&
-          IsCaughtUp(applied_configuration_.replaced_server_id));
+         (applied_configuration_.is_repair && IsCaughtUp(replaced_id) &&
+          !FindProgress(replaced_id)->has_copy_failed);
 }
 
 bool Group::HasCaughtUpQuorum(const Configuration& configuration) const {
@@ -208,6 +209,16 @@ bool Group::HasCopyInProgress() const {
   return is_leader() && std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
            return progress.is_copying && environment_.IsReachable(progress.id.server_id);
          });
+}
+
+ServerId Group::FindFailedVoter() const {
+  if (!is_leader()) return {};
+  for (const Progress& progress : leader_->progress) {
+    if (progress.has_copy_failed && GetActiveConfiguration().IsVoter(progress.id)) {
+      return progress.id.server_id;
+    }
+  }
+  return {};
 }
 
 void Group::Handle(const ReplicaId& sender, const CopyStartNotice& /*notice*/) {

@@ -205,11 +205,18 @@ void CopyReceiver::RetryLater(TabletId tablet_id, Request& request, bool has_fai
 
 void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
                                 const raft::Message& message) {
-  if (!request.order) return;
-  const Order& order = *request.order;
-  context_.transport->Send(order.leader.server_id,
-                           {tablet_id, request.added_index, order.leader.added_index, order.term},
-                           message);
+  const auto send = [&](const raft::ReplicaId& leader, Term term) {
+    context_.transport->Send(leader.server_id,
+                             {tablet_id, request.added_index, leader.added_index, term}, message);
+  };
+  if (request.order) return send(request.order->leader, request.order->term);
+  // A corrupt replica is restored without an order.
+  const HostedReplica* replica = FindReplica(tablet_id, request);
+  if (replica == nullptr || replica->group().is_leader()) return;
+  const raft::Group& group = replica->group();
+  if (const raft::Member* leader = group.GetActiveConfiguration().FindMember(group.leader_id())) {
+    send(leader->id, group.term());
+  }
 }
 
 absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,

@@ -65,6 +65,7 @@ void HostedReplica::Process() {
   group_.DropReplicatedEntries();
   SetPeers(ListPeers());
   ReportLeadership();
+  ReportFailedVoter();
   CompleteWaiters();
 }
 
@@ -120,6 +121,13 @@ void HostedReplica::ReportLeadership() {
     context_.delegate->OnReplicaChanged(tablet_id_);
   }
   state_machine_->OnLeadershipChanged();
+}
+
+void HostedReplica::ReportFailedVoter() {
+  const ServerId server_id = group_.FindFailedVoter();
+  if (std::exchange(reported_failed_voter_id_, server_id) == server_id) return;
+  if (server_id) CountEvent("failed_voters_total");
+  context_.delegate->OnReplicaChanged(tablet_id_);
 }
 
 HostedReplica::ServerIdList HostedReplica::ListPeers() const {
@@ -235,6 +243,7 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
   status.set_added_index(group_.self().added_index);
   status.set_term(group_.term().value());
   status.set_is_leader(IsReadyLeader());
+  status.set_failed_voter_id(group_.FindFailedVoter().value());
   *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
   return status;
 }

@@ -99,6 +99,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   void ApplyCommittedEntries();
   void LearnAddressOfLearner(std::string_view configuration_entry);
   void ReportLeadership();
+  void ReportFailedVoter();
   void SetPeers(ServerIdList peer_ids);
   ServerIdList ListPeers() const;
   MessageHeader MakeHeader(const raft::ReplicaId& recipient) const;
@@ -129,6 +130,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   MonotonicTime queued_deadline_ = raft::kNoDeadline;
   // What the state machine was last told. The term is zero unless this replica is a ready leader.
   ServerId reported_leader_id_;
+  ServerId reported_failed_voter_id_;
   Term reported_ready_term_;
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;

@@ -73,6 +73,42 @@ TEST(RegressionTest, SlowCopyCatchesUpUnderLoadDespiteTheEntryLimit) {
   }
 }
 
+// The server stays live and its log works, but it can neither read nor create an extent file.
+TEST(RegressionTest, VoterWhoseCopyKeepsFailingIsReplaced) {
+  Scenario scenario = MakeScenario();
+  scenario.tserver_count = 4;
+  scenario.master.replica_balance_delay = 1h;
+  scenario.tserver.storage.max_memtable_version_count = 4;
+  scenario.tserver.host.max_retained_entry_count = 4;
+  for (const bool is_lagging : {false, true}) {
+    SCOPED_TRACE(is_lagging ? "lagging voter" : "corrupt voter");
+    TestCluster test(/*seed=*/1, scenario);
+    ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+    ASSERT_EQ(test.workloads.CreateTables(), absl::OkStatus());
+    SimulatedServer& server = *test.cluster.tservers().front();
+    const size_t initial_count = server.GetHost()->ListTablets().size();
+    server.has_lost_data = true;
+    if (is_lagging) test.context.world().network().Partition({"tserver0"});
+    test.workloads.Start();
+    ASSERT_EQ(test.context.RunFor(15s), absl::OkStatus());
+    ASSERT_EQ(test.workloads.Stop(), absl::OkStatus());
+    ASSERT_EQ(server.node.disk().Rename("/data/current/extents", "/data/moved"), absl::OkStatus());
+    if (!is_lagging) {
+      for (const TabletId tablet_id : server.GetHost()->ListTablets()) {
+        server.GetHost()->FindReplica(tablet_id)->ReportCorruption(absl::DataLossError("injected"));
+      }
+    }
+    test.context.world().network().Heal();
+    ASSERT_EQ(test.context.RunFor(1min), absl::OkStatus());
+
+    EXPECT_LT(server.GetHost()->ListTablets().size(), initial_count);
+    const auto health = test.context.WaitForResult<absl::StatusOr<ClusterHealth>>(
+        "CheckCluster",
+        [&](auto on_done) { test.workloads.GetFirstCore().CheckCluster({}, on_done); });
+    EXPECT_TRUE(health.value().is_healthy);
+  }
+}
+
 TEST(RegressionTest, RestartsDoNotGrowTheLogBeyondItsLimit) {
   Scenario scenario = MakeScenario();
   scenario.master_count = 1;
