@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <limits>
 #include <optional>
 #include <string>
@@ -54,10 +55,16 @@ class LinearizabilityChecker {
                              [](const Operation* operation) { return operation->order.end_time; });
     furthest_remainder_ = operations_;
     furthest_state_ = initial_state;
-    // Few unknown outcomes are needed to explain most histories, and their subsets are many.
-    for (size_t budget = 0; std::exchange(was_budget_exhausted_, false); budget += 1 + budget / 4) {
-      visited_budgets_.clear();
-      if (Search(initial_state, operations_, budget)) return absl::OkStatus();
+    if (Search(initial_state, operations_)) return absl::OkStatus();
+    // Few unknown outcomes are needed to explain most histories, and their subsets are many. So the
+    // search is breadth-first in the number of those that take effect.
+    for (; !deferred_nodes_.empty() && step_count_ <= kMaxStepCount; deferred_nodes_.pop_front()) {
+      const DeferredNode& node = deferred_nodes_.front();
+      const OperationList remainder = DecodeRemainder(node.is_remaining);
+      if (SearchSuccessors(node.state, remainder, ListMinimalOperations(remainder),
+                           /*is_outcome_unknown=*/true)) {
+        return absl::OkStatus();
+      }
     }
 
     std::string message = absl::StrCat(
@@ -75,6 +82,11 @@ class LinearizabilityChecker {
 
  private:
   using OperationList = std::vector<const Operation*>;
+
+  struct DeferredNode {
+    State state;
+    std::vector<bool> is_remaining;  // By index in `operations_`.
+  };
 
   static constexpr size_t kMaxStepCount = 300'000;
 
@@ -133,47 +145,84 @@ class LinearizabilityChecker {
     return {};
   }
 
-  // At most `budget` more operations with unknown outcomes may take effect.
-  // NOLINTNEXTLINE(misc-no-recursion): the depth is at most the number of operations.
-  bool Search(const State& state, OperationList remainder, size_t budget) {
-    const OperationList minimal = RemoveExplainedReads(state, remainder);
-    if (std::ranges::all_of(remainder, [](const Operation* operation) {
-          return operation->order.is_outcome_unknown;
-        })) {
-      return true;
+  static bool IsOutcomeUnknown(const Operation* operation) {
+    return operation->order.is_outcome_unknown;
+  }
+
+  std::vector<bool> EncodeRemainder(const OperationList& remainder) const {
+    std::vector<bool> is_remaining(operations_.size());
+    auto next = remainder.begin();
+    for (size_t index = 0; next != remainder.end(); ++index) {
+      is_remaining[index] = operations_[index] == *next;
+      if (is_remaining[index]) ++next;
     }
-    if (step_count_ > kMaxStepCount) return false;
-    const auto [visit, is_new] =
-        visited_budgets_.try_emplace({state, absl::Hash<OperationList>()(remainder)}, budget);
-    if (!is_new && visit->second >= budget) return false;
-    visit->second = budget;
+    return is_remaining;
+  }
+
+  OperationList DecodeRemainder(const std::vector<bool>& is_remaining) const {
+    OperationList remainder;
+    for (size_t index = 0; index < operations_.size(); ++index) {
+      if (is_remaining[index]) remainder.push_back(operations_[index]);
+    }
+    return remainder;
+  }
+
+  // Returns false if an earlier visit had the same state and required operations, and at least the
+  // same unknown outcomes left. Those are optional, so that visit covers every order of this one.
+  bool RecordVisit(const State& state, const OperationList& remainder) {
+    OperationList required;
+    OperationList optional;
+    for (const Operation* operation : remainder) {
+      (IsOutcomeUnknown(operation) ? optional : required).push_back(operation);
+    }
+    std::ranges::sort(optional);
+    std::vector<OperationList>& visits = visits_[{state, absl::Hash<OperationList>()(required)}];
+    for (const OperationList& visit : visits) {
+      if (std::ranges::includes(visit, optional)) return false;
+    }
+    visits.push_back(std::move(optional));
+    return true;
+  }
+
+  // Orders operations with known outcomes, and defers each node at which another one could follow.
+  // NOLINTNEXTLINE(misc-no-recursion): the depth is at most the number of operations.
+  bool Search(const State& state, OperationList remainder) {
+    const OperationList minimal = RemoveExplainedReads(state, remainder);
+    if (std::ranges::all_of(remainder, IsOutcomeUnknown)) return true;
+    if (step_count_ > kMaxStepCount || !RecordVisit(state, remainder)) return false;
     ++step_count_;
     if (furthest_remainder_.front()->order.end_time <= remainder.front()->order.end_time) {
       furthest_remainder_ = remainder;
       furthest_state_ = state;
     }
+    if (SearchSuccessors(state, remainder, minimal, /*is_outcome_unknown=*/false)) return true;
+    if (std::ranges::any_of(minimal, IsOutcomeUnknown)) {
+      deferred_nodes_.push_back({state, EncodeRemainder(remainder)});
+    }
+    return false;
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion)
+  bool SearchSuccessors(const State& state, const OperationList& remainder,
+                        const OperationList& minimal, bool is_outcome_unknown) {
     for (const Operation* operation : minimal) {
-      const size_t cost = operation->order.is_outcome_unknown ? 1 : 0;
+      if (IsOutcomeUnknown(operation) != is_outcome_unknown) continue;
       State next_state = state;
-      if (!operation->Apply(next_state) || (cost > 0 && next_state == state)) continue;
-      if (cost > budget) {
-        was_budget_exhausted_ = true;
-        continue;
-      }
+      if (!operation->Apply(next_state) || (is_outcome_unknown && next_state == state)) continue;
       // The unknown outcomes that precede `operation` in its sequence had no effect.
       OperationList next_remainder = remainder;
       std::erase_if(next_remainder, [&](const Operation* other) {
         return other == operation || PrecedesInSequence(*other, *operation);
       });
-      if (Search(next_state, std::move(next_remainder), budget - cost)) return true;
+      if (Search(next_state, std::move(next_remainder))) return true;
     }
     return false;
   }
 
   OperationList operations_;
-  absl::flat_hash_map<std::pair<State, size_t>, size_t> visited_budgets_;
+  absl::flat_hash_map<std::pair<State, size_t>, std::vector<OperationList>> visits_;
+  std::deque<DeferredNode> deferred_nodes_;
   size_t step_count_ = 0;
-  bool was_budget_exhausted_ = true;
   OperationList furthest_remainder_;
   State furthest_state_;
 };

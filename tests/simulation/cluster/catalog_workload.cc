@@ -48,7 +48,7 @@ void CatalogWorkload::RunRandomOperation(ClientSession& session, HandleList& han
   SeededRandom& random = session.context().random();
   const uint64_t choice = random.GenerateBelow(handles.empty() ? 6 : 11);
   if (choice < 2) return CreateTable(session, handles, std::move(on_done));
-  if (choice < 3) return DropTable(session, std::move(on_done));
+  if (choice < 3) return DropTable(session, GenerateName(session), std::move(on_done));
   if (choice < 5) return OpenTable(session, handles, std::move(on_done));
   if (choice < 6) return ListTables(session, std::move(on_done));
   const client::TableHandle& handle =
@@ -65,7 +65,7 @@ void CatalogWorkload::ListTables(ClientSession& session, client::StatusCallback 
           const absl::StatusOr<std::vector<TableDescriptionRef>>& tables) mutable {
         for (const TableDescriptionRef& table :
              tables.value_or(std::vector<TableDescriptionRef>())) {
-          if (!absl::StartsWith(table->name, kTableNamePrefix)) continue;
+          if (!OwnsTable(table->name)) continue;
           if (!slot.value().result.tables.emplace(table->name, SummarizeTable(*table)).second) {
             session.context().ReportFailure("two tables have the name " + table->name);
           }
@@ -105,8 +105,12 @@ void CatalogWorkload::CreateTable(ClientSession& session, HandleList& handles,
                              });
 }
 
-void CatalogWorkload::DropTable(ClientSession& session, client::StatusCallback on_done) {
-  const std::string name = GenerateName(session);
+bool CatalogWorkload::OwnsTable(const std::string& name) {
+  return absl::StartsWith(name, kTableNamePrefix);
+}
+
+void CatalogWorkload::DropTable(ClientSession& session, const std::string& name,
+                                client::StatusCallback on_done) {
   OperationSlot& slot = BeginOperation(session, {.kind = Kind::kDrop, .name = name});
   session.core().DropTable(
       name, session.GenerateTimeout(),

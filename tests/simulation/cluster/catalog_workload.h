@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "simulation/checkers/catalog_model.h"
@@ -21,6 +22,8 @@ class CatalogWorkload {
   void RunRandomOperation(ClientSession& session, HandleList& handles,
                           client::StatusCallback on_done);
   void ListTables(ClientSession& session, client::StatusCallback on_done);
+  static bool OwnsTable(const std::string& name);
+  void DropTable(ClientSession& session, const std::string& name, client::StatusCallback on_done);
 
   // Checks that DDL is linearizable, and that each operation happened entirely or not at all.
   absl::Status Check() const;
@@ -29,7 +32,6 @@ class CatalogWorkload {
   using OperationSlot = std::optional<CatalogOperation>;
 
   void CreateTable(ClientSession& session, HandleList& handles, client::StatusCallback on_done);
-  void DropTable(ClientSession& session, client::StatusCallback on_done);
   void OpenTable(ClientSession& session, HandleList& handles, client::StatusCallback on_done);
   void AlterTable(ClientSession& session, const client::TableHandle& handle,
                   client::StatusCallback on_done);

@@ -127,10 +127,17 @@ absl::Status Workloads::DropAllTables() {
   NYALA_RETURN_IF_ERROR(AddContext("ListTables", tables.status()));
   for (const TableDescriptionRef& table : *tables) {
     NYALA_RETURN_IF_ERROR(RunRequiredStep("the final drop", [&](auto on_done) {
-      GetFirstCore().DropTable(table->name, kDefaultTimeout, std::move(on_done));
+      if (!CatalogWorkload::OwnsTable(table->name)) {
+        return GetFirstCore().DropTable(table->name, kDefaultTimeout, std::move(on_done));
+      }
+      // A drop or rename that timed out may take effect first. The history must then explain it.
+      catalog_.DropTable(*clients_.front().session, table->name,
+                         [on_done = std::move(on_done)](const absl::Status& status) mutable {
+                           on_done(absl::IsNotFound(status) ? absl::OkStatus() : status);
+                         });
     }));
   }
-  return absl::OkStatus();
+  return tables->empty() ? absl::OkStatus() : AddContext("catalog", catalog_.Check());
 }
 
 void Workloads::StartSession(SimulatedClient& client) {
