@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala.errors import InvalidArgument
-from nyala.values import ColumnCodec, Physical
+from nyala.values import ColumnCodec, Physical, load_time_zone
 
 # (lower, upper). A bound is a value, a tuple of values for several columns, or None for unbounded.
 Range = tuple[Any, Any]
@@ -106,6 +106,9 @@ def list_names(names: str | Iterable[str] | None) -> list[str]:
 def encode_columns(fields: Any, defaults: Mapping[str, Any] | None) -> dict[str, Any]:
     """Returns the "schema" (in the stored types) and "defaults" of a definition or alteration."""
     schema = import_schema(_native.convert_schema(pa.schema(fields)))
+    for field in schema:
+        if getattr(field.type, "tz", None):
+            load_time_zone(field.type.tz)
     defaults = defaults or {}
     for name in defaults.keys() - set(schema.names):
         raise InvalidArgument(f"defaults names {name!r}, which is not one of the new columns")

@@ -73,7 +73,17 @@ class ColumnCodec:
 
     @cached_property
     def _time_zone(self) -> tzinfo | None:
-        return pa.lib.string_to_tzinfo(self.type.tz) if self.type.tz else None
+        return load_time_zone(self.type.tz) if self.type.tz else None
+
+
+def load_time_zone(name: str) -> tzinfo:
+    try:
+        time_zone: tzinfo = pa.lib.string_to_tzinfo(name)
+    except (ValueError, KeyError):
+        raise InvalidArgument(
+            f"{name!r} is not a time zone on this machine; use one such as UTC or Europe/Berlin"
+        ) from None
+    return time_zone
 
 
 def _format_value(value: Any) -> str:

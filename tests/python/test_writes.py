@@ -214,3 +214,35 @@ def test_threads_share_a_table(table):
             executor.map(lambda index: table.increment([{"id": index % 4, "count": 1}]), range(800))
         )
     assert [row["count"] for row in list_rows(table)] == [200] * 4
+
+
+@pytest.mark.parametrize(
+    ("column_zone", "row_zone", "is_accepted"),
+    [
+        ("Europe/Berlin", None, False),
+        (None, "Europe/Berlin", False),
+        ("Europe/Berlin", "Asia/Tokyo", True),
+        ("UTC", None, True),
+        (None, "UTC", True),
+    ],
+)
+def test_arrow_timestamps_keep_their_meaning(
+    client, table_name, column_zone, row_zone, is_accepted
+):
+    schema = pa.schema([("id", pa.int64()), ("time", pa.timestamp("us", column_zone))])
+    table = client.create_table(table_name, schema, ["id"])
+    rows = pa.table({"id": [1], "time": pa.array([1000], pa.timestamp("us", row_zone))})
+    if is_accepted:
+        table.insert(rows)
+        assert table.scan().to_arrow()["time"][0].value == 1000
+    else:
+        with pytest.raises(nyala.InvalidArgument, match=r"'time'.*time zone"):
+            table.insert(rows)
+        assert table.scan().count_rows() == 0
+
+
+def test_unknown_time_zone_creates_no_table(client, table_name):
+    schema = pa.schema([("id", pa.int64()), ("time", pa.timestamp("us", "Mars/Base"))])
+    with pytest.raises(nyala.InvalidArgument, match="Mars/Base"):
+        client.create_table(table_name, schema, ["id"])
+    assert table_name not in client.list_tables()

@@ -16,6 +16,7 @@ from nyala.files.formatting import format_as_text
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import parse_column
 from nyala.table import Table
+from nyala.values import load_time_zone
 
 TYPES_BY_NAME = {
     "bool": pa.bool_(),
@@ -49,9 +50,9 @@ def parse_type(text: str) -> pa.DataType:
         if match := re.fullmatch(r"decimal(?:128)?\((\d{1,2}), *(\d{1,2})\)", text.lower()):
             return pa.decimal128(int(match[1]), int(match[2]))
         if match := re.fullmatch(r"timestamp\[(.+)\]", text, re.IGNORECASE):
-            pa.lib.string_to_tzinfo(match[1])
+            load_time_zone(match[1])
             return pa.timestamp("us", match[1])
-    except (ValueError, KeyError) as error:
+    except ValueError as error:
         raise InvalidArgument(f"{text!r} is not a valid type: {error}") from None
     raise InvalidArgument(f"{text!r} is not a type; the types are {TYPE_NAMES}")
 

@@ -16,6 +16,7 @@ from typing import Any
 import pyarrow as pa
 
 from nyala.errors import InvalidArgument
+from nyala.values import load_time_zone
 
 NULL_TEXTS = ("", "null", "na", "n/a", "#n/a", "\\n")  # Only in columns that are not text.
 BOOLEANS = {"true": True, "t": True, "yes": True, "y": True, "1": True}
@@ -144,7 +145,7 @@ def _parse_datetime(text: str, time_zone: str | None, conventions: Conventions) 
         return moment.replace(tzinfo=_parse_zone(zone))
     if time_zone is None:
         return moment
-    moment = moment.replace(tzinfo=pa.lib.string_to_tzinfo(time_zone))
+    moment = moment.replace(tzinfo=load_time_zone(time_zone))
     if moment.utcoffset() != moment.replace(fold=1).utcoffset():
         raise ValueError(f"that time is skipped or repeated in {time_zone}; add its UTC offset")
     return moment

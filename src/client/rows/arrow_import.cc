@@ -17,6 +17,14 @@ absl::Status AddColumnName(const std::string& name, const absl::Status& status) 
   return schema::MakeColumnError(Column{.name = name}, status.message());
 }
 
+// In Arrow, a date or a timestamp without a zone is a wall-clock reading, and any other timestamp
+// an instant. The two are the same only in UTC.
+bool AreZonesCompatible(std::string_view left, std::string_view right) {
+  if (left.empty() == right.empty()) return true;
+  const std::string_view zone = left.empty() ? right : left;
+  return zone == "UTC" || zone == "Etc/UTC" || zone == "+00:00";
+}
+
 struct ChunkColumn {
   ArrowBuffers values;   // The dictionary, if the field has one.
   ArrowBuffers indexes;  // Unused without a dictionary.
@@ -88,6 +96,7 @@ class ArrowRowSource : public client::RowSource {
     if (schema.release == nullptr || std::string_view(schema.format) != "+s") {
       return absl::InvalidArgumentError("the Arrow data must be a struct, such as a record batch");
     }
+    has_arrow_schema_ = true;
     for (const ArrowSchema* child : std::span(schema.children, schema.n_children)) {
       const std::string name = child->name != nullptr ? child->name : "";
       absl::StatusOr<ArrowField> field = ArrowField::Parse(*child);
@@ -126,13 +135,18 @@ class ArrowRowSource : public client::RowSource {
 
   absl::Status CheckColumnType(size_t source_index, const Column& column) const override {
     const ArrowType& type = fields_[source_index].type;
-    if (type.layout == ArrowType::Layout::kNull || IsConvertible(type.kind, column.type.kind)) {
+    if (type.layout == ArrowType::Layout::kNull) return absl::OkStatus();
+    const bool is_convertible = IsConvertible(type.kind, column.type.kind);
+    if (is_convertible &&
+        (type.kind != client::SourceValue::Kind::kInstant || !has_arrow_schema_ ||
+         AreZonesCompatible(type.column_type->time_zone, column.type.time_zone))) {
       return absl::OkStatus();
     }
     return schema::MakeColumnError(
         column,
         absl::StrCat("its type is ", schema::FormatType(column.type), ", but the rows have ",
-                     type.column_type ? schema::FormatType(*type.column_type) : type.format));
+                     type.column_type ? schema::FormatType(*type.column_type) : type.format,
+                     is_convertible ? "; add or remove their time zone first" : ""));
   }
 
   size_t EstimateStringBytes() const override {
@@ -194,6 +208,7 @@ class ArrowRowSource : public client::RowSource {
   std::vector<ArrowField> fields_;
   std::vector<Chunk> chunks_;
   size_t row_count_ = 0;
+  bool has_arrow_schema_ = false;  // Bare buffers hold timestamps as the column does.
 };
 
 template <typename Exported>
