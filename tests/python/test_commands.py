@@ -82,11 +82,29 @@ def test_get_and_scan(run_nyala, table):
         (["sql", "DELETE FROM {}"], "read-only"),
         (["sql", "SELECT 1; SELECT 2"], "one SQL statement"),
         (["sql", "SELECT * FROM {}", "--timestamp", str(2**63)], "ahead of the server's clock"),
+        (["table", "scan", "{}", "--where", "name = a and id = 1"], "repeat --where"),
+        (["table", "scan", "{}", "--where", "name = 'a' or name = 'b'"], "repeat --where"),
+        (["table", "scan", "{}", "--where", "count = null"], "is [not] null"),
+        (["table", "get", "{}", "id=1", "id=2"], "'id' is named 2 times"),
+        (["table", "alter", "{}", *["--add-column", "a:int8"] * 2], "'a' is named 2 times"),
+        (["table", "describe", "\udcff"], "not UTF-8"),
+        (["table", "export", "{}", "rows.parquet.gz"], "leave .gz out"),
     ],
 )
 def test_failure_has_a_message(run_nyala, table, arguments, message):
     result = run_nyala(*(each.format(table.name) for each in arguments), exit_code=1)
     assert message in result.stderr
+
+
+@pytest.mark.parametrize("date_format", ["%d%d", "%Q", "%d/%m"])
+def test_incomplete_date_format_is_refused(run_nyala, table, date_format):
+    arguments = ["table", "import", table.name, __file__, "--date-format", date_format]
+    assert "a day, a month and a year" in run_nyala(*arguments, exit_code=2).stderr
+
+
+def test_nested_values_are_valid_json(run_nyala):
+    result = run_nyala("sql", "SELECT ['nan'::double] AS a, {'b': 'b'::blob} AS b", "--json")
+    assert json.loads(result.stdout) == [{"a": ["nan"], "b": {"b": "Yg=="}}]
 
 
 def test_sql_writes_no_file(run_nyala, table, tmp_path):

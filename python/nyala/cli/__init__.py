@@ -2,6 +2,7 @@
 
 import importlib
 import io
+import re
 import sys
 from typing import Any
 
@@ -32,6 +33,12 @@ class RootGroup(click.Group):
             raise  # Click exits quietly when the reader of standard output is gone.
         except (Error, OSError) as error:
             raise click.ClickException(str(error)) from error
+        except (UnicodeEncodeError, TypeError) as error:
+            # Python holds each byte that it cannot decode as a surrogate, which no library accepts.
+            for argument in sys.argv:
+                if re.search("[\udc80-\udcff]", argument):
+                    raise click.ClickException(f"the argument {argument!a} is not UTF-8") from error
+            raise
 
 
 @click.group(cls=RootGroup, context_settings={"help_option_names": ["-h", "--help"]})

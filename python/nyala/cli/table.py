@@ -1,5 +1,6 @@
 """`nyala table`: DDL, and reading rows."""
 
+import math
 from datetime import timedelta
 
 import click
@@ -84,7 +85,9 @@ def create_table(
     as_json: bool,
 ) -> None:
     """Create a table."""
-    schema = pa.schema(map(arguments.parse_field, column_texts))
+    if math.isnan(history_hours):
+        raise click.BadParameter("nan is not a number of hours", param_hint="--history-hours")
+    schema = arguments.parse_schema(column_texts)
     range_fields = [arguments.find_field(schema, column) for column in range_columns]
     created_table = client.create_table(
         name,
@@ -161,7 +164,7 @@ def alter_table(
         raise click.UsageError("Name at least one change.")
     opened_table = client.open_table(name)
     range_fields = list(map(opened_table.schema.field, opened_table.description.range_columns))
-    added_fields = pa.schema(map(arguments.parse_field, column_texts))
+    added_fields = arguments.parse_schema(column_texts)
     if (drop_columns or drop_ranges) and not is_confirmed:
         parts = [f"column {column!r}" for column in drop_columns]
         parts += [f"range [{lower}, {upper})" for lower, upper in drop_ranges]

@@ -4,6 +4,7 @@ import csv
 import functools
 import operator
 import re
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -39,6 +40,18 @@ def parse_field(text: str) -> pa.Field:
     return pa.field(match[1].strip(), parse_type(match[2]), nullable=match[3] is None)
 
 
+def parse_schema(texts: Iterable[str]) -> pa.Schema:
+    schema = pa.schema(map(parse_field, texts))
+    _check_unique_names(schema.names)
+    return schema
+
+
+def _check_unique_names(names: Iterable[str]) -> None:
+    for name, count in Counter(names).items():
+        if count > 1:
+            raise InvalidArgument(f"the column {name!r} is named {count} times")
+
+
 def split_assignment(text: str) -> tuple[str, str]:
     name, separator, value = text.partition("=")
     if not separator:
@@ -47,7 +60,8 @@ def split_assignment(text: str) -> tuple[str, str]:
 
 
 def parse_assignments(texts: Iterable[str], schema: pa.Schema) -> dict[str, pa.Scalar]:
-    assignments = map(split_assignment, texts)
+    assignments = list(map(split_assignment, texts))
+    _check_unique_names(name for name, _ in assignments)
     return {name: parse_value(value, find_field(schema, name)) for name, value in assignments}
 
 
@@ -78,5 +92,12 @@ def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
             f"'COLUMN is [not] null', not {text!r}; `nyala sql` takes any other"
         )
     field = find_field(schema, match[1])
+    next_condition = rf"(?i)\s(?:and|or)\s+(?:{'|'.join(map(re.escape, schema.names))})\s*[=!<>]"
+    if re.search(next_condition, text) and (match[3] is None or "'" in match[3]):
+        raise InvalidArgument(
+            f"{text!r} holds several conditions; repeat --where for each, or use `nyala sql`"
+        )
     value = parse_value(match[4] if match[3] is None else match[3], field)
+    if not value.is_valid:
+        raise InvalidArgument(f"{text!r} is never true; write '{field.name} is [not] null'")
     return COMPARISONS[match[2]](pc.field(field.name), value)

@@ -1,7 +1,9 @@
 """`nyala table import` and `nyala table export`."""
 
+import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +47,14 @@ def check_encoding(context: click.Context, parameter: click.Parameter, name: str
     return name
 
 
+def check_date_format(context: click.Context, parameter: click.Parameter, text: str | None) -> Any:
+    sample = datetime(2027, 11, 23)
+    with suppress(ValueError, re.error):
+        if text is None or datetime.strptime(sample.strftime(text), text) == sample:
+            return text
+    raise click.BadParameter(f"{text!r} does not give a day, a month and a year, as %d/%m/%Y does")
+
+
 def parse_delimiter(context: click.Context, parameter: click.Parameter, text: str | None) -> Any:
     delimiter = "\t" if text in ("\\t", "tab") else text
     if delimiter is not None and (len(delimiter.encode()) != 1 or delimiter in '"\r\n\0'):
@@ -78,7 +88,12 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @click.option("--encoding", default="utf-8", show_default=True, callback=check_encoding)
 @click.option("--delimiter", callback=parse_delimiter, help="Default: from the header row.")
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
-@click.option("--date-format", metavar="FORMAT", help="Of dates, such as %d/%m/%Y, without a time.")
+@click.option(
+    "--date-format",
+    metavar="FORMAT",
+    callback=check_date_format,
+    help="Of dates, such as %d/%m/%Y, without a time.",
+)
 @click.option(
     "--quoted-empty",
     type=click.Choice(["null", "text"]),

@@ -12,6 +12,7 @@ import pyarrow.parquet
 
 from nyala.description import TableDescription
 from nyala.durable_files import replace_durably
+from nyala.errors import InvalidArgument
 from nyala.files.definitions import export_definition
 from nyala.files.formats import get_format_suffix
 from nyala.files.formatting import (
@@ -44,6 +45,10 @@ def export_scan(
 
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
     compression = COMPRESSIONS_BY_SUFFIX.get(path.suffix.lower())
+    if compression is not None and file_format == "parquet":
+        raise InvalidArgument(
+            f"Parquet compresses its own pages; leave {path.suffix} out of the name {path}"
+        )
     try:
         with pa.output_stream(str(temporary_path), compression) as stream:
             if file_format == "parquet":

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import math
 from datetime import timedelta
 
 import pyarrow as pa
@@ -62,7 +63,20 @@ def _format_object(value: object) -> str | None:
         duration = timedelta(days=value.days, microseconds=value.nanoseconds // 1000)
         sign = "-" if duration < timedelta() else ""
         return f"{f'{value.months} months, ' if value.months else ''}{sign}{abs(duration)}"
-    return None if value is None else json.dumps(value, default=str, ensure_ascii=False)
+    if value is None:
+        return None
+    return json.dumps(_convert_to_json(value), default=str, ensure_ascii=False)
+
+
+def _convert_to_json(value: object) -> object:
+    """Spells the values that JSON lacks as they are spelled outside a list or struct."""
+    if isinstance(value, dict):
+        return {key: _convert_to_json(each) for key, each in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_convert_to_json, value))
+    if isinstance(value, bytes):
+        return base64.b64encode(value).decode()
+    return str(value) if isinstance(value, float) and not math.isfinite(value) else value
 
 
 def escape_formulas(texts: pa.Array) -> pa.Array:
