@@ -60,11 +60,14 @@ TEST(HostTest, SilentLeaderIsReplacedAndCannotConfirmReadsAfterResuming) {
 }
 
 TEST(HostTest, LeaderWithAHungDiskIsReplaced) {
-  ListCluster cluster(3, {.disk_stall_timeout = 2s});
+  ListCluster cluster(3);
   cluster.CreateTablets(5);
   cluster.GetNode(0).SetDiskHanging(true);
   cluster.AppendToAll(1);
-  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(0); }, 3s));
+  cluster.world().RunFor(4500ms);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(0); }, 1s));
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 10);
   cluster.GetNode(0).SetDiskHanging(false);
   EXPECT_TRUE(WaitForConvergence(cluster));
 }

@@ -44,21 +44,27 @@ TEST(ProgressTest, FollowerThatSyncsNothingIsSentOneWindowAndNothingTwice) {
 }
 
 TEST(ProgressTest, SlowDisksAndAFollowerThatResumesDeposeNoLeader) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(20);
-  for (size_t server = 0; server < 3; ++server) {
-    cluster.GetNode(server).executor().SetMaxWorkDelay(400ms);
-  }
-  cluster.GetNode(1).Pause();
-  cluster.AppendToAll(10);
-  cluster.GetNode(1).Resume();
-  cluster.AppendToAll(10);
-  ASSERT_TRUE(WaitForConvergence(cluster));
-  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 20);
+  constexpr int kTabletCount = 20;
+  constexpr int kSeedCount = 100;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    ListCluster cluster(3, {}, seed);
+    cluster.CreateTablets(kTabletCount);
+    for (size_t server = 0; server < 3; ++server) {
+      cluster.GetNode(server).executor().SetMaxWorkDelay(400ms);
+    }
+    cluster.GetNode(1).Pause();
+    cluster.AppendToAll(10);
+    cluster.GetNode(1).Resume();
+    cluster.AppendToAll(10);
+    ASSERT_TRUE(WaitForConvergence(cluster));
+    EXPECT_EQ(cluster.GetCounter("elections_started_total"), kTabletCount);
 
-  // Syncs this slow can cost a group several rounds, but the elections end.
-  cluster.GetNode(0).Crash(CrashKind::kKill);
-  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+    cluster.GetNode(0).Crash(CrashKind::kKill);
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+    cluster.AppendToAll(10);
+    EXPECT_EQ(cluster.GetCounter("elections_started_total"), 2 * kTabletCount);
+  }
 }
 
 TEST(ProgressTest, GroupsSleepDespiteADeadFollowerWhoseReturnWritesOnlyToThoseThatLag) {
