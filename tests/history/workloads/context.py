@@ -1,6 +1,7 @@
 """What the threads of one client process share, and the recorded forms of the client's calls."""
 
 import functools
+import itertools
 import threading
 import time
 from dataclasses import dataclass, field
@@ -18,6 +19,8 @@ GENERATION_SECONDS = 4
 KEYS_PER_GENERATION = 10_000
 # Longer than any fault. A call that has no definite outcome by then is a violation.
 RESOLUTION_TIMEOUT_SECONDS = 240
+# The scans of a process take turns, so a repetition mostly reads another replica.
+scan_replicas = itertools.cycle(["leader", "follower", "any"])
 
 
 def choose_timeout(random) -> float:
@@ -120,11 +123,11 @@ class RecordedTable:
 
     def scan_rows(self, key_range, timestamp: int | None, timeout: float, ordered=False) -> dict:
         """Scans the keys in the half-open `key_range`."""
-        start = read_clock()
+        start, options = read_clock(), {"ordered": ordered, "replicas": next(scan_replicas)}
         key_filter = (pc.field("key") >= key_range[0]) & (pc.field("key") < key_range[1])
         try:
             scan = self.table.scan(
-                ["key", *COLUMN_NAMES], key_filter, timestamp, ordered=ordered, timeout=timeout
+                ["key", *COLUMN_NAMES], key_filter, timestamp, timeout=timeout, **options
             )
             columns = scan.to_arrow().to_pydict()
             columns["text"] = list(map(collapse_value, columns["text"]))
@@ -132,5 +135,5 @@ class RecordedTable:
             fields = {"outcome": "ok", "timestamp": scan.timestamp, "rows": rows}
         except nyala.Unavailable:
             fields = {"outcome": "unavailable"}
-        fields |= {"key_range": key_range, "requested_timestamp": timestamp, "ordered": ordered}
+        fields |= {"key_range": key_range, "requested_timestamp": timestamp} | options
         return self._recorder.record_event("scan", start, table=self.name, **fields)

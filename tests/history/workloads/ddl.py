@@ -12,6 +12,7 @@ from history.workloads.context import (
     choose_timeout,
     repeat_while_unavailable,
     resolve_write,
+    scan_replicas,
 )
 
 DDL_ERRORS = (nyala.InvalidArgument, nyala.NotFound, nyala.AlreadyExists)
@@ -163,7 +164,8 @@ class DdlWorkload:
     def _record_scan(self, table_id: str, table: nyala.Table, timeout: float) -> None:
         start = read_clock()
         try:
-            columns = table.scan(timeout=timeout).to_arrow().to_pydict()
+            scan = table.scan(timeout=timeout, replicas=next(scan_replicas))
+            columns = scan.to_arrow().to_pydict()
             rows = sorted(zip(*columns.values(), strict=True))
             fields = {"outcome": "ok", "columns": list(columns), "rows": rows}
         except nyala.Error as error:
@@ -174,7 +176,7 @@ class DdlWorkload:
         """An alteration may make the repetition of a scan fail, but not change its rows."""
         start = read_clock()
         try:
-            scan = table.scan(["key"], timestamp=timestamp, timeout=2)
+            scan = table.scan(["key"], timestamp=timestamp, timeout=2, replicas=next(scan_replicas))
             rows = [[key] for key in scan.to_arrow()["key"].to_pylist()]
             fields = {"outcome": "ok", "timestamp": scan.timestamp, "rows": rows}
         except nyala.Error as error:

@@ -31,6 +31,7 @@ from history.workloads.context import (
     choose_timeout,
     repeat_while_unavailable,
     resolve_write,
+    scan_replicas,
 )
 
 TABLE_NAME = "typed"
@@ -193,7 +194,9 @@ class TypedWorkload:
         start, rows = read_clock(), list(self._model.rows.values())
         try:
             timestamp = random.choice([None, write_timestamp])
-            scan = self._table.scan([], timestamp=timestamp, timeout=3)
+            scan = self._table.scan(
+                [], timestamp=timestamp, timeout=3, replicas=next(scan_replicas)
+            )
             row_count = scan.count_rows()
         except nyala.Unavailable:
             return
@@ -230,9 +233,10 @@ class TypedWorkload:
         kind = random.choice(["unordered", "ordered", "limit", "tokens", "slow"])
         limit = random.choice([1, 100, 5000]) if kind == "limit" else None
         is_ordered = kind in ("ordered", "limit")
+        options = {"limit": limit, "ordered": is_ordered, "replicas": next(scan_replicas)}
         try:
             scan = self._reading_table.scan(
-                columns, row_filter, snapshot.timestamp, limit=limit, ordered=is_ordered, timeout=10
+                columns, row_filter, snapshot.timestamp, timeout=10, **options
             )
             actual = self._read_scan(scan, kind)
         except nyala.Unavailable:
@@ -245,7 +249,7 @@ class TypedWorkload:
         expected = expected.select(columns or expected.column_names)[:limit]
         if not is_ordered:
             expected, actual = sort_by_all_columns(expected), sort_by_all_columns(actual)
-        call = f"{kind} scan of {columns} where {row_filter} at {snapshot.timestamp}"
+        call = f"{kind} scan of {columns} where {row_filter} at {snapshot.timestamp}, {options}"
         self._record_read(start, call, describe_difference(expected, actual))
 
     def _read_scan(self, scan: nyala.Scan, kind: str) -> pa.Table:
