@@ -40,6 +40,7 @@ FINAL_SCAN_NAME = "final scan"
 RETENTION_SECONDS = 20
 MAX_CLOCK_SKEW_SECONDS = 1
 MAX_SNAPSHOT_COUNT = 12
+PREDICATE_COUNT_PER_SCAN = 10
 OPERATION_WEIGHTS = {"insert": 1, "upsert": 5, "update": 2, "increment": 2, "delete": 1}
 
 
@@ -197,14 +198,12 @@ class TypedWorkload:
             scan = self._table.scan(
                 [], timestamp=timestamp, timeout=3, replicas=next(scan_replicas)
             )
-            row_count = scan.count_rows()
+            self._record_row_count(start, scan, "of all rows", len(rows))
         except nyala.Unavailable:
             return
         except nyala.SnapshotExpired:
             self._record_expiry(start, time)
             return
-        difference = None if row_count == len(rows) else f"{row_count} rows, expected {len(rows)}"
-        self._record_read(start, f"count at {scan.timestamp}", difference)
         with self._schema_lock:
             if len(self._snapshots) == MAX_SNAPSHOT_COUNT:
                 # Mostly a recent one, so that others outlive the retention.
@@ -235,6 +234,7 @@ class TypedWorkload:
         is_ordered = kind in ("ordered", "limit")
         options = {"limit": limit, "ordered": is_ordered, "replicas": next(scan_replicas)}
         try:
+            self._record_row_counts(random, snapshot)
             scan = self._reading_table.scan(
                 columns, row_filter, snapshot.timestamp, timeout=10, **options
             )
@@ -251,6 +251,19 @@ class TypedWorkload:
             expected, actual = sort_by_all_columns(expected), sort_by_all_columns(actual)
         call = f"{kind} scan of {columns} where {row_filter} at {snapshot.timestamp}, {options}"
         self._record_read(start, call, describe_difference(expected, actual))
+
+    def _record_row_counts(self, random, snapshot: Snapshot) -> None:
+        """Counts are cheap, so they cover each pair of a column type and a kind of predicate."""
+        for _ in range(PREDICATE_COUNT_PER_SCAN):
+            start, predicate = read_clock(), typed_model.generate_predicate(random, snapshot.table)
+            expected = len(snapshot.table.filter(predicate))
+            scan = self._reading_table.scan([], predicate, snapshot.timestamp, timeout=3)
+            self._record_row_count(start, scan, f"where {predicate}", expected)
+
+    def _record_row_count(self, start: int, scan: nyala.Scan, call: str, expected: int) -> None:
+        row_count = scan.count_rows()
+        difference = None if row_count == expected else f"{row_count} rows, expected {expected}"
+        self._record_read(start, f"count {call} at {scan.timestamp}", difference)
 
     def _read_scan(self, scan: nyala.Scan, kind: str) -> pa.Table:
         if kind == "tokens":
