@@ -26,6 +26,8 @@ constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
 // A peer is suspect after this many heartbeat intervals, unless the default timeout is longer.
 constexpr int kHeartbeatsPerSuspicion = 4;
 
+constexpr int kMaxOffloadThreadCount = 7;
+
 struct Flags {
   std::string data_directory;
   std::string listen_address;
@@ -35,6 +37,7 @@ struct Flags {
   std::string certificate_directory;
   bool is_insecure = false;
   int core_count = 1;
+  std::optional<int> offload_thread_count;
   std::string log_level = "info";
   std::string copy_rate = "200MiB";
   std::string heartbeat_interval = "100ms";
@@ -88,6 +91,10 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
       ->excludes(certificates);
   command.add_option("--threads", flags.core_count, "Number of cores that this server may use")
       ->check(CLI::Range(1, 1024));
+  command
+      .add_option("--offload-threads", flags.offload_thread_count,
+                  "Threads that take work from a busy event loop; by default from --threads")
+      ->check(CLI::Range(0, kMaxOffloadThreadCount));
   command.add_option("--copy-rate", flags.copy_rate, "Bytes per second for replica copies")
       ->type_name("SIZE");
   command
@@ -184,10 +191,18 @@ std::string GetAdvertisedHttpAddress(const Flags& flags) {
   return address.ToString();
 }
 
+// The log and the flushes keep a second core busy, so offloading starts at three cores. See
+// journal/one-event-loop.md.
+int GetOffloadThreadCount(const Flags& flags) {
+  return flags.offload_thread_count.value_or(
+      flags.core_count < 3 ? 0 : std::min(flags.core_count - 1, kMaxOffloadThreadCount));
+}
+
 absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
+  options.host.max_apply_thread_count = GetOffloadThreadCount(flags) + 1;
   options.location = flags.location;
   options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
@@ -216,6 +231,7 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
   options.runtime.read_thread_count = std::clamp(flags.core_count, 2, 16);
   options.runtime.background_thread_count = std::max(flags.core_count / 2, 2);
   options.runtime.scan_thread_count = flags.core_count;
+  options.runtime.offload_thread_count = GetOffloadThreadCount(flags);
   options.runtime.log_level = GetLogLevelsByName().at(flags.log_level);
   options.runtime.certificate_directory = flags.certificate_directory;
   return options;

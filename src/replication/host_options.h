@@ -44,6 +44,11 @@ struct HostOptions {
   // Entry bytes sent to one peer that it has not yet synced.
   uint64_t peer_window_bytes = 8 * kMiB;
 
+  // Committed commands of different tablets are applied on up to this many threads, with one thread
+  // for each `apply_bytes_per_thread` that are due. See journal/one-event-loop.md.
+  uint32_t max_apply_thread_count = 1;
+  uint64_t apply_bytes_per_thread = 128 * kKiB;
+
   // Applies separately to the copies that this server sends and to those that it receives.
   uint64_t copy_bytes_per_second = 200 * kMiB;
   uint64_t copy_chunk_bytes = 512 * kKiB;  // A copy has up to 8 chunks in flight.

@@ -18,6 +18,9 @@
 namespace nyala::replication {
 namespace {
 
+// The cache misses of applying an entry take about as long as this many bytes of its payload.
+constexpr uint64_t kOverheadBytesPerEntry = 1 * kKiB;
+
 absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
 
 }  // namespace
@@ -83,11 +86,7 @@ void HostedReplica::ApplyCommittedEntries() {
       }
       entry.payload = *std::move(command);
     }
-    context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
-    applied_timestamp_ = entry.timestamp;
-    if (HostObserver* observer = context_.options.observer) {
-      observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
-    }
+    RecordAppliedEntry(entry);
     if (entry.type == raft::EntryType::kCommand) {
       state_machine_->Apply(
           {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
@@ -95,6 +94,57 @@ void HostedReplica::ApplyCommittedEntries() {
       LearnAddressOfLearner(entry.payload.view());
       context_.delegate->OnReplicaChanged(tablet_id_);
     }
+  }
+}
+
+void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
+  context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
+  applied_timestamp_ = entry.timestamp;
+  if (HostObserver* observer = context_.options.observer) {
+    observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
+  }
+}
+
+uint64_t HostedReplica::EstimateStagingBytes() const {
+  if (group_.applied_index() >= group_.commit_index() || is_apply_paused_ ||
+      HasUnreportedLeadership()) {
+    return 0;
+  }
+  uint64_t byte_count = 0;
+  for (LogIndex index = group_.applied_index() + 1; index <= group_.commit_index(); ++index) {
+    const raft::Entry& entry = group_.log().GetEntry(index);
+    if (entry.type != raft::EntryType::kCommand) break;
+    byte_count += kOverheadBytesPerEntry + entry.payload.size();
+  }
+  return byte_count;
+}
+
+HostedReplica::StagedCommands HostedReplica::StageCommands() {
+  StagedCommands commands;
+  for (LogIndex index = group_.applied_index() + 1; index <= group_.commit_index(); ++index) {
+    const raft::Entry& entry = group_.log().GetEntry(index);
+    if (entry.type != raft::EntryType::kCommand) break;
+    // Threads would contend for the reference count of a frame, and the entry outlives this use.
+    std::optional<SharedBuffer> payload = entry.is_compressed
+                                              ? DecompressCommand(entry.payload.view())
+                                              : SharedBuffer(nullptr, entry.payload.view());
+    if (!payload) break;
+    Task finish =
+        state_machine_->StageCommand({index, entry.term, entry.timestamp, *std::move(payload)});
+    if (!finish) break;
+    commands.push_back(std::move(finish));
+  }
+  return commands;
+}
+
+void HostedReplica::FinishStagedCommands(StagedCommands& commands) {
+  for (Task& finish : commands) {
+    raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (entry.is_compressed && context_.options.observer != nullptr) {
+      entry.payload = DecompressCommand(entry.payload.view()).value_or(SharedBuffer());
+    }
+    RecordAppliedEntry(entry);
+    finish();
   }
 }
 
@@ -108,9 +158,14 @@ void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) 
   }
 }
 
+bool HostedReplica::HasUnreportedLeadership() const {
+  return (group_.IsReadyLeader() ? group_.term() : Term()) != reported_ready_term_ ||
+         group_.leader_id() != reported_leader_id_;
+}
+
 void HostedReplica::ReportLeadership() {
+  if (!HasUnreportedLeadership()) return;
   const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
-  if (ready_term == reported_ready_term_ && group_.leader_id() == reported_leader_id_) return;
   if (context_.options.observer != nullptr && group_.is_leader() &&
       reported_leader_id_ != group_.leader_id()) {
     context_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());

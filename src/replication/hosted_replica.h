@@ -44,6 +44,13 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
   void Process();
 
+  // See StateMachine::StageCommand(). The three steps cover the commands that Process() would apply
+  // first. The estimate, of work in payload bytes, is zero if nothing may be staged.
+  using StagedCommands = absl::InlinedVector<Task, 2>;
+  uint64_t EstimateStagingBytes() const;
+  StagedCommands StageCommands();  // On any thread.
+  void FinishStagedCommands(StagedCommands& commands);
+
   RecoveryState& recovery() { return recovery_; }
 
   bool is_corrupt() const { return is_corrupt_; }
@@ -97,6 +104,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   void CompleteWaiters();
   void FailWaiters();
   void ApplyCommittedEntries();
+  void RecordAppliedEntry(const raft::Entry& entry);
+  bool HasUnreportedLeadership() const;
   void LearnAddressOfLearner(std::string_view configuration_entry);
   void ReportLeadership();
   void ReportFailedVoter();

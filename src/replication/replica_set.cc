@@ -1,5 +1,7 @@
 #include "replication/replica_set.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "replication/checkpointer.h"
 #include "replication/copy_receiver.h"
@@ -192,6 +194,7 @@ void ReplicaSet::Flush() {
   // Work that this flush causes is part of it.
   const bool was_flush_scheduled = std::exchange(is_flush_scheduled_, true);
   do {
+    ApplyCommandsInParallel();
     // Processing a replica may schedule more.
     // NOLINTNEXTLINE(modernize-loop-convert)
     for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
@@ -207,6 +210,34 @@ void ReplicaSet::Flush() {
   context_.transport->Flush();
   ScheduleDeadlineTimer();
   is_flush_scheduled_ = was_flush_scheduled;
+}
+
+void ReplicaSet::ApplyCommandsInParallel() {
+  const HostOptions& options = context_.options;
+  if (options.max_apply_thread_count < 2 || scheduled_tablet_ids_.size() < 2) return;
+  std::vector<HostedReplica*> replicas;
+  uint64_t total_bytes = 0;
+  for (const TabletId tablet_id : scheduled_tablet_ids_) {
+    HostedReplica* replica = FindReplica(tablet_id);
+    const uint64_t byte_count = replica != nullptr ? replica->EstimateStagingBytes() : 0;
+    if (byte_count > 0) replicas.push_back(replica);
+    total_bytes += byte_count;
+  }
+  const auto thread_count = static_cast<uint32_t>(std::min<uint64_t>(
+      total_bytes / options.apply_bytes_per_thread, options.max_apply_thread_count));
+  if (thread_count < 2 || replicas.size() < 2) return;
+
+  // A tablet is listed twice if its replica was deleted and created again.
+  std::ranges::sort(replicas, {}, &HostedReplica::GetTabletId);
+  replicas.erase(std::unique(replicas.begin(), replicas.end()), replicas.end());
+  context_.runtime.metrics.CountEvent("parallel_applies_total");
+  std::vector<HostedReplica::StagedCommands> commands(replicas.size());
+  context_.runtime.executor.RunInParallel(replicas.size(), thread_count, [&](size_t index) {
+    commands[index] = replicas[index]->StageCommands();
+  });
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index]->FinishStagedCommands(commands[index]);
+  }
 }
 
 void ReplicaSet::ProcessReplica(HostedReplica& replica) {

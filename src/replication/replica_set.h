@@ -64,6 +64,7 @@ class ReplicaSet {
   using Deadline = std::pair<MonotonicTime, TabletId>;
 
   void PostFlush();
+  void ApplyCommandsInParallel();
   void ProcessReplica(HostedReplica& replica);
   void ScheduleDeadlineTimer();
   void OnDeadlineTimer();

@@ -1,5 +1,5 @@
 // What a role (tablet server or master) implements in order to be replicated. Every method is
-// called on the loop.
+// called on the loop, except StageCommand().
 #pragma once
 
 #include <memory>
@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/ids.h"
 #include "base/shared_buffer.h"
+#include "runtime/executor.h"
 #include "storage/extent_store.h"
 
 namespace nyala::replication {
@@ -43,6 +44,13 @@ class StateMachine {
   // Applies the next command, deterministically and without blocking. After a restart, the commands
   // since the last snapshot are applied again.
   virtual void Apply(const CommittedCommand& command) = 0;
+
+  // An alternative to Apply() in two steps. This one runs in Executor::RunInParallel(), so it
+  // changes only this state machine. The host runs the returned task on the loop, in log order,
+  // before anything else can observe the state machine; the task observes no other one. Returns
+  // null to leave the command, and the later ones, to Apply(). The payload is valid only during the
+  // call.
+  virtual Task StageCommand(const CommittedCommand& /*command*/) { return nullptr; }
 
   // Replica::IsReadyLeader() or Replica::GetLeaderId() has changed. Once IsReadyLeader() is false,
   // the outcome of the proposals that have not been applied is unknown. The host reports every loss

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/functional/any_invocable.h"
+#include "absl/functional/function_ref.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -47,6 +48,12 @@ class Executor {
   // Runs `work` on a thread of `queue`, then `on_done` (which may be null) on the loop. Both are
   // destroyed on the loop. `work` may block on the file system, but never on other work.
   virtual void RunOnWorker(WorkQueue queue, Task work, Task on_done) = 0;
+
+  // Calls `task` once with each index below `task_count`, in any order, and returns when all calls
+  // have ended. They run on the loop and on at most `max_thread_count` - 1 other threads, and must
+  // not block or call the executor.
+  virtual void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
+                             absl::FunctionRef<void(size_t)> task) = 0;
 };
 
 // Runs `work` on a worker thread, and passes its result to `on_done` on the loop.

@@ -56,7 +56,8 @@ class Stream {
   // already read and are being delivered.
   virtual void SetReadingPaused(bool is_paused) = 0;
 
-  // Writes what the socket takes at once, and queues the rest. Allowed while still connecting.
+  // Writes what the socket takes at once, and queues the rest. Allowed while still connecting. A
+  // busy loop may queue all of it; the destructor then writes what the socket takes.
   virtual void Write(std::vector<SharedBuffer> buffers) = 0;
 
   virtual size_t GetQueuedWriteBytes() const = 0;

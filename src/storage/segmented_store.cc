@@ -51,8 +51,8 @@ SegmentedStore::~SegmentedStore() {
   scheduler_.RemoveStore(*this);
 }
 
-void SegmentedStore::AppendVersion(Timestamp timestamp, std::string_view key,
-                                   std::optional<std::string_view> value) {
+void SegmentedStore::StageRow(Timestamp timestamp, std::string_view key,
+                              std::optional<std::string_view> value) {
   NYALA_CHECK(timestamp >= min_next_timestamp_, "version with timestamp ", timestamp,
               " is below the minimum of ", min_next_timestamp_);
   min_next_timestamp_ = last_timestamp_ = timestamp;
@@ -60,9 +60,13 @@ void SegmentedStore::AppendVersion(Timestamp timestamp, std::string_view key,
   if (!memtable_) memtable_ = std::make_shared<Memtable>(schema_);
   const uint64_t previous_bytes = memtable_->memory_bytes();
   memtable_->Append(timestamp, key, value);
-  const uint64_t added_bytes = memtable_->memory_bytes() - previous_bytes;
-  unflushed_bytes_ += added_bytes;
-  scheduler_.AddUnflushedBytes(added_bytes);
+  staged_bytes_ += memtable_->memory_bytes() - previous_bytes;
+}
+
+void SegmentedStore::AccountStagedRows() {
+  if (staged_bytes_ == 0) return;
+  unflushed_bytes_ += staged_bytes_;
+  scheduler_.AddUnflushedBytes(std::exchange(staged_bytes_, 0));
 
   const StorageOptions& options = scheduler_.options();
   if (!is_memtable_full_ && (unflushed_bytes_ >= options.max_memtable_bytes ||

@@ -22,12 +22,9 @@ class SegmentedStore final : public TabletStore {
                  DurableState state);
   ~SegmentedStore() override;
 
-  void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) override {
-    AppendVersion(timestamp, key, value);
-  }
-  void DeleteRow(Timestamp timestamp, std::string_view key) override {
-    AppendVersion(timestamp, key, std::nullopt);
-  }
+  void StageRow(Timestamp timestamp, std::string_view key,
+                std::optional<std::string_view> value) override;
+  void AccountStagedRows() override;
   void SetSchema(schema::SchemaRef schema) override;
   const schema::SchemaRef& GetSchema() const override { return schema_; }
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
@@ -63,8 +60,6 @@ class SegmentedStore final : public TabletStore {
   void PerformMaintenance();
 
  private:
-  void AppendVersion(Timestamp timestamp, std::string_view key,
-                     std::optional<std::string_view> value);
   void FreezeMemtable();
   void CountScan();
   void RaiseHistoryFloor();
@@ -90,6 +85,7 @@ class SegmentedStore final : public TabletStore {
   CancellationFlag is_cancelled_;
 
   uint64_t unflushed_bytes_ = 0;
+  uint64_t staged_bytes_ = 0;  // Not yet in `unflushed_bytes_`.
   Timestamp last_timestamp_;
   Timestamp min_next_timestamp_;  // Above every timestamp in a view or a snapshot.
   Timestamp snapshot_timestamp_;  // last_timestamp_ at the latest CreateSnapshot().

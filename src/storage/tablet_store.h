@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -66,8 +67,21 @@ class TabletStore {
   // GetSchema(). Timestamps never decrease, and among a key's versions with one timestamp the last
   // wins. All versions of one timestamp are applied together: no scan view or snapshot is created
   // between them.
-  virtual void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) = 0;
-  virtual void DeleteRow(Timestamp timestamp, std::string_view key) = 0;
+  void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) {
+    StageRow(timestamp, key, value);
+    AccountStagedRows();
+  }
+  void DeleteRow(Timestamp timestamp, std::string_view key) {
+    StageRow(timestamp, key, std::nullopt);
+    AccountStagedRows();
+  }
+
+  // PutRow(), or DeleteRow() if there is no `value`, without its effects outside this store, so it
+  // may be called in Executor::RunInParallel(). No other method is called before
+  // AccountStagedRows().
+  virtual void StageRow(Timestamp timestamp, std::string_view key,
+                        std::optional<std::string_view> value) = 0;
+  virtual void AccountStagedRows() = 0;
 
   // `schema` is a later version. Existing rows are read through it by column ID.
   virtual void SetSchema(schema::SchemaRef schema) = 0;

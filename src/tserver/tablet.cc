@@ -74,19 +74,34 @@ Tablet::~Tablet() {
 
 void Tablet::Apply(const replication::CommittedCommand& command) {
   const absl::StatusOr<TabletCommand> decoded = TabletCommand::Decode(command.payload.view());
-  const absl::Status status =
-      decoded.ok() ? ApplyCommand(*decoded, command.timestamp) : decoded.status();
-  if (status.ok()) {
-    pipeline_.OnApplied(command, decoded->row_errors);
-    return;
+  if (!decoded.ok()) return FailEntry(command.index, decoded.status());
+  if (decoded->kind == TabletCommand::Kind::kWrite) {
+    return FinishWrite(command.index, command.timestamp, decoded->identity, decoded->row_errors,
+                       StageRows(*decoded, command.timestamp));
   }
-  // The entry passed its checksums, so another replica's copy of it is no different.
-  context_.runtime.process.Terminate(absl::DataLossError(absl::StrCat(
-      "cannot apply entry ", command.index, " of tablet ", id_.value(), ": ", status.message())));
+  if (const absl::Status status = ApplyAlteration(*decoded); !status.ok()) {
+    return FailEntry(command.index, status);
+  }
+  pipeline_.OnApplied(command.index, command.timestamp, {});
 }
 
-absl::Status Tablet::ApplyCommand(const TabletCommand& command, Timestamp timestamp) {
-  if (command.kind == TabletCommand::Kind::kWrite) return ApplyWrite(command, timestamp);
+Task Tablet::StageCommand(const replication::CommittedCommand& command) {
+  const absl::StatusOr<TabletCommand> decoded = TabletCommand::Decode(command.payload.view());
+  if (!decoded.ok() || decoded->kind != TabletCommand::Kind::kWrite) return nullptr;
+  return [this, index = command.index, timestamp = command.timestamp, identity = decoded->identity,
+          row_errors = std::string(decoded->row_errors),
+          row_count = StageRows(*decoded, command.timestamp)] {
+    FinishWrite(index, timestamp, identity, row_errors, row_count);
+  };
+}
+
+// The entry passed its checksums, so another replica's copy of it is no different.
+void Tablet::FailEntry(LogIndex index, const absl::Status& cause) {
+  context_.runtime.process.Terminate(absl::DataLossError(absl::StrCat(
+      "cannot apply entry ", index, " of tablet ", id_.value(), ": ", cause.message())));
+}
+
+absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
   if (command.kind == TabletCommand::Kind::kSeal) {
     is_sealed_ = true;
     return absl::OkStatus();
@@ -99,7 +114,7 @@ absl::Status Tablet::ApplyCommand(const TabletCommand& command, Timestamp timest
   return absl::OkStatus();
 }
 
-absl::Status Tablet::ApplyWrite(const TabletCommand& command, Timestamp timestamp) {
+absl::StatusOr<int64_t> Tablet::StageRows(const TabletCommand& command, Timestamp timestamp) {
   const schema::Schema& current_schema = schema();
   if (command.schema_version != current_schema.version()) {
     return absl::DataLossError(absl::StrCat("the write has schema version ", command.schema_version,
@@ -109,18 +124,25 @@ absl::Status Tablet::ApplyWrite(const TabletCommand& command, Timestamp timestam
   int64_t row_count = 0;
   for (schema::WriteRow row; reader.ReadRow(row); ++row_count) {
     if (row.operation == schema::Operation::kDelete) {
-      store_->DeleteRow(timestamp, row.key);
+      store_->StageRow(timestamp, row.key, std::nullopt);
     } else if (!NeedsExistingRow(row) && schema::HasValidLayout(current_schema, row.value)) {
-      store_->PutRow(timestamp, row.key, row.value);
+      store_->StageRow(timestamp, row.key, row.value);
     } else {
       return absl::DataLossError(absl::StrCat("row ", row_count, " of the write is malformed"));
     }
   }
   if (!reader.ok()) return absl::DataLossError("the write batch is malformed");
-  retry_records_.AddRecord(command.identity, timestamp, command.row_errors);
+  return row_count;
+}
+
+void Tablet::FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentity& identity,
+                         std::string_view row_errors, const absl::StatusOr<int64_t>& row_count) {
+  store_->AccountStagedRows();
+  if (!row_count.ok()) return FailEntry(index, row_count.status());
+  retry_records_.AddRecord(identity, timestamp, row_errors);
   context_.applied_write_counter.Add();
-  context_.applied_row_counter.Add(row_count);
-  return absl::OkStatus();
+  context_.applied_row_counter.Add(*row_count);
+  pipeline_.OnApplied(index, timestamp, row_errors);
 }
 
 void Tablet::OnLeadershipChanged() {

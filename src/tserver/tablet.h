@@ -34,6 +34,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   ~Tablet() override;
 
   void Apply(const replication::CommittedCommand& command) override;
+  Task StageCommand(const replication::CommittedCommand& command) override;
   void OnLeadershipChanged() override;
   void CreateSnapshot(SnapshotCallback on_done) override;
 
@@ -64,8 +65,12 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
  private:
   Tablet(ServerContext& context, replication::Replica& replica);
 
-  absl::Status ApplyCommand(const TabletCommand& command, Timestamp timestamp);
-  absl::Status ApplyWrite(const TabletCommand& command, Timestamp timestamp);
+  absl::Status ApplyAlteration(const TabletCommand& command);
+  // Returns the number of rows.
+  absl::StatusOr<int64_t> StageRows(const TabletCommand& command, Timestamp timestamp);
+  void FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentity& identity,
+                   std::string_view row_errors, const absl::StatusOr<int64_t>& row_count);
+  void FailEntry(LogIndex index, const absl::Status& cause);
 
   void RequestCheckpoint() override { replica_.RequestCheckpoint(); }
   void ReportCorruption(const absl::Status& cause) override { replica_.ReportCorruption(cause); }

@@ -278,15 +278,14 @@ void WritePipeline::ProposeFirstWrite() {
   while (!queue_.empty()) RefuseFirstWrite(error);
 }
 
-void WritePipeline::OnApplied(const replication::CommittedCommand& command,
-                              std::string_view row_errors) {
-  while (!proposals_.empty() && proposals_.front().index == command.index) {
+void WritePipeline::OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors) {
+  while (!proposals_.empty() && proposals_.front().index == index) {
     const Write& write = proposals_.front();
     if (write.is_indexed) UnindexProposedRows(write);
-    write.call->AddOutcome(write.write_index, command.timestamp, row_errors);
+    write.call->AddOutcome(write.write_index, timestamp, row_errors);
     proposals_.pop_front();
   }
-  if (alterations_.empty() || alterations_.front().index != command.index) return;
+  if (alterations_.empty() || alterations_.front().index != index) return;
   alterations_.front().on_done(std::nullopt);
   alterations_.pop_front();
   if (IsIdle()) return;

@@ -51,8 +51,8 @@ class WritePipeline {
   // applied.
   void SubmitAlteration(schema::SchemaRef schema, AlterationCallback on_done);
 
-  // Called after the tablet has applied `command`, whose decoded row errors are `row_errors`.
-  void OnApplied(const replication::CommittedCommand& command, std::string_view row_errors);
+  // Called after the tablet has applied the command at `index`.
+  void OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors);
 
   // Answers everything in progress with `error`.
   void Abort(const proto::TabletError& error);

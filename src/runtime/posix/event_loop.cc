@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "absl/container/inlined_vector.h"
+#include "runtime/posix/parallel_run.h"
 
 namespace nyala::posix {
 namespace {
@@ -11,11 +12,14 @@ namespace {
 // Flushes free the memory that writes wait for, so they rank above scans.
 constexpr int kScanNiceIncrement = 10;
 constexpr int kBackgroundNiceIncrement = 5;
+constexpr Duration kLoadPeriod = 10ms;
 
 }  // namespace
 
 EventLoop::EventLoop(const PosixRuntimeOptions& options)
-    : worker_pools_{{
+    : offload_thread_count_(options.offload_thread_count),
+      min_offload_busy_percent_(options.min_offload_busy_percent),
+      worker_pools_{{
           {*this, {"nyala-log", 1, 0, options.worker_idle_timeout}},
           {*this, {"nyala-read", options.read_thread_count, 0, options.worker_idle_timeout}},
           {*this,
@@ -24,6 +28,7 @@ EventLoop::EventLoop(const PosixRuntimeOptions& options)
           {*this,
            {"nyala-backgrnd", options.background_thread_count, kBackgroundNiceIncrement,
             options.worker_idle_timeout}},
+          {*this, {"nyala-offload", options.offload_thread_count, 0, options.worker_idle_timeout}},
       }} {}
 
 void EventLoop::Post(Task task) {
@@ -51,14 +56,35 @@ void EventLoop::RunOnWorker(WorkQueue queue, Task work, Task on_done) {
   worker_pools_.at(static_cast<size_t>(queue)).Submit(std::move(work), std::move(on_done));
 }
 
+void EventLoop::RunInParallel(uint32_t task_count, uint32_t max_thread_count,
+                              absl::FunctionRef<void(size_t)> task) {
+  const uint32_t thread_count =
+      std::max(std::min({max_thread_count, task_count, offload_thread_count_ + 1}), 1U);
+  const auto run = std::make_shared<ParallelRun>(task_count, thread_count, task);
+  for (uint32_t index = 1; index < thread_count; ++index) Offload([run] { run->RunTasks(); });
+  run->RunTasks();
+  run->WaitForTasks();
+}
+
+void EventLoop::UpdateLoad(MonotonicTime now) {
+  const Duration period = now - load_period_start_;
+  if (period < kLoadPeriod) return;
+  const double busy_percent = 100 * std::chrono::duration<double>(period - idle_duration_) / period;
+  should_offload_ = offload_thread_count_ > 0 && busy_percent >= min_offload_busy_percent_;
+  load_period_start_ = now;
+  idle_duration_ = {};
+}
+
 void EventLoop::Run() {
   const auto work_guard = boost::asio::make_work_guard(io_context_);
   std::vector<Task> posted_tasks;
   std::vector<Task> after_io_tasks;
+  load_period_start_ = std::chrono::steady_clock::now();
   while (!is_stopped_) {
     if (after_io_tasks_.empty()) WaitForEvent();
     after_io_tasks.swap(after_io_tasks_);
     const MonotonicTime now = std::chrono::steady_clock::now();
+    UpdateLoad(now);
     io_context_.poll();
     RunTasks(io_tasks_);
     {
@@ -90,7 +116,9 @@ void EventLoop::WaitForEvent() {
   if (!posted_tasks_.empty()) return;
   needs_wake_up_ = true;
   lock.unlock();
+  const MonotonicTime wait_start = std::chrono::steady_clock::now();
   io_context_.run_one();
+  idle_duration_ += std::chrono::steady_clock::now() - wait_start;
   lock.lock();
   needs_wake_up_ = false;
 }

@@ -31,6 +31,14 @@ class EventLoop final : public Executor {
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override { TakeTimer(timer_id); }
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
+  void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
+                     absl::FunctionRef<void(size_t)> task) override;
+
+  // Whether there are offload threads, and the loop has recently been busy enough to use them.
+  bool ShouldOffload() const { return should_offload_; }
+
+  // Runs `work` on an offload thread. There must be one.
+  void Offload(Task work) { worker_pools_.back().Submit(std::move(work), nullptr); }
 
   // See PosixRuntime.
   void Run();
@@ -53,6 +61,7 @@ class EventLoop final : public Executor {
 
  private:
   void WaitForEvent();
+  void UpdateLoad(MonotonicTime now);
   void RunTasks(std::vector<Task>& tasks);
   void RunTimers(MonotonicTime now);
   Task TakeTimer(TimerId timer_id);
@@ -72,7 +81,13 @@ class EventLoop final : public Executor {
   boost::asio::steady_timer wake_up_timer_{io_context_};
   MonotonicTime wake_up_time_ = MonotonicTime::max();  // The maximum if it is not armed.
 
-  std::array<WorkerPool, 4> worker_pools_;  // By WorkQueue.
+  const uint32_t offload_thread_count_;
+  const int min_offload_busy_percent_;
+  MonotonicTime load_period_start_;
+  Duration idle_duration_{};  // Since `load_period_start_`.
+  bool should_offload_ = false;
+
+  std::array<WorkerPool, 5> worker_pools_;  // By WorkQueue, then the offload threads.
 };
 
 }  // namespace nyala::posix

@@ -15,7 +15,12 @@ struct PosixRuntimeOptions {
   int read_thread_count = 2;
   int scan_thread_count = 1;
   int background_thread_count = 2;
+  int offload_thread_count = 0;  // For Executor::RunInParallel(), and for socket writes.
   Duration worker_idle_timeout = 5s;
+
+  // Socket writes move to an offload thread while the loop is at least this busy. Below that, the
+  // wake-up would add more latency than the loop's queue does.
+  int min_offload_busy_percent = 50;
 
   // Log lines go to standard error.
   LogLevel log_level = LogLevel::kWarning;

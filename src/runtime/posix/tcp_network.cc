@@ -14,6 +14,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "runtime/posix/address.h"
+#include "runtime/posix/socket_sender.h"
 
 namespace nyala::posix {
 namespace {
@@ -52,7 +53,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
  public:
-  TcpSocket(EventLoop& loop, tcp::socket socket) : loop_(loop), socket_(std::move(socket)) {}
+  TcpSocket(EventLoop& loop, SocketSender& sender, tcp::socket socket)
+      : loop_(loop), sender_(sender), socket_(std::move(socket)) {}
 
   void Connect(const std::string& address) {
     absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
@@ -103,7 +105,11 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
       queued_bytes_ += buffer.size();
       if (!buffer.empty()) write_queue_.push_back(std::move(buffer));
     }
-    if (was_empty && has_connected_) SendQueuedBuffers();
+    if (send_operation_) {
+      ContinueAfterOffloadedSend();
+    } else if (was_empty && has_connected_) {
+      SendQueuedBuffers(loop_.ShouldOffload());
+    }
   }
 
   void SetReadingPaused(bool is_paused) {
@@ -115,6 +121,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   void Close() {
     is_closed_ = true;
     handler_ = nullptr;
+    if (send_operation_) FinishOffloadedSend();
     ClearWriteQueue();
     error_code ignored_error;
     socket_.close(ignored_error);
@@ -178,31 +185,78 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
   void ResumeWriting() {
-    SendQueuedBuffers();
+    SendQueuedBuffers(loop_.ShouldOffload());
+    ReportEmptyWriteQueue();
+  }
+
+  void ReportEmptyWriteQueue() {
     if (write_queue_.empty() && handler_ != nullptr) handler_->OnWriteQueueEmpty();
   }
 
-  // If the queue is not empty afterwards, a wait for the socket is pending.
-  void SendQueuedBuffers() {
+  using VectorArray = std::array<iovec, kMaxBuffersPerWrite>;
+
+  std::span<iovec> ListQueuedBuffers(VectorArray& vectors) const {
+    const size_t count = std::min(vectors.size(), write_queue_.size());
+    std::ranges::transform(write_queue_.begin(),
+                           write_queue_.begin() + static_cast<ptrdiff_t>(count), vectors.begin(),
+                           [](const SharedBuffer& buffer) {
+                             return iovec{const_cast<char*>(buffer.data()), buffer.size()};
+                           });
+    return std::span(vectors).first(count);
+  }
+
+  // If the queue is not empty afterwards, a wait for the socket or `send_operation_` is pending.
+  void SendQueuedBuffers(bool should_offload) {
     while (!write_queue_.empty()) {
-      std::array<iovec, kMaxBuffersPerWrite> vectors;
-      msghdr message{.msg_iov = vectors.data()};
-      for (const SharedBuffer& buffer : write_queue_) {
-        vectors[message.msg_iovlen++] = {const_cast<char*>(buffer.data()), buffer.size()};
-        if (message.msg_iovlen == vectors.size()) break;
-      }
-      const ssize_t count = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-      if (count >= 0) {
-        ConsumeQueuedBytes(count);
-      } else if (errno == EAGAIN || errno == EINTR) {
-        socket_.async_wait(tcp::socket::wait_write,
-                           BindHandler([this](error_code) { ResumeWriting(); }));
-        return;
-      } else {
-        // The read side delivers what has arrived, and then reports the failure.
-        shutdown(socket_.native_handle(), SHUT_RDWR);
-        ClearWriteQueue();
-      }
+      VectorArray storage;
+      const std::span<iovec> vectors = ListQueuedBuffers(storage);
+      if (should_offload) return OffloadSend(vectors);
+      if (!HandleSendResult(SendVectors(socket_.native_handle(), vectors))) return;
+    }
+  }
+
+  // Returns false if the socket is full, after starting a wait for it.
+  bool HandleSendResult(ssize_t result) {
+    if (result >= 0) {
+      ConsumeQueuedBytes(result);
+    } else if (result == -EAGAIN || result == -EINTR) {
+      socket_.async_wait(tcp::socket::wait_write,
+                         BindHandler([this](error_code) { ResumeWriting(); }));
+      return false;
+    } else {
+      // The read side delivers what has arrived, and then reports the failure.
+      shutdown(socket_.native_handle(), SHUT_RDWR);
+      ClearWriteQueue();
+    }
+    return true;
+  }
+
+  void OffloadSend(std::span<const iovec> vectors) {
+    send_operation_ = std::make_shared<SendOperation>(socket_.native_handle(), vectors);
+    // Both the sender and this socket hold the operation, so its address identifies it.
+    sender_.Submit(send_operation_, [self = shared_from_this(), operation = send_operation_.get()] {
+      if (self->send_operation_.get() == operation) self->ContinueAfterOffloadedSend();
+      self->ReportEmptyWriteQueue();
+    });
+  }
+
+  // An operation that has not started is cancelled, and the loop sends its bytes. So an offload
+  // thread that gets no CPU delays bytes only until the next write, such as a heartbeat.
+  void ContinueAfterOffloadedSend() {
+    const std::optional<ssize_t> result = send_operation_->TryTakeResult();
+    if (!result) return;
+    send_operation_.reset();
+    if (HandleSendResult(*result)) SendQueuedBuffers(*result > 0 && loop_.ShouldOffload());
+  }
+
+  // Sends what the socket takes at once, as Write() would have done without offloading.
+  void FinishOffloadedSend() {
+    ssize_t result = std::exchange(send_operation_, nullptr)->TakeResult();
+    while (result >= 0) {
+      ConsumeQueuedBytes(result);
+      if (write_queue_.empty()) return;
+      VectorArray storage;
+      result = SendVectors(socket_.native_handle(), ListQueuedBuffers(storage));
     }
   }
 
@@ -234,10 +288,12 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
   EventLoop& loop_;
+  SocketSender& sender_;
   tcp::socket socket_;
   StreamHandler* handler_ = nullptr;
   std::deque<SharedBuffer> write_queue_;
   size_t queued_bytes_ = 0;
+  std::shared_ptr<SendOperation> send_operation_;  // Of the first buffers in `write_queue_`.
   absl::Status failure_;
   bool has_connected_ = false;
   bool is_closed_ = false;
@@ -263,8 +319,11 @@ class TcpStream final : public Stream {
 // Shared between its listener and its pending operation.
 class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
  public:
-  TcpAcceptor(EventLoop& loop, Network::AcceptCallback on_accept)
-      : loop_(loop), acceptor_(loop.io_context()), on_accept_(std::move(on_accept)) {}
+  TcpAcceptor(EventLoop& loop, SocketSender& sender, Network::AcceptCallback on_accept)
+      : loop_(loop),
+        sender_(sender),
+        acceptor_(loop.io_context()),
+        on_accept_(std::move(on_accept)) {}
 
   // Replaces a zero `address.port` with the actual one.
   error_code Listen(HostAndPort& address) {
@@ -310,7 +369,7 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
       }
       if (IsReservedDescriptor(accepted.native_handle())) continue;
       SetCloseOnExec(accepted.native_handle());
-      auto socket = std::make_shared<TcpSocket>(loop_, std::move(accepted));
+      auto socket = std::make_shared<TcpSocket>(loop_, sender_, std::move(accepted));
       socket->HandleConnected();
       on_accept_(std::make_unique<TcpStream>(std::move(socket)));
     }
@@ -318,6 +377,7 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
   }
 
   EventLoop& loop_;
+  SocketSender& sender_;
   tcp::acceptor acceptor_;
   Network::AcceptCallback on_accept_;
 };
@@ -342,7 +402,7 @@ class TcpNetwork final : public Network {
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
     NYALA_ASSIGN_OR_RETURN(HostAndPort parsed, ParseAddress(address));
-    auto acceptor = std::make_shared<TcpAcceptor>(loop_, std::move(on_accept));
+    auto acceptor = std::make_shared<TcpAcceptor>(loop_, sender_, std::move(on_accept));
     if (const error_code error = acceptor->Listen(parsed)) {
       return absl::UnavailableError(
           absl::StrFormat("cannot listen on %s: %s", address, error.message()));
@@ -351,13 +411,14 @@ class TcpNetwork final : public Network {
   }
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
-    auto socket = std::make_shared<TcpSocket>(loop_, tcp::socket(loop_.io_context()));
+    auto socket = std::make_shared<TcpSocket>(loop_, sender_, tcp::socket(loop_.io_context()));
     socket->Connect(address);
     return std::make_unique<TcpStream>(std::move(socket));
   }
 
  private:
   EventLoop& loop_;
+  SocketSender sender_{loop_};
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "simulation/runtime/simulated_executor.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace nyala::simulation {
 namespace {
@@ -54,6 +55,16 @@ void SimulatedExecutor::RunOnWorker(WorkQueue queue, Task work, Task on_done) {
     if (log_work_ids_.size() > 1) return;
   }
   ScheduleWork(work_id);
+}
+
+void SimulatedExecutor::RunInParallel(uint32_t task_count, uint32_t /*max_thread_count*/,
+                                      absl::FunctionRef<void(size_t)> task) {
+  std::vector<uint32_t> indexes(task_count);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (; !indexes.empty(); indexes.pop_back()) {
+    std::swap(random_.ChooseElement(indexes), indexes.back());
+    task(indexes.back());
+  }
 }
 
 void SimulatedExecutor::Start() {

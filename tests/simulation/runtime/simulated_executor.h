@@ -28,6 +28,8 @@ class SimulatedExecutor final : public Executor {
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
+  void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
+                     absl::FunctionRef<void(size_t)> task) override;
 
   // Runs `task` when the loop next polls its sockets.
   void PostIoEvent(Task task);

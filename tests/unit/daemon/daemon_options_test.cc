@@ -58,7 +58,18 @@ TEST(DaemonOptionsTest, PassesFlagsToATabletServer) {
   EXPECT_EQ(tserver.host.copy_bytes_per_second, 50 * kMiB);
   EXPECT_EQ(tserver.host.suspicion_timeout, 4s);
   EXPECT_EQ(options->runtime.scan_thread_count, 6);
+  EXPECT_EQ(options->runtime.offload_thread_count, 5);
+  EXPECT_EQ(tserver.host.max_apply_thread_count, 6);
   EXPECT_EQ(options->runtime.log_level, LogLevel::kDebug);
+}
+
+TEST(DaemonOptionsTest, OffloadThreadCountFollowsTheCoresUnlessItIsGiven) {
+  EXPECT_EQ(ParseFlags("tserver", {"--threads=2"})->runtime.offload_thread_count, 0);
+  EXPECT_EQ(ParseFlags("tserver", {"--threads=64"})->runtime.offload_thread_count, 7);
+  EXPECT_EQ(
+      ParseFlags("tserver", {"--threads=8", "--offload-threads=0"})->runtime.offload_thread_count,
+      0);
+  EXPECT_FALSE(ParseFlags("tserver", {"--offload-threads=8"}).ok());
 }
 
 TEST(DaemonOptionsTest, DefaultsAreThoseOfTheComponents) {
