@@ -2,7 +2,6 @@
 // per line from standard input, and answers each with one JSON line, which has "error" on failure.
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -18,6 +17,7 @@
 #include "base/check.h"
 #include "generator/load_generator.h"
 #include "nyala_store.h"
+#include "runtime/posix/descriptor_limit.h"
 
 namespace nyala::bench {
 namespace {
@@ -75,9 +75,8 @@ absl::StatusOr<json> ExecuteCommand(LoadGenerator& generator, const json& comman
 
 void ConfigureProcess() {
   // Each client has its own connections.
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
+  if (const absl::Status status = posix::RaiseDescriptorLimit(); !status.ok()) {
+    std::cerr << status.message() << '\n';
   }
   // The default timer slack, 50 us, would count as latency.
   prctl(PR_SET_TIMERSLACK, 1000);

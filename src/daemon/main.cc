@@ -17,6 +17,7 @@
 #include "daemon/process_usage.h"
 #include "daemon/prometheus_text.h"
 #include "master/master.h"
+#include "runtime/posix/descriptor_limit.h"
 #include "runtime/posix/posix_file_system.h"
 #include "runtime/posix/posix_runtime.h"
 #include "tserver/tablet_server.h"
@@ -126,7 +127,7 @@ absl::Status RunDaemon(const DaemonOptions& options) {
   // A closed log pipe or a file size limit then gives an error instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  NYALA_RETURN_IF_ERROR(RaiseDescriptorLimit());
+  NYALA_RETURN_IF_ERROR(posix::RaiseDescriptorLimit());
   NYALA_RETURN_IF_ERROR(posix::CreatePosixFileSystem()->CreateDirectories(options.data_directory));
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryLock> lock,
                          DirectoryLock::Acquire(options.data_directory, kDirectoryLockTimeout));

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,7 +12,6 @@
 namespace nyala::daemon {
 namespace {
 
-constexpr rlim_t kMinDescriptorCount = 1024;
 constexpr Duration kLockRetryInterval = 10ms;
 
 }  // namespace
@@ -37,19 +35,5 @@ absl::StatusOr<std::unique_ptr<DirectoryLock>> DirectoryLock::Acquire(const std:
 }
 
 DirectoryLock::~DirectoryLock() { close(descriptor_); }
-
-absl::Status RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return absl::ErrnoToStatus(errno, "getrlimit");
-  if (limit.rlim_max < kMinDescriptorCount) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "the hard limit on open file descriptors is %d, and a server needs at least %d; raise it "
-        "with `ulimit -Hn` or systemd's LimitNOFILE",
-        limit.rlim_max, kMinDescriptorCount));
-  }
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) return absl::ErrnoToStatus(errno, "setrlimit");
-  return absl::OkStatus();
-}
 
 }  // namespace nyala::daemon

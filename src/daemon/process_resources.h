@@ -26,7 +26,4 @@ class DirectoryLock {
   const int descriptor_;
 };
 
-// Raises the soft limit on open files to the hard limit, and fails if that is too low for a server.
-absl::Status RaiseDescriptorLimit();
-
 }  // namespace nyala::daemon

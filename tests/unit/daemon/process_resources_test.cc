@@ -6,6 +6,7 @@
 
 #include <iostream>
 
+#include "runtime/posix/descriptor_limit.h"
 #include "unit/posix_runtime/test_support.h"
 
 namespace nyala::daemon {
@@ -24,7 +25,7 @@ TEST(DirectoryLockTest, ExcludesASecondHolderUntilItIsReleased) {
 // Runs in a child process, because a hard limit cannot be raised again.
 void ReportDescriptorLimit(rlimit limit) {
   setrlimit(RLIMIT_NOFILE, &limit);
-  const absl::Status status = RaiseDescriptorLimit();
+  const absl::Status status = posix::RaiseDescriptorLimit();
   getrlimit(RLIMIT_NOFILE, &limit);
   std::cerr << status << ", soft limit " << limit.rlim_cur << std::endl;
   std::_Exit(0);
