@@ -28,3 +28,19 @@ now treat applying that configuration as the loss of the leader.
 **Corrupt replicas heal in place.** Replacing one needs the master and a spare server, which a
 three-server cluster lacks. Its log and votes are intact, so it keeps voting, avoids leadership, and
 pulls a copy over its own state.
+
+## A rollback that no witness had synced
+
+**Problem.** An independent check on real processes: C is down, B's directory is copied, A and B
+acknowledge a write, all are killed within 0.6 s, and B gets the copy back. With every server restarted,
+B and C outvoted A and the write was lost, in 4 of 6 runs. A had seen B's position, but waited up to 500 ms
+for a sync to carry it. I had assumed that only a power loss could drop it; a kill does too.
+
+| Option | Effect | Cost |
+|---|---|---|
+| Sync the witnessed position before answering the client | No window | A second sync in every write's latency. Not built. |
+| Sync it within 20 ms if its frame had messages | The window falls from 500 to 20 ms | At most one more sync after a pause in the writes |
+| After a start, the first three pre-votes wait for every running voter | The longest log wins, with or without a witness | About a second, if a voter runs but cannot vote |
+| Detect a restored file by its inode and change time | Covers file-level restores with a witness down | Misses block snapshots, and every moved directory needs unanimous elections. Not built. |
+
+The second and third are in. Each has a test in `DurabilityTest` that fails without it.

@@ -74,6 +74,20 @@ void Group::StartPreVote() {
   Handle(self_, VoteGrant{.is_pre_vote = true});
 }
 
+// After a start, a voter's disk may be an old copy that no witness can yet tell from the current
+// one. So the first attempts let the longest log of all running voters win, and not only of a
+// majority. Later ones do not, since a voter that cannot answer must not block the group.
+bool Group::AwaitsRunningVoter() const {
+  constexpr uint8_t kUnanimousAttemptCount = 3;
+  if (has_known_leader_ || !term() || election_attempt_count_ > kUnanimousAttemptCount)
+    return false;
+  return std::ranges::any_of(GetActiveConfiguration().members, [&](const Member& member) {
+    const ServerId server_id = member.id.server_id;
+    return member.can_vote() && (election_.pre_votes >> GetPosition(server_id) & 1U) == 0 &&
+           environment_.IsRunning(server_id);
+  });
+}
+
 void Group::StartElection() {
   environment_.CountEvent("elections_started_total");
   ClearLeadership();
@@ -136,10 +150,10 @@ void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
   if (!configuration.HasQuorum([&](size_t position) { return (grants >> position & 1U) != 0; })) {
     return;
   }
-  if (grant.is_pre_vote) {
-    StartElection();
-  } else {
+  if (!grant.is_pre_vote) {
     BecomeLeader();
+  } else if (!AwaitsRunningVoter()) {
+    StartElection();
   }
 }
 

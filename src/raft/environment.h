@@ -51,6 +51,9 @@ class Environment {
   // Group::OnServerDown().
   virtual bool IsReachable(ServerId server_id) const = 0;
 
+  // Whether the server's process answers, even if it may not vote yet.
+  virtual bool IsRunning(ServerId server_id) const = 0;
+
   // Writes become durable in call order. Storing an entry with a new term at an existing index also
   // removes the entries after it.
   virtual void StoreHardState(HardState hard_state) = 0;

@@ -208,6 +208,7 @@ class Group {
   void ScheduleElectionRetry();
   void OnLeaderLost();
   void StartPreVote();
+  bool AwaitsRunningVoter() const;
   void StartElection();
   VoteRequest MakeVoteRequest(bool is_pre_vote) const;
   void Handle(const ReplicaId& sender, const VoteRequest& request);
@@ -266,6 +267,7 @@ class Group {
   std::unique_ptr<LeaderState> leader_;
   Election election_;
   uint8_t election_attempt_count_ = 0;
+  bool has_known_leader_ = false;  // Since this process started.
   bool avoids_leadership_ = false;
   bool is_removed_ = false;
 };

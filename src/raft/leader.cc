@@ -10,6 +10,7 @@ void Group::BecomeLeader() {
   ClearLeadership();
   leader_id_ = self_.server_id;
   election_attempt_count_ = 0;
+  has_known_leader_ = true;
   leader_ = std::make_unique<LeaderState>();
   leader_->term_start_index = log_.last_index() + 1;
   RebuildProgress();

@@ -307,7 +307,9 @@ void HostedReplica::ProbeLeader() { context_.transport->ProbeServer(group_.leade
 
 proto::TabletError HostedReplica::MakeNotLeaderError() const {
   proto::TabletError error;
-  error.set_code(proto::TabletError::NOT_LEADER);
+  const bool is_deleted = context_.replicas->FindReplica(tablet_id_) == nullptr;
+  error.set_code(is_deleted ? proto::TabletError::REPLICA_NOT_FOUND
+                            : proto::TabletError::NOT_LEADER);
   proto::LocationHint& hint = *error.mutable_hint();
   hint.set_term(group_.term().value());
   hint.set_leader_id(group_.leader_id().value());
@@ -329,6 +331,10 @@ Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
 
 bool HostedReplica::IsReachable(ServerId server_id) const {
   return context_.transport->IsReachable(server_id);
+}
+
+bool HostedReplica::IsRunning(ServerId server_id) const {
+  return context_.transport->IsRunning(server_id);
 }
 
 void HostedReplica::StoreHardState(raft::HardState hard_state) {

@@ -119,6 +119,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   Duration ScaleElectionTimeout(Duration mean) override;
   Timestamp IssueTimestamp() override { return context_.hybrid_clock.IssueTimestamp(); }
   bool IsReachable(ServerId server_id) const override;
+  bool IsRunning(ServerId server_id) const override;
   void StoreHardState(raft::HardState hard_state) override;
   void StoreEntry(LogIndex index, raft::Entry& entry) override;
   bool StoreFence(Timestamp fence) override;

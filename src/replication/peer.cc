@@ -188,7 +188,8 @@ void Peer::OnMessages(const SharedBuffer& body) {
   }
   const MonotonicTime now = context_.GetTime();
   context_.hybrid_clock.ObserveTimestamp(header.timestamp);
-  context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position);
+  context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position,
+                                         /*is_urgent=*/!reader.remaining().empty());
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
   dial_delay_ = {};

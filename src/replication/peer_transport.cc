@@ -125,6 +125,11 @@ bool PeerTransport::IsReachable(ServerId server_id) const {
                          : is_serving_ && server_id == context_.server_state->server_id();
 }
 
+bool PeerTransport::IsRunning(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr && !peer->is_suspect();
+}
+
 uint64_t PeerTransport::GetSendWindow(ServerId server_id) const {
   const Peer* peer = FindPeer(server_id);
   return peer != nullptr ? peer->GetSendWindow() : 0;

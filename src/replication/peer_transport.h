@@ -45,6 +45,7 @@ class PeerTransport {
   void SetAddressIfUnknown(const proto::ServerAddress& address);
 
   bool IsReachable(ServerId server_id) const;
+  bool IsRunning(ServerId server_id) const;
   uint64_t GetSendWindow(ServerId server_id) const;
 
   // Queues the message until Flush(), or drops it if the server is unreachable.

@@ -86,12 +86,13 @@ void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   if (replica == nullptr || replica->group().self().added_index > added_index) return;
 
   context_.runtime.metrics.CountEvent("replicas_deleted_total");
+  // The requests that Close() fails must not be directed back to this replica.
+  replica_index_.erase(tablet_id);
   replica->Close();
   context_.checkpointer->CancelCheckpoints(tablet_id);
   context_.log->AppendDeletion(tablet_id);
   // A crash before the sync brings the replica back, so its extents must outlive the sync.
   context_.log->RunAfterSync([extents = std::move(replica->recovery().extents)] {});
-  replica_index_.erase(tablet_id);
   replicas_.extract(tablet_id);
   context_.delegate->OnReplicaChanged(tablet_id);
 }

@@ -17,6 +17,7 @@ constexpr Timestamp kClockBoundLead = Duration(1s).count();
 
 // The longest that a witnessed position waits for another sync to carry it.
 constexpr Duration kWitnessSyncDelay = 500ms;
+constexpr Duration kUrgentWitnessSyncDelay = 20ms;
 
 proto::LogPosition MakePosition(uint64_t boot_id, uint64_t offset) {
   proto::LogPosition position;
@@ -130,7 +131,7 @@ bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& h
     context_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
     return false;
   }
-  WitnessPosition(server_id, BootId(current.boot_id()), current.offset());
+  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), /*is_urgent=*/false);
   return true;
 }
 
@@ -142,7 +143,8 @@ void ServerState::BanServer(ServerId server_id) {
   context_.log->AppendServerRecord(record);
 }
 
-void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset) {
+void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset,
+                                  bool is_urgent) {
   // At offset zero the boot's first record is not durable, so a crash may still erase that boot.
   if (offset == 0) return;
   proto::LogPosition& position = witnessed_positions_[server_id];
@@ -151,9 +153,10 @@ void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t o
   position.set_boot_id(boot_id.value());
   position.set_offset(offset);
   unlogged_witness_ids_.insert(server_id);
-  if (witness_timer_.is_pending()) return;
-  witness_timer_.Start(context_.GetTime() + kWitnessSyncDelay, [this] {
-    if (unlogged_witness_ids_.empty()) return;
+  const MonotonicTime deadline =
+      context_.GetTime() + (is_urgent ? kUrgentWitnessSyncDelay : kWitnessSyncDelay);
+  if (witness_timer_.is_pending() && witness_timer_.deadline() <= deadline) return;
+  witness_timer_.Start(deadline, [this] {
     AppendWitnessedPositions();
     context_.log->file_log().RequestSync();
   });
@@ -164,6 +167,7 @@ void ServerState::AppendWitnessedPositions() {
   proto::HostRecord record;
   for (const ServerId server_id : unlogged_witness_ids_) AddWitness(server_id, record);
   unlogged_witness_ids_.clear();
+  witness_timer_.Cancel();
   context_.log->AppendWitnessRecord(record);
 }
 

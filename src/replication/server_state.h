@@ -50,8 +50,9 @@ class ServerState {
   // See Host::BanServer().
   void BanServer(ServerId server_id);
 
-  // Requires that the history of this boot of the server has passed WitnessHistory().
-  void WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset);
+  // Requires that the history of this boot of the server has passed WitnessHistory(). A position
+  // `is_urgent` if a vote or an acknowledgement may depend on it.
+  void WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset, bool is_urgent);
 
   // Logs the positions witnessed since the last call, without starting a sync.
   void AppendWitnessedPositions();

@@ -22,6 +22,7 @@ class NullEnvironment final : public raft::Environment {
   MonotonicTime GetTime() const override { return {}; }
   Duration ScaleElectionTimeout(Duration mean) override { return mean; }
   Timestamp IssueTimestamp() override { return 1; }
+  bool IsRunning(ServerId /*server_id*/) const override { return true; }
   bool IsReachable(ServerId /*server_id*/) const override { return true; }
   void StoreHardState(raft::HardState /*hard_state*/) override {}
   void StoreEntry(LogIndex /*index*/, raft::Entry& /*entry*/) override {}

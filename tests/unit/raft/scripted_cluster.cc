@@ -120,6 +120,7 @@ class ScriptedCluster::Server final : public Environment {
   Duration ScaleElectionTimeout(Duration mean) override { return mean; }
   Timestamp IssueTimestamp() override { return ++cluster_.clock_; }
   bool IsReachable(ServerId id) const override { return !suspects.contains(id.value()); }
+  bool IsRunning(ServerId id) const override { return IsReachable(id); }
   void StoreHardState(HardState /*hard_state*/) override {}
   void StoreEntry(LogIndex /*index*/, Entry& /*entry*/) override {}
   bool StoreFence(Timestamp fence) override { return fence == 0; }

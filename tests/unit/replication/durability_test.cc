@@ -115,6 +115,41 @@ TEST(DurabilityTest, RestartedWitnessKeepsARestoredDiskFromEverServing) {
   EXPECT_NE(cluster.GetHost(1).GetServerId(), old_server_id);
 }
 
+// Only servers 0 and 1 have the command. Both are killed `delay` after it commits, and server 1
+// gets a disk from just before it.
+void RollBackAcknowledgement(ListCluster& cluster, Duration delay) {
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.world().RunFor(2s);
+  const simulation::DiskImage image = cluster.GetNode(1).disk().SaveImage();
+  cluster.AppendToAll(1);
+  cluster.world().RunFor(delay);
+  for (const size_t server : {0, 1}) cluster.GetNode(server).Crash(CrashKind::kKill);
+  cluster.GetNode(1).disk().RestoreImage(image);
+}
+
+TEST(DurabilityTest, UnwitnessedRollbackLosesNothingIfAllVotersRestart) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    ListCluster cluster(3, {}, seed);
+    cluster.CreateTablets(6, /*spreads_leaders=*/true);
+    RollBackAcknowledgement(cluster, 0ms);
+    for (const size_t server : {0, 1, 2}) cluster.GetNode(server).Start();
+    cluster.world().RunFor(10s);
+    for (const TabletId tablet_id : cluster.tablet_ids()) {
+      EXPECT_EQ(cluster.FindList(2, tablet_id)->commands().size(), 1) << "seed " << seed;
+    }
+  }
+}
+
+TEST(DurabilityTest, AcknowledgedPositionIsWitnessedDurablyWithin50Milliseconds) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  const ServerId old_server_id = cluster.GetHost(1).GetServerId();
+  RollBackAcknowledgement(cluster, 50ms);
+  for (const size_t server : {0, 1, 2}) cluster.GetNode(server).Start();
+  cluster.world().RunFor(5s);
+  EXPECT_NE(cluster.GetHost(1).GetServerId(), old_server_id);
+}
+
 TEST(DurabilityTest, EmptyDiskAtTheOldAddressHelpsNoStaleReplicaToWin) {
   ListCluster cluster(3);
   cluster.CreateTablets(1);
