@@ -15,12 +15,13 @@ Cache::Shard& Cache::GetShard(CacheKey key) {
   return shards_[(MixHashBits(MixHashBits(key.first) + key.second) >> 32) % kShardCount];
 }
 
-std::shared_ptr<const void> Cache::FindObject(CacheKey key) {
+std::shared_ptr<const void> Cache::FindObject(CacheKey key, const CacheHint* hint) {
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
   const auto found = shard.entries.find(key);
   if (found == shard.entries.end()) return nullptr;
-  found->second.was_used = 1;
+  if (found->second.was_used == 0) found->second.was_used = 1;
+  if (hint != nullptr) hint->RecordEntry(&found->second, found->second.object.get());
   return found->second.object;
 }
 

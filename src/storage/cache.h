@@ -12,6 +12,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "storage/cache_hint.h"
 
 namespace nyala::storage {
 
@@ -30,9 +31,10 @@ class Cache {
   // Evicts down to a share of the constructor's capacity, and stays there.
   void SetCapacityPercent(uint32_t percent);
 
+  // Updates `hint`, if there is one.
   template <typename T>
-  std::shared_ptr<const T> Find(CacheKey key) {
-    return std::static_pointer_cast<const T>(FindObject(key));
+  std::shared_ptr<const T> Find(CacheKey key, const CacheHint* hint = nullptr) {
+    return std::static_pointer_cast<const T>(FindObject(key, hint));
   }
 
   // Replaces the object that has `key`, if there is one.
@@ -43,7 +45,7 @@ class Cache {
     return shared;
   }
 
-  // Prepares for a Find() of each of `keys`. Each Find() alone waits for three dependent loads from
+  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for three dependent loads from
   // memory; this makes the loads of all keys overlap.
   void Prefetch(std::span<const CacheKey> keys);
 
@@ -66,7 +68,7 @@ class Cache {
   };
 
   Shard& GetShard(CacheKey key);
-  std::shared_ptr<const void> FindObject(CacheKey key);
+  std::shared_ptr<const void> FindObject(CacheKey key, const CacheHint* hint);
   void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes);
   void EvictExcess(Shard& shard);  // Requires the shard's lock.
 

@@ -123,7 +123,7 @@ absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
   for (size_t index = segments.size(); index-- > 0;) {
     newest_first.emplace_back(*segments[index], contents.resources->caches);
   }
-  PrefetchIndexes(newest_first);
+  PrefetchIndexes(segments);
   RowAssembler assembler(*contents.schema);
   std::vector<std::optional<std::string>> values(keys.size());
   uint64_t byte_count = 0;

@@ -99,9 +99,10 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
                                                            uint64_t max_bytes) {
   if (!end_key.empty() && context.start_key >= end_key) return std::nullopt;
   SharedResources& resources = *contents.resources;
-  for (const auto* list : {&contents.segments->live, &contents.segments->history}) {
-    for (const SegmentRef& segment : *list) PrefetchBytes(segment.get(), sizeof(Segment));
+  for (const SegmentRef& segment : contents.segments->history) {
+    PrefetchBytes(segment.get(), sizeof(Segment));
   }
+  PrefetchIndexes(contents.segments->live);
   std::vector<SegmentReader> readers;
   readers.reserve(contents.segments->live.size());
   for (const SegmentRef& segment : contents.segments->live) {
@@ -112,7 +113,6 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
       readers.emplace_back(*segment, resources.caches);
     }
   }
-  PrefetchIndexes(readers);
   MarkFinder mark_finder(contents, std::span(readers).first(contents.segments->live.size()));
 
   PageLimits limits{end_key, max_bytes, resources.options.max_scan_page_row_count, 0};

@@ -14,6 +14,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/ids.h"
+#include "storage/cache_hint.h"
 #include "storage/extent_store.h"
 #include "storage/key_filter.h"
 #include "storage/tablet_store.h"
@@ -42,6 +43,7 @@ struct Segment {
   SegmentSummary summary;
   ExtentRef extent;
   uint64_t cache_id = 0;  // Unique in the process. A byte-for-byte copy keeps it.
+  CacheHint index_hint;
 };
 
 using SegmentRef = std::shared_ptr<const Segment>;

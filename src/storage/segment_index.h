@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "schema/schema.h"
+#include "storage/cache_hint.h"
 #include "storage/value_range.h"
 
 namespace nyala::storage {
@@ -44,6 +45,7 @@ struct BlockEntry {
   uint64_t offset = 0;
   ByteRange filter;
   ByteRange directory;
+  CacheHint directory_hint;
 };
 
 struct StoredColumn {
@@ -83,6 +85,7 @@ struct BlockDirectory {
     ValueRange range;  // Not for system columns.
     uint32_t first_page = 0;
     uint32_t page_count = 0;
+    CacheHint page_hint;  // Of the codes of its page, if it has only one.
   };
 
   // Returns nullopt if `bytes` is malformed.
@@ -93,6 +96,10 @@ struct BlockDirectory {
   // The pages cover the block's rows in order. A system column or an integer column has one.
   std::span<const PageEntry> GetPages(uint32_t column) const {
     return {pages.data() + columns[column].first_page, columns[column].page_count};
+  }
+
+  const CacheHint* FindPageHint(uint32_t column) const {
+    return columns[column].page_count == 1 ? &columns[column].page_hint : nullptr;
   }
 
   size_t GetAllocatedBytes() const {

@@ -48,8 +48,9 @@ absl::Status SegmentReader::LoadIndex() {
   if (index_) return absl::OkStatus();
   const SegmentSummary& summary = segment_->summary;
   const CacheKey key = GetIndexKey();
-  index_ = caches_->metadata.Find<SegmentIndex>(key);
+  index_ = caches_->metadata.Find<SegmentIndex>(key, &segment_->index_hint);
   if (index_) {
+    segment_->index_hint.RecordArray(index_->blocks);
     PrefetchBytes(index_->columns.data(), index_->columns.size() * sizeof(StoredColumn));
     PrefetchBytes(index_->blocks.data(), sizeof(BlockEntry));
     return absl::OkStatus();
@@ -81,7 +82,8 @@ absl::StatusOr<BlockDirectory> SegmentReader::ReadDirectory(const BlockEntry& bl
 
 absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
   const CacheKey key = GetCacheKey(block.directory);
-  if (auto cached = caches_->metadata.Find<BlockDirectory>(key)) {
+  if (auto cached = caches_->metadata.Find<BlockDirectory>(key, &block.directory_hint)) {
+    block.directory_hint.RecordArray(cached->columns);
     PrefetchBytes(cached->columns.data(), cached->columns.size() * sizeof(BlockDirectory::Column));
     PrefetchBytes(cached->pages.data(), cached->columns.size() * sizeof(PageEntry));
     return cached;
@@ -110,9 +112,12 @@ absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page,
 }
 
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
-                                                              const PageEntry& page) {
+                                                              const PageEntry& page, const CacheHint* hint) {
   const CacheKey key = GetCacheKey(page.bytes);
-  if (auto cached = caches_->pages.Find<ColumnVector>(key)) return cached;
+  if (auto cached = caches_->pages.Find<ColumnVector>(key, hint)) {
+    if (hint != nullptr) hint->RecordArray(cached->codes);
+    return cached;
+  }
   ColumnVector vector(index_->columns[column].is_integer);
   NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector));
   vector.NarrowCodes();
@@ -139,11 +144,12 @@ absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t
   return absl::OkStatus();
 }
 
-void PrefetchIndexes(std::span<const SegmentReader> readers) {
-  if (readers.size() < 2) return;
-  CacheKeys keys;
-  for (const SegmentReader& reader : readers) keys.push_back(reader.GetIndexKey());
-  readers[0].caches().metadata.Prefetch(keys);
+void PrefetchIndexes(std::span<const SegmentRef> segments) {
+  for (const SegmentRef& segment : segments) {
+    PrefetchBytes(segment.get(), sizeof(Segment));
+    segment->index_hint.PrefetchObject();
+    segment->index_hint.PrefetchArray(sizeof(BlockEntry));
+  }
 }
 
 }  // namespace nyala::storage

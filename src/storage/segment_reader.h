@@ -45,9 +45,9 @@ class SegmentReader {
   // These go through the caches. `column` is a position in index().columns.
   absl::StatusOr<DirectoryRef> GetDirectory(const BlockEntry& block);
   absl::StatusOr<std::shared_ptr<const KeyFilter>> GetKeyFilter(const BlockEntry& block);
-  absl::StatusOr<PageRef> GetPage(uint32_t column, const PageEntry& page);
+  absl::StatusOr<PageRef> GetPage(uint32_t column, const PageEntry& page, const CacheHint* hint = nullptr);
   absl::StatusOr<PageRef> GetSystemPage(const BlockDirectory& directory, SystemColumn column) {
-    return GetPage(column, directory.GetPages(column)[0]);
+    return GetPage(column, directory.GetPages(column)[0], directory.FindPageHint(column));
   }
 
   // Returns the page if it is cached, and otherwise decodes it into `scratch` only. The result does
@@ -90,7 +90,7 @@ class SegmentReader {
   PodBuffer<char> buffer_;
 };
 
-// Prepares for the LoadIndex() of each of `readers`, which share their caches.
-void PrefetchIndexes(std::span<const SegmentReader> readers);
+// Prepares for the LoadIndex() of each of `segments`.
+void PrefetchIndexes(std::span<const SegmentRef> segments);
 
 }  // namespace nyala::storage

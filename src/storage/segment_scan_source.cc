@@ -23,6 +23,15 @@ NYALA_VECTORIZED void KeepRowsAtMost(const ColumnVector& vector, uint64_t limit,
   });
 }
 
+// A few lines of each memory page start its address translation and the hardware's own prefetching.
+void PrefetchPage(const BlockDirectory& directory, uint32_t column) {
+  constexpr size_t kMaxBytes = 16 * kKiB;
+  constexpr size_t kStride = 512;
+  const CacheHint& hint = directory.columns[column].page_hint;
+  hint.PrefetchObject();
+  hint.PrefetchArray(kMaxBytes, kStride);
+}
+
 }  // namespace
 
 absl::Status SegmentScanSource::Open() {
@@ -43,7 +52,18 @@ absl::Status SegmentScanSource::Open() {
     NYALA_ASSIGN_OR_RETURN(projected_columns_.emplace_back(), reader_.FindColumn(*column));
   }
   blocks_ = std::span(index.blocks).subspan(index.FindBlock(context_.start_key));
+  PrefetchNextBlock();
   return absl::OkStatus();
+}
+
+void SegmentScanSource::PrefetchNextBlock() const {
+  if (blocks_.empty()) return;
+  const BlockEntry& block = blocks_.front();
+  block.directory_hint.PrefetchObject();
+  block.directory_hint.PrefetchArray(1 * kKiB);
+  __builtin_prefetch(block.first_key.data());
+  __builtin_prefetch(block.last_key.data());
+  if (blocks_.size() > 1) PrefetchBytes(&blocks_[1], sizeof(BlockEntry));
 }
 
 absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
@@ -53,22 +73,19 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
       (is_history() && block.max_timestamp <= context_.timestamp)) {
     return absl::OkStatus();
   }
-  reader_.caches().metadata.Prefetch(
-      {{reader_.GetCacheKey(block.directory), reader_.GetMarksKey(block)}});
+  PrefetchNextBlock();
   NYALA_ASSIGN_OR_RETURN(const auto directory, reader_.GetDirectory(block));
-  CacheKeys page_keys;
   absl::InlinedVector<const BoundFilter*, 4> undecided_filters;
   for (const BoundFilter& bound : filters_) {
     const RangeMatch match = bound.filter->MatchRange(directory->columns[bound.column].range);
     if (match == RangeMatch::kNoRows) return absl::OkStatus();
     if (match == RangeMatch::kAllRows) continue;
     undecided_filters.push_back(&bound);
-    page_keys.push_back(reader_.GetCacheKey(directory->GetPages(bound.column)[0].bytes));
+    PrefetchPage(*directory, bound.column);
   }
   for (const std::optional<uint32_t>& column : projected_columns_) {
-    if (column) page_keys.push_back(reader_.GetCacheKey(directory->GetPages(*column)[0].bytes));
+    if (column) PrefetchPage(*directory, *column);
   }
-  reader_.caches().pages.Prefetch(page_keys);
 
   context_.examined_row_count += block.row_count;
   NYALA_RETURN_IF_ERROR(MaskKeyRange(block, *directory, end_key));
@@ -115,7 +132,7 @@ absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
   for (const PageEntry& page : directory.GetPages(bound.column)) {
     const std::span<uint8_t> mask(context_.mask.data() + page.first_row, page.row_count);
     if (!HasSelectedRow(mask)) continue;
-    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(bound.column, page));
+    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(bound.column, page, directory.FindPageHint(bound.column)));
     bound.filter->FilterRows(*vector, mask);
   }
   return absl::OkStatus();
@@ -173,7 +190,7 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
     }
     NYALA_ASSIGN_OR_RETURN(const auto vector, is_bulk_read ? reader_.GetPageWithoutCaching(
                                                                  column, page, context_.vector)
-                                                           : reader_.GetPage(column, page));
+                                                           : reader_.GetPage(column, page, directory.FindPageHint(column)));
     context_.sink.AppendCells(
         output_column, *vector,
         {rows.first(count), page.first_row, rows[count - 1] - rows[0] == count - 1});

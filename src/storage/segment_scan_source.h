@@ -38,6 +38,7 @@ class SegmentScanSource final : public ScanSource {
 
   bool is_history() const { return reader_.segment().summary.kind == SegmentKind::kHistory; }
 
+  void PrefetchNextBlock() const;
   absl::Status MaskKeyRange(const BlockEntry& block, const BlockDirectory& directory,
                             std::string_view end_key);
   absl::Status MaskByFilter(const BlockDirectory& directory, const BoundFilter& bound);
