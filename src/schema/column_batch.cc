@@ -168,6 +168,24 @@ void ColumnBuilder::MarkNull(size_t row_index) {
   ++null_count_;
 }
 
+void ColumnBuilder::MoveRowsFrom(ColumnBuilder& source) {
+  const size_t first_row = GetRowCount();
+  const auto shift = static_cast<int32_t>(GetValueByteCount());
+  const std::string_view source_ends = source.end_offsets_.view();
+  char* ends = end_offsets_.Extend(source_ends.size());
+  for (size_t offset = 0; offset < source_ends.size(); offset += sizeof(int32_t)) {
+    StoreFixed(ends + offset, LoadFixed<int32_t>(source_ends.data() + offset) + shift);
+  }
+  source.values_.view().copy(values_.Extend(source.values_.size()), source.values_.size());
+  for (size_t row = 0; row < 8 * source.validity_.size(); ++row) {
+    if (!TestBit(source.validity_.data(), row)) MarkNull(first_row + row);
+  }
+  for (ByteBuffer* buffer : {&source.values_, &source.end_offsets_, &source.validity_}) {
+    buffer->Truncate(0);
+  }
+  source.null_count_ = 0;
+}
+
 ColumnBatchBuilder::ColumnBatchBuilder(std::span<const TypeKind> types) {
   columns_.reserve(types.size());
   for (const TypeKind kind : types) columns_.emplace_back(kind);
@@ -177,6 +195,18 @@ size_t ColumnBatchBuilder::GetByteCount() const {
   size_t byte_count = 0;
   for (const ColumnBuilder& column : columns_) byte_count += column.GetByteCount();
   return byte_count;
+}
+
+bool ColumnBatchBuilder::HasCompressedValues() const {
+  return std::ranges::any_of(
+      columns_, [](const ColumnBuilder& column) { return !column.compressed_runs_.empty(); });
+}
+
+void ColumnBatchBuilder::MoveRowsFrom(ColumnBatchBuilder& source) {
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    columns_[index].MoveRowsFrom(source.columns_[index]);
+  }
+  row_count_ += std::exchange(source.row_count_, 0);
 }
 
 EncodedColumnBatch ColumnBatchBuilder::Finish() {

@@ -87,6 +87,8 @@ class ColumnBuilder {
  private:
   friend class ColumnBatchBuilder;
 
+  void MoveRowsFrom(ColumnBuilder& source);
+
   TypeKind kind_;
   size_t width_;
   ByteBuffer values_;
@@ -115,6 +117,12 @@ class ColumnBatchBuilder {
   void AddRows(size_t row_count) { row_count_ += row_count; }
   size_t row_count() const { return row_count_; }
   size_t GetByteCount() const;
+
+  bool HasCompressedValues() const;
+
+  // Appends the rows of `source`, which has the same types and no compressed values, and empties
+  // it.
+  void MoveRowsFrom(ColumnBatchBuilder& source);
 
   // Large buffers are moved into the result, and small ones are copied together. The builder is
   // empty afterwards, and can be used again. No rows give no pieces.

@@ -45,8 +45,8 @@ class Cache {
     return shared;
   }
 
-  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for three dependent loads from
-  // memory; this makes the loads of all keys overlap.
+  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for three
+  // dependent loads from memory; this makes the loads of all keys overlap.
   void Prefetch(std::span<const CacheKey> keys);
 
   uint64_t GetUsedBytes();

@@ -10,8 +10,8 @@
 namespace nyala::storage {
 
 // A cache lookup waits for three dependent loads: the table entry, the object, and its array. The
-// object's parent keeps their addresses, so that those loads, and those of several objects, overlap.
-// The addresses are only prefetched, so they may be stale. Thread-safe.
+// object's parent keeps their addresses, so that those loads, and those of several objects,
+// overlap. The addresses are only prefetched, so they may be stale. Thread-safe.
 class CacheHint {
  public:
   void RecordEntry(const void* entry, const void* object) const {

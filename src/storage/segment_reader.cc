@@ -112,7 +112,8 @@ absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page,
 }
 
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
-                                                              const PageEntry& page, const CacheHint* hint) {
+                                                              const PageEntry& page,
+                                                              const CacheHint* hint) {
   const CacheKey key = GetCacheKey(page.bytes);
   if (auto cached = caches_->pages.Find<ColumnVector>(key, hint)) {
     if (hint != nullptr) hint->RecordArray(cached->codes);

@@ -45,7 +45,8 @@ class SegmentReader {
   // These go through the caches. `column` is a position in index().columns.
   absl::StatusOr<DirectoryRef> GetDirectory(const BlockEntry& block);
   absl::StatusOr<std::shared_ptr<const KeyFilter>> GetKeyFilter(const BlockEntry& block);
-  absl::StatusOr<PageRef> GetPage(uint32_t column, const PageEntry& page, const CacheHint* hint = nullptr);
+  absl::StatusOr<PageRef> GetPage(uint32_t column, const PageEntry& page,
+                                  const CacheHint* hint = nullptr);
   absl::StatusOr<PageRef> GetSystemPage(const BlockDirectory& directory, SystemColumn column) {
     return GetPage(column, directory.GetPages(column)[0], directory.FindPageHint(column));
   }

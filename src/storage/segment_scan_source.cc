@@ -132,7 +132,9 @@ absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
   for (const PageEntry& page : directory.GetPages(bound.column)) {
     const std::span<uint8_t> mask(context_.mask.data() + page.first_row, page.row_count);
     if (!HasSelectedRow(mask)) continue;
-    NYALA_ASSIGN_OR_RETURN(const auto vector, reader_.GetPage(bound.column, page, directory.FindPageHint(bound.column)));
+    NYALA_ASSIGN_OR_RETURN(
+        const auto vector,
+        reader_.GetPage(bound.column, page, directory.FindPageHint(bound.column)));
     bound.filter->FilterRows(*vector, mask);
   }
   return absl::OkStatus();
@@ -188,9 +190,10 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
         continue;
       }
     }
-    NYALA_ASSIGN_OR_RETURN(const auto vector, is_bulk_read ? reader_.GetPageWithoutCaching(
-                                                                 column, page, context_.vector)
-                                                           : reader_.GetPage(column, page, directory.FindPageHint(column)));
+    NYALA_ASSIGN_OR_RETURN(const auto vector,
+                           is_bulk_read
+                               ? reader_.GetPageWithoutCaching(column, page, context_.vector)
+                               : reader_.GetPage(column, page, directory.FindPageHint(column)));
     context_.sink.AppendCells(
         output_column, *vector,
         {rows.first(count), page.first_row, rows[count - 1] - rows[0] == count - 1});

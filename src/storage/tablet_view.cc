@@ -98,6 +98,8 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
   return resume_key;
 }
 
+void TabletView::PrefetchIndexes() const { storage::PrefetchIndexes(contents_->segments->live); }
+
 absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema& schema) const {
   std::vector<const schema::Column*> projection;
   for (const schema::Column& column : schema.columns()) projection.push_back(&column);

@@ -64,6 +64,9 @@ class TabletView {
   absl::StatusOr<std::optional<std::string>> ScanPage(const ScanPageRequest& request,
                                                       schema::ColumnBatchBuilder& output) const;
 
+  // Prepares for a read. The cache misses of consecutive calls for several tablets overlap.
+  void PrefetchIndexes() const;
+
   // Digests all rows as read through `schema`. The result depends only on their cells.
   absl::StatusOr<RowChecksum> ComputeRowChecksum(const schema::Schema& schema) const;
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "proto/tserver.pb.h"
 #include "schema/scan_spec.h"
 #include "tserver/tablet.h"
@@ -21,6 +22,11 @@ constexpr uint64_t kStoredBytesPerTask = 32 * kMiB;
 constexpr int kBudgetShareCount = 4;
 // Each waiting task keeps its tablets' memtables and segments alive.
 constexpr int64_t kMaxQueuedTaskCount = 1024;
+// A tablet's last page joins those of other tablets if copying it costs less than a batch of its
+// own.
+constexpr size_t kMaxMergedPageBytes = 64 * kKiB;
+constexpr size_t kMergedBatchBytes = 512 * kKiB;
+constexpr size_t kPrefetchedTabletCount = 8;
 
 struct ScanMetrics {
   explicit ScanMetrics(Metrics& metrics)
@@ -44,8 +50,17 @@ struct ScanMetrics {
 struct Page {
   int scan_index = 0;
   storage::TabletView view;
+};
+
+struct PageResult {
+  absl::InlinedVector<int, 1> scan_indexes;  // More than one if last pages were merged.
   absl::StatusOr<std::optional<std::string>> resume_key = std::nullopt;
   schema::EncodedColumnBatch batch;
+};
+
+struct ScanTask {
+  std::vector<Page> pages;
+  std::vector<PageResult> results;
 };
 
 class ScanCall : public TabletCall<proto::ScanResponse> {
@@ -171,46 +186,72 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   void StartTask() {
     stored_bytes_ = 0;
-    auto pages = std::make_shared<std::vector<Page>>(std::exchange(pages_, {}));
+    auto task = std::make_shared<ScanTask>(ScanTask{std::exchange(pages_, {})});
     metrics_.queued_tasks.Add();
     context_.runtime.executor.RunOnWorker(
-        WorkQueue::kScan, [self = GetSelf(), pages] { self->ReadPages(*pages); },
-        [self = GetSelf(), pages] {
+        WorkQueue::kScan, [self = GetSelf(), task] { self->ReadPages(*task); },
+        [self = GetSelf(), task] {
           self->metrics_.queued_tasks.Add(-1);
-          for (Page& page : *pages) self->AddPageResult(page);
+          for (PageResult& result : task->results) self->AddPageResult(result);
         });
   }
 
   // Runs on a worker thread.
-  void ReadPages(std::vector<Page>& pages) {
+  void ReadPages(ScanTask& task) {
     const bool is_abandoned = context_.runtime.clock.GetMonotonicTime() > deadline();
-    schema::ColumnBatchBuilder builder(spec_.GetProjectedTypes(*schema_));
-    for (Page& page : pages) {
+    const std::vector<schema::TypeKind> types = spec_.GetProjectedTypes(*schema_);
+    schema::ColumnBatchBuilder builder(types);
+    schema::ColumnBatchBuilder merged_builder(types);
+    PageResult merged;
+    const auto finish_merged_result = [&] {
+      merged.batch = merged_builder.Finish();
+      task.results.push_back(std::exchange(merged, {}));
+    };
+    for (size_t index = 0; index < task.pages.size(); ++index) {
+      if (index % kPrefetchedTabletCount == 0) {
+        const size_t end = std::min(index + kPrefetchedTabletCount, task.pages.size());
+        for (size_t next = index; next < end; ++next) task.pages[next].view.PrefetchIndexes();
+      }
+      const Page& page = task.pages[index];
       const std::string& start_key = request_.scans(page.scan_index).start_key();
       const int64_t max_bytes = std::min(remaining_bytes_.load(), max_page_bytes_);
       if (max_bytes <= 0 || is_abandoned) {
-        page.resume_key = start_key;
+        task.results.push_back({{page.scan_index}, start_key});
         continue;
       }
-      page.resume_key = page.view.ScanPage(
+      absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
           {*schema_, spec_, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()},
           builder);
-      if (page.resume_key.ok()) {
-        const size_t plain_bytes = builder.GetByteCount();
-        page.batch = builder.Finish();
-        remaining_bytes_ -= static_cast<int64_t>(std::max(plain_bytes, page.batch.byte_count));
-      } else {
-        builder = schema::ColumnBatchBuilder(spec_.GetProjectedTypes(*schema_));
+      if (!resume_key.ok()) {
+        builder = schema::ColumnBatchBuilder(types);
+        task.results.push_back({{page.scan_index}, std::move(resume_key)});
+        continue;
       }
+      const size_t plain_bytes = builder.GetByteCount();
+      if (request_.merges_batches() && !resume_key->has_value() &&
+          plain_bytes <= kMaxMergedPageBytes && !builder.HasCompressedValues()) {
+        remaining_bytes_ -= static_cast<int64_t>(plain_bytes);
+        merged_builder.MoveRowsFrom(builder);
+        merged.scan_indexes.push_back(page.scan_index);
+        if (merged_builder.GetByteCount() >= kMergedBatchBytes) finish_merged_result();
+        continue;
+      }
+      schema::EncodedColumnBatch batch = builder.Finish();
+      remaining_bytes_ -= static_cast<int64_t>(std::max(plain_bytes, batch.byte_count));
+      task.results.push_back({{page.scan_index}, std::move(resume_key), std::move(batch)});
     }
+    if (!merged.scan_indexes.empty()) finish_merged_result();
   }
 
-  void AddPageResult(Page& page) {
+  void AddPageResult(PageResult& page) {
+    const int scan_index = page.scan_indexes.front();
     if (!page.resume_key.ok()) {
-      return AddError(page.scan_index, MakeStorageError(page.resume_key.status()));
+      return AddError(scan_index, MakeStorageError(page.resume_key.status()));
     }
     Result& result = StartResult();
-    result.set_scan_index(page.scan_index);
+    result.set_scan_index(scan_index);
+    result.mutable_merged_scan_indexes()->Add(page.scan_indexes.begin() + 1,
+                                              page.scan_indexes.end());
     if (std::optional<std::string>& resume_key = *page.resume_key) {
       result.set_has_more(true);
       result.set_resume_key(*std::move(resume_key));
@@ -219,7 +260,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     for (SharedBuffer& piece : page.batch.pieces) AppendAttachment(std::move(piece));
     metrics_.rows.Add(static_cast<int64_t>(page.batch.row_count));
     metrics_.bytes.Add(static_cast<int64_t>(page.batch.byte_count));
-    FinishResult();
+    FinishResult(page.scan_indexes.size());
   }
 
   void AddError(int scan_index, proto::TabletError error) {

@@ -37,9 +37,10 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     attachment_.push_back(std::move(piece));
   }
 
-  void FinishResult() {
-    NYALA_CHECK(remaining_count_ > 0, "a call got more results than it has tablets");
-    if (--remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
+  void FinishResult(size_t tablet_count = 1) {
+    NYALA_CHECK(remaining_count_ >= tablet_count, "a call got more results than it has tablets");
+    remaining_count_ -= tablet_count;
+    if (remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
     } else if (!std::exchange(is_send_scheduled_, true)) {
       server_.runtime.executor.RunAfterIo([self = this->shared_from_this()] {

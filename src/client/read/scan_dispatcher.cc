@@ -1,6 +1,8 @@
 #include "client/read/scan_dispatcher.h"
 
+#include <algorithm>
 #include <limits>
+#include <span>
 
 namespace nyala::client {
 
@@ -20,6 +22,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
   message.set_schema_version(parameters.schema_version);
   message.set_scan_spec(parameters.encoded_spec);
   message.set_ordered(parameters.is_ordered);
+  message.set_merges_batches(parameters.merges_batches);
   message.set_max_bytes(request->byte_count);
   for (const TabletCallRef& call : request->calls) {
     proto::ScanRequest::TabletScan& scan = *message.add_scans();
@@ -41,15 +44,29 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
 
 void ScanDispatcher::HandleResult(Request& request, const proto::ScanResponse::TabletResult& result,
                                   const SharedBuffer& encoded_rows) {
-  std::shared_ptr<PageCall> call = AcceptResult<PageCall>(request, result.scan_index(), result);
-  if (!call) return;
-  absl::StatusOr<ColumnBatch> rows = ColumnBatch();
-  if (result.batch_size() != 0) rows = ColumnBatch::Decode(encoded_rows, call->parameters->types);
-  if (!rows.ok() || (result.has_more() && result.resume_key() < call->start_key)) {
-    return RetryMalformedResult(request, std::move(call));
+  absl::InlinedVector<std::shared_ptr<PageCall>, 1> calls;
+  calls.push_back(AcceptResult<PageCall>(request, result.scan_index(), result));
+  for (const uint32_t scan_index : result.merged_scan_indexes()) {
+    calls.push_back(AcceptResult<PageCall>(request, scan_index, result));
   }
-  call->OnPageRead(*std::move(rows),
-                   result.has_more() ? std::optional(result.resume_key()) : std::nullopt);
+  // The rows cannot be divided among their tablets, so all of the calls take them, or none.
+  absl::StatusOr<ColumnBatch> rows = absl::AbortedError("a call has ended");
+  if (std::ranges::count(calls, nullptr) == 0) {
+    rows = result.batch_size() == 0
+               ? ColumnBatch()
+               : ColumnBatch::Decode(encoded_rows, calls[0]->parameters->types);
+  }
+  if (!rows.ok() || (result.has_more() && result.resume_key() < calls[0]->start_key)) {
+    for (std::shared_ptr<PageCall>& call : calls) {
+      if (call) RetryMalformedResult(request, std::move(call));
+    }
+    return;
+  }
+  calls[0]->OnPageRead(*std::move(rows),
+                       result.has_more() ? std::optional(result.resume_key()) : std::nullopt);
+  for (const std::shared_ptr<PageCall>& call : std::span(calls).subspan(1)) {
+    if (!call->IsAbandoned()) call->OnPageRead({}, std::nullopt);
+  }
 }
 
 }  // namespace nyala::client

@@ -20,6 +20,7 @@ struct ScanParameters {
   std::string encoded_spec;
   std::vector<TypeKind> types;
   bool is_ordered = false;
+  bool merges_batches = false;  // As in ScanRequest.
 };
 
 // `byte_count` is the size of the page that it asks for.

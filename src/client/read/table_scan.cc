@@ -135,7 +135,8 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
                        .schema_version = schema.version(),
                        .encoded_spec = spec_.Encode(),
                        .types = spec_.GetProjectedTypes(schema),
-                       .is_ordered = query_.options.IsOrderedWithinTablets()});
+                       .is_ordered = query_.options.IsOrderedWithinTablets(),
+                       .merges_batches = !query_.options.IsOrderedWithinTablets()});
   }
 
   void RequestPages() {

@@ -67,6 +67,22 @@ TEST_F(ScanTest, ManySmallTabletsShareRequests) {
   EXPECT_EQ(analyst.GetCounter("tserver_requests_total") - request_count, 10);
 }
 
+TEST_F(ScanTest, ManySmallTabletsShareBatches) {
+  TableDefinition definition = DefineHashTable(600);
+  definition.name = "wide";
+  ASSERT_THAT(client().CreateTable(definition), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(0, 6000)), IsOk());
+  const auto scan = client().OpenScan().value();
+  Pairs pairs;
+  int batch_count = 0;
+  for (; const auto batch = client().ReadBatch(*scan).value(); ++batch_count) {
+    AppendPairs(*batch, pairs);
+  }
+  std::ranges::sort(pairs);
+  EXPECT_EQ(pairs, MakePairs(0, 6000));
+  EXPECT_LE(batch_count, 20);
+}
+
 TEST_F(ScanTest, PrunesPartitions) {
   const Filter filter{"id", PredicateKind::kEqual, {int64_t{7}}};
   EXPECT_EQ(reader().ScanSorted({.filters = {filter}}).value(), (Pairs{{7, 1}}));

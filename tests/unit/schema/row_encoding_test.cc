@@ -152,11 +152,19 @@ RC_GTEST_PROP(ColumnBatchTest, DecodesAlignedBuffersWithTheSameCells, ()) {
   ColumnBatchBuilder builder(types);
   // The first batch has buffers that are sent as separate pieces; the second reuses the builder.
   for (const size_t row_count : {2000 + GenerateIndex(3000), 1 + GenerateIndex(70)}) {
-    for (size_t index = 0; index < row_count * types.size(); ++index) {
-      const size_t column = index % types.size();
-      builder.column(column).AppendCell(rows[index / types.size() % rows.size()].cells()[column]);
+    // The rows from `first_moved_row` on arrive through another builder, a few at a time.
+    const size_t first_moved_row = GenerateIndex(2 * row_count);
+    const size_t move_interval = 1 + GenerateIndex(20);
+    ColumnBatchBuilder part(types);
+    for (size_t row = 0; row < row_count; ++row) {
+      ColumnBatchBuilder& target = row < first_moved_row ? builder : part;
+      for (size_t column = 0; column < types.size(); ++column) {
+        target.column(column).AppendCell(rows[row % rows.size()].cells()[column]);
+      }
+      target.AddRows(1);
+      if (row % move_interval == 0) builder.MoveRowsFrom(part);
     }
-    builder.AddRows(row_count);
+    builder.MoveRowsFrom(part);
     const EncodedColumnBatch encoded = builder.Finish();
     std::string bytes(GenerateIndex(2), 'x');
     const size_t start = bytes.size();
