@@ -58,6 +58,15 @@ raft::Group& HostedReplica::GetGroupForInput() {
   return group_;
 }
 
+void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
+                                   const raft::Message& message) {
+  // Confirming the known leader changes nothing in the group, so it leaves nothing to process.
+  const bool is_plain_confirmation = std::holds_alternative<raft::ConfirmRequest>(message) &&
+                                     term == group_.term() &&
+                                     sender.server_id == group_.leader_id();
+  (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
+}
+
 void HostedReplica::Process() {
   ReportLeadership();
   ApplyCommittedEntries();

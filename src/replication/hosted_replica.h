@@ -10,6 +10,7 @@
 #include "replication/host_context.h"
 #include "replication/message_coding.h"
 #include "replication/replica.h"
+#include "storage/pod_buffer.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
@@ -41,6 +42,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Schedules Process(), since the caller is about to give the group an input.
   raft::Group& GetGroupForInput();
 
+  void ReceiveMessage(const raft::ReplicaId& sender, Term term, const raft::Message& message);
+
   // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
   void Process();
 
@@ -64,6 +67,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Replica:
   TabletId GetTabletId() const override { return tablet_id_; }
   StateMachine& GetStateMachine() override { return *state_machine_; }
+  void PrefetchState() const override { storage::PrefetchBytes(this, sizeof(*this)); }
   bool IsReadyLeader() const override;
   ServerId GetLeaderId() const override { return group_.leader_id(); }
   Term GetTerm() const override { return group_.term(); }

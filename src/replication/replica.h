@@ -34,6 +34,9 @@ class Replica {
   virtual TabletId GetTabletId() const = 0;
   virtual StateMachine& GetStateMachine() = 0;
 
+  // Starts to load the replica into the processor's cache.
+  virtual void PrefetchState() const = 0;
+
   // Whether this replica leads and has applied an entry of its own term. Every unapplied command in
   // its log is then one that it proposed in this term.
   virtual bool IsReadyLeader() const = 0;

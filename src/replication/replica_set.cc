@@ -1,6 +1,8 @@
 #include "replication/replica_set.h"
 
 #include <algorithm>
+#include <array>
+#include <span>
 
 #include "base/check.h"
 #include "replication/checkpointer.h"
@@ -14,6 +16,7 @@ namespace nyala::replication {
 namespace {
 
 constexpr Duration kLeaderCheckInterval = 30s;
+constexpr size_t kReadAheadMessageCount = 16;
 constexpr Duration kHandOverTimeout = 1s;
 constexpr Duration kHandOverPollInterval = 5ms;
 
@@ -104,9 +107,26 @@ bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
 
 bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
   MessageReader reader(std::move(messages));
-  MessageHeader header;
-  raft::Message message;
-  while (reader.ReadNext(header, message)) ReceiveMessage(sender_id, header, message);
+  // Small messages are read ahead, so that the cache misses of their replicas overlap.
+  struct PendingMessage {
+    MessageHeader header;
+    raft::Message message;
+  };
+  std::array<PendingMessage, kReadAheadMessageCount> pending;
+  for (bool has_more = true; has_more;) {
+    size_t count = 0;
+    while (count < pending.size() &&
+           (has_more = reader.ReadNext(pending[count].header, pending[count].message))) {
+      // The next read would invalidate the entries.
+      if (std::holds_alternative<raft::AppendRequest>(pending[count++].message)) break;
+    }
+    for (const auto& [header, message] : std::span(pending).first(count)) {
+      if (const HostedReplica* replica = FindReplica(header.tablet_id)) replica->PrefetchState();
+    }
+    for (const auto& [header, message] : std::span(pending).first(count)) {
+      ReceiveMessage(sender_id, header, message);
+    }
+  }
   return reader.ok();
 }
 
@@ -123,7 +143,7 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
     context_.copy_receiver->OnCopyOrder(sender, header, *order);
   } else if (replica != nullptr &&
              replica->group().self().added_index == header.recipient_added_index) {
-    replica->GetGroupForInput().Receive(sender, header.term, message);
+    replica->ReceiveMessage(sender, header.term, message);
   } else if (NeedsReplica(message)) {
     context_.transport->Send(
         sender_id,

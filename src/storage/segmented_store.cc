@@ -40,11 +40,12 @@ SegmentedStore::SegmentedStore(StoreScheduler& scheduler, schema::SchemaRef sche
       options_(options),
       schema_(std::move(schema)),
       snapshot_schema_(schema_),
-      segments_(std::make_shared<SegmentSet>(std::move(state.segments))),
       last_timestamp_(state.last_timestamp),
       min_next_timestamp_(state.last_timestamp + 1),
       snapshot_timestamp_(state.last_timestamp),
-      history_floor_(state.history_floor) {}
+      history_floor_(state.history_floor) {
+  SetSegments(std::make_shared<SegmentSet>(std::move(state.segments)));
+}
 
 SegmentedStore::~SegmentedStore() {
   if (is_cancelled_) *is_cancelled_ = true;
@@ -74,6 +75,20 @@ void SegmentedStore::AccountStagedRows() {
     is_memtable_full_ = true;
     if (!is_flushing()) scheduler_.RequestCheckpointSoon(id_);
   }
+}
+
+void SegmentedStore::SetSegments(std::shared_ptr<const SegmentSet> segments) {
+  segments_ = std::move(segments);
+  stored_bytes_ = 0;
+  for (const auto* list : {&segments_->live, &segments_->history}) {
+    for (const SegmentRef& segment : *list) stored_bytes_ += segment->GetSize();
+  }
+}
+
+void SegmentedStore::PrefetchState() const {
+  constexpr ptrdiff_t kControlBlockBytes = 16;
+  PrefetchBytes(this, sizeof(*this));
+  PrefetchBytes(segments_.get(), kControlBlockBytes + sizeof(SegmentSet), -kControlBlockBytes);
 }
 
 void SegmentedStore::FreezeMemtable() {
@@ -180,7 +195,7 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
   auto segments = std::make_shared<SegmentSet>(*segments_);
   for (const SegmentRef& output : outputs)
     segments->GetSegments(output->summary.kind).push_back(output);
-  segments_ = std::move(segments);
+  SetSegments(std::move(segments));
   frozen_memtables_.erase(frozen_memtables_.begin(), frozen_memtables_.begin() + flushing_count_);
   if (is_memtable_full_) scheduler_.RequestCheckpointSoon(id_);
   DeliverSnapshot(std::exchange(on_snapshot_, nullptr));
@@ -221,7 +236,7 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
   }
   for (const SegmentRef& input : plan.merged)
     std::erase(segments->GetSegments(input->summary.kind), input);
-  segments_ = std::move(segments);
+  SetSegments(std::move(segments));
   is_compacting_ = false;
   has_unrecorded_changes_ = true;
   // Otherwise a checkpoint would flush a small segment, and the next flush may come soon anyway.
@@ -237,7 +252,7 @@ void SegmentedStore::DropExpiredHistory() {
   if (std::ranges::none_of(segments_->history, is_expired)) return;
   auto segments = std::make_shared<SegmentSet>(*segments_);
   std::erase_if(segments->history, is_expired);
-  segments_ = std::move(segments);
+  SetSegments(std::move(segments));
   has_unrecorded_changes_ = true;
 }
 
@@ -259,10 +274,8 @@ TabletStoreStatistics SegmentedStore::GetStatistics() const {
   for (size_t index = 0; is_flushing() && index < flushing_count_; ++index) {
     statistics.memtable_bytes += frozen_memtables_[index]->memory_bytes();
   }
-  for (const auto* list : {&segments_->live, &segments_->history}) {
-    statistics.segment_count += list->size();
-    for (const SegmentRef& segment : *list) statistics.stored_bytes += segment->GetSize();
-  }
+  statistics.segment_count = segments_->live.size() + segments_->history.size();
+  statistics.stored_bytes = stored_bytes_;
   return statistics;
 }
 

@@ -32,6 +32,7 @@ class SegmentedStore final : public TabletStore {
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
   Timestamp GetHistoryFloor() const override { return history_floor_; }
   void CreateSnapshot(SnapshotCallback on_done) override;
+  void PrefetchState() const override;
   TabletStoreStatistics GetStatistics() const override;
 
   // The methods below are for the scheduler. Those that call the listener or a snapshot callback do
@@ -61,6 +62,7 @@ class SegmentedStore final : public TabletStore {
 
  private:
   void FreezeMemtable();
+  void SetSegments(std::shared_ptr<const SegmentSet> segments);
   void CountScan();
   void RaiseHistoryFloor();
   void DropExpiredHistory();
@@ -81,6 +83,7 @@ class SegmentedStore final : public TabletStore {
   // Oldest first. The running flush writes the first `flushing_count_`.
   std::vector<std::shared_ptr<Memtable>> frozen_memtables_;
   std::shared_ptr<const SegmentSet> segments_;
+  uint64_t stored_bytes_ = 0;  // Of `segments_`.
   SnapshotCallback on_snapshot_;
   CancellationFlag is_cancelled_;
 

@@ -106,6 +106,9 @@ class TabletStore {
   // call if the memtables are empty. A failed flush is retried. At most one runs at a time.
   virtual void CreateSnapshot(SnapshotCallback on_done) = 0;
 
+  // Starts to load what CreateScanView() reads into the processor's cache.
+  virtual void PrefetchState() const = 0;
+
   virtual TabletStoreStatistics GetStatistics() const = 0;
 };
 

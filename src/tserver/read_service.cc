@@ -125,6 +125,9 @@ void HandleGetTimestamp(ServerContext& context, const proto::GetTimestampRequest
   const auto call = std::make_shared<TabletCall<proto::GetTimestampResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size());
   const Timestamp fence = context.GetHybridClock().GetTimestamp();
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    context.tablets.PrefetchTablet(TabletId(tablet_id));
+  }
   for (int index = 0; index < request.tablet_ids_size(); ++index) {
     const TabletId tablet_id(request.tablet_ids(index));
     // The bound from before the round is lower, so other servers' fences more often cover it.

@@ -84,6 +84,14 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   void Start() {
     const std::optional<proto::TabletError> refusal = CheckAdmission();
+    for (const auto& scan : request_.scans()) {
+      context_.tablets.PrefetchTablet(TabletId(scan.tablet_id()));
+    }
+    for (const auto& scan : request_.scans()) {
+      if (Tablet* tablet = context_.tablets.FindTablet(TabletId(scan.tablet_id()))) {
+        tablet->store().PrefetchState();
+      }
+    }
     for (int index = 0; index < request_.scans_size(); ++index) {
       const TabletId tablet_id(request_.scans(index).tablet_id());
       TabletDirectory& tablets = context_.tablets;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "storage/pod_buffer.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"
 
@@ -42,6 +43,13 @@ Tablet* TabletDirectory::FindTablet(TabletId tablet_id) const {
 Tablet* TabletDirectory::FindReadyLeader(TabletId tablet_id) const {
   Tablet* tablet = FindTablet(tablet_id);
   return tablet != nullptr && tablet->replica().IsReadyLeader() ? tablet : nullptr;
+}
+
+void TabletDirectory::PrefetchTablet(TabletId tablet_id) const {
+  Tablet* tablet = FindTablet(tablet_id);
+  if (tablet == nullptr) return;
+  storage::PrefetchBytes(tablet, sizeof(Tablet));
+  tablet->replica().PrefetchState();
 }
 
 void TabletDirectory::VisitTablets(absl::FunctionRef<void(Tablet&)> visitor) const {

@@ -36,6 +36,9 @@ class TabletDirectory {
   Tablet* FindTablet(TabletId tablet_id) const;
   Tablet* FindReadyLeader(TabletId tablet_id) const;
 
+  // Prepares for a read of the tablet. The cache misses of consecutive calls overlap.
+  void PrefetchTablet(TabletId tablet_id) const;
+
   // In an unspecified order, which must not affect what `visitor` does.
   void VisitTablets(absl::FunctionRef<void(Tablet&)> visitor) const;
 
