@@ -15,6 +15,8 @@ constexpr int32_t kMinTableSlack = 2;
 // A repair accepts a target with this many more queued copies in order to avoid one excess peer.
 constexpr uint64_t kCopiesPerExcessPeer = 32;
 
+constexpr size_t kMaxVisitsPerStep = 600'000;
+
 // Packs three counts below 2^21 so that they compare lexicographically.
 uint64_t PackCounts(uint64_t first, uint64_t second, uint64_t third) {
   return (first << 42) + (second << 21) + third;
@@ -27,9 +29,8 @@ int32_t GetTolerance(int32_t mean_count, int32_t minimum) {
 }  // namespace
 
 size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options) {
-  constexpr size_t kMaxServerVisitCount = 600'000;
   return std::min<size_t>(options.batch_tablet_count,
-                          kMaxServerVisitCount / (view.servers().size() + 1) + 1);
+                          kMaxVisitsPerStep / (view.servers().size() + 1) + 1);
 }
 
 Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
@@ -48,16 +49,16 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
             : location_indexes.try_emplace(server.location, node_index).first->second;
     nodes_.push_back({&server, server.AcceptsReplicas(), location_index, load.counts,
                       load.incoming_count, load.outgoing_count});
+    nodes_.back().live_peer_count = static_cast<uint32_t>(load.shared_tablet_counts.size());
     if (server.AcceptsReplicas()) ++accepting_node_count_;
   }
   kept_counts_by_location_.resize(nodes_.size());
-  for (Node& node : nodes_) {
+  for (const Node& node : nodes_) {
+    if (node.accepts_replicas || node.server->IsLive()) continue;
     const ServerLoad& load = catalog.load().GetServerLoad(node.server->id);
     for (const auto& [peer_id, tablet_count] : load.shared_tablet_counts) {
       const auto peer = node_indexes_.find(peer_id);
-      if (peer != node_indexes_.end() && nodes_[peer->second].server->IsLive()) {
-        node.live_peers.push_back(peer->second);
-      }
+      if (peer != node_indexes_.end()) --nodes_[peer->second].live_peer_count;
     }
   }
   for (const auto& [tablet_id, replacement] : pending) CountReplacement(replacement);
@@ -71,13 +72,6 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
   const uint64_t slack =
       std::max<uint64_t>(kMinTableSlack, tablet_count * replication_factor * kCreationSlackPercent /
                                              100 / accepting_node_count_);
-  const auto get_leader_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
-    const Node& node = nodes_[candidate.node_index];
-    if (!node.accepts_replicas) return std::nullopt;
-    const ReplicaCounts& counts = table.counts[candidate.node_index];
-    return Cost(PackCounts(0, counts.first_member_count, counts.replica_count),
-                PackCounts(0, node.counts.first_member_count, node.counts.replica_count));
-  };
   const auto get_follower_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
     const Node& node = nodes_[candidate.node_index];
     if (!node.accepts_replicas) return std::nullopt;
@@ -90,9 +84,13 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
                    node.counts.replica_count));
   };
 
-  NodeIndexes members = {FindCheapestNode({}, {}, get_leader_cost)->node_index};
+  const auto get_min_cost = [&](uint64_t excess_peer_count) {
+    return table.min_replica_count + excess_peer_count * slack;
+  };
+
+  NodeIndexes members = {FindCheapestLeader(table)};
   while (members.size() < replication_factor) {
-    members.push_back(FindCheapestNode({}, members, get_follower_cost)->node_index);
+    members.push_back(FindCheapestNode({}, members, get_follower_cost, get_min_cost)->node_index);
   }
   // The second member takes over from a lost leader.
   if (members.size() > 2) {
@@ -123,8 +121,9 @@ ServerId Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId old_server
                    node.incoming_count + candidate.excess_peer_count * kCopiesPerExcessPeer),
         PackCounts(0, table.counts[candidate.node_index].replica_count, node.counts.replica_count));
   };
-  const std::optional<Candidate> target =
-      FindCheapestNode(tablet_id, ListNodes(tablet.configuration, old_server_id), get_cost);
+  const std::optional<Candidate> target = FindCheapestNode(
+      tablet_id, ListNodes(tablet.configuration, old_server_id), get_cost,
+      [](uint64_t excess_peer_count) { return excess_peer_count * kCopiesPerExcessPeer; });
   return target ? nodes_[target->node_index].server->id : ServerId();
 }
 
@@ -170,8 +169,9 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
           PackCounts(candidate.location_conflict_count, candidate.excess_peer_count, table_count),
           node.counts.replica_count);
     };
-    const std::optional<Candidate> target =
-        FindCheapestNode(tablet_id, ListNodes(tablet.configuration, source.server->id), get_cost);
+    const std::optional<Candidate> target = FindCheapestNode(
+        tablet_id, ListNodes(tablet.configuration, source.server->id), get_cost,
+        [](uint64_t excess_peer_count) { return PackCounts(0, excess_peer_count, 0); });
     if (!target) continue;
     const bool exceeds_peer_bound = target->excess_peer_count != 0;
     const std::pair rank(exceeds_peer_bound, -table.counts[source_index].replica_count);
@@ -202,51 +202,103 @@ void Placer::CountReplacement(const Replacement& replacement) {
   }
 }
 
-template <typename GetCost>
+bool Placer::HasUsedStepBudget() const { return visit_count_ >= kMaxVisitsPerStep; }
+
+uint32_t Placer::FindCheapestLeader(TableCounts& table) {
+  const auto get_cost = [&](uint32_t node_index) {
+    const ReplicaCounts& counts = table.counts[node_index];
+    const ReplicaCounts& totals = nodes_[node_index].counts;
+    return Cost(PackCounts(0, counts.first_member_count, counts.replica_count),
+                PackCounts(0, totals.first_member_count, totals.replica_count));
+  };
+  auto& queue = table.leader_queue;
+  const auto enqueue = [&](uint32_t node_index) {
+    queue.push({get_cost(node_index), random_.GenerateUint64(), node_index});
+  };
+  if (queue.empty()) {
+    for (uint32_t node_index = 0; node_index < nodes_.size(); ++node_index) {
+      if (nodes_[node_index].accepts_replicas) enqueue(node_index);
+    }
+  }
+  while (queue.top().cost != get_cost(queue.top().node_index)) {
+    const uint32_t node_index = queue.top().node_index;
+    queue.pop();
+    enqueue(node_index);
+  }
+  return queue.top().node_index;
+}
+
+template <typename GetCost, typename GetMinCost>
 std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
-                                                          const NodeIndexes& kept,
-                                                          GetCost get_cost) {
+                                                          const NodeIndexes& kept, GetCost get_cost,
+                                                          GetMinCost get_min_cost) {
   size_t saturated_kept_count = 0;
+  absl::InlinedVector<uint32_t, 128> peer_indexes;
   for (const uint32_t kept_index : kept) {
     Node& node = nodes_[kept_index];
     node.is_kept = true;
     ++kept_counts_by_location_[node.location_index];
     const bool is_saturated = IsSaturated(node);
     if (is_saturated) ++saturated_kept_count;
-    for (const uint32_t peer_index : node.live_peers) {
-      ++nodes_[peer_index].kept_peer_count;
+    for (const uint32_t peer_index : GetLivePeers(kept_index)) {
+      if (nodes_[peer_index].kept_peer_count++ == 0) peer_indexes.push_back(peer_index);
       if (is_saturated) ++nodes_[peer_index].saturated_kept_peer_count;
     }
   }
 
   std::optional<Candidate> best;
   Cost best_cost(std::numeric_limits<uint64_t>::max(), 0);
-  const auto node_count = static_cast<uint32_t>(nodes_.size());
-  auto node_index = static_cast<uint32_t>(random_.GenerateBelow(node_count));  // Breaks ties.
-  for (uint32_t step = 0; step < node_count; ++step) {
-    if (++node_index == node_count) node_index = 0;
-    const Node& node = nodes_[node_index];
-    if (node.is_kept) continue;
-    const Candidate candidate{node_index, kept_counts_by_location_[node.location_index],
-                              IsSaturated(node)
-                                  ? kept.size() - node.kept_peer_count
-                                  : saturated_kept_count - node.saturated_kept_peer_count};
-    const std::optional<Cost> cost = get_cost(candidate);
-    if (cost && *cost < best_cost && !(tablet_id && node.server->inventory.contains(tablet_id))) {
-      best = candidate;
-      best_cost = *cost;
+  const auto visit_nodes = [&](size_t count, auto get_node_index) {
+    visit_count_ += count;
+    size_t position = random_.GenerateBelow(count);  // Breaks ties.
+    for (size_t step = 0; step < count; ++step) {
+      if (++position == count) position = 0;
+      const auto node_index = static_cast<uint32_t>(get_node_index(position));
+      const Node& node = nodes_[node_index];
+      if (node.is_kept) continue;
+      const Candidate candidate{node_index, kept_counts_by_location_[node.location_index],
+                                IsSaturated(node)
+                                    ? kept.size() - node.kept_peer_count
+                                    : saturated_kept_count - node.saturated_kept_peer_count};
+      const std::optional<Cost> cost = get_cost(candidate);
+      if (cost && *cost < best_cost && !(tablet_id && node.server->inventory.contains(tablet_id))) {
+        best = candidate;
+        best_cost = *cost;
+      }
     }
+  };
+  // Any other node would be an excess peer of every saturated member.
+  if (saturated_kept_count > 0 && !peer_indexes.empty()) {
+    visit_nodes(peer_indexes.size(), [&](size_t position) { return peer_indexes[position]; });
+  }
+  if (best_cost.first >= get_min_cost(saturated_kept_count)) {
+    visit_nodes(nodes_.size(), std::identity());
   }
 
   for (const uint32_t kept_index : kept) {
-    Node& node = nodes_[kept_index];
-    node.is_kept = false;
-    kept_counts_by_location_[node.location_index] = 0;
-    for (const uint32_t peer_index : node.live_peers) {
-      nodes_[peer_index].kept_peer_count = nodes_[peer_index].saturated_kept_peer_count = 0;
-    }
+    nodes_[kept_index].is_kept = false;
+    kept_counts_by_location_[nodes_[kept_index].location_index] = 0;
+  }
+  for (const uint32_t peer_index : peer_indexes) {
+    nodes_[peer_index].kept_peer_count = nodes_[peer_index].saturated_kept_peer_count = 0;
   }
   return best;
+}
+
+std::vector<uint32_t>& Placer::GetLivePeers(uint32_t node_index) {
+  Node& node = nodes_[node_index];
+  if (node.live_peers) return *node.live_peers;
+  std::vector<uint32_t>& peers = node.live_peers.emplace();
+  const ServerLoad& load = catalog_.load().GetServerLoad(node.server->id);
+  for (const auto& [peer_id, tablet_count] : load.shared_tablet_counts) {
+    const auto peer = node_indexes_.find(peer_id);
+    if (peer != node_indexes_.end() &&
+        (nodes_[peer->second].accepts_replicas || nodes_[peer->second].server->IsLive())) {
+      peers.push_back(peer->second);
+    }
+  }
+  std::ranges::sort(peers);  // The hash map's order must not break ties.
+  return peers;
 }
 
 Placer::TableCounts& Placer::GetTableCounts(TableId table_id) {
@@ -288,7 +340,7 @@ Placer::NodeIndexes Placer::ListNodes(const Configuration& configuration,
 }
 
 bool Placer::IsSaturated(const Node& node) const {
-  return options_.max_peer_count != 0 && node.live_peers.size() >= options_.max_peer_count;
+  return options_.max_peer_count != 0 && node.live_peer_count >= options_.max_peer_count;
 }
 
 void Placer::AddReplica(TableCounts& table, const NodeIndexes& kept, uint32_t node_index) {
@@ -296,10 +348,11 @@ void Placer::AddReplica(TableCounts& table, const NodeIndexes& kept, uint32_t no
   ++nodes_[node_index].counts.replica_count;
   if (options_.max_peer_count == 0) return;
   const auto add_peer = [&](uint32_t index, uint32_t peer_index) {
-    std::vector<uint32_t>& peers = nodes_[index].live_peers;
+    std::vector<uint32_t>& peers = GetLivePeers(index);
     if (nodes_[peer_index].server->IsLive() &&
         std::ranges::find(peers, peer_index) == peers.end()) {
       peers.push_back(peer_index);
+      ++nodes_[index].live_peer_count;
     }
   };
   for (const uint32_t kept_index : kept) {

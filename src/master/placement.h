@@ -1,7 +1,9 @@
 // Chooses the servers of new replicas; see journal/placement.md.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <queue>
 #include <utility>
 #include <vector>
 
@@ -13,7 +15,7 @@
 
 namespace nyala::master {
 
-// The number of tablets to place in one step, so that the step stays short with many servers.
+// The number of tablets for which one step may visit all servers.
 size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options);
 
 // A move that improves the balance.
@@ -26,7 +28,8 @@ struct BalancingMove {
 
 // A working copy of the servers' load, for one batch of decisions. In order of precedence, a choice
 // keeps a tablet's replicas in different locations, keeps each server's number of peers near the
-// bound, and evens out the replicas of the table and then of all tables. Each takes O(servers).
+// bound, and evens out the replicas of the table and then of all tables. Most choices visit only
+// the peers of the tablet's other members, and the rest all servers.
 class Placer {
  public:
   Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
@@ -45,6 +48,9 @@ class Placer {
   std::optional<BalancingMove> FindBalancingMove(TabletId tablet_id);
 
   void CountReplacement(const Replacement& replacement);
+
+  // Whether the choices so far have taken as long as one step of the master may.
+  bool HasUsedStepBudget() const;
 
   int32_t GetIncomingCount(ServerId server_id) const {
     return nodes_[node_indexes_.at(server_id)].incoming_count;
@@ -65,7 +71,16 @@ class Placer {
     bool is_kept = false;
     uint8_t kept_peer_count = 0;
     uint8_t saturated_kept_peer_count = 0;
-    std::vector<uint32_t> live_peers;
+    uint32_t live_peer_count = 0;
+    std::optional<std::vector<uint32_t>> live_peers;  // Loaded on first use.
+  };
+
+  struct LeaderCandidate {
+    Cost cost;  // When it was queued. Placing tablets only raises it.
+    uint64_t tie_breaker = 0;
+    uint32_t node_index = 0;
+
+    friend auto operator<=>(const LeaderCandidate&, const LeaderCandidate&) = default;
   };
 
   struct TableCounts {
@@ -73,6 +88,7 @@ class Placer {
     // Among the nodes that accept replicas, when the counts were loaded.
     int32_t min_replica_count = 0;
     int32_t mean_replica_count = 0;
+    std::priority_queue<LeaderCandidate, std::vector<LeaderCandidate>, std::greater<>> leader_queue;
   };
 
   // What a node would cost as the next member of a tablet.
@@ -83,10 +99,13 @@ class Placer {
   };
 
   // `get_cost` maps a Candidate to a std::optional<Cost>. A node that still holds an old replica of
-  // `tablet_id` is skipped.
-  template <typename GetCost>
+  // `tablet_id` is skipped. `get_min_cost` maps a number of excess peers to a lower bound on the
+  // first part of a Cost.
+  template <typename GetCost, typename GetMinCost>
   std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
-                                            GetCost get_cost);
+                                            GetCost get_cost, GetMinCost get_min_cost);
+  uint32_t FindCheapestLeader(TableCounts& table);
+  std::vector<uint32_t>& GetLivePeers(uint32_t node_index);
 
   TableCounts& GetTableCounts(TableId table_id);
   void SummarizeCounts(TableCounts& table) const;
@@ -101,6 +120,7 @@ class Placer {
   absl::flat_hash_map<ServerId, uint32_t> node_indexes_;
   std::vector<uint8_t> kept_counts_by_location_;
   size_t accepting_node_count_ = 0;
+  size_t visit_count_ = 0;
   TableCounts all_tables_;
   absl::node_hash_map<TableId, TableCounts> tables_;
 };

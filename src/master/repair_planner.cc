@@ -64,13 +64,14 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
 
   std::vector<Replacement> replacements;
   std::optional<Placer> placer;
-  size_t budget = GetPlacementBatchSize(view_, options_);
-  for (; budget > 0 && !repair_queue_.empty(); --budget) {
+  size_t budget = options_.batch_tablet_count;
+  const auto has_budget = [&] { return budget > 0 && !(placer && placer->HasUsedStepBudget()); };
+  for (; has_budget() && !repair_queue_.empty(); --budget) {
     const TabletId tablet_id = repair_queue_.begin()->second;
     repair_queue_.erase(repair_queue_.begin());
     PlanReplacement(tablet_id, /*is_repair=*/true, placer, replacements);
   }
-  for (; budget > 0 && !move_queue_.empty() && !IsRepairActive(); --budget) {
+  for (; has_budget() && !move_queue_.empty() && !IsRepairActive(); --budget) {
     const TabletId tablet_id = *move_queue_.begin();
     if (!PlanReplacement(tablet_id, /*is_repair=*/false, placer, replacements)) break;
     move_queue_.erase(tablet_id);
@@ -215,10 +216,12 @@ void RepairPlanner::SetCondition(TabletId tablet_id, TabletCondition condition) 
 
 void RepairPlanner::QueueRetries() {
   next_retry_time_ = view_.running_time() + options_.command_retry_interval;
+  // Inspecting a long queue again every interval would leave no time to work through it.
+  const bool has_queued_repairs = !repair_queue_.empty();
   for (const auto& [tablet_id, problem] : problems_) {
     if (problem.condition == TabletCondition::kNoTarget ||
         problem.condition == TabletCondition::kRefused ||
-        problem.condition == TabletCondition::kRepairRequested ||
+        (problem.condition == TabletCondition::kRepairRequested && !has_queued_repairs) ||
         problem.condition == TabletCondition::kMoving) {
       changed_ids_.push_back(tablet_id);
     }

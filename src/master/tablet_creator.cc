@@ -12,6 +12,7 @@ namespace {
 
 // Bounds the tablets that are placed but not complete, in units of the batch size.
 constexpr size_t kWindowBatchCount = 8;
+constexpr size_t kServersPerBatch = 1200;
 
 TabletId GetSlotTablet(const Table& table, uint32_t slot) {
   return TabletId(table.operation->tablet_ids(static_cast<int>(slot)));
@@ -47,8 +48,10 @@ bool TabletCreator::RunStep(const Table& table) {
   if (!proposed_slots_.empty() && proposal_index_ <= context_.applied_index) {
     placed_slots_.insert(placed_slots_.end(), proposed_slots_.begin(), proposed_slots_.end());
     proposed_slots_.clear();
-    // With many servers a placement step is short, and would cost one request per replica.
-    if (unplaced_slots_.empty() || placed_slots_.size() >= context_.options.batch_tablet_count) {
+    // A batch costs one request per server, so it grows with the cluster.
+    const size_t batch_size = context_.options.batch_tablet_count *
+                              (1 + context_.view.servers().size() / kServersPerBatch);
+    if (unplaced_slots_.empty() || placed_slots_.size() >= batch_size) {
       batches_.push_back({std::exchange(placed_slots_, {})});
     }
   } else if (is_window_open && !resumed_batches_.empty()) {
@@ -67,18 +70,19 @@ void TabletCreator::PlaceNextBatch(const Table& table) {
   proto::CatalogCommand command;
   proto::CatalogCommand::PlaceTablets& placements = *command.mutable_place_tablets();
   placements.set_table_id(table_id_.value());
-  const size_t count =
-      std::min(unplaced_slots_.size(), GetPlacementBatchSize(context_.view, context_.options));
-  for (size_t index = 0; index < count; ++index) {
+  const size_t max_count =
+      std::min<size_t>(unplaced_slots_.size(), context_.options.batch_tablet_count);
+  for (size_t index = 0; index < max_count && !placer.HasUsedStepBudget(); ++index) {
     const ServerIds members = placer.PlaceTablet(table_id_, table.GetReplicationFactor(),
                                                  table.operation->tablet_ids_size());
     if (members.empty()) return;
     placements.add_slots(unplaced_slots_[index]);
     for (const ServerId server_id : members) placements.add_server_ids(server_id.value());
   }
+  const int count = placements.slots_size();
   proposal_index_ = context_.ProposeCommand(std::move(command));
   if (proposal_index_ == 0) return;
-  const auto end = unplaced_slots_.begin() + static_cast<ptrdiff_t>(count);
+  const auto end = unplaced_slots_.begin() + count;
   proposed_slots_.assign(unplaced_slots_.begin(), end);
   unplaced_slots_.erase(unplaced_slots_.begin(), end);
 }

@@ -1,5 +1,5 @@
 // Measures the master's pure logic: the quality of placement, and the longest step of each job.
-// Usage: master_benchmark SERVERS TABLETS LOCATIONS MAX_PEERS
+// Usage: master_benchmark SERVERS TABLETS LOCATIONS MAX_PEERS [LOST_SERVERS]
 #include <malloc.h>
 
 #include <chrono>
@@ -109,15 +109,23 @@ void MeasureLookups(ClusterModel& model, const Table& table) {
   }
 }
 
-void MeasureRepair(ClusterModel& model) {
+void MeasureRepair(ClusterModel& model, uint32_t lost_server_count) {
   RepairPlanner planner(model.catalog, model.view, model.pending, model.options, model.random);
-  model.StopServer(ServerId(1));
+  for (uint32_t number = 1; number <= lost_server_count; ++number)
+    model.StopServer(ServerId(number));
   model.AdvanceTime(model.options.heartbeat_interval + model.options.repair_delay);
   planner.NoteChanges(model.view.TakeChanges());
   std::vector<Replacement> repairs;
+  Duration unapplied_time{};
   for (StepTimer timer("sweep and plan repairs"); planner.HasBacklog();) {
+    const auto start_time = std::chrono::steady_clock::now();
     timer.RunStep(
         [&] { std::ranges::copy(planner.PlanReplacements(), std::back_inserter(repairs)); });
+    // The planner's retries follow the master's time.
+    for (unapplied_time += std::chrono::steady_clock::now() - start_time; unapplied_time >= 1s;
+         unapplied_time -= 1s) {
+      model.AdvanceTime(1s);
+    }
   }
   std::set<ServerId> source_ids;
   std::map<ServerId, size_t> counts_by_target;
@@ -134,7 +142,7 @@ void MeasureRepair(ClusterModel& model) {
 }
 
 void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_count,
-                  uint32_t max_peer_count) {
+                  uint32_t max_peer_count, uint32_t lost_server_count) {
   ClusterModel model({.max_peer_count = max_peer_count});
   model.AddServers(server_count, location_count);
   const TableId table_id = MeasureCreation(model, tablet_count);
@@ -152,7 +160,7 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
   });
 
   MeasureLookups(model, model.catalog.GetTable(table_id));
-  MeasureRepair(model);
+  MeasureRepair(model, lost_server_count);
   PrintBalance(model, "repaired");
   model.AddServer(location_count == 0 ? "" : "zone0");
   const size_t move_count = BalanceReplicas(model);
@@ -171,13 +179,15 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
 }  // namespace nyala::master
 
 int main(int argument_count, char** arguments) {
-  std::array<uint32_t, 4> values{};
-  for (size_t index = 0; index < values.size(); ++index) {
-    if (argument_count != 5 || !absl::SimpleAtoi(arguments[index + 1], &values[index])) {
-      absl::FPrintF(stderr, "usage: master_benchmark SERVERS TABLETS LOCATIONS MAX_PEERS\n");
+  std::array<uint32_t, 5> values = {0, 0, 0, 0, 1};
+  for (int index = 0; index < std::max(4, argument_count - 1); ++index) {
+    if (argument_count < 5 || argument_count > 6 ||
+        !absl::SimpleAtoi(arguments[index + 1], &values[index])) {
+      absl::FPrintF(stderr,
+                    "usage: master_benchmark SERVERS TABLETS LOCATIONS MAX_PEERS [LOST_SERVERS]\n");
       return 2;
     }
   }
-  nyala::master::RunBenchmark(values[0], values[1], values[2], values[3]);
+  nyala::master::RunBenchmark(values[0], values[1], values[2], values[3], values[4]);
   return 0;
 }

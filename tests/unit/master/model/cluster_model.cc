@@ -87,9 +87,10 @@ std::vector<TabletId> ClusterModel::PlaceBatch(TableId table_id) {
   proto::CatalogCommand command;
   auto& placements = *command.mutable_place_tablets();
   placements.set_table_id(table_id.value());
-  const size_t batch_size = GetPlacementBatchSize(view, options);
+  const size_t batch_size = options.batch_tablet_count;
   for (int slot = 0; slot < slot_ids.size() && std::cmp_less(placements.slots_size(), batch_size);
        ++slot) {
+    if (placer.HasUsedStepBudget()) break;
     if (slot_ids[slot] != 0) continue;
     placements.add_slots(slot);
     for (const ServerId server_id :
