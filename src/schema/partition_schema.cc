@@ -285,19 +285,4 @@ bool PartitionPruner::MayMatchRange(const KeyRange& range) const {
          (range_.upper.empty() || range.lower < range_.upper);
 }
 
-std::vector<KeyRange> PartitionPruner::ListPartitionKeyRanges() const {
-  std::vector<KeyRange> ranges;
-  const auto bucket_count = static_cast<uint32_t>(is_bucket_selected_.size());
-  for (uint32_t bucket = 0; bucket < bucket_count && !range_.IsEmpty(); ++bucket) {
-    if (!is_bucket_selected_[bucket]) continue;
-    KeyRange partition = MakePartition(bucket, bucket_count, range_);
-    if (!ranges.empty() && ranges.back().upper == partition.lower) {
-      ranges.back().upper = std::move(partition.upper);
-    } else {
-      ranges.push_back(std::move(partition));
-    }
-  }
-  return ranges;
-}
-
 }  // namespace nyala::schema

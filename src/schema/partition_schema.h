@@ -75,9 +75,6 @@ class PartitionPruner {
   bool MayMatchPartition(std::string_view partition_start, std::string_view partition_end) const;
   bool MayMatchRange(const KeyRange& range) const;
 
-  // The sorted, disjoint partition key intervals that hold every matching row.
-  std::vector<KeyRange> ListPartitionKeyRanges() const;
-
  private:
   std::vector<bool> is_bucket_selected_;
   KeyRange range_;

@@ -166,32 +166,6 @@ bool MatchesCell(const Predicate& predicate, TypeKind type, Cell cell) {
   return MatchesOrder(kind, CompareCells(type, cell.bytes, operand));
 }
 
-bool MayMatchCellRange(const Predicate& predicate, TypeKind type, std::string_view minimum,
-                       std::string_view maximum) {
-  switch (predicate.kind) {
-    case PredicateKind::kEqual:
-    case PredicateKind::kIn:
-      return std::ranges::any_of(predicate.operands, [&](const std::string& operand) {
-        return CompareCells(type, minimum, operand) <= 0 &&
-               CompareCells(type, operand, maximum) <= 0;
-      });
-    case PredicateKind::kNotEqual:
-      return CompareCells(type, minimum, maximum) != 0 ||
-             MatchesCell(predicate, type, Cell::FromBytes(minimum));
-    case PredicateKind::kLess:
-    case PredicateKind::kLessOrEqual:
-      return MatchesOrder(predicate.kind, CompareCells(type, minimum, predicate.operands[0]));
-    case PredicateKind::kGreater:
-    case PredicateKind::kGreaterOrEqual:
-      return MatchesOrder(predicate.kind, CompareCells(type, maximum, predicate.operands[0]));
-    case PredicateKind::kIsNull:
-      return false;
-    case PredicateKind::kIsNotNull:
-      break;
-  }
-  return true;
-}
-
 KeyRange DeriveKeyRange(const Schema& schema, std::span<const uint32_t> column_indexes,
                         std::span<const Predicate> predicates) {
   KeyRangeBuilder builder;

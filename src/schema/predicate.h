@@ -45,11 +45,6 @@ absl::Status ValidatePredicate(const Schema& schema, const Predicate& predicate)
 // `type` is that of the predicate's column.
 bool MatchesCell(const Predicate& predicate, TypeKind type, Cell cell);
 
-// False only if no non-null cell between `minimum` and `maximum`, inclusive and in the order of
-// CompareCells(), can match.
-bool MayMatchCellRange(const Predicate& predicate, TypeKind type, std::string_view minimum,
-                       std::string_view maximum);
-
 // Returns a range that holds the encoding of the key columns at `column_indexes` for every row that
 // satisfies all of `predicates`. It may be empty.
 KeyRange DeriveKeyRange(const Schema& schema, std::span<const uint32_t> column_indexes,

@@ -111,42 +111,4 @@ absl::Status ValidateWriteValue(const Schema& schema, const WriteRow& row) {
   return absl::OkStatus();
 }
 
-absl::Status AppendConvertedRow(const Schema& source, const Schema& target, const WriteRow& row,
-                                std::string& batch) {
-  std::vector<Cell> cells(target.column_count());
-  size_t value_size = 0;
-  if (row.operation != Operation::kDelete) {
-    const RowView view(source, row.value);
-    for (const uint32_t index : source.value_column_indexes()) {
-      if (!row.IsPresent(source.slot(index))) continue;
-      const std::optional<size_t> target_index = target.FindColumnById(source.column(index).id);
-      if (!target_index) return MakeColumnError(source.column(index), "the column was dropped");
-      cells[*target_index] = view.GetCell(index);
-    }
-    value_size = GetRowValueSize(target, cells);
-  }
-  const size_t row_start = batch.size();
-  batch.append(row.key);
-  FinishRow(target, row.operation, cells, value_size, row_start, batch);
-  return absl::OkStatus();
-}
-
-RowBuilder::RowBuilder(const Schema& schema)
-    : schema_(schema), cells_(schema.column_count()), storage_(schema.column_count()) {}
-
-absl::Status RowBuilder::SetValue(size_t column_index, const Value& value) {
-  if (std::holds_alternative<std::monostate>(value)) {
-    cells_[column_index] = Cell::MakeNull();
-    return absl::OkStatus();
-  }
-  const Column& column = schema_.column(column_index);
-  absl::StatusOr<std::string> bytes = EncodeCell(column.type, value);
-  if (!bytes.ok()) return MakeColumnError(column, bytes.status().message());
-  storage_[column_index] = *std::move(bytes);
-  cells_[column_index] = Cell::FromBytes(storage_[column_index]);
-  return absl::OkStatus();
-}
-
-void RowBuilder::Clear() { std::ranges::fill(cells_, Cell{}); }
-
 }  // namespace nyala::schema

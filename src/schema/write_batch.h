@@ -84,25 +84,4 @@ class WriteBatchReader {
 // Checks the value of an untrusted row against its operation. KeyDecoder checks the key.
 absl::Status ValidateWriteValue(const Schema& schema, const WriteRow& row);
 
-// Appends `row`, which is valid in `source`, to `batch` in the later version `target`. Columns that
-// `target` added are left out. Gives InvalidArgument if the row sets a column that was dropped.
-absl::Status AppendConvertedRow(const Schema& source, const Schema& target, const WriteRow& row,
-                                std::string& batch);
-
-// Collects one row from Values, for callers that do not hold cells. `schema` must outlive it.
-class RowBuilder {
- public:
-  explicit RowBuilder(const Schema& schema);
-
-  absl::Status SetValue(size_t column_index, const Value& value);
-  void Clear();  // Makes every cell absent.
-
-  std::span<const Cell> cells() const { return cells_; }
-
- private:
-  const Schema& schema_;
-  std::vector<Cell> cells_;
-  std::vector<std::string> storage_;
-};
-
 }  // namespace nyala::schema

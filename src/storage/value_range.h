@@ -34,7 +34,6 @@ struct ValueRange {
 
   void AppendTo(std::string& output) const;
   void Include(const ValueRange& other);
-  void IncludeOrdinal(Ordinal ordinal) { Include({ordinal, ordinal, true, false}); }
 
   bool OverlapsValues(const ValueRange& other) const {
     return has_value && other.has_value && minimum <= other.maximum && other.minimum <= maximum;

@@ -28,17 +28,14 @@ SchemaRef CreateSchema() {
 }
 
 void ParseWriteBatch(const Schema& schema, std::string_view input) {
-  const SchemaRef altered = *SchemaAlteration{{"note"}, {}, {{"added"}}}.ApplyTo(schema);
   WriteBatchReader reader(schema, input);
   for (WriteRow row; reader.ReadRow(row);) {
     if (!KeyDecoder(schema).Validate(row.key).ok() || !ValidateWriteValue(schema, row).ok()) {
       continue;
     }
-    std::string converted;
-    AppendConvertedRow(schema, *altered, row, converted).IgnoreError();
     if (row.operation == Operation::kDelete) continue;
     NYALA_CHECK(DecodeRow(schema, row.key, row.value).ok());
-    converted.clear();
+    std::string converted;
     RowConverter(schema, schema).AppendConverted(row.value, converted);
     NYALA_CHECK(converted == row.value, "a valid row value is not canonical");
   }
@@ -61,7 +58,7 @@ void ParseScanSpec(const Schema& schema, std::string_view input) {
   spec->GetProjectedTypes(schema);
   spec->DerivePrimaryKeyRange(schema);
   const PartitionSchema partitioning = *PartitionSchema::Create(schema, {"name"}, 4, {"part"});
-  PartitionPruner(schema, partitioning, spec->predicates).ListPartitionKeyRanges();
+  PartitionPruner(schema, partitioning, spec->predicates).MayMatchRange({});
 }
 
 void ParsePartitionSchema(const Schema& schema, std::string_view input) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "schema/write_batch.h"
+#include "unit/schema/row_builder.h"
 
 namespace nyala::schema {
 

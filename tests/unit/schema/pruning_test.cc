@@ -93,21 +93,6 @@ TEST(PredicateTest, TreatsNanNegativeZeroAndNullAsArrowDoes) {
   EXPECT_EQ(evaluate(PredicateKind::kIsNotNull, {}), "TTTF");
 }
 
-RC_GTEST_PROP(PredicateTest, CellRangeNeverExcludesAMatch, ()) {
-  const Column column = GenerateColumn("column", false);
-  const TypeKind kind = column.type.kind;
-  std::vector<std::string> cells(3);
-  for (std::string& cell : cells) cell = *EncodeCell(column.type, GenerateValue(column.type));
-  std::ranges::sort(cells, [&](const std::string& left, const std::string& right) {
-    return CompareCells(kind, left, right) < 0;
-  });
-  for (int attempt = 0; attempt < 20; ++attempt) {
-    const Predicate predicate = GeneratePredicate(column);
-    RC_ASSERT(MayMatchCellRange(predicate, kind, cells[0], cells[2]) ||
-              !MatchesCell(predicate, kind, Cell::FromBytes(cells[1])));
-  }
-}
-
 RC_GTEST_PROP(ScanSpecTest, KeyRangeHoldsEveryMatchingRow, ()) {
   const SchemaRef schema = GenerateSchema();
   RowBuilder row(*schema);
@@ -136,7 +121,6 @@ RC_GTEST_PROP(PartitionSchemaTest, RowIsInExactlyOnePartitionWhichIsNotPruned, (
 
   const PartitionPruner pruner(*schema, partitioning, GenerateMatchingPredicates(*schema, row));
   const auto contains_row = [&](const KeyRange& range) { return range.Contains(partition_key); };
-  RC_ASSERT(std::ranges::count_if(pruner.ListPartitionKeyRanges(), contains_row) == 1);
   int partition_count = 0;
   for (const KeyRange& range : GenerateRanges(*schema, partitioning)) {
     RC_ASSERT(partitioning.ValidateRange(*schema, range).ok());
@@ -158,6 +142,12 @@ class SensorTableTest : public testing::Test {
   std::string MakeKey(int64_t sensor, int64_t time) const {
     return *EncodeKey(*schema_, std::vector<Value>{sensor, time});
   }
+  int64_t CountMatchingPartitions() const {
+    const PartitionPruner pruner(*schema_, partitioning_, predicates_);
+    return std::ranges::count_if(partitioning_.ListPartitions({}), [&](const KeyRange& partition) {
+      return pruner.MayMatchPartition(partition.lower, partition.upper);
+    });
+  }
 
   SchemaRef schema_ = *Schema::Create({{"sensor"}, {"time"}}, {"sensor", "time"});
   PartitionSchema partitioning_ = *PartitionSchema::Create(*schema_, {"sensor"}, 8, {"time"});
@@ -169,12 +159,10 @@ class SensorTableTest : public testing::Test {
 TEST_F(SensorTableTest, BoundsAreTight) {
   EXPECT_EQ((ScanSpec{{}, predicates_}.DerivePrimaryKeyRange(*schema_)),
             (KeyRange{MakeKey(7, 10), MakeKey(7, 20)}));
-  EXPECT_EQ(PartitionPruner(*schema_, partitioning_, predicates_).ListPartitionKeyRanges().size(),
-            1);
+  EXPECT_EQ(CountMatchingPartitions(), 1);
   predicates_.push_back(Compare(1, PredicateKind::kGreaterOrEqual, 20));
   EXPECT_TRUE((ScanSpec{{}, predicates_}.DerivePrimaryKeyRange(*schema_).IsEmpty()));
-  EXPECT_TRUE(
-      PartitionPruner(*schema_, partitioning_, predicates_).ListPartitionKeyRanges().empty());
+  EXPECT_EQ(CountMatchingPartitions(), 0);
 }
 
 // Stored tables depend on these buckets.

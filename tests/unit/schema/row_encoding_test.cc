@@ -126,22 +126,6 @@ TEST_F(PartialRowTest, RefusalNamesTheColumnAndLeavesTheBatchUnchanged) {
   EXPECT_EQ(batch_, "");
 }
 
-TEST_F(PartialRowTest, ConversionKeepsTheColumnsThatArePresent) {
-  ASSERT_TRUE(row_.SetValue(0, "key").ok() && row_.SetValue(2, "text").ok());
-  ASSERT_EQ(AppendRow(Operation::kUpdate), "");
-  const WriteRow row = ReadFirstRow(*schema_, batch_);
-  const SchemaRef target = *SchemaAlteration{{"count"}, {}, {{"weight"}}}.ApplyTo(*schema_);
-  std::string converted;
-  ASSERT_TRUE(AppendConvertedRow(*schema_, *target, row, converted).ok());
-  const WriteRow converted_row = ReadFirstRow(*target, converted);
-  EXPECT_TRUE(converted_row.IsPresent(target->slot(1)));
-  EXPECT_FALSE(converted_row.IsPresent(target->slot(2)));
-  EXPECT_EQ(RowView(*target, converted_row.value).GetCell(1).bytes, "text");
-
-  const SchemaRef without_note = *SchemaAlteration{{"note"}}.ApplyTo(*schema_);
-  EXPECT_FALSE(AppendConvertedRow(*schema_, *without_note, row, converted).ok());
-}
-
 RC_GTEST_PROP(ColumnBatchTest, DecodesAlignedBuffersWithTheSameCells, ()) {
   const SchemaRef schema = GenerateSchema();
   std::vector<TypeKind> types;

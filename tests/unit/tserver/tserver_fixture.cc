@@ -3,6 +3,7 @@
 #include "absl/strings/str_cat.h"
 #include "schema/column_batch.h"
 #include "schema/row.h"
+#include "unit/schema/row_builder.h"
 
 namespace nyala::tserver {
 
