@@ -46,3 +46,9 @@ makes progress. What evaluation adds counts against the write budget until the w
 **What remains.** Each round resends, validates and looks up all remaining keys, so the work on keys is
 quadratic in the number of rounds. Requests are admitted by their own size, so many that start their
 segment reads at the same moment can each hold their limit before admission sees it.
+
+Gets had the same two faults: 128 MiB per read and no bound per request, and an error past it although
+the manual promised no limit on `get_many`. A result now covers a prefix of its keys, within
+`max_get_response_bytes` per request plus one row per read. The client continues with twice as many
+keys as were answered, so its work stays linear. Deferred writes could use the same window, and do not
+yet. In 600 simulated seeds with both limits shrunken, 335 deferred rows and 354 split a get; none failed.

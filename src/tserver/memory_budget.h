@@ -40,6 +40,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
   if (memory < 512 * kMiB) storage.max_concurrent_compactions = 1;
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);
+  lower_to(options.max_get_response_bytes, memory / 32);
   lower_to(options.max_scan_response_bytes, memory / 32);
 
   // One budget of writes in flight, and one that is ready for admission.

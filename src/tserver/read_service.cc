@@ -1,5 +1,6 @@
 #include "tserver/read_service.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -12,7 +13,7 @@
 namespace nyala::tserver {
 namespace {
 
-// Of the rows that one Get returns from one tablet.
+// Of the rows of one read, for a client that accepts no partial result.
 constexpr size_t kMaxResultBytes = 128 * kMiB;
 
 proto::TabletError MakeResultTooLargeError() {
@@ -26,7 +27,9 @@ class GetCall : public TabletCall<proto::GetResponse> {
   GetCall(ServerContext& context, proto::GetRequest request, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.reads_size()),
         context_(context),
-        request_(std::move(request)) {}
+        request_(std::move(request)) {
+    for (const auto& read : request_.reads()) key_count_ += read.encoded_keys_size();
+  }
 
   void Start() {
     for (int index = 0; index < request_.reads_size(); ++index) {
@@ -42,6 +45,12 @@ class GetCall : public TabletCall<proto::GetResponse> {
     return std::static_pointer_cast<GetCall>(shared_from_this());
   }
 
+  uint64_t GetMaxResultBytes(int read_index) const {
+    if (!request_.accepts_partial_results()) return kMaxResultBytes;
+    return context_.options.max_get_response_bytes *
+           request_.reads(read_index).encoded_keys_size() / std::max<uint64_t>(key_count_, 1);
+  }
+
   void ReadRows(int read_index, Tablet* tablet) {
     const auto& read = request_.reads(read_index);
     std::optional<proto::TabletError> error =
@@ -52,8 +61,9 @@ class GetCall : public TabletCall<proto::GetResponse> {
     RowReader::Values values(read.encoded_keys_size());
     std::vector<std::string> unknown_keys;
     std::vector<int> unknown_indexes;
+    const uint64_t max_bytes = GetMaxResultBytes(read_index);
     size_t byte_count = 0;
-    for (int index = 0; index < read.encoded_keys_size(); ++index) {
+    for (int index = 0; index < read.encoded_keys_size() && byte_count <= max_bytes; ++index) {
       const std::string& key = read.encoded_keys(index);
       if (const absl::Status status = tablet->ValidateKey(key); !status.ok()) {
         return AddError(read_index, MakeInvalidRequestError(status));
@@ -61,7 +71,6 @@ class GetCall : public TabletCall<proto::GetResponse> {
       std::string value;
       const storage::RowPresence presence = tablet->store().LookUpInMemory(key, &value);
       byte_count += value.size();
-      if (byte_count > kMaxResultBytes) return AddError(read_index, MakeResultTooLargeError());
       if (presence == storage::RowPresence::kPresent) values[index] = std::move(value);
       if (presence == storage::RowPresence::kUnknown) {
         unknown_keys.push_back(key);
@@ -70,8 +79,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     }
     if (unknown_keys.empty()) return AddRows(read_index, std::move(values));
     context_.row_reader.LookUpRows(
-        tablet->store().CreateLookupView(), std::move(unknown_keys),
-        {.byte_count = kMaxResultBytes - byte_count},
+        tablet->store().CreateLookupView(), std::move(unknown_keys), {.byte_count = max_bytes},
         [self = GetSelf(), read_index, values = std::move(values),
          indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
                                                absl::StatusOr<RowReader::Values> stored) mutable {
@@ -83,11 +91,19 @@ class GetCall : public TabletCall<proto::GetResponse> {
         });
   }
 
+  // Only the values up to the one that exceeds the limit have been read.
   void AddRows(int read_index, RowReader::Values values) {
+    const uint64_t max_bytes = GetMaxResultBytes(read_index);
     std::string rows;
-    for (const std::optional<std::string>& value : values) {
-      if (value) rows.append(*value);
-      if (rows.size() > kMaxResultBytes) return AddError(read_index, MakeResultTooLargeError());
+    size_t row_count = 0;
+    for (; row_count < values.size() && rows.size() <= max_bytes; ++row_count) {
+      if (values[row_count]) rows.append(*values[row_count]);
+    }
+    if (row_count < values.size()) {
+      if (!request_.accepts_partial_results())
+        return AddError(read_index, MakeResultTooLargeError());
+      context_.runtime.metrics.CountEvent("partial_get_results_total");
+      values.resize(row_count);
     }
     Result& result = StartResult();
     result.set_read_index(read_index);
@@ -107,6 +123,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
 
   ServerContext& context_;
   proto::GetRequest request_;
+  uint64_t key_count_ = 0;  // Of all reads.
 };
 
 // The leader will not see the pages that its followers serve, so it records their highest possible

@@ -41,6 +41,8 @@ struct TabletServerOptions {
   // the remaining rows are deferred, and the client sends them again.
   uint64_t max_merged_bytes = 32 * kMiB;
 
+  // Of the rows that answer one Get request, plus one row per read. The client requests the rest.
+  uint64_t max_get_response_bytes = 32 * kMiB;
   // Caps ScanRequest.max_bytes.
   uint64_t max_scan_response_bytes = 16 * kMiB;
 };

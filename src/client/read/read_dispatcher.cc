@@ -10,6 +10,7 @@ ReadDispatcher::ReadDispatcher(CoreContext& context, ServerDirectory& servers)
 
 void ReadDispatcher::SendRequest(const RequestRef& request) {
   proto::GetRequest message;
+  message.set_accepts_partial_results(true);
   for (const TabletCallRef& tablet_call : request->calls) {
     const auto& call = static_cast<const ReadCall&>(*tablet_call);
     proto::GetRequest::TabletRead& read = *message.add_reads();
@@ -33,7 +34,7 @@ void ReadDispatcher::HandleResult(Request& request, const proto::GetResponse::Ta
   }
   std::shared_ptr<ReadCall> call = AcceptResult<ReadCall>(request, result.read_index(), result);
   if (!call) return;
-  if (reader.ok() && values.size() == call->encoded_keys.size()) {
+  if (reader.ok() && !values.empty() && values.size() <= call->encoded_keys.size()) {
     call->OnRowsRead(values);
   } else {
     RetryMalformedResult(request, std::move(call));

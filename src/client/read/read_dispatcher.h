@@ -13,7 +13,7 @@ namespace nyala::client {
 struct ReadCall : TabletCall {
   using TabletCall::TabletCall;
 
-  // `values` has the encoded row value of each key, if the row exists.
+  // `values` has the encoded row value, if the row exists, of each of the first keys.
   virtual void OnRowsRead(std::span<const std::optional<std::string_view>> values) = 0;
 
   schema::SchemaVersion schema_version = 0;

@@ -41,8 +41,15 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
   };
 
   struct Call : ReadCall {
-    Call(RowReader& reader, TabletRef tablet)
-        : ReadCall(reader.table_, std::move(tablet)), reader(&reader) {}
+    Call(RowReader& reader, TabletRef tablet, size_t call_index)
+        : ReadCall(reader.table_, std::move(tablet)), reader(&reader), call_index(call_index) {
+      schema_version = reader.result_.table->schema->version();
+    }
+
+    void AddKey(const Key& key) {
+      encoded_keys.push_back(key.encoded);
+      byte_count += key.encoded.size();
+    }
 
     bool IsAbandoned() const override { return reader == nullptr; }
     void OnFailure(const CallFailure& failure) override { reader->HandleFailure(failure); }
@@ -51,7 +58,8 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     }
 
     RowReader* reader;
-    absl::InlinedVector<size_t, 1> key_indexes;
+    const size_t call_index;                     // In `calls_`.
+    absl::InlinedVector<size_t, 1> key_indexes;  // The first are those of `encoded_keys`.
   };
 
   void StartRound() {
@@ -87,12 +95,10 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       const TabletRef& tablet = *table_.FindTablet(key.partition_key);
       Call*& call = open_calls[tablet->id];
       if (call == nullptr || call->key_indexes.size() >= context_.options().max_read_key_count) {
-        call = calls_.emplace_back(std::make_shared<Call>(*this, tablet)).get();
-        call->schema_version = result_.table->schema->version();
+        call = calls_.emplace_back(std::make_shared<Call>(*this, tablet, calls_.size())).get();
       }
       call->key_indexes.push_back(index);
-      call->encoded_keys.push_back(key.encoded);
-      call->byte_count += key.encoded.size();
+      call->AddKey(key);
     }
     pending_call_count_ = calls_.size();
     for (const std::shared_ptr<Call>& call : calls_) dispatcher_.Dispatch(call);
@@ -110,7 +116,20 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
       }
       result_.rows[index] = *std::move(row);
     }
+    if (values.size() < call.key_indexes.size()) return ContinueCall(call, values.size());
     if (--pending_call_count_ == 0) Finish(std::move(result_));
+  }
+
+  // Sends only twice as many keys as were answered, so that no key is sent many times.
+  void ContinueCall(const Call& call, size_t answered_count) {
+    const auto next_call = std::make_shared<Call>(*this, call.tablet, call.call_index);
+    auto& indexes = next_call->key_indexes;
+    indexes.assign(call.key_indexes.begin() + answered_count, call.key_indexes.end());
+    for (size_t position = 0; position < std::min(indexes.size(), 2 * answered_count); ++position) {
+      next_call->AddKey(keys_[indexes[position]]);
+    }
+    calls_[next_call->call_index] = next_call;
+    dispatcher_.Dispatch(next_call);
   }
 
   void HandleFailure(const CallFailure& failure) {

@@ -82,6 +82,7 @@ void ShrinkLimits(LimitShrinker& shrinker, tserver::TabletServerOptions& options
   shrinker.Shrink(options.election_hold_timeout, 20ms, 1s);
   shrinker.Shrink(options.retry_record_lifetime, 4s, 30s);
   shrinker.Shrink(options.max_merged_bytes, 1, 256);
+  shrinker.Shrink(options.max_get_response_bytes, 1, 256);
   shrinker.Shrink(options.max_scan_response_bytes, 128, 16 * kKiB);
 }
 
