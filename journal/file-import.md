@@ -51,8 +51,13 @@ header and date variants passed at once. These did not:
 - An ASCII locale crashed the output. Fixed.
 - With `--create`, one cell such as `$19.99` or a `Total` row makes its column text. No value is
   changed, but it was silent, so the command now prints the columns that it created.
-- A file that quotes every cell gives the empty string where the clean file gives null. Not fixed:
-  `""` has to mean the empty string for an export to be read back exactly.
+- A file that quotes every cell gives the empty string where the clean file gives null. It stayed
+  so in 0.1.0, because `""` has to mean the empty string for an export to be read back exactly. But an
+  export never quotes a number, boolean or date. So `""` is now null if the file has such a column and
+  no unquoted cell at all, which costs such files one more pass. A file of only text and timestamps
+  cannot be told from an export, and needs `--quoted-empty null`.
+- With `--create`, a key column of `1.0`, `2.0` becomes text, and a spreadsheet's date serial a number.
+  Not changed: neither alters a value, and the command prints the types.
 
 A unit test also showed that `192.168.100.100` was inferred as a number with thousands separators.
 
