@@ -41,3 +41,10 @@ on a shared machine. All passed. The change makes `ListSuspectPeers()` include `
 Slow writes become rare after 4 s instead of lasting through the fault, but p99 is unchanged. The
 likely cause, not confirmed, is that a client learns the hint only from a response, so one whose next
 call goes to the victim still waits. The change is not merged: it has no test and no simulator run.
+
+## A pre-vote overtook a vote
+
+With syncs of up to 400 ms, one seed in 100 elected 9 of 20 leaders twice. Votes wait for a sync and
+pre-votes did not, so a retry's pre-vote succeeded while the deciding vote was still on its way to a disk.
+Scaling the election timeout by the recent peak sync only made that rarer. A replica that has voted in the
+current election now sends its pre-vote messages after its sync too, and so behind the vote.

@@ -59,6 +59,15 @@ VoteRequest Group::MakeVoteRequest(bool is_pre_vote) const {
   return {is_pre_vote, log_.last_index(), log_.last_term()};
 }
 
+// A pre-vote that overtook a vote on a slow disk would start another election for nothing.
+void Group::SendPreVoteMessage(const ReplicaId& recipient, const Message& message) {
+  if (election_.is_candidate || election_.has_granted_vote) {
+    environment_.SendAfterSync(recipient, message);
+  } else {
+    environment_.Send(recipient, message);
+  }
+}
+
 // Without a reachable quorum the group sleeps until OnServerUp().
 void Group::StartPreVote() {
   if (!CanCampaign() || !IsQuorumReachable()) return;
@@ -69,7 +78,7 @@ void Group::StartPreVote() {
   election_.pre_votes = 0;
   for (const Member& member : GetActiveConfiguration().members) {
     if (member.can_vote() && member.id != self_)
-      environment_.Send(member.id, MakeVoteRequest(true));
+      SendPreVoteMessage(member.id, MakeVoteRequest(true));
   }
   Handle(self_, VoteGrant{.is_pre_vote = true});
 }
@@ -130,11 +139,12 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
   }
 
   if (request.is_pre_vote) {
-    environment_.Send(sender, VoteGrant{.is_pre_vote = true});
+    SendPreVoteMessage(sender, VoteGrant{.is_pre_vote = true});
   } else if (hard_state_.has_voted) {
     return;
   } else {
     hard_state_.has_voted = true;
+    election_.has_granted_vote = true;
     environment_.StoreHardState(hard_state_);
     environment_.SendAfterSync(sender, VoteGrant{.is_pre_vote = false});
   }
@@ -159,7 +169,7 @@ void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
 
 void Group::Handle(const ReplicaId& sender, const ElectionPrompt& /*prompt*/) {
   if (election_.is_pre_candidate && GetActiveConfiguration().IsVoter(sender)) {
-    environment_.Send(sender, MakeVoteRequest(true));
+    SendPreVoteMessage(sender, MakeVoteRequest(true));
   }
 }
 

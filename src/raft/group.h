@@ -187,6 +187,7 @@ class Group {
     uint16_t pre_votes = 0;
     uint16_t votes = 0;
     bool is_pre_candidate = false;
+    bool has_granted_vote = false;
     bool is_candidate = false;
   };
 
@@ -208,6 +209,7 @@ class Group {
   void ScheduleElectionRetry();
   void OnLeaderLost();
   void StartPreVote();
+  void SendPreVoteMessage(const ReplicaId& recipient, const Message& message);
   bool AwaitsRunningVoter() const;
   void StartElection();
   VoteRequest MakeVoteRequest(bool is_pre_vote) const;
