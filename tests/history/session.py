@@ -36,6 +36,8 @@ def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
     """Records whether every tablet gets its three voters, with equal rows, in time."""
     start = read_clock()
     deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
+    # Samples of what delayed the cluster, for the reader of a slow run.
+    delay_causes = []
     with nyala.connect(masters) as client:
         while True:
             report = client.check_cluster(checksum=True)
@@ -43,8 +45,9 @@ def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
                 break
             if time.monotonic() > deadline:
                 break
+            delay_causes.append(report["problems"][:1] + report["unhealthy_tablets"][:1])
             time.sleep(0.2)
-    recorder.record_event("health", start, reason=reason, report=report)
+    recorder.record_event("health", start, reason=reason, report=report, delay_causes=delay_causes)
     return report["healthy"]
 
 
