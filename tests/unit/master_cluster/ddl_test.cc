@@ -12,19 +12,13 @@ using simulation::CrashKind;
 // The error of a read from the tablet's leader; UNSPECIFIED if the read succeeds.
 proto::TabletError::Code ReadTablet(TestCluster& cluster, uint64_t tablet_id,
                                     uint32_t schema_version) {
+  const TestServer* leader = cluster.FindLeader(TabletId(tablet_id));
+  if (leader == nullptr) return proto::TabletError::REPLICA_NOT_FOUND;
   proto::GetRequest request;
   request.add_reads()->set_tablet_id(tablet_id);
   request.mutable_reads(0)->set_schema_version(schema_version);
-  // A read that is in progress when its replicas are deleted gets NOT_LEADER.
-  proto::TabletError::Code code = proto::TabletError::NOT_LEADER;
-  for (int attempt = 0; attempt < 2 && code == proto::TabletError::NOT_LEADER; ++attempt) {
-    const TestServer* leader = cluster.FindLeader(TabletId(tablet_id));
-    if (leader == nullptr) return proto::TabletError::REPLICA_NOT_FOUND;
-    const auto response =
-        cluster.CallServer<proto::GetResponse>(*leader, proto::METHOD_GET, request);
-    code = response.value().results(0).error().code();
-  }
-  return code;
+  const auto response = cluster.CallServer<proto::GetResponse>(*leader, proto::METHOD_GET, request);
+  return response.value().results(0).error().code();
 }
 
 bool IsSealedOrDeleted(proto::TabletError::Code code) {
