@@ -16,6 +16,9 @@ constexpr int32_t kMinTableSlack = 2;
 constexpr uint64_t kCopiesPerExcessPeer = 32;
 
 constexpr size_t kMaxVisitsPerStep = 600'000;
+// Every step counts the pending replacements anew, at about this cost each. It may spend as much on
+// its choices, or a long queue would make the steps ever less productive.
+constexpr size_t kVisitsPerPendingReplacement = 100;
 
 // Packs three counts below 2^21 so that they compare lexicographically.
 uint64_t PackCounts(uint64_t first, uint64_t second, uint64_t third) {
@@ -35,7 +38,8 @@ size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& optio
 
 Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
                const MasterOptions& options, Random& random)
-    : catalog_(catalog), options_(options), random_(random) {
+    : catalog_(catalog), options_(options), random_(random),
+ visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()) {
   absl::flat_hash_map<std::string_view, uint32_t> location_indexes;
   nodes_.reserve(view.servers().size());
   for (const auto& [server_id, server] : view.servers()) {
@@ -202,7 +206,7 @@ void Placer::CountReplacement(const Replacement& replacement) {
   }
 }
 
-bool Placer::HasUsedStepBudget() const { return visit_count_ >= kMaxVisitsPerStep; }
+bool Placer::HasUsedStepBudget() const { return visit_count_ >= visit_budget_; }
 
 uint32_t Placer::FindCheapestLeader(TableCounts& table) {
   const auto get_cost = [&](uint32_t node_index) {

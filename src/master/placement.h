@@ -116,6 +116,7 @@ class Placer {
   const Catalog& catalog_;
   const MasterOptions& options_;
   Random& random_;
+  const size_t visit_budget_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<ServerId, uint32_t> node_indexes_;
   std::vector<uint8_t> kept_counts_by_location_;
