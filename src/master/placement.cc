@@ -38,8 +38,10 @@ size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& optio
 
 Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
                const MasterOptions& options, Random& random)
-    : catalog_(catalog), options_(options), random_(random),
- visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()) {
+    : catalog_(catalog),
+      options_(options),
+      random_(random),
+      visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()) {
   absl::flat_hash_map<std::string_view, uint32_t> location_indexes;
   nodes_.reserve(view.servers().size());
   for (const auto& [server_id, server] : view.servers()) {

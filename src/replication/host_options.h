@@ -9,6 +9,8 @@
 
 namespace nyala::replication {
 
+struct MessageHeader;
+
 // Lets a test check Raft's invariants across servers.
 class HostObserver {
  public:
@@ -19,6 +21,10 @@ class HostObserver {
   // Called for every type of entry, and again for those that are replayed after a restart.
   virtual void OnEntryApplied(ServerId server_id, TabletId tablet_id, LogIndex index,
                               const raft::Entry& entry) = 0;
+
+  // Called before a message is handled, also for those that a replica sends to itself.
+  virtual void OnMessageReceived(ServerId /*sender_id*/, const MessageHeader& /*header*/,
+                                 const raft::Message& /*message*/) {}
 };
 
 struct HostOptions {

@@ -132,6 +132,9 @@ bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
 
 void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
                                 const raft::Message& message) {
+  if (HostObserver* observer = context_.options.observer) {
+    observer->OnMessageReceived(sender_id, header, message);
+  }
   const raft::ReplicaId sender{sender_id, header.sender_added_index};
   HostedReplica* replica = FindReplica(header.tablet_id);
   if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {

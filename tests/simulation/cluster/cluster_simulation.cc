@@ -4,6 +4,7 @@
 #include "absl/strings/str_join.h"
 #include "base/check.h"
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/forced_recovery.h"
 #include "simulation/cluster/workloads.h"
 
 namespace nyala::simulation {
@@ -11,6 +12,7 @@ namespace {
 
 // "A lost replica is replaced within minutes."
 constexpr Duration kConvergenceTimeout = 3min;
+constexpr uint64_t kForcedRecoveryPercent = 10;
 
 class ClusterSimulation {
  public:
@@ -54,11 +56,25 @@ class ClusterSimulation {
       NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*client.session));
     }
 
+    if (!options_.fault_names && context_.random().GenerateBool(kForcedRecoveryPercent)) {
+      NYALA_RETURN_IF_ERROR(VerifyForcedRecovery());
+    }
+
     context_.logger().LogInfo("cutting the power of all servers");
     for (SimulatedServer* server : cluster_.servers()) server->node.Crash(CrashKind::kPowerLoss);
     NYALA_RETURN_IF_ERROR(
         workloads_.ReadEverything(*context_.random().ChooseElement(workloads_.clients()).session));
     return WaitUntilHealthy();
+  }
+
+  absl::Status VerifyForcedRecovery() {
+    NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
+    NYALA_RETURN_IF_ERROR(
+        LoseMajorityAndRecover(context_, cluster_, fault_injector_, workloads_.GetFirstCore()));
+    NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
+    ClientSession& session = *context_.random().ChooseElement(workloads_.clients()).session;
+    NYALA_RETURN_IF_ERROR(workloads_.ReadEverything(session));
+    return workloads_.WriteEverything(session);
   }
 
   absl::Status WaitUntilHealthy() {

@@ -32,6 +32,15 @@ absl::Status FaultInjector::RunFaultPhase(const std::optional<std::set<std::stri
   return absl::OkStatus();
 }
 
+absl::Status FaultInjector::InjectBriefFault(const std::set<std::string>& fault_names) {
+  NYALA_ASSIGN_OR_RETURN(const std::vector<Fault> faults, SelectFaults(fault_names));
+  InjectRandomFault(faults);
+  NYALA_RETURN_IF_ERROR(
+      environment_.context().RunFor(environment_.random().GenerateDuration(1ms, 3s)));
+  environment_.RecoverFromAllFaults();
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<Fault>> FaultInjector::SelectFaults(
     const std::optional<std::set<std::string>>& fault_names) {
   std::vector<Fault> faults;

@@ -23,6 +23,9 @@ class FaultInjector {
   // that one kind does not hide what another would find.
   absl::Status RunFaultPhase(const std::optional<std::set<std::string>>& fault_names);
 
+  // Injects one of `fault_names`, and ends it within 3 s.
+  absl::Status InjectBriefFault(const std::set<std::string>& fault_names);
+
  private:
   absl::StatusOr<std::vector<Fault>> SelectFaults(
       const std::optional<std::set<std::string>>& fault_names);

@@ -55,6 +55,30 @@ std::string RestartWithOldClocksAfterScan(FaultEnvironment& environment) {
   }));
 }
 
+// Cuts the power of the next server whose `Acknowledgement` arrives. It restarts with an old clock.
+template <typename Acknowledgement>
+std::string CutPowerAfter(FaultEnvironment& environment) {
+  SimulatedCluster& cluster = environment.cluster();
+  cluster.SetMessageCallback([&environment](ServerId sender_id, const raft::Message& message) {
+    const auto* grant = std::get_if<raft::VoteGrant>(&message);
+    if (!std::holds_alternative<Acknowledgement>(message) || (grant && grant->is_pre_vote)) {
+      return false;
+    }
+    for (SimulatedServer* server : environment.cluster().servers()) {
+      if (server->GetHost() == nullptr || server->GetHost()->GetServerId() != sender_id) continue;
+      SimulatedNode& node = server->node;
+      environment.context().CountEvent("power_losses_after_acknowledgements");
+      environment.context().world().events().ScheduleAfter(
+          0s, [&node] { node.Crash(CrashKind::kPowerLoss); });
+      node.clock().SetWallSkew(-1min);
+      environment.ScheduleRecovery([&node] { node.clock().SetWallSkew(0s); });
+    }
+    return true;
+  });
+  return "armed" +
+         environment.ScheduleRecovery([&cluster] { cluster.SetMessageCallback(nullptr); });
+}
+
 // With `during_recovery`, the operations counted are those of the next start.
 std::string CrashAtFileOperation(FaultEnvironment& environment, bool during_recovery) {
   SeededRandom& random = environment.random();
@@ -100,6 +124,9 @@ std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
        [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kKill); }},
       {"power_loss", 10,
        [&] { return CrashServer(environment, environment.ChooseServer(), CrashKind::kPowerLoss); }},
+      {"power_loss_after_vote", 3, [&] { return CutPowerAfter<raft::VoteGrant>(environment); }},
+      {"power_loss_after_append", 2, [&] { return CutPowerAfter<raft::AppendAck>(environment); }},
+      {"power_loss_after_fence", 3, [&] { return CutPowerAfter<raft::ConfirmAck>(environment); }},
       {"graceful_stop", 3, [&] { return StopServerGracefully(environment); }},
       {"shared_power_loss", 3, [&] { return CutPowerOfManyServers(environment); }},
       {"crash_at_file_operation", 10, [&] { return CrashAtFileOperation(environment, false); }},

@@ -65,10 +65,10 @@ absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configu
 
 class SimulatedCluster::RaftObserver final : public replication::HostObserver {
  public:
-  RaftObserver(SimulatedCluster& cluster, const std::string& node_name)
+  RaftObserver(SimulatedCluster& cluster, SimulatedServer& server)
       : cluster_(cluster),
-        node_name_(node_name),
-        process_name_(absl::StrCat(node_name, "@", cluster.context_.now() / 1ms)) {}
+        server_(server),
+        process_name_(absl::StrCat(server.node.name(), "@", cluster.context_.now() / 1ms)) {}
 
   void OnLeaderElected(ServerId /*server_id*/, TabletId tablet_id, Term term) override {
     cluster_.context_.logger().LogDebug("%s leads tablet %d in term %d", process_name_,
@@ -85,18 +85,32 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
     if (entry.type == raft::EntryType::kCommand) cluster_.used_tablet_ids_.insert(tablet_id);
     cluster_.context_.ReportFailure(cluster_.raft_checker_.RecordAppliedEntry(
         process_name_, tablet_id, index, entry.term, entry.timestamp, entry.payload.view()));
+    // During a start, the replica is not yet part of a host.
+    if (server_.last_host != nullptr) {
+      cluster_.context_.ReportFailure(cluster_.durability_checker_.RecordAppliedEntry(
+          *server_.last_host, tablet_id, index, entry));
+    }
     if (entry.type == raft::EntryType::kConfiguration && cluster_.joint_callback_) {
       ByteReader reader(entry.payload.view());
       const raft::Configuration configuration = raft::DecodeConfiguration(reader);
       if (configuration.IsJoint()) {
-        std::exchange(cluster_.joint_callback_, nullptr)(node_name_, configuration);
+        std::exchange(cluster_.joint_callback_, nullptr)(server_.node.name(), configuration);
       }
+    }
+  }
+
+  void OnMessageReceived(ServerId sender_id, const replication::MessageHeader& header,
+                         const raft::Message& message) override {
+    cluster_.context_.ReportFailure(
+        cluster_.durability_checker_.RecordMessage(*server_.last_host, sender_id, header, message));
+    if (cluster_.message_callback_ && cluster_.message_callback_(sender_id, message)) {
+      cluster_.message_callback_ = nullptr;
     }
   }
 
  private:
   SimulatedCluster& cluster_;
-  std::string node_name_;
+  SimulatedServer& server_;
   std::string process_name_;
 };
 
@@ -241,8 +255,7 @@ void SimulatedCluster::AddServer(const std::string& name, bool is_master) {
 }
 
 absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t location_index) {
-  RaftObserver& observer =
-      server.node.Own(std::make_unique<RaftObserver>(*this, server.node.name()));
+  RaftObserver& observer = server.node.Own(std::make_unique<RaftObserver>(*this, server));
   const auto start = [&]<typename Role>(auto options) -> absl::Status {
     options.listen_address = options.host.advertised_address = server.address;
     options.master_addresses = GetMasterAddresses();
@@ -252,6 +265,7 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
     server.last_host = &server.node.Own(std::move(role)).GetHost();
     context_.logger().LogInfo("%s started as server %016x", server.node.name(),
                               server.last_host->GetServerId().value());
+    CheckDurability(server);
     return absl::OkStatus();
   };
   if (server.is_master) return start.operator()<master::Master>(scenario_.master);
@@ -265,6 +279,10 @@ void SimulatedCluster::SuperviseProcesses() {
     SimulatedNode& node = server->node;
     if (node.is_running()) {
       CheckDataIsIntact(*server);
+      const int64_t copy_count = node.metrics().GetMetric("copies_installed_total").value();
+      if (std::exchange(server->checked_copy_count, copy_count) != copy_count) {
+        CheckDurability(*server);
+      }
       continue;
     }
     if (!node.termination_reason().ok() && !server->may_see_disk_error) {
@@ -275,6 +293,14 @@ void SimulatedCluster::SuperviseProcesses() {
   }
   context_.world().events().ScheduleAfter(context_.random().AddJitter(kSupervisionInterval),
                                           [this] { SuperviseProcesses(); });
+}
+
+void SimulatedCluster::CheckDurability(SimulatedServer& server) {
+  if (server.has_lost_data) return;
+  if (const absl::Status status = durability_checker_.CheckServer(*server.last_host);
+      !status.ok()) {
+    context_.ReportFailure(absl::StrCat(server.node.name(), ", ", status.message()));
+  }
 }
 
 // Repair would hide that a crash or a disk error has damaged synced data.

@@ -11,6 +11,7 @@
 #include "absl/status/status.h"
 #include "replication/host.h"
 #include "simulation/checkers/raft_invariant_checker.h"
+#include "simulation/cluster/durability_checker.h"
 #include "simulation/cluster/scenario.h"
 #include "simulation/cluster/simulation_context.h"
 
@@ -34,7 +35,8 @@ struct SimulatedServer {
   int active_disk_fault_count = 0;
   // A fault has destroyed data, so the server may find corruption or become a new server.
   bool has_lost_data = false;
-  ServerId durable_server_id;  // Zero until the first boot's log has been synced.
+  int64_t checked_copy_count = 0;  // The installed copies at the last durability check.
+  ServerId durable_server_id;      // Zero until the first boot's log has been synced.
 };
 
 // Restarts the processes that end, and reports those that end or lose data without a cause. Checks
@@ -61,6 +63,11 @@ class SimulatedCluster {
       std::function<void(const std::string& node_name, const raft::Configuration&)>;
   void SetJointCallback(JointCallback callback) { joint_callback_ = std::move(callback); }
 
+  // `callback` runs before any server handles a Raft message, until it returns true. A null
+  // `callback` cancels the previous one.
+  using MessageCallback = std::function<bool(ServerId sender_id, const raft::Message&)>;
+  void SetMessageCallback(MessageCallback callback) { message_callback_ = std::move(callback); }
+
   // Inspects the hosts directly. Succeeds if each tablet that has a replica anywhere, the catalog
   // included, has a leader and exactly its full number of voters, all on active servers.
   absl::Status CheckFullyReplicated() const;
@@ -82,10 +89,13 @@ class SimulatedCluster {
   absl::Status StartProcess(SimulatedServer& server, size_t location_index);
   void SuperviseProcesses();
   void CheckDataIsIntact(SimulatedServer& server);
+  void CheckDurability(SimulatedServer& server);
 
   SimulationContext& context_;
   const Scenario& scenario_;
   RaftInvariantChecker raft_checker_;
+  DurabilityChecker durability_checker_;
+  MessageCallback message_callback_;
   std::set<TabletId> used_tablet_ids_;
   JointCallback joint_callback_;
   std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;

@@ -1,0 +1,68 @@
+// Checks that each server keeps what it has acknowledged, and that no entry commits too early.
+//
+// Most durability rules are redundant: breaking one gives a wrong answer only together with a
+// second fault within one sync or round trip. This checker tests the rule itself, after any restart
+// or copy.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+#include "raft/group.h"
+#include "replication/host.h"
+#include "replication/message_coding.h"
+#include "tserver/tablet_command.h"
+
+namespace nyala::simulation {
+
+class DurabilityChecker {
+ public:
+  // Called before `recipient` handles a message, which may be its own.
+  absl::Status RecordMessage(replication::Host& recipient, ServerId sender_id,
+                             const replication::MessageHeader& header,
+                             const raft::Message& message);
+
+  // The leader that first applies an entry must have committed it by Raft's rules.
+  absl::Status RecordAppliedEntry(replication::Host& host, TabletId tablet_id, LogIndex index,
+                                  const raft::Entry& entry);
+
+  // Compares a server that has lost no data with what it has acknowledged and applied.
+  absl::Status CheckServer(replication::Host& host) const;
+
+ private:
+  // The latest acknowledgements of one replica that have reached a recipient.
+  struct Acknowledgements {
+    Term vote_term;
+    Term append_term;
+    LogIndex match_index = 0;  // In `append_term`.
+    Term fence_term;
+    Timestamp fence = 0;  // The highest up to `fence_term`.
+  };
+
+  struct AppliedWrite {
+    LogIndex index = 0;
+    tserver::WriteIdentity identity;
+  };
+
+  struct TabletRecord {
+    LogIndex commit_index = 0;
+    std::optional<LogIndex> seal_index;
+    std::map<WriterId, std::vector<AppliedWrite>> writes;   // In log order.
+    std::map<std::pair<Term, uint64_t>, Timestamp> fences;  // By confirmation round.
+    // By server and added index.
+    absl::flat_hash_map<std::pair<ServerId, LogIndex>, Acknowledgements> replicas;
+  };
+
+  static absl::Status CheckCommit(const TabletRecord& tablet, const raft::Group& group);
+  static absl::Status CheckReplica(const TabletRecord& tablet, const raft::Group& group,
+                                   Timestamp clock);
+  static absl::Status CheckTabletState(const TabletRecord& tablet, replication::Replica& replica);
+
+  absl::flat_hash_map<TabletId, TabletRecord> tablets_;
+};
+
+}  // namespace nyala::simulation
