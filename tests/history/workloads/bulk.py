@@ -14,7 +14,8 @@ from history.workloads.context import Context, repeat_while_unavailable, resolve
 
 ROWS_PER_BLOCK = 100
 BLOCKS_PER_PROCESS = 100
-PAYLOAD_BYTES = 300
+# The larger payload makes a batch that servers apply on several threads.
+PAYLOAD_BYTES_WEIGHTS = {300: 19, 10_000: 1}
 SCHEMA = pa.schema(
     [
         ("key", pa.int64()),
@@ -43,7 +44,8 @@ def run_bulk_workload(context: Context, random) -> None:
         block = context.process_index * BLOCKS_PER_PROCESS
         block += int(BLOCKS_PER_PROCESS * random.random() ** 2)
         keys = range(block * ROWS_PER_BLOCK, (block + 1) * ROWS_PER_BLOCK)
-        payloads = [random.randbytes(PAYLOAD_BYTES) for _ in keys]
+        [size] = random.choices(list(PAYLOAD_BYTES_WEIGHTS), PAYLOAD_BYTES_WEIGHTS.values())
+        payloads = [random.randbytes(size) for _ in keys]
         checksums = [zlib.crc32(payload, version) for payload in payloads]
         rows = pa.table([keys, [version] * len(keys), payloads, checksums], schema=SCHEMA)
         start = read_clock()
