@@ -1,0 +1,107 @@
+# The audit
+
+A model that wrote none of the product listed its promises again, reviewed the checks that others had
+changed, and extended the [history test](history-test.md). It read the rejoin check and the
+simulator's checkers before it wrote the new workloads, but not the write, scan or storage code.
+
+## Promises and their checks
+
+"New" marks what the history test did not check before.
+
+| Promise | Source | On real processes under faults |
+|---|---|---|
+| An acknowledged write survives while a majority does | Brief | Linearizability, snapshots, bulk rows. A kill does not test syncs. |
+| Gets are linearizable | Brief | Porcupine |
+| A scan includes the write at its timestamp, and repeats | Brief | Both snapshot checkers |
+| The same from followers, and at a future timestamp | Client manuals | New |
+| Exactly once, in order per key | Brief | Sequences, Porcupine |
+| The same for rows of megabytes | Schema design | New |
+| A minority refuses; never two leaders | Brief | Minority, Porcupine. New: intervals of outside faults |
+| DDL is atomic, also for stale clients | Brief | DDL |
+| `AlreadyExists` had no effect; one creator wins | Python manual | New |
+| A lost replica is replaced within minutes | Brief | Convergence |
+| Every type, default and null round-trips; row errors are exact | Python manual | New: typed rows |
+| Filters, projections, order, limits and tokens give the snapshot's rows | Client manuals | New: typed rows |
+| A snapshot lasts for its retention | Guarantees | New: typed rows |
+| Empty and restored disks are detected | README | Wipes and rollbacks, but see below |
+| Damaged disks are detected | README | New: `damage_extents`, `damage_log` |
+| Drain, master changes, rolling restart | Operations | Faults of those names |
+| Maintenance mode, and TLS, under faults | Operations, Security | New |
+
+The history test does not check these, which have other tests: power loss, full, hanging and failing
+disks, clock jumps, the release of dropped data's space, roles, memory limits, import, export, SQL,
+DuckDB, Polars, the C++ interface, five replicas or five masters, and the expiry of retry records.
+
+A workload that delayed `retry()` by minutes was written and discarded. The client keeps resending by
+itself, so a late `retry()` reaches no server and tests no retry record.
+
+## Finding: the rollback window was wider than documented
+
+Three tablet servers, default settings. C is killed, and the running B's directory is copied. A and B
+acknowledge a write. After a delay, A and B are killed, B gets the copy back, and servers start. Each cell
+is the number of 6 runs that lost the write; 24 tablets, or one where marked.
+
+| Servers that start | Commit | 0 s | 0.1 s | 0.25 s | 0.6 s | 1.1 s |
+|---|---|---|---|---|---|---|
+| A, B and C; masters were killed too | 5342b3a | 4 | | 4 | 0 | |
+| The same | 6bd53ef | 0 | 0 | | | |
+| The same, with C paused and not killed | 6bd53ef | 0 | 0 | | | |
+| B and C; masters kept running | 5342b3a, one tablet | 6 | | 2 | 0 | |
+| The same | 6bd53ef | 6 | 5 | 3 | 0 | |
+| B and C; masters were killed too | 5342b3a, one tablet | 6 | | | 4 | 0 |
+| The same | 6bd53ef | 6 | 6 | | 3 | 0 |
+
+The manual had three errors. It said that the witnesses must be unreachable, but the first row has all
+of them. It said that only a power loss erases what a witness saw, but a kill does. It suggested that
+the checksum comparison reports the harm, but that was clean in every run, because A's log is overwritten.
+
+My first script had one tablet, and lost nothing in the first row's sequence. With 24 tablets it did,
+probably because each tablet ranks its candidates differently.
+
+6bd53ef fixed the first row ([replica-identity.md](replica-identity.md)). **The rows with A down still
+lose acknowledged writes.** From what B and C know, they equal a power loss after which A never returns,
+and that must recover. Only evidence outside the log, such as a changed inode, or a master's
+acknowledgement of each write could tell them apart.
+
+## Reviews of changed checks
+
+| Change | Verdict |
+|---|---|
+| Simulator: a scan is checked once in real time and once in timestamp order | As strict as the promises. No promise orders the timestamps of two scans. |
+| A second wipe needs a surviving majority | Correct: that is the promise's assumption. |
+| `replica_move` skips tablets without a command | Correct: the repair planner skips tablets in creation too. |
+| A read precedes the final write | Accepted. The unknown outcome is documented, and stale writes still run during the faults. |
+| The log's size bound is at least 512 KiB | Accepted. It is no promise, and still catches growth. It checks nothing in seeds with the default 4 GiB. |
+| Both searches settle and order unknown outcomes; later, breadth-first (9915bec) | Sound: each step only narrows the orders. `ExhaustiveSearchTest` now compares both with a full search on 10,000 histories. |
+| With a shrunken log, repair is required only after the load | Accepted. The default log has the same limit at 8 GiB per copy, which the manual did not say and now does. |
+| A final drop may find no table (9915bec) | Stricter than before: the history must explain it. |
+| Durability checker and forced recovery (0dd3b56) | They only add checks. |
+| History: DDL may fail for lack of servers | Atomicity was checked, but a cluster that kept refusing creations passed. The healthy cluster must now create a table at the end. |
+| History: a write to a dropped range may stay unknown | Accepted. It is documented, and allowed only for dropped ranges. The checker does not require a fault at that time. |
+| `SlowDisksAndAFollowerThatResumesDeposeNoLeader` lost its election count | Too weak. The count is back, on 100 seeds instead of one. The product has passed it since some later change. |
+| `LeaderWithAHungDiskIsReplaced` used 2 s | Too weak. It uses the default: no election at 4.5 s, and one per tablet by 5.5 s. |
+| `ReadTablet` in the DDL tests retried on `NOT_LEADER` | Undone. 6bd53ef fixed the server's answer instead. |
+| Schema tests and a fuzzer lost cases | Accepted: their three functions had no caller and were deleted. |
+| Other changes to tests since 0.1.0 | New cases, or new signatures with the same assertions |
+
+## Planted bugs
+
+One run of 30 to 70 s each, with one or two kinds of fault.
+
+| Bug | Caught by |
+|---|---|
+| A follower scans without having applied the fence | Both snapshot checkers, linearizability, typed rows |
+| A creation in progress gives `AlreadyExists` | Concurrent creation |
+| Checkpoints leave out retry records, which the first version missed | Exactly once, snapshots; one key in 70 s of `drop_replies` |
+| Segment checksums are not verified | Typed rows, convergence |
+| Blocks of decimals claim to have no null | Missed at first: few scans had that predicate on that type. Typed rows caught it after ten counts were added to each scan. |
+
+## Runs
+
+On one shared 32-core machine, at load averages of up to 190. Seconds are those requested for the load.
+
+| Commit | Seed | Seconds | Options | Writes with a result | Longest wait for health | Result |
+|---|---|---|---|---|---|---|
+| 5342b3a | 51 | 420 | | 158,021 | 25.8 s | Passed |
+| 5342b3a | 52 | 420 | 600 tablets | 94,842 | 92.7 s | A server ended with SIGHUP |
+| ac11aeb | 53 | 300 | | 75,138 | 15.4 s | Passed |
