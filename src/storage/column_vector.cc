@@ -1,6 +1,7 @@
 #include "storage/column_vector.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <numeric>
 
@@ -127,6 +128,45 @@ NYALA_VECTORIZED void NarrowPlainCodes(ColumnVector& vector) {
   vector.codes = bit_count > 16  ? SubtractBase<uint32_t>(values, minimum)
                  : bit_count > 8 ? SubtractBase<uint16_t>(values, minimum)
                                  : SubtractBase<uint8_t>(values, minimum);
+}
+
+// For each byte, the positions of its set bits, and then zeros.
+constexpr auto kSetBitPositions = [] {
+  std::array<std::array<uint32_t, 8>, 256> table{};
+  for (uint32_t bits = 0; bits < table.size(); ++bits) {
+    for (uint32_t position = 0, count = 0; position < 8; ++position) {
+      if ((bits >> position & 1) != 0) table[bits][count++] = position;
+    }
+  }
+  return table;
+}();
+
+// Returns the number of rows. `rows` has space for `mask.size()`. A loop over the set bits would
+// mispredict its end once per word, so this writes eight rows at a time and keeps the selected
+// ones.
+NYALA_VECTORIZED size_t WriteSelectedRows(std::span<const uint8_t> mask, uint32_t first_row,
+                                          uint32_t* __restrict rows) {
+  // The product moves bit 0 of each of eight bytes into the top byte.
+  constexpr uint64_t kBitCollector = 0x0102040810204080;
+  // The product sums eight bytes into the top byte.
+  constexpr uint64_t kByteAdder = 0x0101010101010101;
+  const auto* bytes = reinterpret_cast<const char*>(mask.data());
+  size_t count = 0;
+  uint32_t start = 0;
+  for (; start + 8 <= mask.size(); start += 8) {
+    const auto flags = LoadFixed<uint64_t>(bytes + start);
+    using Lanes = uint32_t __attribute__((vector_size(32)));
+    Lanes group;
+    std::memcpy(&group, kSetBitPositions[flags * kBitCollector >> 56].data(), sizeof(group));
+    group += first_row + start;
+    std::memcpy(rows + count, &group, sizeof(group));
+    count += flags * kByteAdder >> 56;
+  }
+  for (; start < mask.size(); ++start) {
+    rows[count] = first_row + start;
+    count += mask[start];
+  }
+  return count;
 }
 
 }  // namespace
@@ -260,29 +300,8 @@ void GatherRows(const ColumnVector& source, RowSelection selection, schema::Colu
 
 void ListSelectedRows(std::span<const uint8_t> mask, uint32_t first_row,
                       PodBuffer<uint32_t>& rows) {
-  // The product moves bit 0 of each of eight bytes into the top byte.
-  constexpr uint64_t kBitCollector = 0x0102040810204080;
   rows.Resize(mask.size());
-  uint32_t* next = rows.data();
-  const auto* bytes = reinterpret_cast<const char*>(mask.data());
-  uint32_t start = 0;
-  for (; start + 64 <= mask.size(); start += 64) {
-    uint64_t bits = 0;
-    for (uint32_t offset = 0; offset < 64; offset += 8) {
-      bits |= (LoadFixed<uint64_t>(bytes + start + offset) * kBitCollector >> 56) << offset;
-    }
-    if (bits == ~uint64_t{0}) {
-      std::iota(next, next + 64, first_row + start);
-      next += 64;
-      continue;
-    }
-    for (; bits != 0; bits &= bits - 1) *next++ = first_row + start + std::countr_zero(bits);
-  }
-  for (; start < mask.size(); ++start) {
-    *next = first_row + start;
-    next += mask[start];
-  }
-  rows.Resize(next - rows.data());
+  rows.Resize(WriteSelectedRows(mask, first_row, rows.data()));
 }
 
 }  // namespace nyala::storage
