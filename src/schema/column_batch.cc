@@ -59,13 +59,23 @@ class PieceWriter {
     AppendPadding();
   }
 
-  // `runs` are in the next buffer.
-  void AddCompressedRuns(std::span<const CompressedRun> runs) {
-    for (CompressedRun run : runs) {
-      run.offset += batch_.byte_count + small_pieces_.size();
-      saved_bytes_ += run.plain_size - run.compressed_size;
-      runs_.push_back(run);
+  // Like AppendBuffer(), with each of `compressed` inserted at its offset.
+  void AppendInterleaved(ByteBuffer& buffer, std::vector<CompressedValues> compressed) {
+    if (compressed.empty()) return AppendBuffer(buffer);
+    ReleaseBuffer(small_pieces_);
+    const SharedBuffer plain = buffer.Release();
+    size_t offset = 0;
+    for (CompressedValues& values : compressed) {
+      AppendPiece(plain.Slice(plain.view().substr(offset, values.offset - offset)));
+      offset = values.offset;
+      runs_.push_back({static_cast<uint32_t>(batch_.byte_count),
+                       static_cast<uint32_t>(values.block.size()),
+                       static_cast<uint32_t>(values.plain_size)});
+      saved_bytes_ += values.plain_size - values.block.size();
+      AppendPiece(std::move(values.block));
     }
+    AppendPiece(plain.Slice(plain.view().substr(offset)));
+    AppendPadding();
   }
 
   void AppendPadding() {
@@ -82,9 +92,13 @@ class PieceWriter {
 
  private:
   void ReleaseBuffer(ByteBuffer& buffer) {
-    if (buffer.size() == 0) return;
-    batch_.byte_count += buffer.size();
-    batch_.pieces.push_back(buffer.Release());
+    if (buffer.size() != 0) AppendPiece(buffer.Release());
+  }
+
+  void AppendPiece(SharedBuffer piece) {
+    if (piece.empty()) return;
+    batch_.byte_count += piece.size();
+    batch_.pieces.push_back(std::move(piece));
   }
 
   ByteBuffer small_pieces_;
@@ -152,12 +166,9 @@ void ColumnBuilder::AppendNull() {
   MarkNull(GetRowCount() - 1);
 }
 
-void ColumnBuilder::AppendCompressedValues(std::string_view block, size_t plain_size) {
-  compressed_runs_.push_back({static_cast<uint32_t>(values_.size()),
-                              static_cast<uint32_t>(block.size()),
-                              static_cast<uint32_t>(plain_size)});
-  saved_bytes_ += plain_size - block.size();
-  block.copy(values_.Extend(block.size()), block.size());
+void ColumnBuilder::AppendCompressedValues(SharedBuffer block, size_t plain_size) {
+  compressed_values_.push_back({values_.size(), std::move(block), plain_size});
+  compressed_plain_bytes_ += plain_size;
 }
 
 void ColumnBuilder::MarkNull(size_t row_index) {
@@ -199,7 +210,7 @@ size_t ColumnBatchBuilder::GetByteCount() const {
 
 bool ColumnBatchBuilder::HasCompressedValues() const {
   return std::ranges::any_of(
-      columns_, [](const ColumnBuilder& column) { return !column.compressed_runs_.empty(); });
+      columns_, [](const ColumnBuilder& column) { return !column.compressed_values_.empty(); });
 }
 
 void ColumnBatchBuilder::MoveRowsFrom(ColumnBatchBuilder& source) {
@@ -231,9 +242,8 @@ EncodedColumnBatch ColumnBatchBuilder::Finish() {
       writer.AppendUint32(0);
       writer.AppendBuffer(column.end_offsets_);
     }
-    writer.AddCompressedRuns(std::exchange(column.compressed_runs_, {}));
-    column.saved_bytes_ = 0;
-    writer.AppendBuffer(column.values_);
+    column.compressed_plain_bytes_ = 0;
+    writer.AppendInterleaved(column.values_, std::exchange(column.compressed_values_, {}));
   }
   return writer.Finish(std::exchange(row_count_, 0));
 }

@@ -49,6 +49,13 @@ struct CompressedRun {
   uint32_t plain_size = 0;
 };
 
+// An LZ4 block that belongs at `offset` of a column's plain contents.
+struct CompressedValues {
+  size_t offset = 0;
+  SharedBuffer block;
+  size_t plain_size = 0;
+};
+
 // The string contents of one column stay below 2 GiB.
 class ColumnBuilder {
  public:
@@ -59,7 +66,7 @@ class ColumnBuilder {
     return width_ != 0 ? values_.size() / width_ : end_offsets_.size() / sizeof(int32_t);
   }
   // Both count compressed contents with their plain size.
-  size_t GetValueByteCount() const { return values_.size() + saved_bytes_; }
+  size_t GetValueByteCount() const { return values_.size() + compressed_plain_bytes_; }
   size_t GetByteCount() const { return GetValueByteCount() + end_offsets_.size(); }
 
   void AppendBytes(std::string_view bytes) {
@@ -78,8 +85,9 @@ class ColumnBuilder {
   ByteBuffer& end_offsets() { return end_offsets_; }
 
   // Appends string contents as an LZ4 block, which is smaller than `plain_size` and which
-  // ColumnBatch::Decode() decompresses. The caller appends the rows' end offsets.
-  void AppendCompressedValues(std::string_view block, size_t plain_size);
+  // ColumnBatch::Decode() decompresses. The block is not copied. The caller appends the rows' end
+  // offsets.
+  void AppendCompressedValues(SharedBuffer block, size_t plain_size);
 
   // Makes a row that was appended null. At most once per row.
   void MarkNull(size_t row_index);
@@ -95,8 +103,8 @@ class ColumnBuilder {
   ByteBuffer end_offsets_;
   ByteBuffer validity_;  // Covers the rows up to the last null.
   size_t null_count_ = 0;
-  std::vector<CompressedRun> compressed_runs_;  // In `values_`.
-  size_t saved_bytes_ = 0;                      // By their compression.
+  std::vector<CompressedValues> compressed_values_;
+  size_t compressed_plain_bytes_ = 0;
 };
 
 // The wire form of a batch is the concatenation of `pieces`.

@@ -303,9 +303,9 @@ bool AppendDecodedPage(std::string_view page, uint32_t row_count, ColumnVector& 
   return true;
 }
 
-bool TryForwardStringPage(std::string_view page, uint32_t row_count,
+bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
                           schema::ColumnBuilder& output) {
-  ByteReader reader(page);
+  ByteReader reader(page.view());
   const auto header = reader.ReadFixed<uint8_t>();
   if ((header & ~kHasNulls) != kStrings || row_count == 0 || row_count > kMaxSequenceLength)
     return false;
@@ -332,7 +332,7 @@ bool TryForwardStringPage(std::string_view page, uint32_t row_count,
   if (compressed_size == 0) {
     bytes.copy(output.values().Extend(bytes.size()), bytes.size());
   } else {
-    output.AppendCompressedValues(bytes, plain_size);
+    output.AppendCompressedValues(page.Slice(bytes), plain_size);
   }
   for (size_t row = 0; row < nulls.size(); ++row) {
     if (nulls[row] != 0) output.MarkNull(first_row + row);

@@ -35,6 +35,7 @@ void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
 
 // Appends every row of a page of plain strings, without decompressing their contents. Returns
 // false, and appends nothing, if `page` is of another kind or is malformed.
-bool TryForwardStringPage(std::string_view page, uint32_t row_count, schema::ColumnBuilder& output);
+bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
+                          schema::ColumnBuilder& output);
 
 }  // namespace nyala::storage

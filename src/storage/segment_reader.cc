@@ -20,7 +20,8 @@ absl::Status SegmentReader::MakeDataLossError(const char* problem, uint64_t offs
 }
 
 absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& range) {
-  if (range.offset < buffer_offset_ || range.GetEnd() > buffer_offset_ + buffer_.size()) {
+  if (!buffer_ || range.offset < buffer_offset_ ||
+      range.GetEnd() > buffer_offset_ + buffer_->size()) {
     uint64_t end = range.GetEnd();
     buffer_offset_ = range.offset;
     if (segment_->GetSize() <= kSmallSegmentBytes) {
@@ -29,15 +30,17 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
     } else if (range.offset >= read_ahead_begin_ && end <= read_ahead_end_) {
       end = read_ahead_end_;
     }
-    buffer_.Clear();
-    buffer_.Resize(end - buffer_offset_);
-    if (absl::Status status = segment_->extent->Read(buffer_offset_, buffer_, cache_mode_);
+    if (!buffer_ || std::exchange(is_buffer_shared_, false))
+      buffer_ = std::make_shared<PodBuffer<char>>();
+    buffer_->Clear();
+    buffer_->Resize(end - buffer_offset_);
+    if (absl::Status status = segment_->extent->Read(buffer_offset_, *buffer_, cache_mode_);
         !status.ok()) {
-      buffer_.Clear();
+      buffer_->Clear();
       return status;
     }
   }
-  const std::string_view bytes(buffer_.data() + (range.offset - buffer_offset_), range.size);
+  const std::string_view bytes(buffer_->data() + (range.offset - buffer_offset_), range.size);
   if (ComputeChecksum(bytes) != range.checksum) {
     return MakeDataLossError("segment checksum mismatch", range.offset);
   }

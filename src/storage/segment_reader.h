@@ -76,6 +76,12 @@ class SegmentReader {
   // The result is valid until the next read.
   absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range);
 
+  // Makes a result of ReadVerified() outlive the next read. It retains all that was read with it.
+  SharedBuffer ShareBytes(std::string_view bytes) {
+    is_buffer_shared_ = true;
+    return {buffer_, bytes};
+  }
+
   absl::Status MakeDataLossError(const char* problem, uint64_t offset) const;
 
  private:
@@ -88,7 +94,8 @@ class SegmentReader {
   uint64_t read_ahead_begin_ = 0;
   uint64_t read_ahead_end_ = 0;
   uint64_t buffer_offset_ = 0;
-  PodBuffer<char> buffer_;
+  bool is_buffer_shared_ = false;
+  std::shared_ptr<PodBuffer<char>> buffer_;  // Null before the first read.
 };
 
 // Prepares for the LoadIndex() of each of `segments`.

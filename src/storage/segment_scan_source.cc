@@ -23,6 +23,13 @@ NYALA_VECTORIZED void KeepRowsAtMost(const ColumnVector& vector, uint64_t limit,
   });
 }
 
+// The decoders read past the end of a page.
+SharedBuffer CopyWithPadding(std::string_view bytes) {
+  const auto copy = std::make_shared<PodBuffer<char>>();
+  copy->AppendAll(bytes);
+  return {copy, AsStringView(*copy)};
+}
+
 // A few lines of each memory page start its address translation and the hardware's own prefetching.
 void PrefetchPage(const BlockDirectory& directory, uint32_t column) {
   constexpr size_t kMaxBytes = 16 * kKiB;
@@ -174,6 +181,8 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
   const bool is_bulk_read = pages.size() >= kMinBulkPageCount && rows.size() >= pages.size();
   schema::ColumnBuilder* string_builder =
       is_bulk_read ? context_.sink.FindStringBuilder(output_column) : nullptr;
+  // A few pages must not retain the buffer of the whole column.
+  const bool shares_buffer = 2 * rows.size() > pages.back().first_row + pages.back().row_count;
   while (pages.back().first_row > rows.back()) pages = pages.first(pages.size() - 1);
   if (rows.size() >= pages.size())
     reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
@@ -185,7 +194,9 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
     if (count == 0) continue;
     if (string_builder != nullptr && count == page.row_count) {
       NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, reader_.ReadVerified(page.bytes));
-      if (TryForwardStringPage(bytes, page.row_count, *string_builder)) {
+      const SharedBuffer stored_page =
+          shares_buffer ? reader_.ShareBytes(bytes) : CopyWithPadding(bytes);
+      if (TryForwardStringPage(stored_page, page.row_count, *string_builder)) {
         rows = rows.subspan(count);
         continue;
       }

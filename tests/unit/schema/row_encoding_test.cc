@@ -180,7 +180,7 @@ TEST(CompressedBatchTest, DecodesToPlainBuffersAndRejectsEveryTruncation) {
   ColumnBuilder& strings = builder.column(0);
   strings.AppendBytes("first");
   // One literal, a match of 100 bytes at distance 1, and five literals.
-  strings.AppendCompressedValues({"\x1fx\x01\x00\x51\x50xxxxx", 11}, 106);
+  strings.AppendCompressedValues(SharedBuffer::CopyFrom({"\x1fx\x01\x00\x51\x50xxxxx", 11}), 106);
   strings.AppendBytes({});
   strings.AppendBytes("last");
   for (const char* cell : {"a", "b", "c"}) builder.column(1).AppendBytes(cell);
