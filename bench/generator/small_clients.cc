@@ -1,5 +1,7 @@
 #include "generator/small_clients.h"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -45,6 +47,8 @@ absl::StatusOr<std::unique_ptr<SmallClients>> SmallClients::Connect(RunContext& 
 }
 
 void SmallClients::Run() {
+  // The kernel delays a thread's timers by up to 50 us by default, which would count as latency.
+  prctl(PR_SET_TIMERSLACK, 1UL);
   const SmallClientSpec& spec = context_.workload.small_clients;
   const double total_rate = spec.reads_per_second + spec.writes_per_second;
   const double local_rate = total_rate * static_cast<double>(clients_.size()) / spec.count;

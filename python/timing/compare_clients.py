@@ -1,10 +1,13 @@
 """Times every operation from C++ and from Python, alternately, on a cluster of its own.
 
-    make && .venv/bin/python python/timing/compare_clients.py ROW_COUNT COLUMN_COUNT
+    make && .venv/bin/python python/timing/compare_clients.py [--rows N ...] [--columns N ...]
 
+By default it times 1 and 10,000,000 rows of 2 and 30 int64 columns.
 Python writes one row as a dict, and more as an Arrow table. `get` reads at most 100,000 keys.
 """
 
+import argparse
+import itertools
 import statistics
 import subprocess
 import sys
@@ -17,7 +20,6 @@ import pyarrow as pa
 from nyala.executables import find_executable
 from nyala.local import LocalCluster, LocalClusterOptions
 
-RUN_COUNT = 3
 SINGLE_ROW_REPEAT_COUNT = 300
 MAX_GET_KEY_COUNT = 100_000
 TIMEOUT = 600
@@ -42,6 +44,8 @@ def time_python_client(cluster, table, row_count, repeat_count):
         "increment": lambda: table.increment(rows, TIMEOUT),
         "get": lambda: table.get_many(keys)[-1],
         "scan": lambda: table.scan().count_rows() == row_count,
+        "ordered_scan": lambda: table.scan(ordered=True).count_rows() == row_count,
+        "count": lambda: table.scan([]).count_rows() == row_count,
         "delete": lambda: table.delete(key_rows, TIMEOUT),
     }
     seconds_by_name = defaultdict(list)
@@ -53,7 +57,7 @@ def time_python_client(cluster, table, row_count, repeat_count):
     return {name: statistics.median(seconds) for name, seconds in seconds_by_name.items()}
 
 
-def compare_clients(row_count, column_count):
+def compare_clients(row_count, column_count, run_count):
     schema = pa.schema((f"c{index}", pa.int64()) for index in range(column_count))
     repeat_count = SINGLE_ROW_REPEAT_COUNT if row_count == 1 else 1
     runs = {time_cpp_client: [], time_python_client: []}
@@ -62,7 +66,7 @@ def compare_clients(row_count, column_count):
         LocalCluster(directory).start(LocalClusterOptions(tserver_count=3)) as cluster,
         cluster.connect() as client,
     ):
-        for time_client in list(runs) * RUN_COUNT:
+        for time_client in list(runs) * run_count:
             table = client.create_table("timing", schema, ["c0"], hash_buckets=6)
             runs[time_client].append(time_client(cluster, table, row_count, repeat_count))
             client.drop_table("timing")
@@ -71,10 +75,18 @@ def compare_clients(row_count, column_count):
         cpp, python = ([1000 * run[name] for run in each] for each in runs.values())
         cpp_text, python_text = (" ".join(f"{each:9.2f}" for each in run) for run in (cpp, python))
         ratio = statistics.median(cpp) / statistics.median(python)
-        print(f"{name:10} C++{cpp_text}  Python{python_text}  Python's speed {ratio:.0%}")
+        print(
+            f"{name:12} C++{cpp_text}  Python{python_text}  Python's speed {ratio:.0%}", flush=True
+        )
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
-        sys.exit(__doc__)
-    compare_clients(*map(int, sys.argv[1:]))
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--rows", type=int, nargs="+", default=[1, 10_000_000])
+    parser.add_argument("--columns", type=int, nargs="+", default=[2, 30])
+    parser.add_argument("--run-count", type=int, default=3)
+    arguments = parser.parse_args()
+    for row_count, column_count in itertools.product(arguments.rows, arguments.columns):
+        compare_clients(row_count, column_count, arguments.run_count)

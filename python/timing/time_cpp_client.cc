@@ -44,20 +44,25 @@ void TimeOperations(const Table& table, size_t row_count, int repeat_count) {
   const auto time_write = [&](const char* name, Operation operation, const RowBatch& batch) {
     time_call(name, [&] { return table.Write(operation, batch, kTimeout).status.ok(); });
   };
-  for (int repeat = 0; repeat < repeat_count; ++repeat) {
-    time_write("insert", Operation::kInsert, rows);
-    time_write("upsert", Operation::kUpsert, rows);
-    time_write("update", Operation::kUpdate, rows);
-    time_write("increment", Operation::kIncrement, rows);
-    time_call("get", [&] { return GetValueOrAbort(table.GetMany(keys)).rows.back().has_value(); });
-    time_call("scan", [&] {
-      const Scanner scanner = GetValueOrAbort(table.OpenScan());
+  const auto time_scan = [&](const char* name, const ScanOptions& options) {
+    time_call(name, [&] {
+      const Scanner scanner = GetValueOrAbort(table.OpenScan(options));
       size_t scanned_count = 0;
       while (const auto batch = GetValueOrAbort(scanner.ReadBatch())) {
         scanned_count += batch->row_count();
       }
       return scanned_count == row_count;
     });
+  };
+  for (int repeat = 0; repeat < repeat_count; ++repeat) {
+    time_write("insert", Operation::kInsert, rows);
+    time_write("upsert", Operation::kUpsert, rows);
+    time_write("update", Operation::kUpdate, rows);
+    time_write("increment", Operation::kIncrement, rows);
+    time_call("get", [&] { return GetValueOrAbort(table.GetMany(keys)).rows.back().has_value(); });
+    time_scan("scan", {});
+    time_scan("ordered_scan", {.is_ordered = true});
+    time_scan("count", {.columns = std::vector<std::string>()});
     time_write("delete", Operation::kDelete, key_rows);
   }
   for (auto& [name, seconds] : seconds_by_name) {
