@@ -8,13 +8,21 @@
 namespace nyala::daemon {
 namespace {
 
-// Of the limit. The margin above kHighPercent is for what is allocated between two checks.
+// Of the limit. The margin above kCriticalPercent is for what is allocated between two checks.
 constexpr uint64_t kHighPercent = 75;
-constexpr uint64_t kLowPercent = 65;
+constexpr uint64_t kCriticalPercent = 85;
 constexpr Duration kMinCheckInterval = 20ms;
 constexpr Duration kMaxCheckInterval = 1s;
 // Checks are frequent enough for memory that grows at this rate.
 constexpr uint64_t kMaxGrowthBytesPerMillisecond = 256 * kKiB;
+
+// A smaller budget frees memory only once flushes have ended, and multiplies their number. So the
+// budgets fall in proportion to the excess, not with the time for which it lasts.
+uint32_t ComputeTargetBudgetPercent(uint64_t used_percent) {
+  const uint64_t excess = std::clamp(used_percent, kHighPercent, kCriticalPercent) - kHighPercent;
+  return static_cast<uint32_t>(100 - (100 - MemoryLimiter::kMinBudgetPercent) * excess /
+                                         (kCriticalPercent - kHighPercent));
+}
 
 }  // namespace
 
@@ -36,7 +44,7 @@ void MemoryLimiter::CheckMemory() {
         WorkQueue::kRead, [this] { callbacks_.release_free_memory(); },
         [this] { HandleReleasedMemory(); });
   }
-  if (used_percent < kLowPercent && budget_percent_ < 100) SetBudgetPercent(budget_percent_ + 1);
+  if (budget_percent_ < 100) SetBudgetPercent(budget_percent_ + 1);
   const uint64_t free_bytes = limit_bytes_ / 100 * (kHighPercent - used_percent);
   ScheduleCheck(std::chrono::milliseconds(free_bytes / kMaxGrowthBytesPerMillisecond));
 }
@@ -44,9 +52,9 @@ void MemoryLimiter::CheckMemory() {
 void MemoryLimiter::HandleReleasedMemory() {
   const uint64_t used_percent = MeasureUsedPercent();
   const bool was_at_minimum = budget_percent_ == kMinBudgetPercent;
-  if (used_percent >= kHighPercent) {
-    SetBudgetPercent(std::max(budget_percent_ * 9 / 10, kMinBudgetPercent));
-  }
+  const uint32_t budget_percent = std::clamp(ComputeTargetBudgetPercent(used_percent),
+                                             budget_percent_ * 9 / 10, budget_percent_ + 1);
+  if (budget_percent != budget_percent_) SetBudgetPercent(budget_percent);
   if (used_percent > 100 && was_at_minimum && !std::exchange(has_warned_, true)) {
     runtime_.logger.LogWarning(
         "resident memory is %d%% of --memory-limit with the smallest memtables and caches; raise "
