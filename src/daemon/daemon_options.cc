@@ -202,7 +202,7 @@ absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flag
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
-  options.host.max_apply_thread_count = GetOffloadThreadCount(flags) + 1;
+  options.host.max_parallel_thread_count = GetOffloadThreadCount(flags) + 1;
   options.location = flags.location;
   options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,

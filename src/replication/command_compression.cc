@@ -30,6 +30,12 @@ std::optional<SharedBuffer> CompressCommand(std::string_view command) {
   return SharedBuffer(std::move(buffer), compressed);
 }
 
+PreparedCommand PrepareCommand(SharedBuffer command) {
+  std::optional<SharedBuffer> compressed = CompressCommand(command.view());
+  return compressed ? PreparedCommand{*std::move(compressed), true}
+                    : PreparedCommand{std::move(command), false};
+}
+
 std::optional<SharedBuffer> DecompressCommand(std::string_view compressed) {
   ByteReader reader(compressed);
   const uint64_t size = reader.ReadVarint();

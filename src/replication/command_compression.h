@@ -12,6 +12,15 @@ namespace nyala::replication {
 // Returns the command's size and one LZ4 block, or nullopt if that would save little.
 std::optional<SharedBuffer> CompressCommand(std::string_view command);
 
+// A command in the form that the log stores.
+struct PreparedCommand {
+  SharedBuffer bytes;
+  bool is_compressed = false;
+};
+
+// Thread-safe.
+PreparedCommand PrepareCommand(SharedBuffer command);
+
 // Returns nullopt if `compressed` is malformed.
 std::optional<SharedBuffer> DecompressCommand(std::string_view compressed);
 

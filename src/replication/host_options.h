@@ -1,6 +1,7 @@
 // Settings of the replication layer.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
@@ -28,6 +29,12 @@ class HostObserver {
 };
 
 struct HostOptions {
+  // Returns less than 2 if `byte_count` bytes of work are not worth waking another thread.
+  uint32_t GetParallelThreadCount(uint64_t byte_count) const {
+    return static_cast<uint32_t>(
+        std::min<uint64_t>(byte_count / parallel_bytes_per_thread, max_parallel_thread_count));
+  }
+
   std::string data_directory;
   std::string advertised_address;
   bool is_master = false;  // A data directory opens only in the role that created it.
@@ -50,10 +57,10 @@ struct HostOptions {
   // Entry bytes sent to one peer that it has not yet synced.
   uint64_t peer_window_bytes = 8 * kMiB;
 
-  // Committed commands of different tablets are applied on up to this many threads, with one thread
-  // for each `apply_bytes_per_thread` that are due. See journal/one-event-loop.md.
-  uint32_t max_apply_thread_count = 1;
-  uint64_t apply_bytes_per_thread = 128 * kKiB;
+  // Commands of different tablets are prepared and applied on up to this many threads, with one
+  // thread for each `parallel_bytes_per_thread` that are due. See journal/one-event-loop.md.
+  uint32_t max_parallel_thread_count = 1;
+  uint64_t parallel_bytes_per_thread = 128 * kKiB;
 
   // Applies separately to the copies that this server sends and to those that it receives.
   uint64_t copy_bytes_per_second = 200 * kMiB;

@@ -224,14 +224,10 @@ bool HostedReplica::IsReadyLeader() const {
   return group_.is_leader() && group_.term() == reported_ready_term_;
 }
 
-absl::StatusOr<Proposal> HostedReplica::Propose(SharedBuffer payload) {
+absl::StatusOr<Proposal> HostedReplica::ProposePrepared(PreparedCommand command) {
   if (!IsReadyLeader()) return MakeNotLeaderStatus();
-  std::optional<SharedBuffer> compressed = CompressCommand(payload.view());
-  const bool is_compressed = compressed.has_value();
   const Timestamp timestamp =
-      GetGroupForInput()
-          .Propose(std::move(compressed).value_or(std::move(payload)), is_compressed)
-          .timestamp;
+      GetGroupForInput().Propose(std::move(command.bytes), command.is_compressed).timestamp;
   return Proposal{group_.log().last_index(), timestamp};
 }
 

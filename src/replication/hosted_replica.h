@@ -71,7 +71,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool IsReadyLeader() const override;
   ServerId GetLeaderId() const override { return group_.leader_id(); }
   Term GetTerm() const override { return group_.term(); }
-  absl::StatusOr<Proposal> Propose(SharedBuffer payload) override;
+  absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) override;
   void ConfirmRead(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
   Timestamp GetAppliedTimestamp() const override { return applied_timestamp_; }

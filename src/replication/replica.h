@@ -7,6 +7,7 @@
 #include "base/shared_buffer.h"
 #include "proto/common.pb.h"
 #include "proto/replication.pb.h"
+#include "replication/command_compression.h"
 #include "replication/state_machine.h"
 
 namespace nyala::replication {
@@ -47,7 +48,10 @@ class Replica {
 
   // Appends a command. It is applied with the returned index and timestamp, unless leadership is
   // lost first. Gives Unavailable, and appends nothing, unless IsReadyLeader().
-  virtual absl::StatusOr<Proposal> Propose(SharedBuffer payload) = 0;
+  virtual absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) = 0;
+  absl::StatusOr<Proposal> Propose(SharedBuffer payload) {
+    return ProposePrepared(PrepareCommand(std::move(payload)));
+  }
 
   // Confirms leadership with a quorum round that starts after this call. When `on_done` succeeds,
   // the state machine reflects every command that was committed before this call.

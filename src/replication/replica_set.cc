@@ -238,7 +238,7 @@ void ReplicaSet::Flush() {
 
 void ReplicaSet::ApplyCommandsInParallel() {
   const HostOptions& options = context_.options;
-  if (options.max_apply_thread_count < 2 || scheduled_tablet_ids_.size() < 2) return;
+  if (options.max_parallel_thread_count < 2 || scheduled_tablet_ids_.size() < 2) return;
   std::vector<HostedReplica*> replicas;
   uint64_t total_bytes = 0;
   for (const TabletId tablet_id : scheduled_tablet_ids_) {
@@ -247,8 +247,7 @@ void ReplicaSet::ApplyCommandsInParallel() {
     if (byte_count > 0) replicas.push_back(replica);
     total_bytes += byte_count;
   }
-  const auto thread_count = static_cast<uint32_t>(std::min<uint64_t>(
-      total_bytes / options.apply_bytes_per_thread, options.max_apply_thread_count));
+  const uint32_t thread_count = options.GetParallelThreadCount(total_bytes);
   if (thread_count < 2 || replicas.size() < 2) return;
 
   // A tablet is listed twice if its replica was deleted and created again.

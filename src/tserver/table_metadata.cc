@@ -37,7 +37,7 @@ TableMetadata::TableMetadata(TableId table_id, schema::SchemaRef schema,
       schema_(std::move(schema)),
       partition_schema_(std::move(partition_schema)),
       history_retention_ms_(history_retention_ms),
-      key_decoder_(*schema_) {}
+      loop_key_scratch_(*schema_) {}
 
 Duration TableMetadata::GetHistoryRetention() const {
   constexpr uint64_t kMaxMilliseconds = Duration::max() / 1ms;
@@ -48,10 +48,11 @@ std::string TableMetadata::EncodeWithSchema(std::string_view schema) const {
   return Encode(table_id_, schema, partition_schema_.Encode(), history_retention_ms_);
 }
 
-absl::Status TableMetadata::ValidateKey(std::string_view key, const schema::KeyRange& partition) {
-  NYALA_RETURN_IF_ERROR(key_decoder_.Validate(key));
-  partition_schema_.ComputePartitionKey(key_decoder_.parts(), partition_key_);
-  if (partition.Contains(partition_key_)) return absl::OkStatus();
+absl::Status TableMetadata::ValidateKey(std::string_view key, const schema::KeyRange& partition,
+                                        KeyScratch& scratch) const {
+  NYALA_RETURN_IF_ERROR(scratch.decoder.Validate(key));
+  partition_schema_.ComputePartitionKey(scratch.decoder.parts(), scratch.partition_key);
+  if (partition.Contains(scratch.partition_key)) return absl::OkStatus();
   return absl::InvalidArgumentError("the primary key belongs to another tablet");
 }
 

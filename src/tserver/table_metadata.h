@@ -15,9 +15,17 @@
 
 namespace nyala::tserver {
 
-// Describes one schema version of a table. Used on the loop only.
+// Describes one schema version of a table. Only the const methods are thread-safe.
 class TableMetadata {
  public:
+  // One thread's buffers for ValidateKey().
+  struct KeyScratch {
+    explicit KeyScratch(const schema::Schema& schema) : decoder(schema) {}
+
+    schema::KeyDecoder decoder;
+    std::string partition_key;
+  };
+
   static std::string Encode(TableId table_id, std::string_view schema,
                             std::string_view partition_schema, uint64_t history_retention_ms);
   static absl::StatusOr<std::shared_ptr<TableMetadata>> Decode(std::string_view bytes);
@@ -33,7 +41,9 @@ class TableMetadata {
   std::string EncodeWithSchema(std::string_view schema) const;
 
   // Checks an untrusted key, and that it belongs to the tablet with `partition`.
-  absl::Status ValidateKey(std::string_view key, const schema::KeyRange& partition);
+  absl::Status ValidateKey(std::string_view key, const schema::KeyRange& partition,
+                           KeyScratch& scratch) const;
+  KeyScratch& loop_key_scratch() { return loop_key_scratch_; }
 
   // Checks that rows in this version can be read through `later_schema`.
   absl::Status CheckSuccessor(const schema::Schema& later_schema) const;
@@ -43,8 +53,7 @@ class TableMetadata {
   schema::SchemaRef schema_;
   schema::PartitionSchema partition_schema_;
   uint64_t history_retention_ms_;
-  schema::KeyDecoder key_decoder_;
-  std::string partition_key_;
+  KeyScratch loop_key_scratch_;
 };
 
 class TableRegistry {

@@ -41,7 +41,11 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   // Returns the error for a read or a new write in `schema_version`, if it cannot be served.
   std::optional<proto::TabletError> CheckAccess(schema::SchemaVersion schema_version) const;
 
-  absl::Status ValidateKey(std::string_view key) { return table_->ValidateKey(key, partition_); }
+  absl::Status ValidateKey(std::string_view key) { return ValidateKey(key, loop_key_scratch()); }
+  absl::Status ValidateKey(std::string_view key, TableMetadata::KeyScratch& scratch) const {
+    return table_->ValidateKey(key, partition_, scratch);
+  }
+  TableMetadata::KeyScratch& loop_key_scratch() { return table_->loop_key_scratch(); }
 
   // On a ready leader, at least the timestamp of every write, alteration and scan that was
   // answered. The entry that began its term is later than what earlier leaders answered.

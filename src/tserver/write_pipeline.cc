@@ -18,7 +18,25 @@ proto::TabletError MakeExpiredError(const WriteIdentity& identity) {
                    " is too old to be retried; an earlier attempt may have been applied"));
 }
 
+TabletCommand MakeCommand(const WriteAttempt& write) {
+  return {TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
+}
+
+void EncodeCommand(const TabletCommand& command, WriteAttempt& write) {
+  write.payload = command.Encode();
+  write.prepared_command = replication::PrepareCommand(write.payload);
+}
+
 }  // namespace
+
+void WritePipeline::PrepareWrite(WriteAttempt& attempt) const {
+  if (attempt.schema_version != tablet_.schema().version()) return;
+  TableMetadata::KeyScratch scratch(tablet_.schema());
+  ValidateRows(attempt, scratch);
+  if (attempt.batch_status.ok() && !attempt.needs_existing_rows && !attempt.has_invalid_values) {
+    EncodeCommand(MakeCommand(attempt), attempt);
+  }
+}
 
 void WritePipeline::SubmitWrite(WriteAttempt attempt) {
   queue_.push_back({std::move(attempt)});
@@ -107,7 +125,7 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(*std::move(error));
     return true;
   }
-  ValidateRows(write);
+  ValidateRows(write, tablet_.loop_key_scratch());
   if (write.batch_status.ok()) return false;
   RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
   return true;
@@ -118,7 +136,7 @@ void WritePipeline::RefuseFirstWrite(proto::TabletError error) {
   queue_.pop_front();
 }
 
-void WritePipeline::ValidateRows(Write& write) {
+void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const {
   if (std::exchange(write.is_validated, true)) return;
   if (write.rows.size() > kMaxWriteBytes) {
     write.batch_status = absl::InvalidArgumentError(
@@ -130,7 +148,7 @@ void WritePipeline::ValidateRows(Write& write) {
   schema::WriteBatchReader reader(schema, write.rows);
   schema::WriteRow row;
   for (size_t row_index = 0; reader.ReadRow(row); ++row_index) {
-    if (const absl::Status status = tablet_.ValidateKey(row.key); !status.ok()) {
+    if (const absl::Status status = tablet_.ValidateKey(row.key, scratch); !status.ok()) {
       write.batch_status =
           absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
       return;
@@ -151,7 +169,7 @@ void WritePipeline::StartEvaluation() {
   for (Write& write : queue_) {
     write.has_tracked_keys = true;
     if (write.schema_version != tablet_.schema().version()) continue;
-    ValidateRows(write);
+    ValidateRows(write, tablet_.loop_key_scratch());
     if (!write.batch_status.ok() || !write.needs_existing_rows) continue;
     readers.push_back(&write);
     evaluation_->key_owners.push_back(write.call);
@@ -248,8 +266,7 @@ void WritePipeline::UnindexProposedRows(const Write& write) {
 
 void WritePipeline::ProposeFirstWrite() {
   Write& write = queue_.front();
-  TabletCommand command{
-      TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
+  TabletCommand command = MakeCommand(write);
   EvaluatedWrite evaluated;
   if (evaluation_) {
     evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values,
@@ -264,9 +281,12 @@ void WritePipeline::ProposeFirstWrite() {
     command.row_errors = evaluated.row_errors;
     command.body = evaluated.rows;
   }
-  write.payload = command.Encode();
+  const bool is_changed =
+      evaluation_ && (!command.row_errors.empty() || command.body != write.rows);
+  if (write.payload.empty() || is_changed) EncodeCommand(command, write);
   write.logged_rows = write.payload.view().substr(write.payload.size() - command.body.size());
-  const absl::StatusOr<replication::Proposal> proposal = tablet_.replica().Propose(write.payload);
+  const absl::StatusOr<replication::Proposal> proposal =
+      tablet_.replica().ProposePrepared(std::move(write.prepared_command));
   if (proposal.ok()) {
     write.index = proposal->index;
     proposals_.splice(proposals_.end(), queue_, queue_.begin());

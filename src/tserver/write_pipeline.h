@@ -11,9 +11,11 @@
 #include "absl/functional/any_invocable.h"
 #include "base/shared_buffer.h"
 #include "base/units.h"
+#include "replication/command_compression.h"
 #include "replication/state_machine.h"
 #include "tserver/row_evaluator.h"
 #include "tserver/row_reader.h"
+#include "tserver/table_metadata.h"
 #include "tserver/tablet_command.h"
 #include "tserver/write_call.h"
 
@@ -31,6 +33,17 @@ struct WriteAttempt {
   WriteIdentity identity;
   std::string_view rows;          // Untrusted; lies in the attachment of `call`.
   uint64_t max_merged_bytes = 0;  // Its share of TabletServerOptions::max_merged_bytes.
+
+  // Set by WritePipeline::ValidateRows(), for `schema_version`.
+  bool is_validated = false;
+  bool needs_existing_rows = false;
+  bool needs_existing_values = false;
+  bool has_invalid_values = false;
+  absl::Status batch_status;
+
+  // The encoded command. Until it is proposed, both are empty or hold `rows` with no row errors.
+  SharedBuffer payload;
+  replication::PreparedCommand prepared_command;
 };
 
 // Proposes writes in arrival order. A write is evaluated against the state that the log will have
@@ -44,6 +57,10 @@ class WritePipeline {
   using AlterationCallback = absl::AnyInvocable<void(std::optional<proto::TabletError>)>;
 
   explicit WritePipeline(Tablet& tablet) : tablet_(tablet) {}
+
+  // Optional before SubmitWrite(): validates the rows, and encodes and compresses those that need
+  // no evaluation. Changes only `attempt`, so it may be called in Executor::RunInParallel().
+  void PrepareWrite(WriteAttempt& attempt) const;
 
   void SubmitWrite(WriteAttempt attempt);
 
@@ -61,19 +78,11 @@ class WritePipeline {
 
  private:
   struct Write : WriteAttempt {
-    // Set by ValidateRows().
-    bool is_validated = false;
-    bool needs_existing_rows = false;
-    bool needs_existing_values = false;
-    bool has_invalid_values = false;
-    absl::Status batch_status;
-
     bool has_tracked_keys = false;   // In `evaluator_`.
     bool starts_evaluation = false;  // Its values are read before those of other writes.
 
     // Set when it is proposed. A repeated attempt has the index of the first, and no payload.
     LogIndex index = 0;
-    SharedBuffer payload;
     std::string_view logged_rows;
     bool is_indexed = false;  // In `proposed_rows_`.
   };
@@ -103,7 +112,7 @@ class WritePipeline {
   bool ResolveWithoutExecuting(Write& write);
   void RefuseFirstWrite(proto::TabletError error);
 
-  void ValidateRows(Write& write);
+  void ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const;
   void StartEvaluation();
   void TrackKeys(const Write& write, bool reads_values);
   void OnRowsRead(const std::vector<std::string>& keys, absl::StatusOr<RowReader::Values> values);

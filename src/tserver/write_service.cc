@@ -14,6 +14,8 @@ namespace nyala::tserver {
 namespace {
 
 constexpr uint64_t kOverheadBytesPerWrite = 256;
+// Validating and compressing a byte takes this many times as long as applying it.
+constexpr uint64_t kPreparationCostFactor = 2;
 
 absl::Status ValidateRequest(const proto::WriteRequest& request, size_t attachment_size) {
   uint64_t rows_size = 0;
@@ -120,7 +122,22 @@ void WriteService::RefuseWrites(std::vector<TabletWrite>& writes, const proto::T
     attempt.call->AddRefusal(attempt.write_index, error);
 }
 
+void WriteService::PrepareWritesInParallel(std::vector<TabletWrite>& writes) {
+  uint64_t row_bytes = 0;
+  for (const TabletWrite& write : writes) row_bytes += write.attempt.rows.size();
+  const uint32_t thread_count =
+      context_.options.host.GetParallelThreadCount(kPreparationCostFactor * row_bytes);
+  if (thread_count < 2 || writes.size() < 2) return;
+  context_.runtime.metrics.CountEvent("parallel_preparations_total");
+  context_.runtime.executor.RunInParallel(writes.size(), thread_count, [&](size_t index) {
+    if (Tablet* tablet = context_.tablets.FindReadyLeader(writes[index].tablet_id)) {
+      tablet->pipeline().PrepareWrite(writes[index].attempt);
+    }
+  });
+}
+
 void WriteService::SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id) {
+  PrepareWritesInParallel(writes);
   TabletDirectory& tablets = context_.tablets;
   for (TabletWrite& write : writes) {
     const TabletId tablet_id = write.tablet_id;

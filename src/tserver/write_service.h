@@ -32,6 +32,7 @@ class WriteService {
   // Answers and removes the writes to tablets that this server does not lead.
   void RedirectWrites(std::vector<TabletWrite>& writes);
   void RefuseWrites(std::vector<TabletWrite>& writes, const proto::TabletError& error);
+  void PrepareWritesInParallel(std::vector<TabletWrite>& writes);
   void SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id);
 
   ServerContext& context_;

@@ -74,8 +74,8 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
 void ShrinkLimits(LimitShrinker& shrinker, tserver::TabletServerOptions& options) {
   ShrinkLimits(shrinker, options.host);
   ShrinkLimits(shrinker, options.storage);
-  options.host.max_apply_thread_count = 4;
-  shrinker.Shrink(options.host.apply_bytes_per_thread, 1, 2 * kKiB);
+  options.host.max_parallel_thread_count = 4;
+  shrinker.Shrink(options.host.parallel_bytes_per_thread, 1, 2 * kKiB);
   shrinker.Shrink(options.memory_limit_bytes, 128 * kKiB, 16 * kMiB);
   shrinker.Shrink(options.rpc_server.min_large_request_bytes, 32, 1 * kKiB);
   shrinker.Shrink(options.rpc_server.large_request_budget_bytes, 1, 4 * kKiB);

@@ -59,7 +59,7 @@ TEST(DaemonOptionsTest, PassesFlagsToATabletServer) {
   EXPECT_EQ(tserver.host.suspicion_timeout, 4s);
   EXPECT_EQ(options->runtime.scan_thread_count, 6);
   EXPECT_EQ(options->runtime.offload_thread_count, 5);
-  EXPECT_EQ(tserver.host.max_apply_thread_count, 6);
+  EXPECT_EQ(tserver.host.max_parallel_thread_count, 6);
   EXPECT_EQ(options->runtime.log_level, LogLevel::kDebug);
 }
 

@@ -1,4 +1,4 @@
-// Writes that are applied through StateMachine::StageCommand().
+// Writes that pass through WritePipeline::PrepareWrite() and StateMachine::StageCommand().
 #include <gmock/gmock.h>
 
 #include "unit/tserver/tserver_fixture.h"
@@ -13,8 +13,8 @@ class ParallelApplyTest : public TserverFixture {
 
   void SetUp() override {
     options_.storage.max_memtable_version_count = kMaxVersionCount;
-    options_.host.max_apply_thread_count = 4;
-    options_.host.apply_bytes_per_thread = 1;
+    options_.host.max_parallel_thread_count = 4;
+    options_.host.parallel_bytes_per_thread = 1;
     StartCluster();
     for (uint64_t index = 1; index <= kOtherTabletCount; ++index) {
       for (int server = 0; server < kServerCount; ++server) {
@@ -64,6 +64,27 @@ TEST_F(ParallelApplyTest, KeepsRowsAndRetryRecordsOnEveryReplica) {
   world_.RunFor(2s);
   EXPECT_EQ(GetRow(1), "13," + compressible_note);
   EXPECT_EQ(GetRow(2), "absent");
+}
+
+TEST_F(ParallelApplyTest, PreparedWritesAreValidatedLikeOthers) {
+  const std::string compressible_note(5000, 'x');
+  const std::string valid_row = EncodeRow(Operation::kUpsert, 1, 1, compressible_note);
+  const WriteResult misrouted =
+      WriteToAllTablets(MakeWrite(valid_row + EncodeRow(Operation::kUpsert, -1, 1, "")));
+  EXPECT_THAT(misrouted.error().message(), testing::HasSubstr("row 1: the primary key belongs"));
+  WriteMessage from_later_schema = MakeWrite(valid_row);
+  from_later_schema.request.mutable_writes(0)->set_schema_version(schema_->version() + 1);
+  EXPECT_EQ(WriteToAllTablets(from_later_schema).error().code(),
+            TabletError::SCHEMA_NOT_YET_APPLIED);
+  EXPECT_EQ(GetRow(1), "absent");
+
+  std::string invalid_utf8 = EncodeRow(Operation::kUpsert, 2, 1, "x");
+  invalid_utf8.back() = '\xff';
+  EXPECT_EQ(WriteToAllTablets(MakeWrite(invalid_utf8)).row_errors_size(), 1);
+  EXPECT_EQ(WriteToAllTablets(MakeWrite(valid_row)).row_errors_size(), 0);
+  EXPECT_EQ(GetMetric(WaitForLeader(), "parallel_preparations_total"), 4);
+  EXPECT_EQ(GetRow(1), "1," + compressible_note);
+  ExpectEqualChecksums(1);
 }
 
 TEST_F(ParallelApplyTest, StagedRowsFillTheMemtable) {
