@@ -2,6 +2,7 @@
 
 import json
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -14,7 +15,16 @@ import click
 from nyala.bench.cluster import start_local_cluster
 from nyala.bench.workload import load_workload
 
-COLUMNS = ("Cores", "Rows/s", "Per CPU-second", "Cores used", "Loop", "Write p50", "Write p99")
+COLUMNS = (
+    "Cores",
+    "Rows/s",
+    "Per CPU-second",
+    "Cores used",
+    "Loop busy",
+    "Loop preempted",
+    "Write p50",
+    "Write p99",
+)
 
 
 def pin_process(pid: int, cpus: list[int]) -> None:
@@ -23,16 +33,19 @@ def pin_process(pid: int, cpus: list[int]) -> None:
         os.sched_setaffinity(int(thread.name), cpus)
 
 
-def read_loop_seconds(pids: list[int]) -> float:
-    """Returns the mean CPU time of the servers' main threads."""
-    paths = [Path(f"/proc/{pid}/task/{pid}/schedstat") for pid in pids]
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9 / len(pids)
+def read_loop_seconds(pids: list[int]) -> tuple[float, float]:
+    """Returns the mean times for which the servers' main threads have run and waited for a core."""
+    samples = [Path(f"/proc/{pid}/task/{pid}/schedstat").read_text().split() for pid in pids]
+    return (
+        statistics.mean(int(fields[0]) for fields in samples) / 1e9,
+        statistics.mean(int(fields[1]) for fields in samples) / 1e9,
+    )
 
 
 def measure_workload(
     workload_path: Path, overrides: tuple[str, ...], core_count: int, directory: Path
 ) -> dict[str, Any]:
-    """Returns the benchmark's result, with the loops' utilization in "loop_cores"."""
+    """Returns the benchmark's result, with the loops' busy and preempted time in "loop_shares"."""
     workload = load_workload(workload_path, overrides)
     spec = workload.cluster
     spec.tserver_arguments = [*spec.tserver_arguments, f"--threads={core_count}"]
@@ -61,12 +74,15 @@ def measure_workload(
             time.sleep(workload.warmup)
             start_seconds = read_loop_seconds(pids)
             time.sleep(workload.duration)
-            loop_cores = (read_loop_seconds(pids) - start_seconds) / workload.duration
+            loop_shares = [
+                (end - start) / workload.duration
+                for start, end in zip(start_seconds, read_loop_seconds(pids), strict=True)
+            ]
             progress += benchmark.stderr.read()
     if benchmark.returncode != 0:
         raise click.ClickException(f"the run with {core_count} cores failed:\n{progress}")
     result: dict[str, Any] = json.loads((directory / "output" / "result.json").read_text())
-    return result | {"loop_cores": loop_cores}
+    return result | {"loop_shares": loop_shares}
 
 
 @click.command(help=__doc__)
@@ -92,7 +108,7 @@ def main(
             f"{result['throughput']['rows_per_second']:,.0f}",
             f"{result['throughput']['rows_per_cpu_second']:,.0f}",
             f"{result['servers']['tserver']['mean_cpu_cores']:.2f}",
-            f"{result['loop_cores']:.0%}",
+            *(f"{share:.0%}" for share in result["loop_shares"]),
             f"{latency['p50_ms']:.1f} ms",
             f"{latency['p99_ms']:.1f} ms",
         ]
