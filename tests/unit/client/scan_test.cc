@@ -153,10 +153,13 @@ TEST_F(ScanTest, MastersWithSlowClocksDelayNoScan) {
   for (const std::string& address : master_addresses()) GetNode(address).clock().SetWallSkew(-1min);
   world().RunFor(2s);
   // A scan without a tablet is fenced by the masters alone.
-  ASSERT_THAT(reader().Write(Operation::kUpsert, {{1, 1}}), IsOk());
-  EXPECT_THAT(reader().OpenScan({.filters = {{"id", PredicateKind::kLess, {int64_t{-1000000}}}},
-                                 .timeout = 50ms}),
-              IsOk());
+  const ScanOptions options{.filters = {{"id", PredicateKind::kLess, {int64_t{0}}},
+                                        {"id", PredicateKind::kGreater, {kRowCount}}},
+                            .timeout = 50ms};
+  for (int scan_count = 0; scan_count < 5; ++scan_count) {
+    ASSERT_THAT(reader().Write(Operation::kUpsert, {{1, 1}}), IsOk());
+    EXPECT_THAT(reader().OpenScan(options), IsOk());
+  }
 }
 
 TEST_F(ScanTest, FutureTimestampsCannotMoveTheClocksFurtherAndFurther) {

@@ -86,6 +86,55 @@ TEST(ProgressTest, GroupsSleepDespiteADeadFollowerWhoseReturnWritesOnlyToThoseTh
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 100);
 }
 
+TEST(ProgressTest, LeaderWhosePortAnswersOnlyPingsIsNotDeposedByAProbe) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  simulation::SimulatedNode& node = cluster.world().AddNode("overloaded");
+  auto& held_calls = node.Own(std::make_unique<std::vector<rpc::ServerCallPtr>>());
+  rpc::RpcServer& port =
+      node.Own(rpc::RpcServer::Listen(node.runtime(), "overloaded:7000").value());
+  const Host& leader = cluster.GetHost(0);
+  port.SetIdentity(leader.GetClusterId(), leader.GetServerId());
+  port.RegisterMethod<proto::GetServerStatusRequest>(
+      proto::METHOD_GET_SERVER_STATUS, [&](const auto& /*request*/, rpc::ServerCallPtr call) {
+        held_calls.push_back(std::move(call));
+      });
+  cluster.world().RunFor(1s);
+  for (const size_t server : {1, 2}) {
+    cluster.GetHost(server).SetServerAddress(leader.GetServerId(), "overloaded:7000");
+    GetReplica(cluster, server).ProbeLeader();
+  }
+  cluster.world().RunFor(1min);
+  ASSERT_GE(held_calls.size(), 2);
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 1);
+}
+
+TEST(ProgressTest, SpareLogFilesAreAFractionOfTheLogLimit) {
+  constexpr uint64_t kFileBytes = 16 * kKiB;
+  ListCluster cluster(3, {.log_file_bytes = kFileBytes, .max_log_bytes = 48 * kFileBytes});
+  cluster.CreateTablets(1);
+  // The lagging follower pins the log, and its return releases many files at once.
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  const auto write_files = [&](int file_count) {
+    const Metric& synced_bytes = cluster.GetNode(0).metrics().GetMetric("wal_synced_bytes_total");
+    const int64_t end_bytes = synced_bytes.value() + file_count * int64_t{kFileBytes};
+    while (synced_bytes.value() < end_bytes) {
+      cluster.AppendToAll(10);
+      cluster.world().RunFor(20ms);
+    }
+  };
+  write_files(40);
+  cluster.GetNode(2).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  write_files(4);
+  cluster.world().RunFor(5s);
+  ASSERT_GT(cluster.GetCounter("wal_removed_files_total"), 0);
+  const size_t file_count = cluster.GetNode(0).disk().ListDirectory("/data/current/log")->size();
+  constexpr size_t kMaxSpareCount = 48 / 6;
+  EXPECT_LE(file_count, kMaxSpareCount + 5);  // The last writes touched up to 5 files.
+}
+
 TEST(ProgressTest, LeaderThatIsHeardButUnreachableOnItsPortIsReplacedOnceProbed) {
   ListCluster cluster(3);
   cluster.CreateTablets(5);
