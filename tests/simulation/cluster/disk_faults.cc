@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxImageCount = 4;
 constexpr Duration kRepairTimeout = 3min;
+constexpr Duration kWitnessSyncTimeout = 1500ms;
 
 }  // namespace
 
@@ -123,12 +124,32 @@ std::string DiskFaults::RestoreDiskWithLaggingPeer() {
   }
   victim->node.Crash(CrashKind::kKill);
   victim->node.disk().RestoreImage(image);
-  --lagging_peer.restart_block_count;
+  if (context.random().GenerateBool()) {
+    RestartWitnesses(*victim, lagging_peer);
+  } else {
+    --lagging_peer.restart_block_count;
+  }
   WaitUntilActive(*victim);
   return absl::StrCat(
       victim->node.name(), " with ", lagging_peer.node.name(), " lagging and ",
       current_peer.node.name(), " down",
       environment_.ScheduleRecovery([&current_peer] { --current_peer.restart_block_count; }));
+}
+
+// The witnesses must have stored the victim's position. Until the masters return, the victim must
+// wait for all of its peers.
+void DiskFaults::RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer) {
+  SimulationContext& context = environment_.context();
+  const SimulatedCluster& cluster = environment_.cluster();
+  ++victim.restart_block_count;
+  context.RunFor(kWitnessSyncTimeout).IgnoreError();
+  for (SimulatedServer* server : cluster.servers()) server->node.Crash(CrashKind::kPowerLoss);
+  for (SimulatedServer* master : cluster.masters()) ++master->restart_block_count;
+  --victim.restart_block_count;
+  --lagging_peer.restart_block_count;
+  context.RunFor(context.random().GenerateDuration(10ms, 4s)).IgnoreError();
+  for (SimulatedServer* master : cluster.masters()) --master->restart_block_count;
+  context.CountEvent("restarted_witnesses");
 }
 
 void DiskFaults::WaitUntilActive(const SimulatedServer& server) {

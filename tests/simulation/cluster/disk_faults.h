@@ -30,6 +30,7 @@ class DiskFaults {
   std::string DamageWhileDown(bool restores_image);
   std::string RestoreDiskWithLaggingPeer();
 
+  void RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer);
   void WaitUntilActive(const SimulatedServer& server);
   bool WaitForRepairUnderLoad();
   // Ends all faults, and waits for the repair, before it calls ChooseVictim().
