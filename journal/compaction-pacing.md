@@ -18,3 +18,6 @@ The paced run compacted 2.9 GB. It also has jemalloc keep free pages for 10 s in
 flushed memtable's pages are reused and not faulted in again; the two were not measured apart.
 
 **Cost.** Under heavy ingest, a scan or a lookup meets about twice as many segments.
+
+**Two corrections,** from the simulator (simulation-findings.md). A step that is already waiting starts
+as soon as a flush waits for compaction, and no step waits longer than the 4 s window of the flush rate.

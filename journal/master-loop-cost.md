@@ -34,3 +34,33 @@ the table, 200 at a time, that bound was 156 ms, which includes the prober's own
 of 500 ranges, in all 400 buckets, therefore fetches all 49 pages. A lookup of one range across the
 buckets would make that one call with a tenth of a page. A cache of encoded pages would save at most
 the 0.44 ms.
+
+## Placement at 3,000 servers
+
+**Problem.** With 3,000 real servers, creating 1.9 million tablets took 8 min 40 s with the leader's
+loop saturated, and the repair of 200 lost servers ran at 4,000 replicas/s. Each choice visited every
+server, so a step held only 200 tablets. Each step also rebuilt every server's list of peers, and
+counted every pending replacement again.
+
+**Changes.**
+
+- The first member comes from a heap. Costs only rise during a step, so a stale entry is requeued.
+- For the others, the members' peers are visited first. All servers are visited only if a lower
+  bound says that one of them could win, so the choice differs only in ties.
+- Lists of peers are loaded on first use.
+- A step ends after a number of visits, not of tablets. That number grows with the pending
+  replacements, so that counting them takes at most about half of a step.
+- Queued repairs are no longer inspected again every second.
+- A creation batch grows by 4,096 tablets per 1,200 servers, since it costs one request per server.
+
+| `master_benchmark`, one run each on a loaded machine | Before | After |
+|---|---|---|
+| Placing and applying 1.9 million tablets on 3,000 servers | 176 s in 9,501 steps | 9.4 s in 623 steps, the longest 31 ms |
+| The same for 200,000 on 300 | 1.2 s | 0.5 s |
+| Replicas, leaders and peers per server there | 1,999-2,001, 666-667, 30-33 | The same |
+| Planning 339,000 repairs after the loss of 200 of the 3,000 | Not reached | 11.3 s, the longest step 326 ms |
+
+The model completes no replacement while it plans, which is the worst case for the last row. With all
+changes but the growing number of visits, that planning had not ended after about 3 minutes. The other
+changes were not measured separately. The larger creation batch is outside the model, and was not
+measured.

@@ -29,8 +29,8 @@ The bound costs no balance. By arithmetic, not by measurement, 32 sources at 200
 
 Placing and applying 200,000 tablets on 300 servers took 0.72 s on a quiet machine (longest step
 26 ms), and 1.2 s in each of three runs on an overloaded one, against 1.6 to 1.7 s without the bound.
-Each choice scans all servers, so 2,000,000 tablets on 3,000 servers took 117 s. Scanning only the
-first member's peers for the other two would cut that to about a third; it was not worth the code.
+Each choice then scanned all servers, so 2,000,000 tablets on 3,000 servers took 117 s. That seemed not
+worth more code, until a real run of that size; master-loop-cost.md has the change.
 
 **Leaders first.** The first member of a tablet is chosen by leader count, and the others by replica
 count, so a new table starts with 666 or 667 leaders per server and causes no transfer.

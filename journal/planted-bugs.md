@@ -77,6 +77,38 @@ window of one sync or round trip. The simulator checks outcomes, so it needs bot
 checks the safeguard. **A clean run of many seeds is therefore weak evidence for these rules, and
 each new durability rule needs its own test.**
 
+## Checking the safeguards in the simulator
+
+The simulator need not check only outcomes. `durability_checker.cc` records every vote, append
+acknowledgement and fence confirmation as it arrives, and compares a server with them after each
+restart and copy. It also checks each commit against the acknowledgements. Three faults cut a
+server's power as its acknowledgement arrives, and one restarts the witnesses of a restored disk.
+
+The 19 survivors were planted again, from their descriptions, and so was one bug that had needed 352
+seeds. Each ran for at most the 200 seeds of CI. **13 of the 19 now fail, 11 of them within 35
+seeds.** The checks and the faults were not measured apart.
+
+| Bug | First seed | Failure |
+|---|---|---|
+| A vote is not stored | 1 | The vote is lost |
+| A checkpoint omits the vote | 1 | The same |
+| A copy of the same term clears the vote | 1 | The same |
+| A copy order ignores the tombstone | 52 | The same |
+| An entry of an old term commits by counting | 5 | The commit's term |
+| A joint configuration commits by its old half | 1 | The commit's quorum |
+| A fence is confirmed before its bound is synced | 7 | The clock after a restart |
+| Replay ignores a checkpoint's clock | 33 | The same |
+| A restart drops the shared watermarks | 2 | A retry would apply again |
+| A copy drops the shared watermarks (352 before) | 2 | The same |
+| A checkpoint omits the seal | 7 | The seal is lost |
+| A restart forgets witnessed positions | 33 | Replicas applied different entries |
+| A copy removes the acknowledged entries after it | 34 | A crash, not the new check |
+| A creation is answered before its sync | 89 | No convergence |
+
+Six passed all 200, and only their unit tests catch them: a read joins a started round; the clock in
+a peer's frame is ignored; replay keeps entries that a copy contradicted; a copy order skips the boot
+check, or the confirmation round; a server serves before its peers have checked it.
+
 ## Failures that were not detections
 
 - An early vote and an early answer to a creation each failed a test in `master_cluster` that is

@@ -103,24 +103,51 @@ it rejoined and took new replicas. Then a second old disk returned, convicted it
 were gone at once. The catalog now bans a replaced server when it drops its record, at 8 bytes each.
 `ReplacedServerTest` fails without that.
 
-**Open.** Each ends with a cluster that serves, but is not healthy within the limit, or is a doubt about
-the checker:
+The other failures of those runs, and the 9 of a third run of 100,800 seeds at b058c67, are below.
 
-| Seeds | Symptom | What is known |
-|---|---|---|
-| 7520227, 9180093, 9470160, 9720054 | A learner is still pending after 180 s | In 7520227 the learner's replica was never created. Not diagnosed. |
-| 9270050 | A follower has not caught up | Not diagnosed |
-| 9980043 | A lost replica is never replaced | Every call from the leader master to one server times out, after a 48 ms partition. A guess: calls time out before the silence timeout, so a stuck connection is never replaced. |
-| 10840203 | The same | The leader is corrupt, one follower is wiped, and the master never sees a ready leader. The scenario may have destroyed two copies of three. |
-| 9600195 | 1.7 MB of log files remain | Not diagnosed |
-| 9010514 | The final drop finds no table | Probably the checker: an earlier drop of that table had timed out, and may have taken effect late |
+## The failures of the long runs
 
-A third run, of 100,800 seeds at b058c67 (with the ban), had 9 failures, none of them diagnosed:
+Seeds from 20000000 replay at b058c67, and those from 40000000 at 47e599e, where 6 of 100,800 failed.
+A fix usually shifts the seed, so a seed that passes afterwards proves little. The evidence is the
+last column: unless noted, each of those tests was run with its fix undone, and failed.
 
-| Seeds | Symptom |
-|---|---|
-| 20100524, 20191412, 20230373 | A change is still pending after 180 s |
-| 20091808, 20120523, 20140476 | 1.6 to 3.2 MB of log files remain |
-| 20071632 | A master's replica is never replaced |
-| 20032472 | A scan is refused, because its timestamp is over 10 s ahead of a server's clock |
-| 20330712 | The linearizability search exceeded its limit, so this history is undecided |
+| Seeds | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| 20100524, 20191412, 9270050 | A learner or follower has not caught up after 180 s | A copy fetched one chunk per round trip. In 9270050, 23 MB moved in chunks of 348 bytes. | 8 chunks in flight (c47110f) | `SeveralChunksShareARoundTrip` |
+| 20230373; probably 9980043 | A change stays pending, and calls to one server time out | A write that waited for a quorum held the budget for large requests. The port probe that would have restored the quorum waited for that budget. | A call stops counting at its deadline, and a probe that times out proves the port open (1609385) | `CallPastItsDeadlineBlocksNoOtherRequest`, `LeaderWhosePortAnswersOnlyPingsIsNotDeposedByAProbe` |
+| 9600195, 20091808, 20120523, 20140476 | 1.6 to 3.2 MB of log files remain | 16 spare files of up to 4 times the file size | Both follow the log's limit (d05e547) | `FileOfOverTwiceTheConfiguredSizeIsNotKeptAsASpare`, `SpareLogFilesAreAFractionOfTheLogLimit` |
+| 20071632 | A master is never replaced | A replaced master's old disk was added again, and later convicted | It gets a new identity (99e8360) | `DiskOfAReplacedMasterRejoinsAsANewServer` |
+| 20032472 | A scan's timestamp is refused as in the future | It came from another client's write after a clock jump. Each future timestamp also raised the limit for the next. | A near one is awaited, and a user's is measured against the physical clock (9b4b592) | `NearFutureTimestampIsAwaitedUntilTheTimeout`, `FutureTimestampsCannotMoveTheClocksFurtherAndFurther` |
+| 14 of 100,800 from 30000000, with no other failure | Scans wait for a slow clock | That fix measured every timestamp against the physical clock | Only a user's is (194869c) | `MastersWithSlowClocksDelayNoScan` |
+| 10840203 | A tablet has no usable replica | A damaged replica was restored while a copy of its old extent ran. That copy's checksum failure marked it corrupt again. One peer lagged and the other was wiped, so each survivor waited for the other. | The report counts only if the replica still has one of the copied extents (ca5d216) | `ChecksumFailureOfAnEarlierCopySparesARestoredSource` |
+| 40063747, 40112511, 40153536, 40182072, 40211679 | An extent file remains | At a shrunken rate, the pacer delayed a compaction step by 190 to 420 s, long after the last flush. The step pinned its inputs. | No step waits over 4 s (b78f7b2) | `NoStepWaitsLongerThanTheFlushRateIsKnown` (not run with its fix undone) |
+| 40180249 | A final write outlives its retry record of 4 s | A delayed flush waited for a step that the pacer was already holding, for 10 s, and the write waited for the flush | A delayed flush releases the steps (b78f7b2) | `DelayedFlushDoesNotWaitForThePacer` |
+| By reading | A tablet keeps two good copies for ever | The leader allowed the replacement of a voter whose copy kept failing, but no master asked for it: the server was live. | The leader reports that voter (70708ca) | `VoterWhoseCopyKeepsFailingIsReplaced` |
+| By reading | A dropped tablet's replica could return without its seal | The copy could end before what the replica had acknowledged | 18f0161 | `copy_reaches_acknowledged_entries` |
+
+Seeds 7520227, 9180093, 9470160 and 9720054 had a pending learner too, and were not diagnosed.
+
+Three fixes first had no test that failed without them. The probe's timeout and the number of spare
+files had none. `MastersWithSlowClocksDelayNoScan` filtered a table with an unbounded range, so its
+scan had a tablet and never asked a master.
+
+Two failures were the checker's:
+
+| Seed | Symptom | Mistake | Change |
+|---|---|---|---|
+| 9010514 | The final drop finds no table | A drop that had timed out was in the catalog's log. It waited for a server that was down, and took effect during the final drops. | The final drops are part of the catalog's history, which is checked again. |
+| 20330712 | The search exceeded its limit, on a key with 7,600 operations and 47 unknown outcomes | Each higher number of unknown outcomes repeated the whole search. | The search is breadth-first in that number, and skips a node if an earlier one had a superset of its unknown outcomes. The same history is valid, in at most 71,000 of 300,000 steps for each key. |
+
+**Still possible.** The catalog's search is exponential in its unknown outcomes. With
+`--faults restored_disk_with_lagging_peer` alone, runs last up to 1,600 simulated seconds. Of 100 such
+seeds, one exceeded the search limit and one the CPU limit. The masters' outage in that fault was
+then shortened from 10 s to 4 s, and those seeds were not run again.
+
+## Forced recovery
+
+The command may lose writes, so the histories cannot be checked if it runs under load. It runs
+instead after the replicas have been found equal, where any loss is a bug.
+
+The first runs showed that repeating the command can fail: once a lost server's replicas are all
+replaced, the masters forget its address, and refuse the whole command. The simulated operator
+leaves that address out, as a real one must.
