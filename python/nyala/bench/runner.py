@@ -63,9 +63,9 @@ class Runner:
         self._observer = observer
         self._start_time = 0.0
 
-    def run_and_verify(self) -> dict[str, Any]:
+    def run_and_verify(self, start_time: float | None = None) -> dict[str, Any]:
         """Runs the whole workload from this machine, and saves and returns the result."""
-        record = self.run_shard(Shard())
+        record = self.run_shard(Shard(start_time=start_time))
         result = build_result([record], self.verify_cluster([self._output_directory]))
         save_result(result, self._output_directory)
         return result

@@ -94,7 +94,7 @@ def run(
             runner.run_shard(Shard(shard_index, shard_count, start_at))
             click.echo(f"Pass {output_directory} to `nyala bench verify`.", err=True)
             return
-        result = runner.run_and_verify()
+        result = runner.run_and_verify(start_at)
     report_result(result, output_directory, as_json)
 
 
