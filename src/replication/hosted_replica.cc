@@ -304,7 +304,9 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
   status.set_term(group_.term().value());
   status.set_is_leader(IsReadyLeader());
   status.set_failed_voter_id(group_.FindFailedVoter().value());
-  *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
+  if (!is_configuration_unsynced_) {
+    *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
+  }
   return status;
 }
 

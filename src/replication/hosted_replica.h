@@ -93,6 +93,9 @@ class HostedReplica final : public Replica, private raft::Environment {
   void ProbeLeader() override;
   proto::TabletError MakeNotLeaderError() const override;
 
+  // While set, GetStatus() omits the configuration, which a power loss could still undo.
+  void SetConfigurationUnsynced(bool is_unsynced) { is_configuration_unsynced_ = is_unsynced; }
+
  private:
   using ServerIdList = absl::InlinedVector<ServerId, 2>;
 
@@ -148,6 +151,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   Term reported_ready_term_;
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;
+  bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
 };

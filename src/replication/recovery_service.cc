@@ -68,6 +68,15 @@ absl::Status FoundGroup(HostContext& context, TabletId tablet_id, LogIndex index
       context.replicas->ReplaceState(*replica, std::move(position), term, snapshot);
   if (status.ok()) {
     context.checkpointer->StoreInitialCheckpoint(*replica, snapshot);
+    // No majority holds this configuration. If the catalog had it and this disk lost it, the
+    // masters would consider the tablet recovered.
+    replica->SetConfigurationUnsynced(true);
+    context.log->RunAfterSync([&context, tablet_id] {
+      if (HostedReplica* synced = context.replicas->FindReplica(tablet_id)) {
+        synced->SetConfigurationUnsynced(false);
+        context.delegate->OnReplicaChanged(tablet_id);
+      }
+    });
     context.runtime.metrics.CountEvent("forced_recoveries_total");
   }
   return status;

@@ -57,6 +57,33 @@ TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
   EXPECT_TRUE(cluster.HasHealthyTablets(40));
 }
 
+TEST(RecoveryTest, RecoveryThatAPowerLossUndoesCanBeRepeated) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
+  cluster.tservers[0].RestartWithEmptyDisk();
+  cluster.tservers[1].RestartWithEmptyDisk();
+  cluster.world.RunFor(5s);
+
+  // The survivor keeps sending reports, but syncs nothing.
+  simulation::SimulatedNode& survivor = cluster.tservers[2].node;
+  survivor.SetDiskHanging(true);
+  proto::RecoverTabletsRequest request;
+  for (const int index : {0, 1}) request.add_lost_addresses(cluster.tservers[index].GetAddress());
+  ASSERT_FALSE(cluster
+                   .CallServer<proto::RecoverTabletsResponse>(
+                       cluster.WaitForLeaderMaster(), proto::METHOD_RECOVER_TABLETS, request, 2s)
+                   .ok());
+  ASSERT_EQ(cluster.SumMetric("forced_recoveries_total"), 4);
+  survivor.Crash(CrashKind::kPowerLoss);
+  survivor.SetDiskHanging(false);
+  survivor.Start();
+  cluster.world.RunFor(5s);
+
+  EXPECT_EQ(RecoverTablets(cluster, 2).value().tablets_size(), 4);
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(4); }, 10s));
+}
+
 TEST(RecoveryTest, ServersThatReturnedWithEmptyDisksAreNamedByTheirAddresses) {
   TestCluster cluster(3);
   cluster.InitializeCluster();
