@@ -131,11 +131,12 @@ Three fixes first had no test that failed without them. The probe's timeout and 
 files had none. `MastersWithSlowClocksDelayNoScan` filtered a table with an unbounded range, so its
 scan had a tablet and never asked a master.
 
-Two failures were the checker's:
+Three failures were the checker's:
 
 | Seed | Symptom | Mistake | Change |
 |---|---|---|---|
 | 9010514 | The final drop finds no table | A drop that had timed out was in the catalog's log. It waited for a server that was down, and took effect during the final drops. | The final drops are part of the catalog's history, which is checked again. |
+| 60004054 at da8fd71 | A vote is lost | The tablet's creation was abandoned, so its replica was deleted without a seal. After a restart, its old leader copied it again. No client knows such a tablet. | Votes and entries are checked only once a tablet has applied a command. |
 | 20330712 | The search exceeded its limit, on a key with 7,600 operations and 47 unknown outcomes | Each higher number of unknown outcomes repeated the whole search. | The search is breadth-first in that number, and skips a node if an earlier one had a superset of its unknown outcomes. The same history is valid, in at most 71,000 of 300,000 steps for each key. |
 
 **Still possible.** The catalog's search is exponential in its unknown outcomes. With
@@ -148,6 +149,11 @@ then shortened from 10 s to 4 s, and those seeds were not run again.
 The command may lose writes, so the histories cannot be checked if it runs under load. It runs
 instead after the replicas have been found equal, where any loss is a bug.
 
-The first runs showed that repeating the command can fail: once a lost server's replicas are all
+**Found: a recovery that a power loss undid could not be repeated** (seed 60003166 at da8fd71). The
+survivor reported its new configuration before that was synced, and lost it. The catalog then showed a
+tablet with one live member, which the command skipped, so the tablet stayed unavailable. The report
+now waits for the sync. `RecoveryThatAPowerLossUndoesCanBeRepeated` fails without that.
+
+The first runs also showed that repeating the command can fail: once a lost server's replicas are all
 replaced, the masters forget its address, and refuse the whole command. The simulated operator
 leaves that address out, as a real one must.

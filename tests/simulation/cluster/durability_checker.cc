@@ -59,6 +59,7 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
 absl::Status DurabilityChecker::RecordAppliedEntry(replication::Host& host, TabletId tablet_id,
                                                    LogIndex index, const raft::Entry& entry) {
   TabletRecord& tablet = tablets_[tablet_id];
+  tablet.has_command = tablet.has_command || entry.type == raft::EntryType::kCommand;
   if (tablet_id != kCatalogTabletId && entry.type == raft::EntryType::kCommand) {
     NYALA_ASSIGN_OR_RETURN(const auto command,
                            tserver::TabletCommand::Decode(entry.payload.view()));
@@ -126,8 +127,9 @@ absl::Status DurabilityChecker::CheckReplica(const TabletRecord& tablet, const r
     return absl::InternalError(absl::StrFormat(
         "the clock %d is below the confirmed fence or applied entry at %d", clock, minimum));
   }
-  // A dropped tablet's replica may be deleted, and copied again by its last leader.
-  if (tablet.seal_index) return absl::OkStatus();
+  // The replica of a dropped tablet may be deleted, and after a restart copied again by its last
+  // leader. So may that of a tablet whose creation was abandoned, which never gets a command.
+  if (tablet.seal_index || !tablet.has_command) return absl::OkStatus();
   if (sent.vote_term &&
       std::pair(group.term(), group.hard_state().has_voted) < std::pair(sent.vote_term, true)) {
     return absl::InternalError(

@@ -50,6 +50,7 @@ class DurabilityChecker {
 
   struct TabletRecord {
     LogIndex commit_index = 0;
+    bool has_command = false;
     std::optional<LogIndex> seal_index;
     std::map<WriterId, std::vector<AppliedWrite>> writes;   // In log order.
     std::map<std::pair<Term, uint64_t>, Timestamp> fences;  // By confirmation round.
