@@ -1,6 +1,7 @@
 #include "client/read/page_buffer.h"
 
 #include <algorithm>
+#include <cstring>
 #include <deque>
 #include <functional>
 #include <list>
@@ -25,11 +26,47 @@ uint64_t DividePageBytes(uint64_t buffer_bytes, size_t page_count, uint64_t min_
   return std::min(std::max(buffer_bytes / std::max<size_t>(page_count, 1), min_bytes), page_bytes);
 }
 
-void AppendRow(const ColumnBatch& source, size_t row_index, schema::ColumnBatchBuilder& builder) {
-  for (size_t index = 0; index < builder.column_count(); ++index) {
-    builder.column(index).AppendCell(source.columns()[index].GetCell(row_index));
+// One row of a batch.
+struct RowRef {
+  const schema::ColumnData* columns;
+  size_t row_index;
+};
+
+template <size_t kWidth>
+void AppendFixedCells(std::span<const RowRef> rows, size_t column, schema::ColumnBuilder& output) {
+  const size_t first_row = output.GetRowCount();
+  char* cells = output.values().Extend(rows.size() * kWidth);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const schema::ColumnData& source = rows[index].columns[column];
+    const size_t row_index = rows[index].row_index;
+    std::memcpy(cells + index * kWidth, source.values.data() + row_index * kWidth, kWidth);
+    if (source.null_count != 0 && !source.GetCell(row_index).has_value()) {
+      output.MarkNull(first_row + index);
+    }
   }
-  builder.AddRows(1);
+}
+
+// Copies column by column, so that a fixed-width cell costs one load and one store.
+void AppendRows(std::span<const RowRef> rows, schema::ColumnBatchBuilder& builder) {
+  for (size_t column = 0; column < builder.column_count(); ++column) {
+    schema::ColumnBuilder& output = builder.column(column);
+    switch (schema::GetFixedWidth(output.kind())) {
+      case 4:
+        AppendFixedCells<4>(rows, column, output);
+        break;
+      case 8:
+        AppendFixedCells<8>(rows, column, output);
+        break;
+      case 16:
+        AppendFixedCells<16>(rows, column, output);
+        break;
+      default:
+        for (const RowRef& row : rows) {
+          output.AppendCell(row.columns[column].GetCell(row.row_index));
+        }
+    }
+  }
+  builder.AddRows(rows.size());
 }
 
 ColumnBatch FinishBatch(schema::ColumnBatchBuilder& builder, std::span<const TypeKind> types) {
@@ -232,13 +269,24 @@ class MergingPageBuffer : public PageBuffer {
 
   // The lowest key is known only while every unfinished tablet has a row here.
   std::optional<ColumnBatch> TakeBatch() override {
-    while (waiting_cursor_count_ == 0 && !heap_.empty() && !IsOutputFull()) {
+    std::vector<RowRef> rows;
+    std::vector<ColumnBatch> finished_pages;  // `rows` points into them.
+    uint64_t byte_count = 0;                  // Estimated from the mean row of each page.
+    while (waiting_cursor_count_ == 0 && !heap_.empty() && byte_count <= output_bytes_ &&
+           rows.size() < kMaxMergedRowCount) {
       Cursor& cursor = *heap_.top();
       heap_.pop();
-      AppendRow(cursor.page, cursor.row_index, output_);
-      ++cursor.row_index < cursor.page.row_count() ? PushCursor(cursor) : TurnPage(cursor);
+      rows.push_back({cursor.page.columns().data(), cursor.row_index});
+      byte_count += cursor.mean_row_bytes;
+      if (++cursor.row_index < cursor.page.row_count()) {
+        PushCursor(cursor);
+      } else {
+        finished_pages.push_back(std::move(cursor.page));
+        TurnPage(cursor);
+      }
     }
-    if (output_.row_count() == 0) return std::nullopt;
+    if (rows.empty()) return std::nullopt;
+    AppendRows(rows, output_);
     return FinishBatch(output_, output_types_);
   }
 
@@ -249,6 +297,7 @@ class MergingPageBuffer : public PageBuffer {
   struct Cursor {
     ColumnBatch page;
     size_t row_index = 0;
+    uint64_t mean_row_bytes = 0;
     std::string key;
     ColumnBatch next_page;
     bool has_more = true;
@@ -260,13 +309,6 @@ class MergingPageBuffer : public PageBuffer {
     }
   };
 
-  bool IsOutputFull() const {
-    // Summing the columns costs as much as copying a row.
-    const size_t row_count = output_.row_count();
-    return row_count >= kMaxMergedRowCount ||
-           (row_count % 8 == 1 && output_.GetByteCount() >= output_bytes_);
-  }
-
   void TurnPage(Cursor& cursor) {
     cursor.page = std::exchange(cursor.next_page, {});
     cursor.row_index = 0;
@@ -274,6 +316,7 @@ class MergingPageBuffer : public PageBuffer {
       if (cursor.has_more) ++waiting_cursor_count_;
       return;
     }
+    cursor.mean_row_bytes = cursor.page.buffer().size() / cursor.page.row_count();
     if (cursor.has_more) requests_.push_back(&cursor - cursors_.data());
     PushCursor(cursor);
   }
@@ -322,8 +365,9 @@ ColumnBatch CopyFirstRows(const ColumnBatch& batch, size_t row_count) {
   std::vector<TypeKind> types;
   for (const schema::ColumnData& column : batch.columns()) types.push_back(column.kind);
   schema::ColumnBatchBuilder builder(types);
-  for (size_t row_index = 0; row_index < row_count; ++row_index)
-    AppendRow(batch, row_index, builder);
+  std::vector<RowRef> rows(row_count);
+  for (size_t index = 0; index < row_count; ++index) rows[index] = {batch.columns().data(), index};
+  AppendRows(rows, builder);
   return FinishBatch(builder, types);
 }
 
