@@ -131,12 +131,13 @@ Three fixes first had no test that failed without them. The probe's timeout and 
 files had none. `MastersWithSlowClocksDelayNoScan` filtered a table with an unbounded range, so its
 scan had a tablet and never asked a master.
 
-Three failures were the checker's:
+Five failures were the simulator's:
 
 | Seed | Symptom | Mistake | Change |
 |---|---|---|---|
 | 9010514 | The final drop finds no table | A drop that had timed out was in the catalog's log. It waited for a server that was down, and took effect during the final drops. | The final drops are part of the catalog's history, which is checked again. |
-| 60004054 at da8fd71 | A vote is lost | The tablet's creation was abandoned, so its replica was deleted without a seal. After a restart, its old leader copied it again. No client knows such a tablet. | Votes and entries are checked only once a tablet has applied a command. |
+| 60004054 and 60006322 at da8fd71 | A vote is lost | The tablet's creation was abandoned, so its replica was deleted without a seal. After a restart, its old leader copied it again. No client knows such a tablet. | Votes and entries are checked only once a tablet has applied a command. |
+| 60007204 at da8fd71 | A forced recovery is refused | An earlier bit flip in a log was detected only during the recovery, which made a third lost server. | The recovery runs only once no flipped bit remains. |
 | 20330712 | The search exceeded its limit, on a key with 7,600 operations and 47 unknown outcomes | Each higher number of unknown outcomes repeated the whole search. | The search is breadth-first in that number, and skips a node if an earlier one had a superset of its unknown outcomes. The same history is valid, in at most 71,000 of 300,000 steps for each key. |
 
 **Still possible.** The catalog's search is exponential in its unknown outcomes. With

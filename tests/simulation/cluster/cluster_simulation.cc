@@ -69,6 +69,7 @@ class ClusterSimulation {
 
   absl::Status VerifyForcedRecovery() {
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
+    if (!fault_injector_.IsAllDamageRepaired()) return absl::OkStatus();
     NYALA_RETURN_IF_ERROR(
         LoseMajorityAndRecover(context_, cluster_, fault_injector_, workloads_.GetFirstCore()));
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());

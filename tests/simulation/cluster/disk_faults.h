@@ -21,6 +21,9 @@ class DiskFaults {
   // Called between faults. Notices a completed repair, and saves images for later rollbacks.
   void UpdateState();
 
+  // Whether the last damage may still be undetected or unrepaired, as of UpdateState().
+  bool has_damaged_server() const { return damaged_server_ != nullptr; }
+
  private:
   std::string HangDisk();
   std::string InjectErrors(void (SimulatedDisk::*set_failing)(bool));

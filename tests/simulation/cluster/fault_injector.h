@@ -26,6 +26,12 @@ class FaultInjector {
   // Injects one of `fault_names`, and ends it within 3 s.
   absl::Status InjectBriefFault(const std::set<std::string>& fault_names);
 
+  // Whether no flipped bit remains that a later restart or read could detect.
+  bool IsAllDamageRepaired() {
+    disk_faults_.UpdateState();
+    return !disk_faults_.has_damaged_server();
+  }
+
  private:
   absl::StatusOr<std::vector<Fault>> SelectFaults(
       const std::optional<std::set<std::string>>& fault_names);
