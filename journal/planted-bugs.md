@@ -85,7 +85,7 @@ restart and copy. It also checks each commit against the acknowledgements. Three
 server's power as its acknowledgement arrives, and one restarts the witnesses of a restored disk.
 
 The 19 survivors were planted again, from their descriptions, and so was one bug that had needed 352
-seeds. Each ran for at most the 200 seeds of CI. **13 of the 19 now fail, 11 of them within 35
+seeds. Each ran for at most the 200 seeds of CI. **At 9d6d49b, 11 of the 19 fail, 9 of them within 11
 seeds.** The checks and the faults were not measured apart.
 
 | Bug | First seed | Failure |
@@ -93,21 +93,23 @@ seeds.** The checks and the faults were not measured apart.
 | A vote is not stored | 1 | The vote is lost |
 | A checkpoint omits the vote | 1 | The same |
 | A copy of the same term clears the vote | 1 | The same |
-| A copy order ignores the tombstone | 52 | The same |
-| An entry of an old term commits by counting | 5 | The commit's term |
+| An entry of an old term commits by counting | 11 | The commit's term |
 | A joint configuration commits by its old half | 1 | The commit's quorum |
-| A fence is confirmed before its bound is synced | 7 | The clock after a restart |
-| Replay ignores a checkpoint's clock | 33 | The same |
+| A fence is confirmed before its bound is synced | 11 | The clock after a restart |
+| The clock in a peer's frame is ignored | 128 | A candidate's clock is below its voter's fence |
 | A restart drops the shared watermarks | 2 | A retry would apply again |
 | A copy drops the shared watermarks (352 before) | 2 | The same |
-| A checkpoint omits the seal | 7 | The seal is lost |
-| A restart forgets witnessed positions | 33 | Replicas applied different entries |
-| A copy removes the acknowledged entries after it | 34 | A crash, not the new check |
-| A creation is answered before its sync | 89 | No convergence |
+| A checkpoint omits the seal | 8 | The seal is lost |
+| A restart forgets witnessed positions | 8 | Two leaders in a term |
+| A copy removes the acknowledged entries after it | 89 | A crash, not the new check |
 
-Six passed all 200, and only their unit tests catch them: a read joins a started round; the clock in
-a peer's frame is ignored; replay keeps entries that a copy contradicted; a copy order skips the boot
-check, or the confirmation round; a server serves before its peers have checked it.
+Two are caught only now and then. Replay that ignores a checkpoint's clock failed seed 33, and a
+creation answered before its sync seed 89, a few commits earlier; both pass all 200 at 9d6d49b.
+
+Only unit tests catch the other six: a read joins a started round; replay keeps entries that a copy
+contradicted; a copy order skips the boot check, the confirmation round or the tombstone; a server
+serves before its peers have checked it. The tombstone bug seemed caught at first, but by a symptom that
+correct code can show too: a lost vote, in a tablet without commands.
 
 ## Failures that were not detections
 
