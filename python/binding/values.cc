@@ -125,13 +125,17 @@ std::optional<Value> DictReader::ReadCell(nb::handle row, size_t column_index) c
 nb::list ExportRows(const GetResult& result) {
   const std::vector<Column>& columns = result.table->schema->columns();
   const std::vector<nb::str> names = ExportNames(columns);
+  // A copy of a dict that has the keys already is never resized.
+  nb::dict empty_row;
+  for (const nb::str& name : names) empty_row[name] = nb::none();
   nb::list rows;
   for (const std::optional<Row>& row : result.rows) {
     if (!row) {
       rows.append(nb::none());
       continue;
     }
-    nb::dict values;
+    const auto values = nb::steal<nb::dict>(PyDict_Copy(empty_row.ptr()));
+    if (!values.is_valid()) throw nb::python_error();
     for (size_t index = 0; index < columns.size(); ++index) {
       values[names[index]] = ExportValue(columns[index].type.kind, (*row)[index]);
     }
