@@ -70,3 +70,50 @@ installed, took 0.37 s of them.
 With nanobind's `gil_scoped_release`, a script whose daemon threads were writing aborted at exit in 5
 of 5 runs: Python 3.11 ends such a thread with `pthread_exit`, which unwinds through a destructor.
 The binding now parks that thread instead, and 8 of 8 runs exit with 0.
+
+## Ten million rows
+
+`compare_clients.py --run-count 1`, on a machine at a load of 45 to 65; seconds in C++, then in Python.
+The scans follow four writes of every row, so the first one also computes the marks.
+
+| | 2 columns | 30 columns |
+|---|---|---|
+| Insert | 7.9, 8.1 | 16.7, 13.7 |
+| Upsert | 3.6, 3.8 | 8.7, 11.3 |
+| Update | 9.0, 9.4 | 12.5, 20.1 |
+| Increment | 9.9, 9.1 | 29.9, 34.5 |
+| Delete | 9.1, 8.9 | 6.9, 7.5 |
+| Scan | 1.5, 1.4 | 8.0, 7.5 |
+| Ordered scan | 1.5, 1.3 | 6.9, 7.2 |
+| Count | 0.15, 0.02 | 0.26, 0.05 |
+| Get of 100,000 keys | 0.22, 0.28 | 0.62, 0.92 |
+
+The wide upsert (77%) and update (62%) looked like gaps, but both languages pass the same buffers to
+the same code. In three alternating runs of 2,000,000 wide rows, Python's medians were 105 to 161% of
+C++ for the writes and 117% for the scan, so the noise is larger than any difference. A count in those
+runs took 7 to 254 ms in C++ and 49 to 90 ms in Python. One row takes Python 0.1 to 0.5 ms more than
+C++ (71 to 88% of its speed), and its profile has no function above 45 us outside the waits.
+
+Two gaps were real:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| An ordered scan copies column by column, not cell by cell | Seconds for 2,000,000 rows of 30 columns (unordered: 0.45) | 1.12, 1.35, 1.34 | 0.77, 0.63, 0.68 |
+| | The same for 2 columns (unordered: 0.06) | 0.33, 0.24, 0.30 | 0.28, 0.22, 0.23 |
+| A get copies a template dict for each row | CPU seconds of the calling thread for 100,000 rows of 30 columns, median of 12 | 0.31 | 0.28 |
+
+The narrow ordered scan is bound by encoding and comparing keys. A wide get remains the worst case for
+Python, at about 70% of C++, because it creates three million objects.
+
+## Where TPC-H's time goes
+
+At a load of 45: `nyala sql` took 1.7 to 2.2, 1.4 to 1.5 and 1.4 to 1.6 s for queries 1, 6 and 12;
+without the process start 0.7 to 0.9, 0.2 and 0.2 to 0.5 s; DuckDB on Parquet 0.1 to 0.2 s. No cheap
+large gain was found, and nothing was changed.
+
+- A trivial query takes 0.8 to 1.3 s, nearly all in imports. pyarrow imports NumPy and pandas if they are
+  installed; with both hidden it takes 0.6 s. Nyala depends on neither. Hiding only pandas through
+  `sys.modules` makes pyarrow fail, so the command hides nothing.
+- Query 1 moves about 440 MB, mostly decimals of 16 bytes, through the client's one loop in 0.16 to
+  0.2 s. DuckDB needs 0.04 s once the Arrow table is in memory. Only aggregate pushdown, narrower cells on
+  the wire, or several client loops would remove the rest.

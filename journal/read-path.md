@@ -109,6 +109,4 @@ servers (load 80; cold includes connecting and opening the table, and warm is of
 - Point reads are unchanged. A get costs the servers 200 us of CPU, of which 27% is two wake-up functions
   of the kernel, and nothing else exceeds 2%. The limit above is already over the target of 0.25 ms. Only
   polling or leases would change it, and a loaded machine cannot judge polling.
-- Followers serve no scans. One that is complete through the timestamp could, but in an idle tablet it
-  would need the leader's fence index. With balanced leaders it adds no capacity, and it triples the
-  cached pages, marks and sorted indexes.
+- Followers served no scans at this point: see follower-scans.md.
