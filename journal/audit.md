@@ -76,6 +76,9 @@ acknowledgement of each write could tell them apart.
 | With a shrunken log, repair is required only after the load | Accepted. The default log has the same limit at 8 GiB per copy, which the manual did not say and now does. |
 | A final drop may find no table (9915bec) | Stricter than before: the history must explain it. |
 | Durability checker and forced recovery (0dd3b56) | They only add checks. |
+| That checker skips votes and entries of tablets without a command (1001e78) | Accepted. Such a tablet has no write to lose, and the check of one leader per term still covers it. |
+| Forced recovery runs only without a latent bit flip (9d6d49b) | Correct: the flip would be a further lost replica. |
+| `MemoryLimiterTest` allows 85% of the limit instead of 75% | Accepted as a change of design: 75% is where shrinking starts, and the promise is the limit. |
 | History: DDL may fail for lack of servers | Atomicity was checked, but a cluster that kept refusing creations passed. The healthy cluster must now create a table at the end. |
 | History: a write to a dropped range may stay unknown | Accepted. It is documented, and allowed only for dropped ranges. The checker does not require a fault at that time. |
 | `SlowDisksAndAFollowerThatResumesDeposeNoLeader` lost its election count | Too weak. The count is back, on 100 seeds instead of one. The product has passed it since some later change. |
@@ -105,3 +108,22 @@ On one shared 32-core machine, at load averages of up to 190. Seconds are those 
 | 5342b3a | 51 | 420 | | 158,021 | 25.8 s | Passed |
 | 5342b3a | 52 | 420 | 600 tablets | 94,842 | 92.7 s | A server ended with SIGHUP |
 | ac11aeb | 53 | 300 | | 75,138 | 15.4 s | Passed |
+| 530c10b | 54 | 300 | 600 tablets | 111,299 | 21.0 s | Passed |
+| 72c73e9 | 55 | 300 | TLS | 163,044 | 7.6 s | Passed |
+| e346f28 | 56 | 480 | `--pause 0.006` | 419,762 | 34.3 s | Passed |
+
+The SIGHUP came from the shell that had started the run: it exited while that server was paused. The
+same sequence ends a paused `sleep`. The other ten checkers passed. In that run, a repair of 1,129
+tablets took 35 s at a load average of 170; what delayed health for the rest of the 92.7 s is unknown.
+Health events now record the causes. In seed 56, the repair of one tablet of `sequences` took about 20 s. I
+did not find out whether that was its size or the learner's timeout.
+
+### Real machines
+
+At 6bd53ef, 3 masters and 5 tablet servers ran on their own virtual machines, and the clients on a
+ninth, for 460 s. The faults came from outside, and the record does not list them: four power losses of
+all eight servers, one of all tablet servers, one of all masters, four of one server, four partitions of
+one tablet server (two one-way), a pause of 15 s, and 12 s in which the clients reached only a minority.
+
+All checkers passed, on 523,120 writes with a result, 305,438 gets and 33,644 scans. None of the 2,213
+calls inside the minority interval succeeded. This was not repeated at the final commit.
