@@ -27,6 +27,8 @@ constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
 constexpr int kHeartbeatsPerSuspicion = 4;
 
 constexpr int kMaxOffloadThreadCount = 7;
+// No budget covers a worker's buffers and its allocator cache. See journal/memory-limit.md.
+constexpr uint64_t kMinMemoryBytesPerCore = 40 * kMiB;
 
 struct Flags {
   std::string data_directory;
@@ -193,16 +195,15 @@ std::string GetAdvertisedHttpAddress(const Flags& flags) {
 
 // The log and the flushes keep a second core busy, so offloading starts at three cores. See
 // journal/one-event-loop.md.
-int GetOffloadThreadCount(const Flags& flags) {
+int GetOffloadThreadCount(const Flags& flags, int core_count) {
   return flags.offload_thread_count.value_or(
-      flags.core_count < 3 ? 0 : std::min(flags.core_count - 1, kMaxOffloadThreadCount));
+      core_count < 3 ? 0 : std::min(core_count - 1, kMaxOffloadThreadCount));
 }
 
 absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(auto options, BuildRoleOptions<tserver::TabletServerOptions>(flags));
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
-  options.host.max_parallel_thread_count = GetOffloadThreadCount(flags) + 1;
   options.location = flags.location;
   options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
@@ -219,19 +220,24 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
   if (flags.data_directory.empty()) return absl::InvalidArgumentError("--data-dir is empty");
   NYALA_RETURN_IF_ERROR(CheckAddresses(flags));
   DaemonOptions options;
+  int core_count = flags.core_count;
   if (is_master) {
     NYALA_ASSIGN_OR_RETURN(options.role, BuildMasterOptions(flags));
   } else {
-    NYALA_ASSIGN_OR_RETURN(options.role, BuildTabletServerOptions(flags));
+    NYALA_ASSIGN_OR_RETURN(auto tablet_server, BuildTabletServerOptions(flags));
+    core_count = static_cast<int>(
+        std::min<uint64_t>(core_count, tablet_server.memory_limit_bytes / kMinMemoryBytesPerCore));
+    tablet_server.host.max_parallel_thread_count = GetOffloadThreadCount(flags, core_count) + 1;
+    options.role = std::move(tablet_server);
   }
   options.data_directory = flags.data_directory;
   options.http_address = flags.http_address;
-  options.core_count = flags.core_count;
+  options.core_count = core_count;
   // Reads and flushes wait for the disk, so even one core needs two threads for each.
-  options.runtime.read_thread_count = std::clamp(flags.core_count, 2, 16);
-  options.runtime.background_thread_count = std::max(flags.core_count / 2, 2);
-  options.runtime.scan_thread_count = flags.core_count;
-  options.runtime.offload_thread_count = GetOffloadThreadCount(flags);
+  options.runtime.read_thread_count = std::clamp(core_count, 2, 16);
+  options.runtime.background_thread_count = std::max(core_count / 2, 2);
+  options.runtime.scan_thread_count = core_count;
+  options.runtime.offload_thread_count = GetOffloadThreadCount(flags, core_count);
   options.runtime.log_level = GetLogLevelsByName().at(flags.log_level);
   options.runtime.certificate_directory = flags.certificate_directory;
   return options;

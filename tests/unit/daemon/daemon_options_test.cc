@@ -72,6 +72,15 @@ TEST(DaemonOptionsTest, OffloadThreadCountFollowsTheCoresUnlessItIsGiven) {
   EXPECT_FALSE(ParseFlags("tserver", {"--offload-threads=8"}).ok());
 }
 
+TEST(DaemonOptionsTest, MemoryLimitBoundsTheThreadCounts) {
+  const auto options = ParseFlags("tserver", {"--threads=32", "--memory-limit=64MiB"});
+  EXPECT_EQ(options->runtime.scan_thread_count, 1);
+  EXPECT_EQ(options->runtime.offload_thread_count, 0);
+  EXPECT_EQ(
+      ParseFlags("tserver", {"--threads=32", "--memory-limit=128MiB"})->runtime.scan_thread_count,
+      3);
+}
+
 TEST(DaemonOptionsTest, DefaultsAreThoseOfTheComponents) {
   const auto master = std::get<master::MasterOptions>(ParseFlags("master", {})->role);
   const master::MasterOptions expected;
