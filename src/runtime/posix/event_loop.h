@@ -37,6 +37,8 @@ class EventLoop final : public Executor {
   // Whether there are offload threads, and the loop has recently been busy enough to use them.
   bool ShouldOffload() const { return should_offload_; }
 
+  uint32_t offload_thread_count() const { return offload_thread_count_; }
+
   // Runs `work` on an offload thread. There must be one.
   void Offload(Task work) { worker_pools_.back().Submit(std::move(work), nullptr); }
 

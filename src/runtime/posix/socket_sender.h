@@ -67,4 +67,12 @@ class SocketSender {
   bool is_running_ = false;              // Guarded by `mutex_`.
 };
 
+// Large writes have their own sender, so that small ones do not wait behind a scan's responses.
+struct SocketSenders {
+  explicit SocketSenders(EventLoop& loop) : small(loop), large(loop) {}
+
+  SocketSender small;
+  SocketSender large;
+};
+
 }  // namespace nyala::posix

@@ -25,6 +25,8 @@ using boost::system::error_code;
 // After this many bytes from one socket, the other sockets and the timers get their turn.
 constexpr size_t kMaxReadBytesPerIteration = 1 * kMiB;
 constexpr size_t kMaxBuffersPerWrite = 128;
+// A write of this size takes far longer than a wake-up, so even an idle loop offloads it.
+constexpr size_t kMinLargeWriteBytes = 512 * kKiB;
 constexpr int kMaxAcceptsPerIteration = 256;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -53,8 +55,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
  public:
-  TcpSocket(EventLoop& loop, SocketSender& sender, tcp::socket socket)
-      : loop_(loop), sender_(sender), socket_(std::move(socket)) {}
+  TcpSocket(EventLoop& loop, SocketSenders& senders, tcp::socket socket)
+      : loop_(loop), senders_(senders), socket_(std::move(socket)) {}
 
   void Connect(const std::string& address) {
     absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
@@ -106,7 +108,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
       if (!buffer.empty()) write_queue_.push_back(std::move(buffer));
     }
     if (send_operation_) {
-      ContinueAfterOffloadedSend();
+      if (!HasLargeWrite()) ContinueAfterOffloadedSend();
     } else if (was_empty && has_connected_) {
       SendQueuedBuffers(loop_.ShouldOffload());
     }
@@ -210,7 +212,8 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     while (!write_queue_.empty()) {
       VectorArray storage;
       const std::span<iovec> vectors = ListQueuedBuffers(storage);
-      if (should_offload) return OffloadSend(vectors);
+      if (HasLargeWrite()) return OffloadSend(senders_.large, vectors);
+      if (should_offload) return OffloadSend(senders_.small, vectors);
       if (!HandleSendResult(SendVectors(socket_.native_handle(), vectors))) return;
     }
   }
@@ -231,17 +234,21 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     return true;
   }
 
-  void OffloadSend(std::span<const iovec> vectors) {
+  bool HasLargeWrite() const {
+    return queued_bytes_ >= kMinLargeWriteBytes && loop_.offload_thread_count() >= 2;
+  }
+
+  void OffloadSend(SocketSender& sender, std::span<const iovec> vectors) {
     send_operation_ = std::make_shared<SendOperation>(socket_.native_handle(), vectors);
     // Both the sender and this socket hold the operation, so its address identifies it.
-    sender_.Submit(send_operation_, [self = shared_from_this(), operation = send_operation_.get()] {
+    sender.Submit(send_operation_, [self = shared_from_this(), operation = send_operation_.get()] {
       if (self->send_operation_.get() == operation) self->ContinueAfterOffloadedSend();
       self->ReportEmptyWriteQueue();
     });
   }
 
   // An operation that has not started is cancelled, and the loop sends its bytes. So an offload
-  // thread that gets no CPU delays bytes only until the next write, such as a heartbeat.
+  // thread that gets no CPU delays a small write only until the next one, such as a heartbeat.
   void ContinueAfterOffloadedSend() {
     const std::optional<ssize_t> result = send_operation_->TryTakeResult();
     if (!result) return;
@@ -288,7 +295,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   }
 
   EventLoop& loop_;
-  SocketSender& sender_;
+  SocketSenders& senders_;
   tcp::socket socket_;
   StreamHandler* handler_ = nullptr;
   std::deque<SharedBuffer> write_queue_;
@@ -319,9 +326,9 @@ class TcpStream final : public Stream {
 // Shared between its listener and its pending operation.
 class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
  public:
-  TcpAcceptor(EventLoop& loop, SocketSender& sender, Network::AcceptCallback on_accept)
+  TcpAcceptor(EventLoop& loop, SocketSenders& senders, Network::AcceptCallback on_accept)
       : loop_(loop),
-        sender_(sender),
+        senders_(senders),
         acceptor_(loop.io_context()),
         on_accept_(std::move(on_accept)) {}
 
@@ -369,7 +376,7 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
       }
       if (IsReservedDescriptor(accepted.native_handle())) continue;
       SetCloseOnExec(accepted.native_handle());
-      auto socket = std::make_shared<TcpSocket>(loop_, sender_, std::move(accepted));
+      auto socket = std::make_shared<TcpSocket>(loop_, senders_, std::move(accepted));
       socket->HandleConnected();
       on_accept_(std::make_unique<TcpStream>(std::move(socket)));
     }
@@ -377,7 +384,7 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
   }
 
   EventLoop& loop_;
-  SocketSender& sender_;
+  SocketSenders& senders_;
   tcp::acceptor acceptor_;
   Network::AcceptCallback on_accept_;
 };
@@ -402,7 +409,7 @@ class TcpNetwork final : public Network {
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
     NYALA_ASSIGN_OR_RETURN(HostAndPort parsed, ParseAddress(address));
-    auto acceptor = std::make_shared<TcpAcceptor>(loop_, sender_, std::move(on_accept));
+    auto acceptor = std::make_shared<TcpAcceptor>(loop_, senders_, std::move(on_accept));
     if (const error_code error = acceptor->Listen(parsed)) {
       return absl::UnavailableError(
           absl::StrFormat("cannot listen on %s: %s", address, error.message()));
@@ -411,14 +418,14 @@ class TcpNetwork final : public Network {
   }
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
-    auto socket = std::make_shared<TcpSocket>(loop_, sender_, tcp::socket(loop_.io_context()));
+    auto socket = std::make_shared<TcpSocket>(loop_, senders_, tcp::socket(loop_.io_context()));
     socket->Connect(address);
     return std::make_unique<TcpStream>(std::move(socket));
   }
 
  private:
   EventLoop& loop_;
-  SocketSender sender_{loop_};
+  SocketSenders senders_{loop_};
 };
 
 }  // namespace

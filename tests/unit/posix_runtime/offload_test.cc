@@ -58,7 +58,7 @@ struct Endpoint final : StreamHandler {
 class OffloadedSendTest : public testing::Test {
  protected:
   void StartSender(int min_offload_busy_percent) {
-    sender_loop_.emplace(PosixRuntimeOptions{.offload_thread_count = 1,
+    sender_loop_.emplace(PosixRuntimeOptions{.offload_thread_count = 2,
                                              .min_offload_busy_percent = min_offload_busy_percent});
     listener_ = sender_loop_->RunAndWait([&] {
       return *sender_loop_->runtime().network.Listen("127.0.0.1:0", [&](auto stream) {
@@ -108,6 +108,18 @@ TEST_F(OffloadedSendTest, IdleLoopWritesAtOnce) {
     sender_.stream->Write({SharedBuffer("hello")});
     EXPECT_EQ(sender_.stream->GetQueuedWriteBytes(), 0);
   });
+}
+
+TEST_F(OffloadedSendTest, IdleLoopOffloadsALargeWrite) {
+  StartSender(/*min_offload_busy_percent=*/100);
+  const std::string bytes = GenerateBytes(20 * kMiB);
+  sender_loop_->RunAndWait([&] {
+    sender_.closes_when_drained = true;
+    sender_.stream->Write({SharedBuffer(bytes)});
+    sender_.stream->Write({SharedBuffer("end")});
+    EXPECT_EQ(sender_.stream->GetQueuedWriteBytes(), bytes.size() + 3);
+  });
+  EXPECT_TRUE(ReceiveUntilClosed() == bytes + "end");
 }
 
 TEST_F(OffloadedSendTest, DestructorSendsTheQueuedBytes) {
