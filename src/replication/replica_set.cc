@@ -238,7 +238,10 @@ void ReplicaSet::Flush() {
 
 void ReplicaSet::ApplyCommandsInParallel() {
   const HostOptions& options = context_.options;
-  if (options.max_parallel_thread_count < 2 || scheduled_tablet_ids_.size() < 2) return;
+  if (options.max_parallel_thread_count < 2 || scheduled_tablet_ids_.size() < 2 ||
+      !context_.runtime.executor.IsSaturated()) {
+    return;
+  }
   std::vector<HostedReplica*> replicas;
   uint64_t total_bytes = 0;
   for (const TabletId tablet_id : scheduled_tablet_ids_) {

@@ -49,6 +49,10 @@ class Executor {
   // destroyed on the loop. `work` may block on the file system, but never on other work.
   virtual void RunOnWorker(WorkQueue queue, Task work, Task on_done) = 0;
 
+  // Whether the loop has recently had almost no idle time. Only then is moving its work to other
+  // threads worth their wake-ups and cache misses.
+  virtual bool IsSaturated() const = 0;
+
   // Calls `task` once with each index below `task_count`, in any order, and returns when all calls
   // have ended. They run on the loop and on at most `max_thread_count` - 1 other threads, and must
   // not block or call the executor.

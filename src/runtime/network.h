@@ -57,7 +57,8 @@ class Stream {
   virtual void SetReadingPaused(bool is_paused) = 0;
 
   // Writes what the socket takes at once, and queues the rest. Allowed while still connecting. A
-  // large write, or any on a busy loop, may be queued whole; the destructor then writes what the socket takes.
+  // large write, or any on a busy loop, may be queued whole; the destructor then writes what the
+  // socket takes.
   virtual void Write(std::vector<SharedBuffer> buffers) = 0;
 
   virtual size_t GetQueuedWriteBytes() const = 0;

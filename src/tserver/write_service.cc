@@ -123,6 +123,7 @@ void WriteService::RefuseWrites(std::vector<TabletWrite>& writes, const proto::T
 }
 
 void WriteService::PrepareWritesInParallel(std::vector<TabletWrite>& writes) {
+  if (!context_.runtime.executor.IsSaturated()) return;
   uint64_t row_bytes = 0;
   for (const TabletWrite& write : writes) row_bytes += write.attempt.rows.size();
   const uint32_t thread_count =

@@ -12,7 +12,7 @@ namespace {
 // Flushes free the memory that writes wait for, so they rank above scans.
 constexpr int kScanNiceIncrement = 10;
 constexpr int kBackgroundNiceIncrement = 5;
-constexpr Duration kLoadPeriod = 10ms;
+constexpr Duration kLoadPeriod = 20ms;
 
 }  // namespace
 
@@ -70,7 +70,7 @@ void EventLoop::UpdateLoad(MonotonicTime now) {
   const Duration period = now - load_period_start_;
   if (period < kLoadPeriod) return;
   const double busy_percent = 100 * std::chrono::duration<double>(period - idle_duration_) / period;
-  should_offload_ = offload_thread_count_ > 0 && busy_percent >= min_offload_busy_percent_;
+  is_saturated_ = busy_percent >= min_offload_busy_percent_;
   load_period_start_ = now;
   idle_duration_ = {};
 }

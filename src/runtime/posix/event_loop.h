@@ -34,8 +34,9 @@ class EventLoop final : public Executor {
   void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                      absl::FunctionRef<void(size_t)> task) override;
 
-  // Whether there are offload threads, and the loop has recently been busy enough to use them.
-  bool ShouldOffload() const { return should_offload_; }
+  bool IsSaturated() const override { return is_saturated_; }
+
+  bool ShouldOffload() const { return is_saturated_ && offload_thread_count_ > 0; }
 
   uint32_t offload_thread_count() const { return offload_thread_count_; }
 
@@ -87,7 +88,7 @@ class EventLoop final : public Executor {
   const int min_offload_busy_percent_;
   MonotonicTime load_period_start_;
   Duration idle_duration_{};  // Since `load_period_start_`.
-  bool should_offload_ = false;
+  bool is_saturated_ = false;
 
   std::array<WorkerPool, 5> worker_pools_;  // By WorkQueue, then the offload threads.
 };

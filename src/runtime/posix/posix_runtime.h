@@ -18,9 +18,9 @@ struct PosixRuntimeOptions {
   int offload_thread_count = 0;  // For Executor::RunInParallel(), and for socket writes.
   Duration worker_idle_timeout = 5s;
 
-  // Socket writes move to an offload thread while the loop is at least this busy. Below that, the
-  // wake-up would add more latency than the loop's queue does.
-  int min_offload_busy_percent = 50;
+  // For Executor::IsSaturated(). At 50, a loop that is 76% busy spends 7 to 15% more CPU per row.
+  // See journal/one-event-loop.md.
+  int min_offload_busy_percent = 90;
 
   // Log lines go to standard error.
   LogLevel log_level = LogLevel::kWarning;

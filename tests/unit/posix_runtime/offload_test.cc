@@ -40,6 +40,22 @@ TEST(RunInParallelTest, UsesTheRequestedNumberOfThreads) {
   EXPECT_THAT(std::set(thread_ids.begin(), thread_ids.end()), testing::SizeIs(3));
 }
 
+TEST(SaturationTest, FollowsTheIdleTimeOfTheLoop) {
+  LoopThread loop;
+  Executor& executor = loop.runtime().executor;
+  const auto wait_for_saturation = [&](bool is_expected, Duration task_duration, Duration delay) {
+    const MonotonicTime deadline = std::chrono::steady_clock::now() + 60s;
+    while (std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(delay);
+      executor.Post([=] { std::this_thread::sleep_for(task_duration); });
+      if (loop.RunAndWait([&] { return executor.IsSaturated(); }) == is_expected) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(wait_for_saturation(true, 30ms, 0ms));
+  EXPECT_TRUE(wait_for_saturation(false, 0ms, 30ms));
+}
+
 struct Endpoint final : StreamHandler {
   std::span<char> GetReadBuffer() override { return buffer; }
   void OnBytesRead(size_t byte_count) override { received.append(buffer.data(), byte_count); }
@@ -67,7 +83,7 @@ class OffloadedSendTest : public testing::Test {
         accepted_.set_value();
       });
     });
-    std::this_thread::sleep_for(50ms);  // The loop measures its load over 10 ms.
+    std::this_thread::sleep_for(50ms);  // The loop measures its load over 20 ms.
     Connect();
   }
 
