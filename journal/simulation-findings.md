@@ -158,3 +158,10 @@ now waits for the sync. `RecoveryThatAPowerLossUndoesCanBeRepeated` fails withou
 The first runs also showed that repeating the command can fail: once a lost server's replicas are all
 replaced, the masters forget its address, and refuse the whole command. The simulated operator
 leaves that address out, as a real one must.
+
+## Runs with the durability checker and forced recovery
+
+| Commit | Seeds | Forced recoveries | Failures |
+|---|---|---|---|
+| da8fd71 | 8,000 from 60000000 | About a tenth | 4, all described above |
+| 9d6d49b | 7,000 from 61000000 | 564 | None |
