@@ -63,6 +63,15 @@ lose acknowledged writes.** From what B and C know, they equal a power loss afte
 and that must recover. Only evidence outside the log, such as a changed inode, or a master's
 acknowledgement of each write could tell them apart.
 
+## Finding: snapshots expired early
+
+The short history test failed once, at cd656e4: a snapshot expired after 17.2 s of a 20 s retention.
+The recorded write timestamps were then 4.7 s ahead of the wall clock. Each restart moves the hybrid
+clock to its durable bound, up to 1 s ahead, and quick restarts add up. Any reader's scan can add 10 s.
+The history floor followed that clock, and now follows the wall clock.
+`SnapshotTest.FutureScanDoesNotShortenTheRetention` fails without the change. I did not look at whether
+the same lead shortens the 10 minutes of a retry record; that could only leave an outcome unknown.
+
 ## Reviews of changed checks
 
 | Change | Verdict |

@@ -41,9 +41,10 @@ class HybridClock {
   // not move the cluster's timestamps. `median_offset` is that median minus the monotonic time.
   void SetPeerClockOffset(Duration median_offset) { peer_clock_offset_ = median_offset; }
 
- private:
+  // The bounded wall clock. Unlike GetTimestamp(), no restart or scan moves it ahead.
   Timestamp GetPhysicalTime() const;
 
+ private:
   const Clock& clock_;
   Timestamp latest_ = 0;
   Timestamp durable_ = 0;

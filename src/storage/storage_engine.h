@@ -19,7 +19,7 @@ namespace nyala::storage {
 // Used on the loop only. It is destroyed after its stores, and after the executor has stopped.
 class StorageEngine {
  public:
-  // `get_server_timestamp` reads the hybrid clock, from which history retention is measured. The
+  // `get_server_timestamp` reads the wall clock, from which history retention is measured. The
   // destructors of the engine and its stores use neither it nor `extent_store`.
   static std::unique_ptr<StorageEngine> Create(
       const Runtime& runtime, const StorageOptions& options, ExtentStore& extent_store,

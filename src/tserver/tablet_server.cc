@@ -59,9 +59,9 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
         host_, replication::Host::Open(runtime, context_.options.host, *rpc_server_, *rpc_client_));
     context_.host = host_.get();
     context_.tablets.SetServerId(host_->GetServerId());
-    context_.storage =
-        storage::StorageEngine::Create(runtime, context_.options.storage, host_->GetExtentStore(),
-                                       [this] { return host_->GetHybridClock().GetTimestamp(); });
+    context_.storage = storage::StorageEngine::Create(
+        runtime, context_.options.storage, host_->GetExtentStore(),
+        [this] { return host_->GetHybridClock().GetPhysicalTime(); });
     reporter_ =
         std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
     RegisterReadService(context_, *rpc_server_);

@@ -93,6 +93,16 @@ TEST_F(SnapshotTest, ScanResumesOnAnotherLeaderAndOutlivesTheRetention) {
   EXPECT_EQ(ScanRows(timestamp).error, TabletError::SNAPSHOT_EXPIRED);
 }
 
+TEST_F(SnapshotTest, FutureScanDoesNotShortenTheRetention) {
+  history_retention_ms_ = 5000;
+  StartCluster();
+  const Timestamp timestamp = WriteRows(EncodeRow(Operation::kInsert, 1, 1)).timestamp();
+  EXPECT_EQ(ScanRows(timestamp + Duration(9s).count()).counts, (CountsById{{1, 1}}));
+  WriteRows(EncodeRow(Operation::kUpdate, 1, 2));
+  CheckpointAllReplicas();
+  EXPECT_EQ(ScanRows(timestamp).counts, (CountsById{{1, 1}}));
+}
+
 TEST_F(AlterationTest, WritesAroundAnAlterationSurviveReplayInTheirOwnSchema) {
   StartCluster();
   const int leader = WaitForLeader();
