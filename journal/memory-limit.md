@@ -52,5 +52,30 @@ frees, such as that of connections, would stop a server for good.
 So the minimum limit is now 64 MiB, not 8. Under overload at 128 MiB, each server purges 5 times per
 second; what that costs in page faults was not measured.
 
+## The limiter overreacted
+
+In a sustained run at 96 MiB whose flushes were starved of CPU and disk, the budgets fell to a fifth,
+although the RSS never passed 84% of the limit. A tenth every 20 ms reaches the minimum in 0.3 s, sooner
+than a flush frees anything, and the budgets recovered only below 65%. Meanwhile the segment count rose
+from 4,200 to 11,000. The budgets now follow the excess: 100% at 75% of the limit, and 20% at 85%. A unit test
+shows the difference; the failed run was not repeated. Under overload at 64 MiB, one pair of runs peaked at
+86 MiB before this change and 94 after; the later build also had parallel compression.
+
+## Threads cost memory
+
+The kernel's peak RSS under overload, with servers on their own cores and requests of up to 4 MiB:
+
+| Limit | Cores | Variant | Median and peak RSS, MiB |
+|---|---|---|---|
+| 64 MiB | 3 | Before offload threads | 69, 84 |
+| 64 MiB | 3 | With them | 74, 96 |
+| 64 MiB | 3 | The same, without jemalloc's thread caches | 60, 77 |
+| 64 MiB | 1 | | 56, 67 |
+| 128 MiB | 3 | With offload threads | 103, 119 |
+
+A heap sample had 14 MiB in received frames and 9.5 in one merge. A tablet server now uses at most one core
+per 40 MiB of its limit. **At 64 MiB, overload still exceeds the limit,** by 3 MiB in that run. A replica
+checksum is outside the budgets too: it held 30 MiB on three scan threads.
+
 **Not solved.** A single request of tens of MiB is admitted whatever the limit, and is held more than once.
 Scans are not slowed while their responses wait to be read: past a bound, the connection is closed.

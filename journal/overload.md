@@ -51,6 +51,23 @@ the full memtables then slow leaders and followers. A hard stop was rejected by 
 would stop a server for minutes. In a unit test with slow compactions, a limit of 16 more than halves the
 peak segment count. No cluster run was long enough at overload to reach the limit.
 
+**Measured again, with offload threads.** 3 servers with 1 GiB in `/dev/shm`, each pinned to its own cores,
+440 tablets, 6 s, a 5 s timeout, and a load average of 35 to 55. No run had an election, a wrong answer or a
+failed small request, and the RSS peaked at 843 MiB. The first two rows alternated.
+
+| Cores | Load | Goodput, rows/s | Small writes, p50 and p99 in ms |
+|---|---|---|---|
+| 1 | 620,000 rows/s offered | 416,000; 455,000 | 128, 754; 147, 729 |
+| 1 | 1,900,000 | 449,000; 429,000 | 109, 696; 152, 745 |
+| 4 | 800,000 | 801,000 | 4.4, 35 |
+| 4 | 2,400,000 | 1,128,000 | 118, 803 |
+| 4 | 1,200,000 to one tablet | 693,000 | 6.0, 59 |
+| 4 | 20,000, and 8 scans of all columns | All | 4.8, 25; 6.5, 29 |
+
+A few minutes earlier, one core had completed 597,000 of 1,350,000 rows/s, so the machine's noise exceeds
+the 10% in question. With 256 MiB and 3 cores, one pair gave 484,000 in a closed loop and 383,000 of
+1,500,000. The overloaded servers purged their allocator 800 times instead of 126, which may be the cause.
+
 **Not solved.**
 - `Table::WriteAsync` has no window, so an open-loop caller can still queue past its timeout.
 - The window cannot go below 1 MiB or one batch, so thousands of bulk writers on a small cluster can too.

@@ -31,6 +31,53 @@ bytes. With 13.2 GB of log, that is 2.0 times the 24.1 GB of rows applied, at 44
 new log files is not counted. It is considerable: 8,623 log files were removed and only 1,755 recycled,
 because a release frees hundreds at once.
 
+## Two more runs: the p99 follows the machine, not the data
+
+**3 servers with 128 MiB and 2,000 replicas each, 30,000 rows/s,** 500 small clients, 8 analysts, and a range
+dropped every 2 million events. It passed every check, with no election, on a machine whose load fell.
+
+| Minutes | 0-3 | 3-6 | 6-9 | 9-12 | 12-15 |
+|---|---|---|---|---|---|
+| Rows/s | 29,617 | 31,123 | 29,061 | 30,044 | 29,727 |
+| Batch writes: median of each second's p99, ms | 36 | 41 | 35 | 27 | 27 |
+| Mean log sync, ms | 2.6 | 2.5 | 1.7 | 1.4 | 1.2 |
+| Load average of the machine | 88 | 68 | 60 | 40 | 32 |
+| CPU per row and replica, us | 12.6 | 13.8 | 15.1 | 16.6 | 18.1 |
+| Peak RSS so far, MiB (105 in the final checks) | 89 | 93 | 93 | 93 | 93 |
+| Segments, MiB | 1,106 | 2,001 | 2,287 | 2,333 | 2,440 |
+| Extent files, MiB | 1,444 | 2,634 | 2,960 | 3,085 | 3,115 |
+| Extent file count | 777 | 1,103 | 1,261 | 1,334 | 1,344 |
+| Log, MiB (700 to 750 files) | 804 | 807 | 784 | 756 | 804 |
+
+A server ended with 18 times its memory limit in segments, and 1.3 file bytes per segment byte. The CPU
+per row rose by 44%. A less busy machine forms smaller batches, and the other run's figure stayed at 20 to
+23 us under a steady load, so the data is probably not the cause. That was not isolated.
+
+For 36.2 GB of rows applied, the servers logged 20.9 GB, flushed 17.0 and compacted 39.4: a write
+amplification of 2.1. Prewriting 12,768 log files of 1 MiB makes it 2.5. The kernel counted 137 GB
+(`write_bytes`), or 3.8; the difference was not traced, and includes the partial pages of 740,000 syncs.
+
+**6 servers with 96 MiB, 50,000 rows/s: failed.** For 8 minutes, at a load average near 40, the same p99 was
+28, 35, 40, 32, 36, 33, 25 and 45 ms, while the segments grew to 1.7 GiB. Then other work raised the load
+average to 170 and the mean sync to 53 ms. Flushes and compactions fell behind, and 103 of 76,974 batches
+timed out. No answer was wrong, no election started, and the RSS peaked at 81 MiB. The memory limiter
+made it worse; see [memory-limit.md](memory-limit.md). That run was not repeated.
+
+## A key overwritten a million times
+
+One tablet with 10,000 rows, of which one got a million single-row upserts of 400 bytes from 32 clients. Medians
+in ms from Python, beside an equal table without those writes. One run, in `/dev/shm`.
+
+| Overwrites | 0 | 250,000 | 500,000 | 750,000 | 1,000,000 |
+|---|---|---|---|---|---|
+| Overwrites per second | | 25,400 | 23,000 | 21,500 | 21,600 |
+| Get of the key; in the other table | 0.16; 0.14 | 0.13; 0.21 | 0.37; 0.31 | 0.19; 0.24 | 0.35; 0.37 |
+| Increment of it | 0.43; 0.23 | 0.27; 0.39 | 0.50; 0.52 | 0.48; 0.32 | 0.62; 0.60 |
+| Scan of one column | 1.3; 0.6 | 0.9; 1.0 | 2.7; 1.0 | 3.3; 0.9 | 2.5; 1.4 |
+
+A scan pays up to 2.4 ms more, probably for the versions that are still in the memtable, which has a size
+limit. It does not grow with the total.
+
 ## Half-empty files were copied too eagerly
 
 A file was rewritten once less than half of it was referenced. A flush packs many tablets into one file, so
