@@ -119,6 +119,13 @@ Beside 8 full scans, the one sender was always behind, so the loop took its oper
 | One sender | 8.0, 37; 11.4, 41 |
 | Two senders, alternating with the row above | 4.2, 21; 5.6, 32 |
 
+### A false alarm under ThreadSanitizer
+
+`make test-threads` hung in the test that signals a master as soon as it listens. The instrumented server
+lost 34 of 120 such signals, 8 of 36 with `--offload-threads=0`, and none of 90 that came 0.3 s later. The
+release build lost none of 600. The sanitizer defers signals, and probably drops one while a thread
+starts. That target now leaves the test out; `make test` still runs it.
+
 **Not solved.** A server uses about three cores for writes, however many it has. The loop keeps Raft,
 retry records, the evaluation and compression of updates, socket reads, frame checksums, TLS, and the
 copies into the log buffer and the frames. One hot tablet gains nothing from the parallel steps.
