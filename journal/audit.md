@@ -94,6 +94,8 @@ the same lead shortens the 10 minutes of a retry record; that could only leave a
 | `LeaderWithAHungDiskIsReplaced` used 2 s | Too weak. It uses the default: no election at 4.5 s, and one per tablet by 5.5 s. |
 | `ReadTablet` in the DDL tests retried on `NOT_LEADER` | Undone. 6bd53ef fixed the server's answer instead. |
 | Schema tests and a fuzzer lost cases | Accepted: their three functions had no caller and were deleted. |
+| `make test-threads` leaves out the test of a signal at start | Accepted with a doubt. The test still runs in the ordinary build, and the handler is installed before the port opens. Nobody has shown that ThreadSanitizer is what loses the signal, and I did not reproduce it. |
+| The `scaling` workloads may have 3 servers | Correct: they are new, and their count is checked exactly. |
 | Other changes to tests since 0.1.0 | New cases, or new signatures with the same assertions |
 
 ## Planted bugs
@@ -126,6 +128,21 @@ same sequence ends a paused `sleep`. The other ten checkers passed. In that run,
 tablets took 35 s at a load average of 170; what delayed health for the rest of the 92.7 s is unknown.
 Health events now record the causes. In seed 56, the repair of one tablet of `sequences` took about 20 s. I
 did not find out whether that was its size or the learner's timeout.
+
+### After the last source change
+
+At ca31182, for 37.5 minutes in all. The first four ran side by side, and injected 632 faults of all 28
+kinds. Every checker passed in every run, and so did `pytest tests/history`.
+
+| Seed | Seconds | Options | Writes with a result | Gets | Longest wait for health |
+|---|---|---|---|---|---|
+| 61 | 480 | 3 clients | 334,319 | 227,499 | 3.0 s |
+| 62 | 480 | 2 clients, 600 tablets, `--max-fault-seconds 3` | 205,910 | 141,512 | 4.0 s |
+| 63 | 480 | 3 clients, TLS, `--max-fault-seconds 2` | 318,015 | 217,385 | 11.5 s |
+| 64 | 480 | 2 clients, `--pause 0.008`, `--max-fault-seconds 4` | 336,892 | 235,384 | 7.0 s |
+| 65 | 330 | 3 clients, six kinds of fault, `--max-fault-seconds 12` | 309,132 | 196,241 | 1.3 s |
+
+The injector keeps rollbacks outside the window above, so these runs say nothing about it.
 
 ### Real machines
 
