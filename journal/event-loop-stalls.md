@@ -11,7 +11,9 @@ table on demand, and in a process with several threads each doubling waits for a
 a fault, 2,000 clients connect to servers that they had not used.
 
 **Fix.** Before its second thread, a server duplicates one descriptor to index 32,767 and closes it. That
-costs 256 KiB of kernel memory. The load generator does the same. docs/performance.md has the result.
+costs 256 KiB of kernel memory. The load generator does the same. The slowest write in the first 3 s of
+`dense/kill`, while the clients connect, fell from 106, 119 and 151 ms to 34 and 44 ms. Write p99.9 in the
+repair gained little: it is mostly queueing, so the first assumption was partly right.
 
 The other slow iterations were first touches of memory, at up to 15,000 faults each, in the preload and in
 a resumed server's catch-up.

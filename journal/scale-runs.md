@@ -31,3 +31,18 @@ One-core servers, whose CPUs were 82 to 100% busy with the tunnels included. The
 
 The last run's result says 0.598 s. It is wrong: the harness recorded the fault 2 s after it happened, so
 the slow probe writes fell into the phase before it.
+
+## 3,000 servers with traffic
+
+Creating 2,000,000 tablets took 218 and 235 s after placement stopped visiting every server
+(master-loop-cost.md), against 520 s. Open problems from those two runs:
+
+- The outage probe searches for one key per tablet, which had not ended after 10 minutes. The second run
+  had no probe. It carried 2,000 rows/s through the loss of 200 servers, which were repaired in 84 s.
+- `nyala cluster check` had not ended after 50 s, and its checksum comparison overloaded the machines.
+
+## Capped disks and links
+
+A victim with 4,710 MiB of files was repaired in 59.0 s from four sources at 20 MiB/s. The first attempt
+measured nothing, because `--start-at` was ignored without `--shard-count`. In the second, the caps slowed
+the preload, so the traffic began 19 s after the fault and there is no outage figure.

@@ -165,3 +165,7 @@ leaves that address out, as a real one must.
 |---|---|---|---|
 | da8fd71 | 8,000 from 60000000 | About a tenth | 4, all described above |
 | 9d6d49b | 7,000 from 61000000 | 564 | None |
+
+## 102,000 fresh seeds without a failure
+
+At `ca31182`: 6,000 seeds from each of 70000000, 70010000, ... 70160000.

@@ -68,3 +68,6 @@ alternating runs, all answers right:
 
 The noise exceeds the difference in CPU, so this needs a quiet machine. The memory is about 23 KiB
 for each of 2,150 connections.
+
+At 400,000 rows/s on a machine of its own, three alternating runs gave 56,500, 59,900 and 60,300 rows per
+CPU-second without TLS, and 51,300, 52,000 and 50,000 with it: 2.8 µs per row, twice the estimate.
