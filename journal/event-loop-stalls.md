@@ -12,7 +12,7 @@ a fault, 2,000 clients connect to servers that they had not used.
 
 **Fix.** Before its second thread, a server duplicates one descriptor to index 32,767 and closes it. That
 costs 256 KiB of kernel memory. The load generator does the same. The slowest write in the first 3 s of
-`dense/kill`, while the clients connect, fell from 106, 119 and 151 ms to 34 and 44 ms. Write p99.9 in the
+`dense/kill`, while the clients connect, fell from 106, 119 and 151 ms to 34, 44, 49 and 133 ms. Write p99.9 in the
 repair gained little: it is mostly queueing, so the first assumption was partly right.
 
 The other slow iterations were first touches of memory, at up to 15,000 faults each, in the preload and in
