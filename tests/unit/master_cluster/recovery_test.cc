@@ -29,6 +29,14 @@ void CrashServers(TestCluster& cluster, int count) {
   cluster.world.RunFor(5s);
 }
 
+void CreateTableAndWipeTwoServers(TestCluster& cluster) {
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
+  cluster.tservers[0].RestartWithEmptyDisk();
+  cluster.tservers[1].RestartWithEmptyDisk();
+  cluster.world.RunFor(5s);
+}
+
 TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
   TestCluster cluster(5);
   cluster.InitializeCluster();
@@ -59,11 +67,7 @@ TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
 
 TEST(RecoveryTest, RecoveryThatAPowerLossUndoesCanBeRepeated) {
   TestCluster cluster(3);
-  cluster.InitializeCluster();
-  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
-  cluster.tservers[0].RestartWithEmptyDisk();
-  cluster.tservers[1].RestartWithEmptyDisk();
-  cluster.world.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(CreateTableAndWipeTwoServers(cluster));
 
   // The survivor keeps sending reports, but syncs nothing.
   simulation::SimulatedNode& survivor = cluster.tservers[2].node;
@@ -86,11 +90,7 @@ TEST(RecoveryTest, RecoveryThatAPowerLossUndoesCanBeRepeated) {
 
 TEST(RecoveryTest, ServersThatReturnedWithEmptyDisksAreNamedByTheirAddresses) {
   TestCluster cluster(3);
-  cluster.InitializeCluster();
-  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4)).ok());
-  cluster.tservers[0].RestartWithEmptyDisk();
-  cluster.tservers[1].RestartWithEmptyDisk();
-  cluster.world.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(CreateTableAndWipeTwoServers(cluster));
   EXPECT_EQ(RecoverTablets(cluster, 2)->tablets_size(), 4);
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(4); }, 10s));
 }

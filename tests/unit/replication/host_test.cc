@@ -159,12 +159,16 @@ TEST(HostTest, DeletedReplicaIsNotCreatedAgainInTheSameBoot) {
   EXPECT_EQ(cluster.FindList(2, kTablet), nullptr);
 }
 
-TEST(HostTest, ScrubFindsADamagedExtentAndTheReplicaIsRestored) {
-  ListCluster cluster(3);
+void CreateTabletWithExtent(ListCluster& cluster) {
   cluster.CreateTablets(1);
   cluster.AppendToAll(5);
   cluster.GetLeader(kTablet).RequestCheckpoint();
   cluster.world().RunFor(1s);
+}
+
+TEST(HostTest, ScrubFindsADamagedExtentAndTheReplicaIsRestored) {
+  ListCluster cluster(3);
+  CreateTabletWithExtent(cluster);
   const std::vector<std::string> damaged = ListFiles(cluster, 0, "/data/current/extents");
   ASSERT_EQ(damaged.size(), 1);
   const uint64_t offset = cluster.FindList(0, kTablet)->extents().front()->location().offset;
@@ -180,10 +184,7 @@ TEST(HostTest, ScrubFindsADamagedExtentAndTheReplicaIsRestored) {
 
 TEST(HostTest, ScrubTakesOnlyDataLossForCorruption) {
   ListCluster cluster(3);
-  cluster.CreateTablets(1);
-  cluster.AppendToAll(5);
-  cluster.GetLeader(kTablet).RequestCheckpoint();
-  cluster.world().RunFor(1s);
+  CreateTabletWithExtent(cluster);
 
   cluster.GetNode(0).disk().SetReadStatus(absl::ResourceExhaustedError("too many open files"));
   cluster.world().RunFor(5s);
