@@ -105,6 +105,8 @@ TEST_F(EventLoopTest, TerminateWaitsForRunningWorkAndDestroysTheRest) {
   const auto token = std::make_shared<int>();
   std::latch has_started(1);
   std::atomic<bool> has_finished = false;
+  // Queued first, so that it precedes the completion even if the work ends before Run().
+  executor_.Post([&] { runtime_.process.Terminate(absl::DataLossError("failed sync")); });
   executor_.RunOnWorker(
       WorkQueue::kLog,
       [&] {
@@ -114,7 +116,6 @@ TEST_F(EventLoopTest, TerminateWaitsForRunningWorkAndDestroysTheRest) {
       },
       [token] { ADD_FAILURE(); });
   has_started.wait();
-  executor_.Post([&] { runtime_.process.Terminate(absl::DataLossError("failed sync")); });
   executor_.Post([token] { ADD_FAILURE(); });
   executor_.RunAfterIo([token] { ADD_FAILURE(); });
   executor_.ScheduleTimer(GetTime(), [token] { ADD_FAILURE(); });
