@@ -143,7 +143,9 @@ Five failures were the simulator's:
 **Still possible.** The catalog's search is exponential in its unknown outcomes. With
 `--faults restored_disk_with_lagging_peer` alone, runs last up to 1,600 simulated seconds. Of 100 such
 seeds, one exceeded the search limit and one the CPU limit. The masters' outage in that fault was
-then shortened from 10 s to 4 s, and those seeds were not run again.
+then shortened from 10 s to 4 s, which only hid the limit, so it is 10 s again. Of seeds 1 to 100 with that
+fault alone, seed 16 exceeds the search limit and is undecided. With all faults, 100,800 fresh seeds pass:
+3,150 from each of 80000000, 80010000, ... 80310000.
 
 ## Forced recovery
 

@@ -147,7 +147,7 @@ void DiskFaults::RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagg
   for (SimulatedServer* master : cluster.masters()) ++master->restart_block_count;
   --victim.restart_block_count;
   --lagging_peer.restart_block_count;
-  context.RunFor(context.random().GenerateDuration(10ms, 4s)).IgnoreError();
+  context.RunFor(context.random().GenerateDuration(10ms, 10s)).IgnoreError();
   for (SimulatedServer* master : cluster.masters()) --master->restart_block_count;
   context.CountEvent("restarted_witnesses");
 }
