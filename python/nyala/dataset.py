@@ -6,12 +6,17 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
+import pyarrow.fs
 
 from nyala.errors import InvalidArgument
 from nyala.scan import Scan
 
 if TYPE_CHECKING:
     from nyala.table import Table
+
+UNSUPPORTED_MESSAGE = (
+    "a Nyala dataset can only be scanned by its own methods; call to_table() first"
+)
 
 
 class Scanner:
@@ -49,31 +54,26 @@ class Scanner:
         return pa.Table.from_batches(batches, self.projected_schema)
 
 
-class Dataset(ds.Dataset):
+class Dataset(ds.FileSystemDataset):
     """One snapshot of a table.
 
-    It has no C++ dataset behind it. The inherited `to_table`, `to_batches`, `head` and `count_rows`
-    go through `scanner()`, and the inherited methods that need the C++ object are overridden.
+    The inherited `to_table`, `to_batches`, `head` and `count_rows` go through `scanner()`.
+    Functions such as `pyarrow.Table.join` use the C++ dataset, without a null check. That has one
+    file that cannot exist, so that they raise an error, and neither crash nor see an empty table.
     """
 
     def __init__(
         self, table: "Table", schema: pa.Schema, timestamp: int, filter: pc.Expression | None = None
     ) -> None:
+        file_format, file_system = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()
+        fragment = file_format.make_fragment(f"/dev/null/{UNSUPPORTED_MESSAGE}", file_system)
+        super().__init__([fragment], schema, file_format, file_system)
         self._table = table
-        self._schema = schema
         self._filter = filter
         self.timestamp = timestamp
 
-    @property
-    def schema(self) -> pa.Schema:
-        return self._schema
-
-    @property
-    def partition_expression(self) -> pc.Expression:
-        return pc.scalar(True)
-
     def filter(self, expression: pc.Expression) -> "Dataset":
-        return Dataset(self._table, self._schema, self.timestamp, self._add_filter(expression))
+        return Dataset(self._table, self.schema, self.timestamp, self._add_filter(expression))
 
     def scanner(
         self,
@@ -83,11 +83,11 @@ class Dataset(ds.Dataset):
     ) -> Scanner:
         if isinstance(columns, dict):
             raise InvalidArgument("columns must be a list of names, not a dict of expressions")
-        names = self._schema.names if columns is None else columns
+        names = self.schema.names if columns is None else columns
         scan = self._table.scan(names, self._add_filter(filter), self.timestamp)
         # The consumer reads the buffers by the types that it was first given.
-        self._table.description.check_column_types((each.name, each.type) for each in self._schema)
-        return Scanner(scan, self._schema)
+        self._table.description.check_column_types((each.name, each.type) for each in self.schema)
+        return Scanner(scan, self.schema)
 
     def _add_filter(self, expression: pc.Expression | None) -> pc.Expression | None:
         if expression is None or self._filter is None:
@@ -95,6 +95,6 @@ class Dataset(ds.Dataset):
         return self._filter & expression
 
     def _refuse_method(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        raise NotImplementedError("a Nyala dataset can only be scanned; call to_table() first")
+        raise NotImplementedError(UNSUPPORTED_MESSAGE)
 
-    get_fragments = replace_schema = sort_by = join = join_asof = take = _refuse_method
+    __reduce__ = get_fragments = replace_schema = sort_by = join = join_asof = take = _refuse_method

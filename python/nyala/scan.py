@@ -82,7 +82,10 @@ class Scan:
         if self._steps.limit is not None:
             raise InvalidArgument("a scan with a limit cannot be split into tokens")
         expression = self._steps.filter
-        filter_bytes = b"" if expression is None else serialize_expression(expression)
+        try:
+            filter_bytes = b"" if expression is None else serialize_expression(expression)
+        except NotImplementedError as error:
+            raise InvalidArgument(f"a token cannot hold the filter {expression}: {error}") from None
         header = {
             "version": TOKEN_FORMAT_VERSION,
             "filter": base64.b64encode(filter_bytes).decode(),

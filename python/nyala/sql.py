@@ -93,8 +93,10 @@ def _register_tables(
     """Opens only the tables that the statement mentions, so that no other can make it fail."""
     descriptions = client.describe_tables()
     text = statement.replace('""', '"').replace("''", "'")
-    mentioned_names = _find_mentioned_names(descriptions, text)
+    mentioned_names = _find_mentioned_names("tables", [each.name for each in descriptions], text)
     tables = {name: client.open_table(name) for name in mentioned_names}
+    for table in tables.values():
+        _find_mentioned_names("columns", table.schema.names, text)
     if timestamp is None:
         timestamp = max((table.get_snapshot_timestamp() for table in tables.values()), default=0)
     for description in descriptions:
@@ -104,18 +106,18 @@ def _register_tables(
         connection.register(name, Dataset(table, table.schema, timestamp))
 
 
-def _find_mentioned_names(descriptions: list[TableDescription], text: str) -> list[str]:
-    """DuckDB ignores the case of names, and Nyala does not."""
+def _find_mentioned_names(kind: str, names: list[str], text: str) -> list[str]:
+    """Refuses a mention of `names` that differ only in case, which DuckDB ignores."""
     names_by_key: dict[str, list[str]] = {}
-    for description in descriptions:
-        if re.search(rf"(?<!\w){re.escape(description.name)}(?!\w)", text, re.IGNORECASE):
-            names_by_key.setdefault(description.name.lower(), []).append(description.name)
-    for names in names_by_key.values():
-        if len(names) > 1:
+    for name in names:
+        if re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text, re.IGNORECASE):
+            names_by_key.setdefault(name.lower(), []).append(name)
+    for variants in names_by_key.values():
+        if len(variants) > 1:
             raise InvalidArgument(
-                f"SQL cannot tell the tables {' and '.join(map(repr, names))} apart; rename one"
+                f"SQL cannot tell the {kind} {' and '.join(map(repr, variants))} apart; rename one"
             )
-    return [names[0] for names in names_by_key.values()]
+    return [variants[0] for variants in names_by_key.values()]
 
 
 def _register_placeholder(

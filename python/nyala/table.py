@@ -157,7 +157,8 @@ class Table(WriteOperations[WriteResult]):
             server_columns = None
             if output_columns is not None:
                 filter_columns = [] if plan.is_exact else plan.column_names
-                server_columns = list(dict.fromkeys(output_columns + filter_columns))
+                # A filter that names a column by its index reads all columns, in the table's order.
+                server_columns = list(dict.fromkeys(filter_columns + output_columns))
             steps = LocalSteps(
                 filter=None if plan.is_exact else filter,
                 columns=None if server_columns == output_columns else output_columns,

@@ -9,10 +9,12 @@ import duckdb
 import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.dataset as ds
 import pytest
 
 import nyala
 from nyala.predicates import PredicateKind
+from nyala.sql import run_query
 from support.tables import VALUES_BY_FIELD, assert_same_rows, create_all_types_table
 
 QUERY_COUNT = 300
@@ -243,3 +245,36 @@ def test_polars_reads_the_rows_in_one_order(client):
     assert frame.head(1000).collect().equals(pairs.head(1000))
     assert frame.slice(5000, 10).collect().equals(pairs.slice(5000, 10))
     assert frame.filter(pl.col("id") < 99).collect().equals(pairs.filter(pl.col("id") < 99))
+
+
+@pytest.fixture
+def small_table(client, table_name):
+    rows = pa.table({"id": [1, 2], "value": [20, 10], "VALUE": [5, 6]})
+    table = client.create_table(table_name, rows.schema, ["id"])
+    table.insert(rows)
+    return table
+
+
+def test_field_index_refers_to_the_table_and_not_to_the_projection(small_table):
+    scan = small_table.scan(["value"], pc.field(0) < 2)
+    assert scan.to_arrow().to_pydict() == {"value": [20]}
+    with pytest.raises(nyala.InvalidArgument, match="a token cannot hold the filter"):
+        scan.to_tokens()
+
+
+def test_sql_refuses_columns_that_differ_only_in_case(client, small_table):
+    with run_query(client, f"SELECT sum(id) FROM {small_table.name}") as (_, batches):
+        assert next(batches)[0].to_pylist() == [3]
+    with (
+        pytest.raises(nyala.InvalidArgument, match="cannot tell the columns 'value' and 'VALUE'"),
+        run_query(client, f'SELECT "VALUE" FROM {small_table.name}'),
+    ):
+        pass
+
+
+def test_functions_that_use_the_native_dataset_raise_an_error(small_table):
+    dataset = small_table.to_dataset()
+    with pytest.raises(OSError, match="call to_table"):
+        ds.Scanner.from_dataset(dataset).to_table()
+    with pytest.raises(OSError, match="call to_table"):
+        ds.dataset(pa.table({"id": [1]})).join(dataset, "id")
