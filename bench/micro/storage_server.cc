@@ -92,9 +92,10 @@ void StorageServer::WriteRows(uint64_t row_count, uint32_t batch_row_count) {
       Tablet& tablet = *tablets_[next_tablet_++ % tablets_.size()];
       timestamp_ += kNanosPerBatch;
       for (uint32_t index = 0; index < batch_row_count && row_count > 0; ++index, --row_count) {
-        tablet.store->PutRow(timestamp_, rows_.GenerateKey(tablet.row_count++),
-                             rows_.GenerateValue());
+        tablet.store->StageRow(timestamp_, rows_.GenerateKey(tablet.row_count++),
+                               rows_.GenerateValue());
       }
+      tablet.store->AccountStagedRows();
     }
     return true;
   };

@@ -63,20 +63,10 @@ class TabletStore {
 
   virtual ~TabletStore() = default;
 
-  // Both copy their arguments. `key` is a valid encoded key, and `value` a valid row value in
-  // GetSchema(). Timestamps never decrease, and among a key's versions with one timestamp the last
-  // wins. All versions of one timestamp are applied together: no scan view or snapshot is created
-  // between them.
-  void PutRow(Timestamp timestamp, std::string_view key, std::string_view value) {
-    StageRow(timestamp, key, value);
-    AccountStagedRows();
-  }
-  void DeleteRow(Timestamp timestamp, std::string_view key) {
-    StageRow(timestamp, key, std::nullopt);
-    AccountStagedRows();
-  }
-
-  // PutRow(), or DeleteRow() if there is no `value`, without its effects outside this store, so it
+  // Copies its arguments. `key` is a valid encoded key, and `value` a valid row value in
+  // GetSchema(), or nullopt for a delete. Timestamps never decrease, and among a key's versions
+  // with one timestamp the last wins. All versions of one timestamp are applied together: no scan
+  // view or snapshot is created between them. StageRow() has no effects outside this store, so it
   // may be called in Executor::RunInParallel(). No other method is called before
   // AccountStagedRows().
   virtual void StageRow(Timestamp timestamp, std::string_view key,

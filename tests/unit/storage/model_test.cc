@@ -209,8 +209,9 @@ class ModelRun {
     const auto copy = server_.engine().OpenTabletStore(schema, {}, listener, {}).value();
     const auto rows = tablet.model.Scan(*schema, {}, timestamp);
     for (const auto& [key, cells] : rows) {
-      copy->PutRow(1, key, EncodeRowValue(*tablet.model.FindRow(key, timestamp), *schema));
+      copy->StageRow(1, key, EncodeRowValue(*tablet.model.FindRow(key, timestamp), *schema));
     }
+    copy->AccountStagedRows();
     EXPECT_EQ(checksum->row_count, rows.size());
     EXPECT_EQ(*checksum, copy->CreateScanView(1)->ComputeRowChecksum(*schema).value());
   }

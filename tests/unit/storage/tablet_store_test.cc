@@ -389,7 +389,10 @@ TEST(TabletStoreTest, IdleAndTricklingStoresAreSmall) {
     store = server.engine().OpenTabletStore(schema, {}, listener, {}).value();
   const size_t idle_bytes = mallinfo2().uordblks;
   for (auto& store : stores) {
-    for (Timestamp timestamp = 1; timestamp <= 3; ++timestamp) store->PutRow(timestamp, key, value);
+    for (Timestamp timestamp = 1; timestamp <= 3; ++timestamp) {
+      store->StageRow(timestamp, key, value);
+    }
+    store->AccountStagedRows();
   }
   EXPECT_LE((idle_bytes - initial_bytes) / kStoreCount, 400);
   EXPECT_LE((mallinfo2().uordblks - idle_bytes) / kStoreCount, 3 * value.size() + 600);

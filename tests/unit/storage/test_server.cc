@@ -28,10 +28,11 @@ std::string TestTablet::EncodeKey(const ModelRow& row) const {
 void TestTablet::WriteRow(Timestamp timestamp, const ModelRow& row, bool is_delete) {
   const std::string key = EncodeKey(row);
   if (is_delete) {
-    store->DeleteRow(timestamp, key);
+    store->StageRow(timestamp, key, std::nullopt);
   } else {
-    store->PutRow(timestamp, key, EncodeRowValue(row, *store->GetSchema()));
+    store->StageRow(timestamp, key, EncodeRowValue(row, *store->GetSchema()));
   }
+  store->AccountStagedRows();
   model.Write(timestamp, key, is_delete ? std::nullopt : std::optional(row));
   last_timestamp = timestamp;
 }
