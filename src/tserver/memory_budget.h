@@ -53,9 +53,10 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(host.max_retained_entry_count, memory / 10 / kBytesPerRetainedEntry);
   lower_to(host.peer_window_bytes, memory / 64);
   lower_to(host.copy_chunk_bytes, std::max(memory / 512, 1 * kKiB));
-  // The log is on disk, but a server with little memory shares its disk with many others. A short
-  // log would turn a brief lag of a follower into copies.
-  lower_to(host.log_file_bytes, std::max(memory / 64, 64 * kKiB));
+  // The log is on disk, but a server with little memory shares its disk with many others. With
+  // smaller files, a release would free more of them than the log keeps as spares.
+  lower_to(host.log_file_bytes, std::max(memory / 8, 64 * kKiB));
+  // A short log would turn a brief lag of a follower into copies.
   lower_to(host.max_log_bytes, 2 * std::max(memory, kGiB));
 }
 
