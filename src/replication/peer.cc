@@ -25,6 +25,8 @@ struct FrameHeader {
   static constexpr uint64_t kIsServing = 1;
   static constexpr uint64_t kHasDroppedMessages = 2;
   static constexpr uint64_t kNeedsConnection = 4;
+  static constexpr uint64_t kIsEchoRequest = 16;
+  static constexpr uint64_t kIsEchoReply = 32;
 
   uint64_t flags = 0;
   Timestamp timestamp = 0;
@@ -220,6 +222,30 @@ void Peer::OnMessages(const SharedBuffer& body) {
     session_->credited_bytes = header.synced_bytes;
     context_.catch_up_sender->Resume(server_id_);
   }
+  if ((header.flags & FrameHeader::kIsEchoRequest) != 0) {
+    QueueFrame(FrameHeader::kIsEchoReply);
+    Flush();
+  }
+  if ((header.flags & FrameHeader::kIsEchoReply) != 0) OnEchoReply();
+}
+
+void Peer::RequestEchoes(uint32_t count, Task on_done) {
+  if (!session_) return;
+  session_->awaited_echo_count = count;
+  session_->on_echoes_done = std::move(on_done);
+  SendEchoRequest();
+}
+
+void Peer::SendEchoRequest() {
+  if (std::exchange(session_->is_echo_in_flight, true)) return;
+  QueueFrame(FrameHeader::kIsEchoRequest);
+  Flush();
+}
+
+void Peer::OnEchoReply() {
+  if (!std::exchange(session_->is_echo_in_flight, false)) return;
+  if (--session_->awaited_echo_count > 0) return SendEchoRequest();
+  std::exchange(session_->on_echoes_done, nullptr)();
 }
 
 void Peer::OnHeard(MonotonicTime now) {
@@ -284,8 +310,9 @@ uint64_t Peer::GetSendWindow() const {
   return limit - std::min(used, limit);
 }
 
-void Peer::QueueFrame() {
-  FrameHeader header{.timestamp = context_.hybrid_clock.GetLatestTimestamp(),
+void Peer::QueueFrame(uint64_t flags) {
+  FrameHeader header{.flags = flags,
+                     .timestamp = context_.hybrid_clock.GetLatestTimestamp(),
                      .wall_time_nanos = context_.runtime.clock.GetWallTimeNanos(),
                      .log_position = context_.log->GetPosition(),
                      .synced_bytes = session_->synced_bytes};

@@ -37,6 +37,10 @@ class Peer {
   bool is_port_blocked() const { return is_port_blocked_; }
   void SetPortBlocked(bool is_blocked);
 
+  // Runs `on_done` after `count` successive round trips to the peer's loop. The end of the session,
+  // or another call, drops it.
+  void RequestEchoes(uint32_t count, Task on_done);
+
   // The peer's wall clock minus this server's monotonic clock.
   Duration clock_offset() const { return clock_offset_; }
 
@@ -87,6 +91,9 @@ class Peer {
     uint64_t synced_bytes = 0;
     uint64_t reported_synced_bytes = 0;
     std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
+    uint32_t awaited_echo_count = 0;
+    bool is_echo_in_flight = false;
+    Task on_echoes_done;
   };
 
   void Dial();
@@ -94,7 +101,9 @@ class Peer {
   void BeginSession(const proto::PeerHello& hello);
   void OnHello(const SharedBuffer& body);
   void OnMessages(const SharedBuffer& body);
-  void QueueFrame();
+  void OnEchoReply();
+  void SendEchoRequest();
+  void QueueFrame(uint64_t flags = 0);
   void OnHeard(MonotonicTime now);
   void Suspect(const char* reason);
 

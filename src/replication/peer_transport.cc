@@ -81,25 +81,15 @@ bool PeerTransport::IsPeer(ServerId server_id) const {
 std::vector<ServerId> PeerTransport::ListSuspectPeers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer->is_referenced() && peer->is_suspect()) server_ids.push_back(server_id);
+    if (peer->is_referenced() && (peer->is_suspect() || peer->is_port_blocked())) {
+      server_ids.push_back(server_id);
+    }
   }
   return server_ids;
 }
 
 void PeerTransport::ProbeServer(ServerId server_id) {
-  const Peer* peer = FindPeer(server_id);
-  if (peer == nullptr || peer->is_suspect() || !probed_server_ids_.insert(server_id).second) return;
-  context_.rpc_client.Call<proto::GetServerStatusResponse>(
-      {.address = context_.server_state->GetAddress(server_id), .server_id = server_id},
-      proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
-      [this, server_id](const auto& reply) {
-        // A call that lasts until its deadline has received keepalives from that port.
-        const bool is_blocked = !reply.ok() && !absl::IsDeadlineExceeded(reply.status());
-        if (Peer* probed = FindPeer(server_id)) probed->SetPortBlocked(is_blocked);
-        context_.runtime.executor.ScheduleTimer(
-            context_.GetTime() + context_.options.heartbeat_interval,
-            [this, server_id] { probed_server_ids_.erase(server_id); });
-      });
+  if (Peer* peer = FindPeer(server_id)) port_prober_.ProbePort(server_id, *peer);
 }
 
 void PeerTransport::BanServer(ServerId server_id) {

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "absl/container/btree_map.h"
-#include "absl/container/btree_set.h"
 #include "replication/host_context.h"
 #include "replication/peer.h"
+#include "replication/port_prober.h"
 
 namespace nyala::replication {
 
@@ -30,6 +30,7 @@ class PeerTransport {
   // A server is a peer while a local replica has a member on it.
   void AddReference(ServerId server_id) { GetOrAddPeer(server_id).AddReference(); }
   void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
+  Peer* FindPeer(ServerId server_id) const;
   bool IsPeer(ServerId server_id) const;
   std::vector<ServerId> ListSuspectPeers() const;
 
@@ -56,7 +57,6 @@ class PeerTransport {
   void OnSuspicionEnded(Duration duration);
 
  private:
-  Peer* FindPeer(ServerId server_id) const;
   Peer& GetOrAddPeer(ServerId server_id);
   void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const SharedBuffer& hello_bytes);
@@ -72,7 +72,7 @@ class PeerTransport {
   MonotonicTime last_excuse_time_;
   Duration suspicion_timeout_;
   Duration disk_stall_duration_{};
-  absl::btree_set<ServerId> probed_server_ids_;
+  PortProber port_prober_{context_};
   ActivationRule activation_rule_ = ActivationRule::kNotAllowed;
   bool is_active_ = false;
   bool is_serving_ = false;

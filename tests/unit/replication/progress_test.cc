@@ -157,5 +157,54 @@ TEST(ProgressTest, LeaderThatIsHeardButUnreachableOnItsPortIsReplacedOnceProbed)
   EXPECT_TRUE(WaitForConvergence(cluster, 3s));
 }
 
+// Returns after the established connections have carried heartbeats. They stay unaffected.
+void MoveLeaderPortToSilentHost(ListCluster& cluster) {
+  cluster.world().AddNode("firewall");
+  cluster.world().network().Partition({"firewall"});
+  cluster.world().RunFor(1s);
+  for (const size_t server : {1, 2}) {
+    cluster.GetHost(server).SetServerAddress(cluster.GetHost(0).GetServerId(), "firewall:7000");
+  }
+}
+
+TEST(ProgressTest, SilentPortThatOneFollowerProbesCostsTwoHeartbeatIntervals) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  MoveLeaderPortToSilentHost(cluster);
+  GetReplica(cluster, 1).ProbeLeader();
+  cluster.world().RunFor(250ms);
+  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
+  EXPECT_EQ(cluster.GetHost(2).ListSuspectPeers(), std::vector{cluster.GetHost(0).GetServerId()});
+}
+
+TEST(ProgressTest, PortBehindASlowLinkIsNotBlocked) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  for (const char* follower : {"server1", "server2"}) {
+    cluster.world().network().SetLinkDelay("server0", follower, 80ms);
+    cluster.world().network().SetLinkDelay(follower, "server0", 80ms);
+  }
+  for (int round = 0; round < 200; ++round) {
+    for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
+    cluster.world().RunFor(100ms);
+  }
+  EXPECT_GT(cluster.GetCounter("rpc_silent_servers_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
+}
+
+TEST(ProgressTest, PortOfABrieflyPausedLeaderIsNotBlocked) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  cluster.world().RunFor(1s);
+  cluster.GetNode(0).Pause();
+  for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
+  cluster.world().RunFor(250ms);
+  cluster.GetNode(0).Resume();
+  cluster.world().RunFor(1s);
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
+}
+
 }  // namespace
 }  // namespace nyala::replication
