@@ -212,8 +212,8 @@ struct ClusterStatus {
 
 struct ClusterCheckOptions {
   bool verify_checksums = false;
-  Duration master_timeout = 5s;  // A master group without a leader for this long is unhealthy.
-  Duration checksum_timeout = 10min;
+  Duration master_timeout = 5s;       // A master group without a leader for this long is unhealthy.
+  Duration checksum_timeout = 10min;  // For each batch of up to 1,024 tablets of one leader.
 };
 
 // The servers' own view.

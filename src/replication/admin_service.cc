@@ -43,7 +43,11 @@ void GetServerStatus(HostContext& context, const proto::GetServerStatusRequest& 
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : context.replicas->replicas()) {
-      *response.add_replicas() = GetDetailedStatus(*replica);
+      proto::ReplicaStatus& status = *response.add_replicas() = GetDetailedStatus(*replica);
+      if (!request.is_for_health_check()) continue;
+      if (!status.is_leader()) status.clear_committed_configuration();
+      status.clear_last_index();
+      status.clear_last_term();
     }
   }
   call->Respond(response);

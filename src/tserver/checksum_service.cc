@@ -1,13 +1,14 @@
 #include "tserver/checksum_service.h"
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "proto/tserver.pb.h"
 #include "tserver/tablet.h"
-#include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
 
 namespace nyala::tserver {
@@ -17,17 +18,31 @@ namespace {
 constexpr Duration kCatchUpTimeout = 5s;
 // Few enough that scans, which share the workers, wait behind little.
 constexpr int kMaxRunningTaskCount = 4;
+// The replicas of one task double up to this count while tasks read fewer than kSmallTaskRowCount.
+constexpr size_t kMaxTaskReplicaCount = 64;
+constexpr uint64_t kSmallTaskRowCount = 1024;
 
-class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
+// Sends one response, after the last replica.
+class ChecksumCall : public std::enable_shared_from_this<ChecksumCall> {
  public:
   ChecksumCall(ServerContext& context, proto::ChecksumReplicasRequest request,
                rpc::ServerCallPtr call)
-      : TabletCall(context, std::move(call), request.replicas_size()),
-        context_(context),
+      : context_(context),
         request_(std::move(request)),
-        is_catching_up_(request_.replicas_size()) {}
+        call_(std::move(call)),
+        deadline_(call_->deadline()),
+        is_catching_up_(request_.replicas_size()) {
+    std::string_view schema;
+    for (const auto& replica : request_.replicas()) {
+      if (!replica.schema().empty() || !request_.omits_repeated_schemas()) {
+        schema = replica.schema();
+      }
+      expected_schemas_.push_back(schema);
+    }
+  }
 
   void Start() {
+    RespondIfComplete();
     const absl::Status status =
         context_.GetHybridClock().ObserveClientTimestamp(request_.timestamp());
     for (int index = 0; index < request_.replicas_size(); ++index) {
@@ -36,16 +51,17 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
       } else if (request_.replicas(index).fence_index() != 0) {
         WaitUntilCaughtUp(index);
       } else {
-        context_.tablets.ConfirmLeader(GetTabletId(index), {}, request_.timestamp(),
-                                       [self = GetSelf(), index](Tablet* tablet, LogIndex applied) {
-                                         self->QueueReplica(index, tablet, applied);
-                                       });
+        context_.tablets.ConfirmLeader(
+            GetTabletId(index), {}, request_.timestamp(),
+            [self = shared_from_this(), index](Tablet* tablet, LogIndex applied) {
+              self->QueueReplica(index, tablet, applied);
+            });
       }
     }
     // A follower that never catches up keeps the call alive through its callback.
     context_.runtime.executor.ScheduleTimer(
         context_.runtime.clock.GetMonotonicTime() + kCatchUpTimeout,
-        [weak_self = std::weak_ptr(GetSelf())] {
+        [weak_self = weak_from_this()] {
           if (const auto self = weak_self.lock()) self->FailLaggingReplicas();
         });
   }
@@ -57,10 +73,7 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
     schema::SchemaRef schema;
     storage::TabletView view;
   };
-
-  std::shared_ptr<ChecksumCall> GetSelf() {
-    return std::static_pointer_cast<ChecksumCall>(shared_from_this());
-  }
+  using Checksums = std::vector<absl::StatusOr<storage::RowChecksum>>;
 
   TabletId GetTabletId(int index) const { return TabletId(request_.replicas(index).tablet_id()); }
 
@@ -69,7 +82,7 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
     if (tablet == nullptr) return AddError(index, MakeReplicaNotFoundError(GetTabletId(index)));
     const LogIndex fence_index = request_.replicas(index).fence_index();
     is_catching_up_[index] = true;
-    tablet->replica().WaitUntilApplied(fence_index, [self = GetSelf(), index, fence_index](
+    tablet->replica().WaitUntilApplied(fence_index, [self = shared_from_this(), index, fence_index](
                                                         const absl::StatusOr<LogIndex>& applied) {
       if (!self->is_catching_up_[index]) return;
       self->is_catching_up_[index] = false;
@@ -93,8 +106,8 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
       return AddError(index, context_.tablets.MakeRoutingError(GetTabletId(index)));
     }
     schema::SchemaRef schema = tablet->table().schema();
-    const auto& replica = request_.replicas(index);
-    if (replica.fence_index() != 0 && replica.schema() != schema->encoded()) {
+    if (request_.replicas(index).fence_index() != 0 &&
+        expected_schemas_[index] != schema->encoded()) {
       // The tablet was altered in between. The caller starts again with the leader.
       return AddError(index, MakeTabletError(proto::TabletError::SCHEMA_OUTDATED,
                                              "the replica has another schema than the request"));
@@ -114,46 +127,80 @@ class ChecksumCall : public TabletCall<proto::ChecksumReplicasResponse> {
   void StartTask() {
     // Once the caller has given up, the queue is released with the call.
     if (queue_.empty() || running_task_count_ >= kMaxRunningTaskCount ||
-        context_.runtime.clock.GetMonotonicTime() > deadline()) {
+        context_.runtime.clock.GetMonotonicTime() > deadline_) {
       return;
     }
     ++running_task_count_;
-    const ReadyReplica replica = std::move(queue_.front());
-    queue_.pop_front();
+    const auto end = queue_.begin() + std::min(task_replica_count_, queue_.size());
+    const auto replicas = std::make_shared<const std::vector<ReadyReplica>>(
+        std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
+    queue_.erase(queue_.begin(), end);
     ComputeOnWorker(
         context_.runtime.executor, WorkQueue::kScan,
-        [replica] { return replica.view.ComputeRowChecksum(*replica.schema); },
-        [self = GetSelf(), replica](const absl::StatusOr<storage::RowChecksum>& checksum) {
-          --self->running_task_count_;
-          self->AddChecksum(replica, checksum);
-          self->StartTask();
+        [replicas] {
+          Checksums checksums;
+          for (const ReadyReplica& replica : *replicas) {
+            checksums.push_back(replica.view.ComputeRowChecksum(*replica.schema));
+          }
+          return checksums;
+        },
+        [self = shared_from_this(), replicas](const Checksums& checksums) {
+          self->FinishTask(*replicas, checksums);
         });
   }
 
-  void AddChecksum(const ReadyReplica& replica,
-                   const absl::StatusOr<storage::RowChecksum>& checksum) {
-    if (!checksum.ok()) return AddError(replica.index, MakeStorageError(checksum.status()));
-    Result& result = StartResult();
+  void FinishTask(const std::vector<ReadyReplica>& replicas, const Checksums& checksums) {
+    uint64_t row_count = 0;
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      if (checksums[index].ok()) {
+        row_count += checksums[index]->row_count;
+        AddChecksum(replicas[index], *checksums[index]);
+      } else {
+        AddError(replicas[index].index, MakeStorageError(checksums[index].status()));
+      }
+    }
+    task_replica_count_ = row_count < kSmallTaskRowCount
+                              ? std::min(2 * task_replica_count_, kMaxTaskReplicaCount)
+                              : 1;
+    --running_task_count_;
+    StartTask();
+  }
+
+  void AddChecksum(const ReadyReplica& replica, const storage::RowChecksum& checksum) {
+    auto& result = *response_.add_results();
     result.set_tablet_id(GetTabletId(replica.index).value());
     result.set_fence_index(replica.fence_index);
-    result.set_schema(replica.schema->encoded());
-    result.set_row_count(checksum->row_count);
-    result.set_checksum(checksum->checksum);
-    FinishResult();
+    if (!request_.omits_repeated_schemas() || replica.schema->encoded() != previous_schema_) {
+      previous_schema_ = replica.schema->encoded();
+      result.set_schema(previous_schema_);
+    }
+    result.set_row_count(checksum.row_count);
+    result.set_checksum(checksum.checksum);
+    RespondIfComplete();
   }
 
   void AddError(int index, proto::TabletError error) {
-    Result& result = StartResult();
+    auto& result = *response_.add_results();
     result.set_tablet_id(GetTabletId(index).value());
     *result.mutable_error() = std::move(error);
-    FinishResult();
+    RespondIfComplete();
+  }
+
+  void RespondIfComplete() {
+    if (response_.results_size() == request_.replicas_size()) call_->Respond(response_);
   }
 
   ServerContext& context_;
-  proto::ChecksumReplicasRequest request_;
+  const proto::ChecksumReplicasRequest request_;
+  rpc::ServerCallPtr call_;
+  const MonotonicTime deadline_;
+  std::vector<std::string_view> expected_schemas_;  // One for each replica of `request_`.
   std::vector<bool> is_catching_up_;
   std::deque<ReadyReplica> queue_;
   int running_task_count_ = 0;
+  size_t task_replica_count_ = 1;
+  proto::ChecksumReplicasResponse response_;
+  std::string previous_schema_;  // Of `response_`.
 };
 
 }  // namespace

@@ -9,8 +9,14 @@
 namespace nyala::client {
 namespace {
 
-void AppendLocations(const proto::GetLocationsResponse& response,
-                     std::vector<TabletLocation>& tablets) {
+void AppendTablets(const proto::GetLocationsResponse& response, std::vector<TabletId>& tablet_ids) {
+  for (const proto::TabletLocation& location : response.tablets()) {
+    tablet_ids.emplace_back(location.tablet_id());
+  }
+}
+
+void AppendTablets(const proto::GetLocationsResponse& response,
+                   std::vector<TabletLocation>& tablets) {
   absl::flat_hash_map<uint64_t, std::string> addresses;
   for (const proto::ServerAddress& server : response.servers()) {
     addresses[server.server_id()] = server.address();
@@ -28,12 +34,14 @@ void AppendLocations(const proto::GetLocationsResponse& response,
 
 }  // namespace
 
-struct CatalogClient::LocationListing {
+template <typename Element>
+struct CatalogClient::TabletListing {
   TableId table_id;
-  MonotonicTime deadline;
-  ResultCallback<std::vector<TabletLocation>> on_done;
+  absl::AnyInvocable<MonotonicTime()> compute_page_deadline;
+  ResultCallback<std::vector<Element>> on_done;
   uint64_t table_version = 0;
-  std::vector<TabletLocation> tablets;
+  std::string start_key;  // Of the next page.
+  std::vector<Element> tablets;
 };
 
 CachedTable* CatalogClient::FindTable(TableId table_id) const {
@@ -136,33 +144,45 @@ void CatalogClient::ListTables(MonotonicTime deadline,
 
 void CatalogClient::ListLocations(TableId table_id, MonotonicTime deadline,
                                   ResultCallback<std::vector<TabletLocation>> on_done) {
-  FetchLocationPage(
-      std::make_unique<LocationListing>(LocationListing{table_id, deadline, std::move(on_done)}));
+  using Listing = TabletListing<TabletLocation>;
+  FetchLocationPage(std::make_unique<Listing>(
+      Listing{table_id, [deadline] { return deadline; }, std::move(on_done)}));
 }
 
-void CatalogClient::FetchLocationPage(std::unique_ptr<LocationListing> listing) {
+void CatalogClient::ListTabletIds(TableId table_id, Duration page_timeout,
+                                  ResultCallback<std::vector<TabletId>> on_done) {
+  using Listing = TabletListing<TabletId>;
+  FetchLocationPage(std::make_unique<Listing>(Listing{
+      table_id, [this, page_timeout] { return context_.scheduler().ComputeDeadline(page_timeout); },
+      std::move(on_done)}));
+}
+
+template <typename Element>
+void CatalogClient::FetchLocationPage(std::unique_ptr<TabletListing<Element>> listing) {
   proto::GetLocationsRequest request;
   request.set_table_id(listing->table_id.value());
-  if (!listing->tablets.empty())
-    request.set_partition_start(listing->tablets.back().partition.upper);
+  request.set_partition_start(listing->start_key);
   request.set_max_tablet_count(context_.options().lookup_tablet_count);
-  const MonotonicTime deadline = listing->deadline;
+  const MonotonicTime deadline = listing->compute_page_deadline();
   masters_.Call<proto::GetLocationsResponse>(
       proto::METHOD_GET_LOCATIONS, request, deadline,
-      [this, start_key = request.partition_start(),
-       listing = std::move(listing)](const auto& response) mutable {
+      [this, listing = std::move(listing)](const auto& response) mutable {
         if (!response.ok()) return listing->on_done(response.status());
         if (CachedTable* table = FindTable(listing->table_id)) {
-          table->MergeLocations(start_key, {}, *response);
+          table->MergeLocations(listing->start_key, {}, *response);
         }
         const uint64_t version = std::exchange(listing->table_version, response->table_version());
         if (!listing->tablets.empty() && version != listing->table_version) {
           listing->tablets.clear();
+          listing->start_key.clear();
           return FetchLocationPage(std::move(listing));
         }
-        AppendLocations(*response, listing->tablets);
-        if (response->has_more()) return FetchLocationPage(std::move(listing));
-        listing->on_done(std::move(listing->tablets));
+        AppendTablets(*response, listing->tablets);
+        if (!response->has_more() || response->tablets().empty()) {
+          return listing->on_done(std::move(listing->tablets));
+        }
+        listing->start_key = response->tablets().rbegin()->partition_end();
+        FetchLocationPage(std::move(listing));
       });
 }
 

@@ -35,15 +35,20 @@ class CatalogClient {
   // the table's cache, if it has one.
   void ListLocations(TableId table_id, MonotonicTime deadline,
                      ResultCallback<std::vector<TabletLocation>> on_done);
+  // The same for the IDs alone, with a timeout for each page.
+  void ListTabletIds(TableId table_id, Duration page_timeout,
+                     ResultCallback<std::vector<TabletId>> on_done);
 
  private:
-  struct LocationListing;
+  template <typename Element>
+  struct TabletListing;
 
   uint64_t GenerateRequestId() { return context_.runtime().random.GenerateUint64() | 1; }
   absl::StatusOr<CachedTable*> CacheTable(const proto::TableInfo& info);
   void FinishOpening(const proto::TableInfo& info, MonotonicTime deadline,
                      ResultCallback<TableHandleRef> on_done);
-  void FetchLocationPage(std::unique_ptr<LocationListing> listing);
+  template <typename Element>
+  void FetchLocationPage(std::unique_ptr<TabletListing<Element>> listing);
 
   CoreContext& context_;
   MasterClient& masters_;

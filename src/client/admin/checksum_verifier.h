@@ -1,4 +1,4 @@
-// Compares the rows of all replicas of tablets at one timestamp.
+// Compares the rows of all replicas of each tablet at one timestamp.
 #pragma once
 
 #include <string>
@@ -11,7 +11,7 @@ namespace nyala::client {
 
 struct ChecksumTarget {
   TabletId tablet_id;
-  std::vector<ServerId> servers;  // The leader first.
+  ServerIds servers;  // The leader first.
 };
 
 struct ChecksumOutcome {
@@ -19,9 +19,10 @@ struct ChecksumOutcome {
   std::string problem;  // Empty if all replicas agree.
 };
 
-// Gives one outcome per target. `survey` supplies the addresses, and outlives the callback.
+// Gives one outcome per target. `survey` supplies the addresses, and outlives the callback. Targets
+// are verified in batches with one leader, of which a bounded number are in progress.
 void VerifyChecksums(CoreContext& context, const ReplicaSurvey& survey,
-                     std::vector<ChecksumTarget> targets, MonotonicTime deadline,
+                     std::vector<ChecksumTarget> targets, Duration batch_timeout,
                      absl::AnyInvocable<void(std::vector<ChecksumOutcome>)> on_done);
 
 }  // namespace nyala::client

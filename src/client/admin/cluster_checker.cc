@@ -1,6 +1,7 @@
 #include "client/admin/cluster_checker.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "absl/strings/str_cat.h"
 #include "client/admin/checksum_verifier.h"
@@ -8,6 +9,9 @@
 
 namespace nyala::client {
 namespace {
+
+// The responses in flight must not saturate this client's link, or servers would seem silent.
+constexpr size_t kMaxSurveyCallCount = 48;
 
 class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
  public:
@@ -36,54 +40,83 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     const TableDescription* table = nullptr;
   };
 
+  struct SurveyCall {
+    const proto::ServerAddress* server = nullptr;
+    TabletServerStatus* tserver = nullptr;  // Null for a master.
+    bool may_retry = false;
+  };
+
   void ListTablets(size_t table_index) {
     if (table_index == tables_.size()) return SurveyServers();
     const TableDescription* table = tables_[table_index].get();
-    catalog_.ListLocations(table->id, ComputeMasterDeadline() + context_.options().attempt_timeout,
-                           [self = shared_from_this(), table, table_index](const auto& tablets) {
-                             if (tablets.ok()) {
-                               for (const TabletLocation& tablet : *tablets) {
-                                 self->tablets_.push_back({TabletId(tablet.tablet_id), table});
-                               }
-                             } else if (!absl::IsNotFound(tablets.status())) {
-                               return self->Fail(tablets.status());
+    catalog_.ListTabletIds(table->id, options_.master_timeout + context_.options().attempt_timeout,
+                           [self = shared_from_this(), table, table_index](const auto& tablet_ids) {
+                             if (tablet_ids.ok()) {
+                               for (const TabletId id : *tablet_ids)
+                                 self->tablets_.push_back({id, table});
+                             } else if (!absl::IsNotFound(tablet_ids.status())) {
+                               return self->Fail(tablet_ids.status());
                              }
                              self->ListTablets(table_index + 1);
                            });
   }
 
   void SurveyServers() {
-    for (const proto::ServerAddress& master : cluster_.masters()) SurveyServer(master, nullptr);
+    for (const proto::ServerAddress& master : cluster_.masters()) queue_.push_back({&master});
+    // Where calls are queued, the survey lasts long enough to meet a live server's brief stall.
+    const bool is_paced = std::cmp_greater(cluster_.tservers_size(), kMaxSurveyCallCount);
     for (int index = 0; index < cluster_.tservers_size(); ++index) {
-      SurveyServer(cluster_.tservers(index).server(), &health_.status.tservers[index]);
+      TabletServerStatus& tserver = health_.status.tservers[index];
+      const SurveyCall call{&cluster_.tservers(index).server(), &tserver,
+                            is_paced && tserver.is_live};
+      // The wait for a silent server overlaps the other calls.
+      tserver.is_live ? queue_.push_back(call) : queue_.push_front(call);
+    }
+    ContinueSurvey();
+  }
+
+  void ContinueSurvey() {
+    for (; !queue_.empty() && pending_call_count_ < kMaxSurveyCallCount; queue_.pop_front()) {
+      SurveyServer(queue_.front());
     }
     if (pending_call_count_ == 0) AssessTablets();
   }
 
-  // A server that does not answer keeps the master's count of its replicas.
-  void SurveyServer(const proto::ServerAddress& server, TabletServerStatus* tserver) {
-    const ServerId server_id(server.server_id());
-    survey_.AddServer(server_id, server.address());
+  void SurveyServer(SurveyCall call) {
+    const ServerId server_id(call.server->server_id());
+    survey_.AddServer(server_id, call.server->address());
     proto::GetServerStatusRequest request;
     request.set_include_replicas(true);
+    request.set_is_for_health_check(true);
     ++pending_call_count_;
     context_.rpc_client().Call<proto::GetServerStatusResponse>(
-        {.address = server.address(), .cluster_id = context_.cluster_id(), .server_id = server_id},
+        {.address = call.server->address(),
+         .cluster_id = context_.cluster_id(),
+         .server_id = server_id},
         proto::METHOD_GET_SERVER_STATUS, request, {},
-        [self = shared_from_this(), server_id, tserver](const auto& reply) {
-          if (reply.ok()) self->survey_.AddReplicas(server_id, reply->message);
-          if (tserver != nullptr) {
-            tserver->is_live = reply.ok() && reply->message.is_active();
-            tserver->leader_count = 0;
+        [self = shared_from_this(), server_id, call](const auto& reply) mutable {
+          if (reply.ok()) {
+            self->survey_.AddReplicas(server_id, reply->message);
+          } else if (std::exchange(call.may_retry, false)) {
+            self->queue_.push_back(call);
           }
-          if (tserver != nullptr && reply.ok()) {
-            const auto& replicas = reply->message.replicas();
-            tserver->replica_count = replicas.size();
-            tserver->leader_count =
-                std::ranges::count_if(replicas, &proto::ReplicaStatus::is_leader);
+          if (call.tserver != nullptr) {
+            UpdateServerStatus(reply.ok() ? &reply->message : nullptr, *call.tserver);
           }
-          if (--self->pending_call_count_ == 0) self->AssessTablets();
+          --self->pending_call_count_;
+          self->ContinueSurvey();
         });
+  }
+
+  // A server without a `response` keeps the master's count of its replicas.
+  static void UpdateServerStatus(const proto::GetServerStatusResponse* response,
+                                 TabletServerStatus& tserver) {
+    tserver.is_live = response != nullptr && response->is_active();
+    tserver.leader_count = 0;
+    if (response == nullptr) return;
+    tserver.replica_count = response->replicas_size();
+    tserver.leader_count =
+        std::ranges::count_if(response->replicas(), &proto::ReplicaStatus::is_leader);
   }
 
   void AssessTablets() {
@@ -104,8 +137,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
         target_tablets.push_back(tablet);
       }
     }
-    VerifyChecksums(context_, survey_, std::move(targets),
-                    context_.scheduler().ComputeDeadline(options_.checksum_timeout),
+    VerifyChecksums(context_, survey_, std::move(targets), options_.checksum_timeout,
                     [self = shared_from_this(),
                      tablets = std::move(target_tablets)](std::vector<ChecksumOutcome> outcomes) {
                       self->HandleChecksums(tablets, std::move(outcomes));
@@ -143,6 +175,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   std::vector<TableDescriptionRef> tables_;
   std::vector<CheckedTablet> tablets_;
   ReplicaSurvey survey_;
+  std::deque<SurveyCall> queue_;
   size_t pending_call_count_ = 0;
   ClusterHealth health_;
 };

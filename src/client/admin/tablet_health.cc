@@ -1,6 +1,7 @@
 #include "client/admin/tablet_health.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -16,8 +17,37 @@ void ReplicaSurvey::AddReplicas(ServerId server_id, const proto::GetServerStatus
   server.has_answered = true;
   server.is_active = status.is_active();
   for (const proto::ReplicaStatus& replica : status.replicas()) {
-    replicas_[TabletId(replica.tablet_id())][server_id] = replica;
+    const auto [index, is_new] =
+        tablet_indexes_.try_emplace(TabletId(replica.tablet_id()), tablets_.size());
+    Tablet& tablet = is_new ? tablets_.emplace_back() : tablets_[index->second];
+    tablet.replicas.push_back({server_id, replica.term(), replica.added_index(),
+                               replica.applied_index(), replica.is_corrupt()});
+    if (replica.is_leader() &&
+        (!tablet.leader_id || tablet.FindReplica(tablet.leader_id)->term < replica.term())) {
+      SetLeader(tablet, server_id, replica);
+    }
   }
+}
+
+void ReplicaSurvey::SetLeader(Tablet& tablet, ServerId server_id,
+                              const proto::ReplicaStatus& status) {
+  tablet.leader_id = server_id;
+  tablet.has_pending_change = status.has_pending_change();
+  tablet.voters.clear();
+  for (const proto::Member& member : status.committed_configuration().members()) {
+    tablet.has_pending_change |= member.role() != proto::Member::VOTER;
+    if (member.role() == proto::Member::LEARNER || member.role() == proto::Member::INCOMING) {
+      continue;
+    }
+    tablet.voters.push_back(
+        {ServerId(member.server_id()), member.added_index(),
+         std::ranges::count(status.lagging_server_ids(), member.server_id()) != 0});
+  }
+}
+
+const ReplicaSurvey::Replica* ReplicaSurvey::Tablet::FindReplica(ServerId server_id) const {
+  const auto replica = std::ranges::find(replicas, server_id, &Replica::server_id);
+  return replica == replicas.end() ? nullptr : &*replica;
 }
 
 std::string ReplicaSurvey::GetAddress(ServerId server_id) const {
@@ -26,68 +56,57 @@ std::string ReplicaSurvey::GetAddress(ServerId server_id) const {
   return absl::StrCat("server ", absl::Hex(server_id.value(), absl::kZeroPad16));
 }
 
-std::string ReplicaSurvey::FindMemberProblem(const proto::Member& member,
-                                             const Replicas& replicas) const {
-  const auto server = servers_.find(ServerId(member.server_id()));
+std::string_view ReplicaSurvey::FindVoterProblem(const Voter& voter, const Tablet& tablet) const {
+  const auto server = servers_.find(voter.server_id);
   if (server == servers_.end() || !server->second.has_answered) return "does not answer";
   if (!server->second.is_active) return "has not passed its rejoin check";
-  const auto replica = replicas.find(server->first);
-  if (replica == replicas.end() || replica->second.added_index() != member.added_index()) {
-    return "lacks its replica";
-  }
-  return replica->second.is_corrupt() ? "has a corrupt replica" : "";
+  const Replica* replica = tablet.FindReplica(voter.server_id);
+  if (replica == nullptr || replica->added_index != voter.added_index) return "lacks its replica";
+  return replica->is_corrupt ? "has a corrupt replica" : "";
 }
 
-std::string ReplicaSurvey::ListSurvivors(const Replicas& replicas) const {
-  if (replicas.empty()) return "no live server has a replica";
+std::string ReplicaSurvey::ListSurvivors(const Tablet& tablet) const {
+  if (tablet.replicas.empty()) return "no live server has a replica";
+  auto replicas = tablet.replicas;
+  std::ranges::sort(replicas, {}, &Replica::server_id);
   return "live replicas: " +
-         absl::StrJoin(replicas, ", ", [this](std::string* text, const auto& entry) {
-           absl::StrAppend(text, GetAddress(entry.first), " (term ", entry.second.term(),
-                           ", applied index ", entry.second.applied_index(), ")");
+         absl::StrJoin(replicas, ", ", [this](std::string* text, const Replica& replica) {
+           absl::StrAppend(text, GetAddress(replica.server_id), " (term ", replica.term,
+                           ", applied index ", replica.applied_index, ")");
          });
 }
 
 TabletHealth ReplicaSurvey::AssessTablet(TabletId tablet_id, size_t replication_factor) const {
   using State = TabletHealth::State;
-  const auto entry = replicas_.find(tablet_id);
-  const Replicas no_replicas;
-  const Replicas& replicas = entry == replicas_.end() ? no_replicas : entry->second;
-  const auto leader = std::ranges::max_element(replicas, {}, [](const auto& replica) {
-    return std::pair(replica.second.is_leader(), replica.second.term());
-  });
-  if (leader == replicas.end() || !leader->second.is_leader()) {
-    return {State::kUnavailable, "no leader; " + ListSurvivors(replicas)};
-  }
+  const auto index = tablet_indexes_.find(tablet_id);
+  const Tablet unreported;
+  const Tablet& tablet = index == tablet_indexes_.end() ? unreported : tablets_[index->second];
+  if (!tablet.leader_id) return {State::kUnavailable, "no leader; " + ListSurvivors(tablet)};
 
-  const proto::ReplicaStatus& status = leader->second;
-  TabletHealth health{.live_voters = {leader->first}};
+  const uint64_t leader_term = tablet.FindReplica(tablet.leader_id)->term;
+  TabletHealth health{.live_voters = {tablet.leader_id}};
   std::vector<std::string> reasons;
-  bool has_pending_change = status.has_pending_change();
-  size_t voter_count = 0;
-  for (const proto::Member& member : status.committed_configuration().members()) {
-    has_pending_change |= member.role() != proto::Member::VOTER;
-    if (member.role() == proto::Member::LEARNER || member.role() == proto::Member::INCOMING)
-      continue;
-    ++voter_count;
-    const ServerId server_id(member.server_id());
-    std::string problem = FindMemberProblem(member, replicas);
-    if (problem.empty() && server_id != leader->first) {
-      health.live_voters.push_back(server_id);
-      if (replicas.at(server_id).term() != status.term() ||
-          std::ranges::count(status.lagging_server_ids(), member.server_id()) != 0) {
+  for (const Voter& voter : tablet.voters) {
+    std::string_view problem = FindVoterProblem(voter, tablet);
+    if (problem.empty() && voter.server_id != tablet.leader_id) {
+      health.live_voters.push_back(voter.server_id);
+      if (tablet.FindReplica(voter.server_id)->term != leader_term || voter.is_lagging) {
         problem = "has not caught up with the leader";
       }
     }
-    if (!problem.empty()) reasons.push_back(absl::StrCat(GetAddress(server_id), " ", problem));
+    if (!problem.empty()) {
+      reasons.push_back(absl::StrCat(GetAddress(voter.server_id), " ", std::string(problem)));
+    }
   }
+  const size_t voter_count = tablet.voters.size();
   if (voter_count != replication_factor) {
     reasons.push_back(absl::StrCat(voter_count, " voters instead of ", replication_factor));
   }
-  if (has_pending_change) reasons.emplace_back("a membership change is pending");
+  if (tablet.has_pending_change) reasons.emplace_back("a membership change is pending");
   if (!reasons.empty()) health.state = State::kUnderReplicated;
   if (2 * health.live_voters.size() <= voter_count) {
     health.state = State::kUnavailable;
-    reasons.push_back("no majority; " + ListSurvivors(replicas));
+    reasons.push_back("no majority; " + ListSurvivors(tablet));
   }
   health.reason = absl::StrJoin(reasons, "; ");
   return health;

@@ -2,15 +2,18 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <string>
-#include <vector>
+#include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "base/ids.h"
 #include "proto/replication.pb.h"
 
 namespace nyala::client {
+
+using ServerIds = absl::InlinedVector<ServerId, 3>;
 
 struct TabletHealth {
   enum class State { kHealthy, kUnderReplicated, kUnavailable };
@@ -18,10 +21,10 @@ struct TabletHealth {
   State state = State::kHealthy;
   std::string reason;
   // Unless unavailable: the leader, and then the other voters that are live.
-  std::vector<ServerId> live_voters;
+  ServerIds live_voters;
 };
 
-// The replicas of all servers that have answered.
+// The replicas of all servers that have answered. A tablet takes about 200 bytes.
 class ReplicaSurvey {
  public:
   void AddServer(ServerId server_id, std::string address);
@@ -37,14 +40,36 @@ class ReplicaSurvey {
     bool has_answered = false;
     bool is_active = false;
   };
-  using Replicas = std::map<ServerId, proto::ReplicaStatus>;
+  struct Replica {
+    ServerId server_id;
+    uint64_t term = 0;
+    LogIndex added_index = 0;
+    LogIndex applied_index : 63 = 0;
+    bool is_corrupt : 1 = false;
+  };
+  struct Voter {
+    ServerId server_id;
+    LogIndex added_index : 63 = 0;
+    bool is_lagging : 1 = false;
+  };
+  struct Tablet {
+    const Replica* FindReplica(ServerId server_id) const;
 
-  // Empty if the member is live.
-  std::string FindMemberProblem(const proto::Member& member, const Replicas& replicas) const;
-  std::string ListSurvivors(const Replicas& replicas) const;
+    absl::InlinedVector<Replica, 3> replicas;
+    // The rest is from the leader with the highest term.
+    ServerId leader_id;
+    absl::InlinedVector<Voter, 3> voters;
+    bool has_pending_change = false;
+  };
+
+  static void SetLeader(Tablet& tablet, ServerId server_id, const proto::ReplicaStatus& status);
+  // Empty if the voter is live.
+  std::string_view FindVoterProblem(const Voter& voter, const Tablet& tablet) const;
+  std::string ListSurvivors(const Tablet& tablet) const;
 
   absl::flat_hash_map<ServerId, ServerState> servers_;
-  absl::flat_hash_map<TabletId, Replicas> replicas_;
+  absl::flat_hash_map<TabletId, size_t> tablet_indexes_;
+  std::deque<Tablet> tablets_;
 };
 
 }  // namespace nyala::client

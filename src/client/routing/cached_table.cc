@@ -360,8 +360,10 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
   // This version is at least as new as the one that listed these tablets.
   for (const auto& [tablet_id, tablet] : old_tablets) MarkDropped(*tablet);
   if (!retained.empty()) page = MergeEntries(std::move(retained), std::move(page));
-  entries_.insert(entries_.erase(first, last), std::make_move_iterator(page.begin()),
-                  std::make_move_iterator(page.end()));
+  // The later entries move only if the page changes the number of entries.
+  const auto overwritten_end = page.begin() + std::min(std::ssize(page), last - first);
+  entries_.insert(entries_.erase(std::move(page.begin(), overwritten_end, first), last),
+                  std::make_move_iterator(overwritten_end), std::make_move_iterator(page.end()));
   return coverage;
 }
 
