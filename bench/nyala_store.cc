@@ -13,7 +13,7 @@
 namespace nyala::bench {
 namespace {
 
-constexpr Duration kSetupTimeout = 5min;
+constexpr Duration kSetupTimeout = 20min;
 
 Duration ToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
@@ -119,8 +119,9 @@ class NyalaTableClient : public TableClient {
   }
 
   absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {
-    NYALA_ASSIGN_OR_RETURN(const std::vector<TabletLocation> tablets,
-                           table_.ListTablets(kSetupTimeout));
+    if (tablets_.empty()) {
+      NYALA_ASSIGN_OR_RETURN(tablets_, table_.ListTablets(kSetupTimeout));
+    }
     const TableDescriptionRef table = table_.GetDescription();
     const BatchView view = keys.GetView();
     std::vector<RowLocation> locations;
@@ -130,10 +131,10 @@ class NyalaTableClient : public TableClient {
           const std::string key,
           schema::EncodeKey(*table->schema, GetPrimaryKey(model_, view, row_index)));
       table->partition_schema.ComputePartitionKey(*table->schema, key, partition_key);
-      const auto next = std::ranges::partition_point(tablets, [&](const TabletLocation& tablet) {
+      const auto next = std::ranges::partition_point(tablets_, [&](const TabletLocation& tablet) {
         return tablet.partition.lower <= partition_key;
       });
-      if (next == tablets.begin()) {
+      if (next == tablets_.begin()) {
         return absl::NotFoundError(absl::StrCat("no tablet of ", table->name, " covers a key"));
       }
       const TabletLocation& tablet = *std::prev(next);
@@ -143,11 +144,14 @@ class NyalaTableClient : public TableClient {
     return locations;
   }
 
+  void ForgetLocations() override { tablets_ = std::vector<TabletLocation>(); }
+
  private:
   const TableModel& model_;
   Table table_;
   Writer writer_;
   Duration timeout_;
+  std::vector<TabletLocation> tablets_;
 };
 
 class NyalaStore : public Store {

@@ -70,24 +70,30 @@ void VersionLedger::ConfirmVersion(uint32_t index, RowVersion version) {
   RaiseTo(keys_[index].confirmed_base, version.base);
 }
 
+// Lists only the keys that were written, each after its index.
 nlohmann::json VersionLedger::Serialize() const {
   std::vector<uint32_t> words;
-  for (const KeyState& key : keys_) {
-    words.insert(words.end(), {key.issued, key.confirmed, key.confirmed_base, key.last_delete});
+  for (uint32_t index = 0; index < keys_.size(); ++index) {
+    const KeyState& key = keys_[index];
+    if (key.issued == 0) continue;
+    words.insert(words.end(),
+                 {index, key.issued, key.confirmed, key.confirmed_base, key.last_delete});
   }
   const auto* bytes = reinterpret_cast<const uint8_t*>(words.data());
-  return nlohmann::json::binary({bytes, bytes + words.size() * sizeof(uint32_t)});
+  return {{"key_count", keys_.size()},
+          {"keys", nlohmann::json::binary({bytes, bytes + words.size() * sizeof(uint32_t)})}};
 }
 
 std::unique_ptr<VersionLedger> VersionLedger::Deserialize(const nlohmann::json& document) {
-  const std::vector<uint8_t>& bytes = document.get_binary();
-  std::array<uint32_t, 4> words;
-  auto ledger = std::make_unique<VersionLedger>(bytes.size() / sizeof(words));
-  for (size_t index = 0; index < ledger->key_count(); ++index) {
-    std::memcpy(words.data(), &bytes[index * sizeof(words)], sizeof(words));
-    ledger->keys_[index].issued = words[0];
-    ledger->keys_[index].last_delete = words[3];
-    ledger->ConfirmVersion(index, {words[1], words[2]});
+  auto ledger = std::make_unique<VersionLedger>(document.at("key_count").get<size_t>());
+  const std::vector<uint8_t>& bytes = document.at("keys").get_binary();
+  std::array<uint32_t, 5> words;
+  for (size_t offset = 0; offset + sizeof(words) <= bytes.size(); offset += sizeof(words)) {
+    std::memcpy(words.data(), &bytes[offset], sizeof(words));
+    const auto [index, issued, confirmed, confirmed_base, last_delete] = words;
+    ledger->keys_.at(index).issued = issued;
+    ledger->keys_[index].last_delete = last_delete;
+    ledger->ConfirmVersion(index, {confirmed, confirmed_base});
   }
   return ledger;
 }

@@ -14,7 +14,7 @@
 namespace nyala::bench {
 namespace {
 
-constexpr int kLedgerFormatVersion = 2;
+constexpr int kLedgerFormatVersion = 3;
 
 absl::StatusOr<uint64_t> VerifyTable(Store& store, const TableState& table,
                                      ViolationLog& violations) {

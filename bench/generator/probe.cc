@@ -1,17 +1,20 @@
 #include "generator/probe.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/check.h"
 #include "generator/row_writes.h"
 
 namespace nyala::bench {
 namespace {
 
-// The chance that this many candidates per tablet miss a given tablet is e^-64.
-constexpr uint32_t kMaxSearchRoundCount = 64;
+// The chance that this many candidates per hash bucket miss a given bucket is e^-64.
+constexpr uint64_t kMaxCandidatesPerBucket = 64;
+constexpr uint32_t kMaxLocatedKeyCount = 65'536;  // In one call.
+// An unaffected probe of a table with more hash buckets draws from this many.
+constexpr uint32_t kMaxUnaffectedBucketCount = 20'000;
 
 }  // namespace
 
@@ -33,60 +36,76 @@ absl::StatusOr<std::unique_ptr<Probe>> Probe::Connect(RunContext& context, Table
   return probe;
 }
 
-absl::StatusOr<std::vector<RowLocation>> Probe::LocateKeys(const std::vector<uint32_t>& indexes) {
+absl::StatusOr<std::vector<RowLocation>> Probe::LocateKeys(std::span<const uint32_t> indexes) {
   RowBuffer keys(table_.model.key_column_count());
   for (const uint32_t index : indexes) table_.model.AppendRow({owner_, index}, {}, keys);
   return client_->LocateRows(std::move(keys));
 }
 
+// The keys from `index` * time_ranges on differ only in their range, so they share a hash bucket.
 absl::Status Probe::FindKeys() {
-  const uint32_t tablet_count = table_.model.tablet_count();
-  std::set<std::string> tablet_ids;
-  std::vector<uint32_t> candidates(tablet_count);
-  for (uint32_t round = 0; round < kMaxSearchRoundCount; ++round) {
-    std::iota(candidates.begin(), candidates.end(), round * tablet_count);
+  const TableSpec& spec = table_.model.spec();
+  const uint32_t bucket_count = kind_ == ProbeKind::kVictim
+                                    ? spec.hash_buckets
+                                    : std::min(spec.hash_buckets, kMaxUnaffectedBucketCount);
+  absl::flat_hash_set<std::string> tablet_ids;
+  std::vector<uint32_t> candidates(std::min(spec.hash_buckets, kMaxLocatedKeyCount));
+  for (uint32_t index = 0; index < kMaxCandidatesPerBucket * spec.hash_buckets;) {
+    for (uint32_t& candidate : candidates) candidate = index++ * spec.time_ranges;
     NYALA_ASSIGN_OR_RETURN(const std::vector<RowLocation> locations, LocateKeys(candidates));
-    for (size_t index = 0; index < locations.size(); ++index) {
-      if (tablet_ids.insert(locations[index].tablet_id).second) {
-        key_indexes_.push_back(candidates[index]);
+    for (size_t position = 0; position < locations.size(); ++position) {
+      if (!tablet_ids.insert(locations[position].tablet_id).second) continue;
+      for (uint32_t range = 0; range < spec.time_ranges; ++range) {
+        key_indexes_.push_back(candidates[position] + range);
+      }
+      if (tablet_ids.size() == bucket_count) {
+        table_.ledger.versions[owner_] = std::make_unique<VersionLedger>(key_indexes_.back() + 1);
+        return absl::OkStatus();
       }
     }
-    if (tablet_ids.size() == tablet_count) {
-      table_.ledger.versions[owner_] = std::make_unique<VersionLedger>(key_indexes_.back() + 1);
-      return absl::OkStatus();
-    }
   }
-  return absl::FailedPreconditionError(absl::StrCat("table ", table_.model.spec().name, " has ",
-                                                    tablet_ids.size(), " tablets; expected ",
-                                                    tablet_count));
+  return absl::FailedPreconditionError(absl::StrCat("table ", spec.name, " has ", tablet_ids.size(),
+                                                    " hash buckets; expected ", spec.hash_buckets));
 }
 
 absl::StatusOr<size_t> Probe::SelectTablets(const std::set<std::string>& victims) {
-  NYALA_ASSIGN_OR_RETURN(const std::vector<RowLocation> locations, LocateKeys(key_indexes_));
   const auto is_victim = [&](const std::string& address) {
     return victims.empty() || victims.contains(address);
   };
-  const std::scoped_lock lock(mutex_);
+  // Only this function changes `selected_indexes_`, so it reads them without the lock.
   std::vector<uint32_t> selection;
-  for (size_t index = 0; index < locations.size(); ++index) {
-    const RowLocation& location = locations[index];
-    const bool is_selected =
-        kind_ == ProbeKind::kVictim
-            ? is_victim(location.leader_address) ||
-                  std::ranges::binary_search(selected_indexes_, key_indexes_[index])
-            : std::ranges::none_of(location.replica_addresses, is_victim);
-    if (is_selected) selection.push_back(key_indexes_[index]);
+  for (std::span<const uint32_t> indexes = key_indexes_; !indexes.empty();) {
+    const size_t count = std::min<size_t>(indexes.size(), kMaxLocatedKeyCount);
+    NYALA_ASSIGN_OR_RETURN(const std::vector<RowLocation> locations,
+                           LocateKeys(indexes.first(count)));
+    for (size_t position = 0; position < count; ++position) {
+      const RowLocation& location = locations[position];
+      const bool is_selected =
+          kind_ == ProbeKind::kVictim
+              ? is_victim(location.leader_address) ||
+                    std::ranges::binary_search(selected_indexes_, indexes[position])
+              : std::ranges::none_of(location.replica_addresses, is_victim);
+      if (is_selected) selection.push_back(indexes[position]);
+    }
+    indexes = indexes.subspan(count);
   }
+  client_->ForgetLocations();
+  const std::scoped_lock lock(mutex_);
   selected_indexes_ = std::move(selection);
   return selected_indexes_.size();
 }
 
 void Probe::SendRound(double start_time) {
   const std::scoped_lock lock(mutex_);
-  if (selected_indexes_.empty()) return;
+  const uint32_t stride = context_.workload.probe.rounds_per_cycle;
+  std::vector<uint32_t> indexes;
+  for (size_t position = round_count_++ % stride; position < selected_indexes_.size();
+       position += stride) {
+    indexes.push_back(selected_indexes_[position]);
+  }
+  if (indexes.empty()) return;
   if (context_.DropIfExpired(RequestKind::kProbeWrite, start_time)) return;
-  SendTimedWrite(context_, *client_,
-                 PrepareOverwrite(table_, owner_, WriteKind::kUpsert, selected_indexes_),
+  SendTimedWrite(context_, *client_, PrepareOverwrite(table_, owner_, WriteKind::kUpsert, indexes),
                  RequestKind::kProbeWrite, start_time, pending_);
 }
 

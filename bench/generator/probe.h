@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,16 +27,18 @@ class Probe : public TrafficSource {
         std::unique_ptr<TableClient> client);
 
   // Updates the selection for the tablets' current locations, and returns its size. A victim probe
-  // adds the tablets that `victims` lead, or every tablet if `victims` is empty. Thread-safe.
+  // adds the tablets that `victims` lead, or every tablet if `victims` is empty. May run
+  // concurrently with the other methods, but not with itself.
   absl::StatusOr<size_t> SelectTablets(const std::set<std::string>& victims);
-  // Writes to every selected tablet. Thread-safe, until the clock stops.
+  // Writes to one in `rounds_per_cycle` of the selected tablets, in rotation. Thread-safe, until
+  // the clock stops.
   void SendRound(double start_time);
 
   void Run() override;
 
  private:
   absl::Status FindKeys();
-  absl::StatusOr<std::vector<RowLocation>> LocateKeys(const std::vector<uint32_t>& indexes);
+  absl::StatusOr<std::vector<RowLocation>> LocateKeys(std::span<const uint32_t> indexes);
   void SendSingleRow(double start_time);
 
   RunContext& context_;
@@ -47,6 +50,7 @@ class Probe : public TrafficSource {
   // Also keeps the writes in the order of their versions.
   std::mutex mutex_;
   std::vector<uint32_t> selected_indexes_;
+  size_t round_count_ = 0;
   PendingCounter pending_;
   std::unique_ptr<TableClient> client_;
 };

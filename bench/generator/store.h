@@ -48,8 +48,10 @@ class TableClient {
       const ScanRequest& request, const std::function<void(const BatchView&)>& consume_batch) = 0;
   // Blocks. Every earlier range has been dropped, and `range_index` is not the last.
   virtual absl::Status DropRange(uint32_t range_index) = 0;
-  // Blocks, and returns the current location of each key.
+  // Blocks, and returns the location of each key. It may date from the first call after the last
+  // ForgetLocations().
   virtual absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) = 0;
+  virtual void ForgetLocations() {}
 };
 
 // Lets a store divide its threads among clients, and relax the order of writes.

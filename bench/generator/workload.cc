@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_seco
                                    writes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnalystSpec, table, count, interval, selectivity, all_columns,
                                    replicas)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeSpec, interval, unaffected_writes_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeSpec, interval, rounds_per_cycle,
+                                   unaffected_writes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, request_timeout, timeline_interval,
                                    process_count, tables, writers, small_clients, analysts, probe)
 

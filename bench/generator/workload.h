@@ -63,6 +63,7 @@ struct AnalystSpec {
 
 struct ProbeSpec {
   double interval = 0.1;
+  uint32_t rounds_per_cycle = 1;
   double unaffected_writes_per_second = 0;
 };
 

@@ -113,3 +113,16 @@ def test_run_without_recovery_or_verification_has_not_passed():
         "some tablets did not recover within recovery_timeout",
         "the rows have not been verified",
     ]
+
+
+@pytest.mark.parametrize("actual_time", [2.0, 5.0, 8.0])
+def test_observed_fault_is_timed_from_the_stall_of_the_probe(actual_time):
+    latencies = {round(0.1 * index, 1): 10_000 for index in range(200)}
+    latencies |= {actual_time: 800_000, actual_time + 0.5: 900_000}
+    timeline = [make_interval("probe_write", time, [[each, 1]]) for time, each in latencies.items()]
+    event = KILL_EVENT | {"action": "observe"}
+    record = make_record(timeline, [(9.0, 2000), (12.0, 0)], fault_events=[event], end_time=20.0)
+    fault = build_result([record], VERIFIED)["fault"]
+    assert fault["longest_write_outage_seconds"] == 0.9
+    assert (fault["events"][0]["time"], fault["events"][0]["scheduled_time"]) == (actual_time, 5)
+    assert fault["recovery_seconds"] == 12 - actual_time

@@ -35,7 +35,7 @@ class Cluster(ABC):
         raise NotImplementedError
 
     def list_remote_servers(self) -> list[dict[str, Any]]:
-        """Returns the "address" and "http_address" of other live tablet servers."""
+        """Returns the "address", "http_address" and "location" of other live tablet servers."""
         return []
 
     def wait_for_tables(self, table_names: Sequence[str], unix_deadline: float) -> None:

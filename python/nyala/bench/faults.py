@@ -16,6 +16,8 @@ from nyala.errors import Error
 from nyala.local.process import ServerProcess
 
 HEALTH_POLL_SECONDS = 0.1
+# A poll lists every tablet server, so the polls of a cluster above 300 servers are less frequent.
+POLLED_SERVERS_PER_SECOND = 3000
 TRIGGER_POLL_SECONDS = 0.005
 # Leaders and counters are read this long before a fault, so that reading them does not delay it.
 PREPARATION_SECONDS = 1.0
@@ -82,7 +84,8 @@ class FaultDriver:
         for fault in self._workload.faults:
             start_time = self._wait_for_trigger(fault) + fault.delay
             self._sleep_until(start_time - PREPARATION_SECONDS)
-            if not self.events:
+            # An observed fault may have begun, and then its victims lead nothing.
+            if not self.events and fault.action != "observe":
                 self._select_probed_tablets()
             processes = self._find_targets(fault)
             self._resources.sample_metrics([process.address for process in processes])
@@ -187,8 +190,10 @@ class FaultDriver:
     def _watch_health(self, injection: Future[None]) -> None:
         while not self.events and not injection.done():
             self._sleep_until(self._get_time() + TRIGGER_POLL_SECONDS)
+        server_count = self._workload.cluster.tserver_count
+        poll_seconds = max(HEALTH_POLL_SECONDS, server_count / POLLED_SERVERS_PER_SECOND)
         while self.events:
-            self._sleep_until(self._get_time() + HEALTH_POLL_SECONDS)
+            self._sleep_until(self._get_time() + poll_seconds)
             have_faults_ended = injection.done()
             health = self._cluster.poll_health()
             # Without a leader master, the check lists no tablets.
@@ -233,7 +238,21 @@ def _list_victims(faults: Sequence[FaultSpec], cluster: Cluster) -> list[str]:
         if matches:
             victims += [process.address for process in matches if process.role == "tserver"]
         elif fault.action == "observe":
-            victims.append(fault.target)
+            victims += _list_observed_victims(fault.target, cluster)
         else:
             raise Error(f"the fault's target {fault.target!r} is not a process of the cluster")
     return [] if any(fault.target == ALL_PROCESSES for fault in faults) else victims
+
+
+def _list_observed_victims(target: str, cluster: Cluster) -> list[str]:
+    addresses = [
+        server["address"]
+        for server in cluster.list_remote_servers()
+        if target in (server["address"], server["location"])
+    ]
+    if not addresses:
+        raise Error(
+            f"the fault's target {target!r} is not the address or the location of a live tablet "
+            f"server; for a master, use {LEADER_MASTER!r}"
+        )
+    return addresses

@@ -63,6 +63,16 @@ class Timeline:
                 merged.completed_row_count += interval.completed_row_count
         return merged
 
+    def list_maxima(
+        self, operation: str, start_time: float, end_time: float
+    ) -> list[tuple[float, float]]:
+        """Returns the start and the highest latency, in seconds, of each interval with requests."""
+        return [
+            (index * self._interval_seconds, max(interval.histogram) / 1e6)
+            for index in range(self._get_index(start_time), self._get_index(end_time))
+            if (interval := self._intervals.get((operation, index))) and interval.histogram
+        ]
+
     def list_rows(self) -> list[dict[str, Any]]:
         return [
             {"time": index * self._interval_seconds, "operation": operation}

@@ -7,6 +7,7 @@ meaning within a RESULT_FORMAT_VERSION. docs/benchmarking.md lists the fields.
 import csv
 import json
 import math
+import statistics
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,10 @@ CLIENT_OPERATIONS = {
 MAX_EXAMPLE_COUNT = 5
 # A request that started this long before a fault can still be delayed by it.
 FAULT_MARGIN_SECONDS = 0.5
+# An observed fault may begin this long before or after its scheduled time.
+OBSERVATION_TOLERANCE_SECONDS = 15
+# A probe write is stalled if its latency exceeds that of the median interval by this factor.
+STALL_LATENCY_FACTOR = 3
 
 
 def add_totals(values: Sequence[Any]) -> Any:
@@ -169,10 +174,45 @@ def _summarize_rates(records: Sequence[dict[str, Any]]) -> dict[str, Any]:
     }
 
 
+def _find_stall_start(timeline: Timeline, start_time: float, end_time: float) -> float | None:
+    """Returns the start of the stall that includes the period's slowest probe write, if any."""
+    maxima = timeline.list_maxima("probe_write", start_time, end_time)
+    if not maxima:
+        return None
+    threshold = STALL_LATENCY_FACTOR * statistics.median_low(latency for _, latency in maxima)
+    stall_time, max_latency = max(maxima, key=lambda maximum: maximum[1])
+    if max_latency <= threshold:
+        return None
+    # Earlier writes belong to the stall if they were stalled and still pending at its start.
+    for time, latency in reversed(maxima):
+        if latency > threshold and time < stall_time <= time + latency:
+            stall_time = time
+    return stall_time
+
+
+def _correct_first_event(record: dict[str, Any], timeline: Timeline) -> dict[str, Any]:
+    """Moves an observed fault to the time at which the probe shows it."""
+    event: dict[str, Any] = record["fault_events"][0]
+    if event["action"] != "observe":
+        return event
+    next_time = min((each["time"] for each in record["fault_events"][1:]), default=math.inf)
+    stall_time = _find_stall_start(
+        timeline,
+        max(
+            event["time"] - OBSERVATION_TOLERANCE_SECONDS,
+            record["late_seconds"] + record["workload"]["warmup"],
+        ),
+        min(event["time"] + OBSERVATION_TOLERANCE_SECONDS, (event["time"] + next_time) / 2),
+    )
+    time = event["time"] if stall_time is None else stall_time
+    return event | {"time": time, "scheduled_time": event["time"]}
+
+
 def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, Any] | None:
     events, samples = record["fault_events"], record["health_samples"]
     if not events:
         return None
+    events = [_correct_first_event(record, timeline), *events[1:]]
     fault_time = events[0]["time"]
     # Tablets are healthy from the first sample after the last one that says otherwise.
     recovery_time = math.inf

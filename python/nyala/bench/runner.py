@@ -147,7 +147,8 @@ class Runner:
         late_seconds = max(0.0, self._get_time())
         warmup_end_time = late_seconds + self._workload.warmup
         self._observer.show_step(
-            f"Running, {late_seconds:.1f} s late" if late_seconds else "Running"
+            f"Running from Unix time {unix_time:.1f}"
+            + (f", {late_seconds:.1f} s late" if late_seconds else "")
         )
         generators.call_all("start", unix_time=unix_time)
         while self._get_time() < warmup_end_time:

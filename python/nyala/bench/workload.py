@@ -109,6 +109,7 @@ class AnalystSpec(Section):
 
 class ProbeSpec(Section):
     interval: Positive = 0.1
+    rounds_per_cycle: PositiveCount = 1
     unaffected_writes_per_second: NonNegative = 200
 
 
