@@ -28,6 +28,12 @@ def main():
 @click.option("--clients", "client_count", default=4, help="Processes of 12 threads each.")
 @click.option("--tablets", "tablet_count", default=12, help="Tablets of each of three tables.")
 @click.option("--pause", "pause_seconds", default=0.015, help="Seconds between a thread's calls.")
+@click.option(
+    "--replication-factor",
+    type=click.Choice([3, 5]),
+    default=3,
+    help="Of those tables. Also the number of masters; there are two more tablet servers.",
+)
 @click.option("--fault", "fault_names", multiple=True, type=click.Choice(FAULT_NAMES))
 @click.option("--max-fault-seconds", default=6.0, help="Longest duration of most faults.")
 @click.option("--tls", "uses_tls", is_flag=True, help="Start the cluster with mutual TLS.")

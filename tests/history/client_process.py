@@ -19,6 +19,7 @@ REGISTER_THREAD_COUNT = 3
 SEQUENCE_THREAD_COUNT = 2
 # The typed and large-row workloads have their own process, because they hold the GIL for long.
 TYPED_PROCESS_NAME = "typed-client"
+ANALYTICS_PROCESS_NAME = "analyst"
 
 
 def run_workload(context: Context, workload, random: Random) -> None:
@@ -50,12 +51,22 @@ def list_typed_workloads(context: Context, output_directory: Path) -> list:
     ]
 
 
+def list_analytics_workloads(context: Context) -> list:
+    # Imported here, so that the other processes load neither DuckDB nor Polars.
+    from history.workloads.analytics import AnalyticsWorkload
+
+    workload = AnalyticsWorkload(context)
+    return [workload.run_queries, workload.run_backups]
+
+
 def run_client_process(name: str, output_directory: str, seed: int, **settings) -> None:
     process_index = settings["process_index"]
     recorder = Recorder(Path(output_directory), name)
     context = Context(recorder=recorder, client=nyala.connect(settings["masters"]), **settings)
     if name == TYPED_PROCESS_NAME:
         workloads = list_typed_workloads(context, Path(output_directory))
+    elif name == ANALYTICS_PROCESS_NAME:
+        workloads = list_analytics_workloads(context)
     else:
         workloads = list_small_call_workloads(context)
     threads = [

@@ -5,12 +5,13 @@ import subprocess
 import sys
 import time
 import uuid
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
 import nyala
-from history.client_process import TYPED_PROCESS_NAME
+from history.client_process import ANALYTICS_PROCESS_NAME, TYPED_PROCESS_NAME
 from history.recording import Recorder, load_history, read_clock
 from history.workloads import bulk, creation, ddl, rows, typed
 from history.workloads.context import RESOLUTION_TIMEOUT_SECONDS, Context, RecordedTable
@@ -27,13 +28,15 @@ class SessionOptions:
     client_count: int
     tablet_count: int
     pause_seconds: float
+    replication_factor: int = 3
 
     def list_client_names(self) -> list[str]:
-        return [*(f"client-{index}" for index in range(self.client_count)), TYPED_PROCESS_NAME]
+        names = [f"client-{index}" for index in range(self.client_count)]
+        return [*names, TYPED_PROCESS_NAME, ANALYTICS_PROCESS_NAME]
 
 
 def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
-    """Records whether every tablet gets its three voters, with equal rows, in time."""
+    """Records whether every tablet gets all of its voters, with equal rows, in time."""
     start = read_clock()
     deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
     # Samples of what delayed the cluster, for the reader of a slow run.
@@ -53,7 +56,7 @@ def wait_until_healthy(masters: str, recorder: Recorder, reason: str) -> bool:
 
 class Session:
     def __init__(self, options: SessionOptions, masters: str, recorder: Recorder):
-        self._options = options
+        self.options = options
         self._recorder = recorder
         self._settings = {
             "masters": masters,
@@ -64,10 +67,14 @@ class Session:
         self.client_processes: dict[str, subprocess.Popen] = {}
 
     def start_clients(self, get_command_prefix=lambda name: []) -> None:
-        options, table_prefix = self._options, self._settings["table_prefix"]
+        options, table_prefix = self.options, self._settings["table_prefix"]
         with nyala.connect(self._settings["masters"]) as client:
-            rows.create_tables(client, table_prefix, options.tablet_count)
-            bulk.create_table(client, table_prefix, options.tablet_count)
+            layout = {
+                "hash_buckets": options.tablet_count,
+                "replication_factor": options.replication_factor,
+            }
+            rows.create_tables(client, table_prefix, layout)
+            bulk.create_table(client, table_prefix, layout)
             typed.create_table(client, table_prefix)
         for index, name in enumerate(options.list_client_names()):
             arguments = self._settings | {
@@ -93,14 +100,19 @@ class Session:
             if process.wait() != 0:
                 self._recorder.record_error(f"{name} ended with status {process.returncode}")
 
-    def record_final_state(self) -> None:
-        """Reads every table with a new client, and repeats a sample of the earlier scans."""
-        scans = load_history(self._options.output_directory).select_events("scan", outcome="ok")
-        random = Random(self._options.seed)
+    @contextmanager
+    def open_context(self):
+        """Yields a context with a new client, for calls of the controlling process."""
         with nyala.connect(self._settings["masters"]) as client:
-            context = Context(
+            yield Context(
                 process_index=-1, recorder=self._recorder, client=client, **self._settings
             )
+
+    def record_final_state(self) -> None:
+        """Reads every table with a new client, and repeats a sample of the earlier scans."""
+        scans = load_history(self.options.output_directory).select_events("scan", outcome="ok")
+        random = Random(self.options.seed)
+        with self.open_context() as context:
             start, events = read_clock(), []
             for name in rows.TABLE_NAMES:
                 table = RecordedTable(context, name)
@@ -109,10 +121,10 @@ class Session:
                 for scan in random.sample(candidates, min(len(candidates), FINAL_REPETITION_COUNT)):
                     events.append(table.scan_rows(scan["key_range"], scan["timestamp"], 60))
             bulk.record_final_blocks(context)
-            typed.record_final_rows(context, self._options.output_directory)
+            typed.record_final_rows(context, self.options.output_directory)
             creation.record_creation(context, creation.FINAL_TABLE_NAME, 60)
             is_complete = all(event["outcome"] == "ok" for event in events)
-            if ddl.record_catalog(context, client, 60) and is_complete:
+            if ddl.record_catalog(context, context.client, 60) and is_complete:
                 self._recorder.record_event("final_read", start)
 
 

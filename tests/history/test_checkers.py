@@ -37,6 +37,8 @@ def make_ddl_write(version, range_index, column_version, outcome):
 def make_valid_events():
     healthy_report = {"healthy": True, "checksum_mismatch_count": 0}
     scanned_version = {"columns": get_definition("t", 2)["columns"], "rows": [get_row(2, 2)]}
+    polars_read = {"table": "other", "reader": "polars", "key_range": [0, 10], "ordered": False}
+    polars_read |= {"requested_timestamp": 1160, "timestamp": 1160, "rows": [[2], [1]]}
     return {
         "register_insert": make_write("registers", 10, "insert", number=1, text="a"),
         "register_update": make_write("registers", 20, "update", number=2),
@@ -61,6 +63,9 @@ def make_valid_events():
         "scan_after_increment": make_scan("sequences", 60, 1060, [3, None, 5]),
         "later_scan": make_scan("sequences", 70, 1070, [3, None, 5]),
         "sequence_get": make_get("sequences", 100, [3, None, 5]),
+        "availability": make_event("availability", 150, reason="without masters", failed_calls=[]),
+        "polars_read": make_event("scan", 160, **polars_read),
+        "second_polars_read": make_event("scan", 170, **polars_read),
         "minority": make_event("minority", 200, 250, clients=["client-0"]),
         "refused_write": make_write("sequences", 210, "upsert", number=9)
         | {"outcome": "unavailable"},
@@ -79,7 +84,7 @@ def make_valid_events():
         "bulk_scan": make_event("bulk_scan", 400, blocks=[[0, 7, 100]], row_count=100),
         "creation": make_event("creation", 10, name="c", creator="client-0"),
         "refused_creation": make_event("creation", 10, name="c", creator="client-0")
-        | {"process": "client-1", "outcome": "exists"},
+        | {"process": "client-1", "outcome": "refused"},
         "final_creation": make_event("creation", 400, name=FINAL_TABLE_NAME, creator="client-0"),
         "typed_write": make_event("typed_write", 10, difference=None),
         "typed_read": make_event("typed_read", 400, call=FINAL_SCAN_NAME, difference=None),
@@ -131,6 +136,7 @@ ANOMALIES = {
         ("duplicate_row", "repeated_scan", {"rows": [[1, 2, "b", 5]] * 2}),
         ("other_timestamp", "repeated_scan", {"timestamp": 1081}),
         ("row_outside_the_filter", "final_scan", {"rows": [[10, 3, None, 5]]}),
+        ("polars_order_changes", "second_polars_read", {"rows": [[1], [2]]}),
         ("wrong_order", "final_scan", {"rows": [[2, 3, None, 5], [1, 3, None, 5]]}),
     ],
     checkers.check_minority_refusal: [
@@ -139,6 +145,7 @@ ANOMALIES = {
         ("answered_scan", "register_scan", {"start": 220, "end": 225}),
         ("accepted_ddl", "create", {"start": 220, "end": 225}),
     ],
+    checkers.check_availability: [("refused_write", "availability", {"failed_calls": ["write"]})],
     checkers.check_ddl_atomicity: [
         (
             "columns_without_ranges",
@@ -168,7 +175,7 @@ ANOMALIES = {
     checkers.check_concurrent_creation: [
         ("two_successes", "refused_creation", {"outcome": "ok"}),
         ("table_replaced", "refused_creation", {"outcome": "unknown", "creator": "client-1"}),
-        ("retry_conflicts_with_itself", "creation", {"outcome": "exists"}),
+        ("retry_conflicts_with_itself", "creation", {"outcome": "refused"}),
         ("refused_creation_applied", "creation", {"outcome": "no_capacity"}),
         ("lost_table", "creation", {"creator": None}),
         ("conflict_with_no_table", "refused_creation", {"creator": None}),

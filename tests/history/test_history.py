@@ -36,7 +36,9 @@ def test_history_under_faults(tmp_path):
     call_counts = statistics["calls"]
     for name in ("write_ok", "get_ok", "scan_at_timestamp", "write_retried", "bulk_write_ok"):
         assert call_counts[name] >= 20, call_counts
-    for name in ("typed_write_ok", "typed_read_ok", "creation_ok", "creation_exists"):
+    for name in ("typed_write_ok", "typed_read_ok", "creation_ok", "creation_refused"):
         assert call_counts[name] >= 2, call_counts
+    for reader in ("sql", "duckdb", "polars", "export", "import"):
+        assert call_counts[f"scan_by_{reader}"] >= 1, call_counts
     for name in ("ddl_ok", "ddl_scan_ok", "ddl_write_NO_RANGE", "catalog", "minority_call"):
         assert call_counts[name] >= 1, call_counts

@@ -1,5 +1,6 @@
 """Each checker takes a History, and yields one message per violation."""
 
+from history.checkers.availability import check_availability
 from history.checkers.convergence import check_bulk_rows, check_convergence, check_errors
 from history.checkers.creation import check_concurrent_creation
 from history.checkers.ddl import check_ddl_atomicity
@@ -17,6 +18,7 @@ CHECKERS = [
     check_snapshot_contents,
     check_snapshot_repetition,
     check_minority_refusal,
+    check_availability,
     check_ddl_atomicity,
     check_concurrent_creation,
     check_bulk_rows,

@@ -19,7 +19,7 @@ def check_concurrent_creation(history: History):
         if not creators <= candidates:
             yield f"a refused creation took effect: {calls}"
         for call in calls:
-            if call["outcome"] in ("ok", "exists") and call["creator"] is None:
+            if call["outcome"] in ("ok", "refused") and call["creator"] is None:
                 yield f"the table was missing after its creation: {call}"
     if not history.select_events("creation", name=FINAL_TABLE_NAME, outcome="ok"):
         yield "the healthy cluster did not create a table at the end"

@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import os
 import subprocess
 from collections import defaultdict
 from pathlib import Path
@@ -52,8 +53,9 @@ def check_linearizability(history: History, timeout: str = "120s"):
     """A key whose search exceeds `timeout` is a violation."""
     operations = split_by_key(history)
     lines = [json.dumps({"key": key, "operations": each}) for key, each in operations.items()]
+    executable = os.environ.get("NYALA_LINEARIZABILITY_CHECKER")
     output = subprocess.run(
-        ["go", "run", ".", "-timeout", timeout],
+        [*([executable] if executable else ["go", "run", "."]), "-timeout", timeout],
         cwd=GO_MODULE_DIRECTORY,
         input="\n".join(lines),
         stdout=subprocess.PIPE,

@@ -45,7 +45,7 @@ def check_snapshot_contents(history: History):
 
 def check_snapshot_repetition(history: History):
     """Scans of one key range at one timestamp return the same rows, each key once."""
-    first_scans = {}
+    first_scans, polars_orders = {}, {}
     for scan in history.select_events("scan", outcome="ok"):
         keys = [row[0] for row in scan["rows"]]
         if len(set(keys)) != len(keys):
@@ -56,9 +56,10 @@ def check_snapshot_repetition(history: History):
             yield f"{describe_scan(scan)} is not in key order"
         if scan["requested_timestamp"] not in (None, scan["timestamp"]):
             yield f"{describe_scan(scan)} was requested at {scan['requested_timestamp']}"
-        first_scan = first_scans.setdefault(
-            (scan["table"], scan["timestamp"], *scan["key_range"]), scan
-        )
+        snapshot = (scan["table"], scan["timestamp"], *scan["key_range"])
+        if scan.get("reader") == "polars" and polars_orders.setdefault(snapshot, keys) != keys:
+            yield f"{describe_scan(scan)} has another row order than the frame's first read"
+        first_scan = first_scans.setdefault(snapshot, scan)
         difference = set(map(tuple, scan["rows"])) ^ set(map(tuple, first_scan["rows"]))
         if difference:
             yield (

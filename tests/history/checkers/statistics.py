@@ -21,9 +21,12 @@ def compute_statistics(history: History) -> dict:
     counts["scan_at_timestamp"] = sum(scan["requested_timestamp"] is not None for scan in scans)
     counts["catalog"] = len(history.select_events("catalog"))
     counts["minority_call"] = len(list_minority_calls(history))
+    counts.update(f"scan_by_{scan['reader']}" for scan in scans if "reader" in scan)
+    probes = [event["end"] - event["start"] for event in history.select_events("availability")]
     waits = [event["end"] - event["start"] for event in history.select_events("health")]
     return {
         "calls": dict(sorted(counts.items())),
         "faults": dict(Counter(fault["name"] for fault in history.select_events("fault"))),
+        "max_availability_probe_seconds": round(max(probes, default=0) / 1e9, 1),
         "max_seconds_until_healthy": round(max(waits, default=0) / 1e9, 1),
     }

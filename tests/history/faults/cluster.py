@@ -12,18 +12,25 @@ from history.recording import Recorder
 from nyala.executables import find_executable
 
 PORT = 7051
-# The last names of each list are spare hosts, for added servers.
-MASTER_NAMES = [f"master-{index}" for index in range(4)]
-TSERVER_NAMES = [f"tserver-{index}" for index in range(6)]
 REPAIR_DELAY_SECONDS = 3
 DAMAGE_INTERVAL_BYTES = 20_000
 
 
+def list_server_hosts(replication_factor: int) -> tuple[list[str], list[str]]:
+    """Returns the hosts of masters and of tablet servers. The last of each list is a spare."""
+    return (
+        [f"master-{index}" for index in range(replication_factor + 1)],
+        [f"tserver-{index}" for index in range(replication_factor + 3)],
+    )
+
+
 class Cluster:
-    def __init__(self, directory: Path, network, recorder: Recorder):
+    def __init__(self, directory: Path, network, recorder: Recorder, replication_factor: int):
         self.directory = directory
-        self.master_names = MASTER_NAMES[:3]
-        self.tserver_names = TSERVER_NAMES[:5]
+        self.replication_factor = replication_factor
+        self.master_hosts, self.tserver_hosts = list_server_hosts(replication_factor)
+        self.master_names = self.master_hosts[:-1]
+        self.tserver_names = self.tserver_hosts[:-1]
         self._network = network
         self._recorder = recorder
         self._processes: dict[str, subprocess.Popen] = {}

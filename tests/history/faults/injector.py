@@ -13,7 +13,7 @@ import time
 from contextlib import ExitStack, contextmanager
 from random import Random
 
-from history.faults.cluster import MASTER_NAMES, TSERVER_NAMES, Cluster
+from history.faults.cluster import REPAIR_DELAY_SECONDS, Cluster, list_server_hosts
 from history.faults.network import LoopbackNetwork, NamespaceNetwork
 from history.faults.transient import NETWORK_FAULT_NAMES, PROCESS_FAULT_NAMES, TransientFaults
 from history.recording import Recorder, read_clock
@@ -23,9 +23,13 @@ from history.session import (
     SessionOptions,
     wait_until_healthy,
 )
+from history.workloads.availability import AvailabilityProbe
 from history.workloads.context import repeat_while_unavailable
 
 PROCEDURE_NAMES = [
+    "lose_tserver",
+    "fail_master_in_repair",
+    "lose_all_masters",
     "wipe_tserver",
     "wipe_master",
     "roll_back_tserver",
@@ -49,8 +53,11 @@ class ConvergenceError(Exception):
 
 
 class Injector:
-    def __init__(self, cluster, transient_faults, recorder, random, fault_names, max_seconds):
+    def __init__(
+        self, cluster, session, transient_faults, recorder, random, fault_names, max_seconds
+    ):
         self._cluster = cluster
+        self._session = session
         self._transient_faults = transient_faults
         self._recorder = recorder
         self._random = random
@@ -83,6 +90,35 @@ class Injector:
     def require_health(self, reason: str) -> None:
         if not wait_until_healthy(self._cluster.format_masters(), self._recorder, reason):
             raise ConvergenceError(reason)
+
+    def lose_tserver(self):
+        """The server returns only after its replicas were replaced, and still holds them."""
+        name = self._random.choice(self._cluster.tserver_names)
+        with self._open_probe() as probe, self._silence_servers([name]):
+            probe.record_availability(f"without {name}")
+            self.require_health(f"without {name}")
+        return [name]
+
+    def fail_master_in_repair(self):
+        """The leader master fails at about the time at which it sends its repair commands."""
+        name = self._random.choice(self._cluster.tserver_names)
+        master_name = self._transient_faults.choose_master()
+        with self._silence_servers([name]):
+            time.sleep(REPAIR_DELAY_SECONDS + self._random.uniform(-0.5, 0.2))
+            with self._silence_servers([master_name]):
+                time.sleep(self._choose_duration())
+            self.require_health(f"without {name}, after the failure of {master_name}")
+        return [name, master_name]
+
+    def lose_all_masters(self):
+        """Then the largest minority of each probed tablet fails too."""
+        cluster = self._cluster
+        names = self._random.sample(cluster.tserver_names, cluster.replication_factor // 2)
+        with self._open_probe() as probe, self._silence_servers(cluster.master_names):
+            probe.record_availability("without masters")
+            with self._silence_servers(names):
+                probe.record_availability(f"without masters and {names}")
+        return names
 
     def wipe_tserver(self):
         return self._wipe_server(self._random.choice(self._cluster.tserver_names))
@@ -163,7 +199,7 @@ class Injector:
         """Adds a tablet server, drains another, and deletes the drained one's disk."""
         cluster = self._cluster
         old_name = self._random.choice(cluster.tserver_names)
-        new_name = next(name for name in TSERVER_NAMES if name not in cluster.tserver_names)
+        new_name = next(name for name in cluster.tserver_hosts if name not in cluster.tserver_names)
         cluster.start_server(new_name)
         cluster.tserver_names.append(new_name)
         self._set_server_mode(old_name, "draining")
@@ -175,7 +211,7 @@ class Injector:
     def replace_master(self):
         cluster = self._cluster
         old_name = self._transient_faults.choose_master()
-        new_name = next(name for name in MASTER_NAMES if name not in cluster.master_names)
+        new_name = next(name for name in cluster.master_hosts if name not in cluster.master_names)
         cluster.start_server(new_name)
         self._run_nyala("master", "add", cluster.get_address(new_name))
         cluster.master_names.append(new_name)
@@ -190,6 +226,15 @@ class Injector:
             self._cluster.start_server(name)
             self.require_health(f"after the restart of {name}")
         return names
+
+    @contextmanager
+    def _open_probe(self):
+        with self._session.open_context() as context:
+            yield AvailabilityProbe(context, self._random, self._session.options.tablet_count)
+
+    def _silence_servers(self, names: list[str]):
+        faults = self._transient_faults
+        return self._random.choice([faults.kill_servers, faults.pause_servers])(names)
 
     def _wipe_server(self, name: str):
         self._cluster.stop_servers([name])
@@ -264,15 +309,19 @@ def record_with_faults(
 ) -> None:
     recorder = Recorder(options.output_directory, "controller")
     recorder.record_event("clock", read_clock(), unix_time=time.time())
-    host_names = MASTER_NAMES + TSERVER_NAMES + options.list_client_names()
+    master_hosts, tserver_hosts = list_server_hosts(options.replication_factor)
+    host_names = master_hosts + tserver_hosts + options.list_client_names()
     network = (NamespaceNetwork if has_namespace else LoopbackNetwork)(host_names)
     fault_names = [name for name in fault_names if has_namespace or name not in NETWORK_FAULT_NAMES]
-    cluster = Cluster(options.output_directory / "cluster", network, recorder)
+    cluster_directory = options.output_directory / "cluster"
+    cluster = Cluster(cluster_directory, network, recorder, options.replication_factor)
     # Clients know the spare master's address, since every master may be replaced.
-    session = Session(options, cluster.format_masters(MASTER_NAMES), recorder)
+    session = Session(options, cluster.format_masters(master_hosts), recorder)
     random = Random(options.seed)
     transient_faults = TransientFaults(cluster, network, session.client_processes, recorder, random)
-    injector = Injector(cluster, transient_faults, recorder, random, fault_names, max_fault_seconds)
+    injector = Injector(
+        cluster, session, transient_faults, recorder, random, fault_names, max_fault_seconds
+    )
     with ExitStack() as stack:
         stack.callback(cluster.stop_all_servers)
         for name in cluster.server_names:

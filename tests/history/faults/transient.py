@@ -5,7 +5,6 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import nyala
-from history.client_process import TYPED_PROCESS_NAME
 from history.faults.cluster import PORT, Cluster
 from history.recording import Recorder, read_clock
 
@@ -42,19 +41,19 @@ class TransientFaults:
         self._reserved_names: set[str] = set()
 
     def kill_tserver(self):
-        return self._kill_servers([self._random.choice(self._cluster.tserver_names)])
+        return self.kill_servers([self._random.choice(self._cluster.tserver_names)])
 
     def kill_master(self):
-        return self._kill_servers([self.choose_master()])
+        return self.kill_servers([self.choose_master()])
 
     def kill_everything(self):
-        return self._kill_servers(self._cluster.server_names)
+        return self.kill_servers(self._cluster.server_names)
 
     def pause_tserver(self):
-        return self._pause_servers([self._random.choice(self._cluster.tserver_names)])
+        return self.pause_servers([self._random.choice(self._cluster.tserver_names)])
 
     def pause_master(self):
-        return self._pause_servers([self.choose_master()])
+        return self.pause_servers([self.choose_master()])
 
     def pause_client(self):
         return pause_processes([self._random.choice(list(self._client_processes.values()))])
@@ -64,7 +63,7 @@ class TransientFaults:
         """Kills all servers but one master and one tablet server."""
         survivors = [self.choose_master(), self._random.choice(self._cluster.tserver_names)]
         victims = [name for name in self._cluster.server_names if name not in survivors]
-        with self._kill_servers(victims) as killed_names:
+        with self.kill_servers(victims) as killed_names:
             start = read_clock()
             yield killed_names
             if killed_names == victims:
@@ -73,8 +72,8 @@ class TransientFaults:
     @contextmanager
     def isolate_minority(self):
         """Leaves one client with one master and one tablet server, which lead some groups."""
-        # The typed client has no probes, whose calls start and end within the fault.
-        names = [name for name in self._client_processes if name != TYPED_PROCESS_NAME]
+        # Only these have probes, whose calls start and end within the fault.
+        names = [name for name in self._client_processes if name.startswith("client-")]
         client_name = self._random.choice(names)
         side = [client_name, self.choose_master(), self._random.choice(self._cluster.tserver_names)]
         with self._partition_hosts(side):
@@ -128,7 +127,7 @@ class TransientFaults:
         tserver_names = self._cluster.tserver_names
         with self._drop_packets([(tserver_names, [client_name])]):
             yield [client_name]
-            with self._kill_servers(tserver_names):
+            with self.kill_servers(tserver_names):
                 pass
 
     def choose_master(self) -> str:
@@ -175,7 +174,7 @@ class TransientFaults:
         self._reserved_names.difference_update(names)
 
     @contextmanager
-    def _kill_servers(self, names: list[str]):
+    def kill_servers(self, names: list[str]):
         with self._reserve_servers(names) as names:
             self._cluster.stop_servers(names)
             yield names
@@ -183,7 +182,7 @@ class TransientFaults:
                 self._cluster.start_server(name)
 
     @contextmanager
-    def _pause_servers(self, names: list[str]):
+    def pause_servers(self, names: list[str]):
         with (
             self._reserve_servers(names) as names,
             pause_processes([self._cluster.get_process(name) for name in names]),

@@ -26,13 +26,9 @@ SCHEMA = pa.schema(
 )
 
 
-def create_table(client, table_prefix: str, tablet_count: int) -> None:
+def create_table(client, table_prefix: str, layout: dict) -> None:
     client.create_table(
-        table_prefix + "bulk",
-        SCHEMA,
-        ["key"],
-        hash_buckets=tablet_count,
-        history_retention=timedelta(seconds=60),
+        table_prefix + "bulk", SCHEMA, ["key"], history_retention=timedelta(seconds=60), **layout
     )
 
 

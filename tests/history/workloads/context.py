@@ -28,6 +28,10 @@ def choose_timeout(random) -> float:
     return random.choices([0.002, 0.03, 0.5, 3.0, 10.0], weights=[1, 2, 6, 8, 3])[0]
 
 
+def build_key_filter(key_range) -> pc.Expression:
+    return (pc.field("key") >= key_range[0]) & (pc.field("key") < key_range[1])
+
+
 def repeat_while_unavailable(function):
     """Returns `function()`, which must be safe to repeat after Unavailable."""
     deadline = time.monotonic() + RESOLUTION_TIMEOUT_SECONDS
@@ -124,7 +128,7 @@ class RecordedTable:
     def scan_rows(self, key_range, timestamp: int | None, timeout: float, ordered=False) -> dict:
         """Scans the keys in the half-open `key_range`."""
         start, options = read_clock(), {"ordered": ordered, "replicas": next(scan_replicas)}
-        key_filter = (pc.field("key") >= key_range[0]) & (pc.field("key") < key_range[1])
+        key_filter = build_key_filter(key_range)
         try:
             scan = self.table.scan(
                 ["key", *COLUMN_NAMES], key_filter, timestamp, timeout=timeout, **options

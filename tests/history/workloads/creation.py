@@ -5,7 +5,7 @@ import pyarrow as pa
 import nyala
 from history.recording import read_clock
 from history.workloads.context import Context, choose_timeout
-from history.workloads.ddl import is_capacity_error
+from history.workloads.ddl import call_ddl
 
 # Created after the faults have ended and the cluster is healthy.
 FINAL_TABLE_NAME = "creation_final"
@@ -21,22 +21,16 @@ def run_creation_workload(context: Context, random) -> None:
 def record_creation(context: Context, name: str, timeout: float) -> None:
     """The key column is named after the process, so the schema shows whose call took effect."""
     start, process_name = read_clock(), context.recorder.process_name
-    try:
-        schema = pa.schema([(process_name, pa.int64())])
-        context.client.create_table(
-            context.table_prefix + name, schema, [process_name], timeout=timeout
-        )
-        outcome = "ok"
-    except nyala.AlreadyExists:
-        outcome = "exists"
-    except nyala.Unavailable:
-        outcome = "unknown"
-    except nyala.Error as error:
-        if not is_capacity_error(error):
-            raise
-        outcome = "no_capacity"
+    _, fields = call_ddl(
+        context.client.create_table,
+        context.table_prefix + name,
+        pa.schema([(process_name, pa.int64())]),
+        [process_name],
+        timeout=timeout,
+        refusals=nyala.AlreadyExists,
+    )
     try:
         [creator] = context.open_table(name).schema.names
     except nyala.NotFound:
         creator = None
-    context.recorder.record_event("creation", start, name=name, outcome=outcome, creator=creator)
+    context.recorder.record_event("creation", start, name=name, creator=creator, **fields)

@@ -1,6 +1,7 @@
 """Takes tables through the versions of ddl_model.py, while clients with stale caches use them."""
 
 import itertools
+from typing import Any
 
 import pyarrow as pa
 
@@ -18,9 +19,21 @@ from history.workloads.context import (
 DDL_ERRORS = (nyala.InvalidArgument, nyala.NotFound, nyala.AlreadyExists)
 
 
-def is_capacity_error(error: nyala.Error) -> bool:
-    """A new table or range needs three live servers. Without them, the call has no effect."""
-    return type(error) is nyala.Error and "live tablet servers" in str(error)
+def call_ddl(function, *arguments, refusals=(), **keywords) -> tuple[Any, dict]:
+    """Returns the result or None, and the event's fields. `refusals` are the expected errors."""
+    try:
+        return function(*arguments, **keywords), {"outcome": "ok"}
+    except nyala.Error as error:
+        if isinstance(error, nyala.Unavailable):
+            outcome = "unknown"
+        elif isinstance(error, refusals):
+            outcome = "refused"
+        # A new table or range needs three live servers. Without them, the call has no effect.
+        elif type(error) is nyala.Error and "live tablet servers" in str(error):
+            outcome = "no_capacity"
+        else:
+            raise
+        return None, {"outcome": outcome, "message": str(error)}
 
 
 class DdlWorkload:
@@ -53,27 +66,20 @@ class DdlWorkload:
     def _create_table(self, table_id: str, random) -> nyala.Table | None:
         """A creation that timed out is not repeated: a late duplicate would be a second table."""
         definition = get_definition(table_id, 1)
-        start, table = read_clock(), None
-        try:
-            table = self._context.client.create_table(
-                definition["name"],
-                pa.schema([(name, pa.int64()) for name in definition["columns"]]),
-                ["key"],
-                hash_buckets=2,
-                range_columns=["key"],
-                range_bounds=(get_range(1)[0], get_range(2)[1]),
-                range_splits=[get_range(2)[0]],
-                defaults={"added_1": 1},
-                timeout=random.choice([0.5, 3, 10]),
-            )
-            outcome = "ok"
-        except nyala.Unavailable:
-            outcome = "unknown"
-        except nyala.Error as error:
-            if not is_capacity_error(error):
-                raise
-            outcome = "no_capacity"
-        self._recorder.record_event("ddl", start, table_id=table_id, version=1, outcome=outcome)
+        start = read_clock()
+        table, fields = call_ddl(
+            self._context.client.create_table,
+            definition["name"],
+            pa.schema([(name, pa.int64()) for name in definition["columns"]]),
+            ["key"],
+            hash_buckets=2,
+            range_columns=["key"],
+            range_bounds=(get_range(1)[0], get_range(2)[1]),
+            range_splits=[get_range(2)[0]],
+            defaults={"added_1": 1},
+            timeout=random.choice([0.5, 3, 10]),
+        )
+        self._recorder.record_event("ddl", start, table_id=table_id, version=1, **fields)
         return table
 
     def _run_table_versions(self, table_id: str, table: nyala.Table, random) -> None:
@@ -102,39 +108,29 @@ class DdlWorkload:
         """Repeats the call until it has a definite outcome. A duplicate cannot be applied."""
         old, new = get_definition(table_id, version - 1), get_definition(table_id, version)
 
-        def send_change() -> None:
-            start, timeout = read_clock(), choose_timeout(random)
-            fields = {"table_id": table_id, "version": version}
-            try:
-                if new is None:
-                    self._context.client.drop_table(old["name"], timeout=timeout)
-                else:
-                    table.alter(
-                        rename_columns={old["columns"][1]: new["columns"][1]},
-                        drop_columns=[old["columns"][2]],
-                        add_columns=[pa.field(new["columns"][2], pa.int64())],
-                        defaults={new["columns"][2]: version},
-                        drop_ranges=[tuple(old["ranges"][0])],
-                        add_ranges=[tuple(new["ranges"][1])],
-                        new_name=new["name"] if new["name"] != old["name"] else None,
-                        timeout=timeout,
-                    )
-            except nyala.Unavailable:
-                self._recorder.record_event("ddl", start, outcome="unknown", **fields)
-                raise
-            except DDL_ERRORS as error:
-                self._recorder.record_event(
-                    "ddl", start, outcome="refused", message=str(error), **fields
-                )
-            except nyala.Error as error:
-                if not is_capacity_error(error):
-                    raise
-                self._recorder.record_event("ddl", start, outcome="no_capacity", **fields)
-                raise nyala.Unavailable(str(error)) from error
-            else:
-                self._recorder.record_event("ddl", start, outcome="ok", **fields)
+        def send_change(timeout: float) -> None:
+            if new is None:
+                self._context.client.drop_table(old["name"], timeout=timeout)
+                return
+            table.alter(
+                rename_columns={old["columns"][1]: new["columns"][1]},
+                drop_columns=[old["columns"][2]],
+                add_columns=[pa.field(new["columns"][2], pa.int64())],
+                defaults={new["columns"][2]: version},
+                drop_ranges=[tuple(old["ranges"][0])],
+                add_ranges=[tuple(new["ranges"][1])],
+                new_name=new["name"] if new["name"] != old["name"] else None,
+                timeout=timeout,
+            )
 
-        repeat_while_unavailable(send_change)
+        def record_change() -> None:
+            start = read_clock()
+            _, fields = call_ddl(send_change, choose_timeout(random), refusals=DDL_ERRORS)
+            self._recorder.record_event("ddl", start, table_id=table_id, version=version, **fields)
+            if fields["outcome"] in ("unknown", "no_capacity"):
+                raise nyala.Unavailable(fields["message"])
+
+        repeat_while_unavailable(record_change)
 
     def _record_write(self, table_id, table, version, range_index, column_version) -> None:
         key, value, _ = get_row(range_index, version)

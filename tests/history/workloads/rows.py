@@ -24,11 +24,12 @@ KEYS_PER_SEQUENCE_WRITER = 6
 # No run lasts until this generation, so only the large-row workload uses its keys.
 LARGE_ROW_GENERATION = 10**9
 LARGE_TEXT_WEIGHTS = {20_000: 6, 200_000: 3, 2_000_000: 1}
-MAX_SCAN_LEAD_NANOSECONDS = 300_000_000
+# A long lead moves the servers' clocks, which makes the short leads past times for a while.
+MAX_SCAN_LEAD_NANOSECONDS_WEIGHTS = {300_000_000: 49, 12 * 10**9: 1}
 OPERATION_WEIGHTS = {"insert": 2, "upsert": 3, "update": 3, "increment": 5, "delete": 1}
 
 
-def create_tables(client, table_prefix: str, tablet_count: int) -> None:
+def create_tables(client, table_prefix: str, layout: dict) -> None:
     schema = pa.schema(
         [
             ("key", pa.int64()),
@@ -38,9 +39,7 @@ def create_tables(client, table_prefix: str, tablet_count: int) -> None:
         ]
     )
     for name in TABLE_NAMES:
-        client.create_table(
-            table_prefix + name, schema, ["key"], hash_buckets=tablet_count, defaults={"counter": 0}
-        )
+        client.create_table(table_prefix + name, schema, ["key"], defaults={"counter": 0}, **layout)
 
 
 def generate_write(random, keys: list[int]) -> tuple[str, list[dict]]:
@@ -168,7 +167,9 @@ def run_scan_workload(context: Context, random) -> None:
             continue
         table = random.choice(tables)
         key_range = get_key_range(choose_generation(context, random))
-        future_timestamp = time.time_ns() + random.randrange(MAX_SCAN_LEAD_NANOSECONDS)
+        lead_weights = MAX_SCAN_LEAD_NANOSECONDS_WEIGHTS
+        [max_lead] = random.choices(list(lead_weights), lead_weights.values())
+        future_timestamp = time.time_ns() + random.randrange(max_lead)
         timestamp = future_timestamp if random.random() < 0.03 else None
         event = table.scan_rows(key_range, timestamp, timeout, ordered)
         if event["outcome"] == "ok":
