@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
 #include "client/admin/checksum_verifier.h"
 #include "client/admin/tablet_health.h"
@@ -40,16 +42,27 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     const TableDescription* table = nullptr;
   };
 
+  struct Finding {
+    CheckedTablet tablet;
+    TabletHealth::State state = TabletHealth::State::kHealthy;
+    bool is_mismatch = false;
+    std::string reason;
+  };
+
   struct SurveyCall {
     const proto::ServerAddress* server = nullptr;
     TabletServerStatus* tserver = nullptr;  // Null for a master.
     bool may_retry = false;
   };
 
+  Duration GetListTimeout() const {
+    return options_.master_timeout + context_.options().attempt_timeout;
+  }
+
   void ListTablets(size_t table_index) {
     if (table_index == tables_.size()) return SurveyServers();
     const TableDescription* table = tables_[table_index].get();
-    catalog_.ListTabletIds(table->id, options_.master_timeout + context_.options().attempt_timeout,
+    catalog_.ListTabletIds(table->id, GetListTimeout(),
                            [self = shared_from_this(), table, table_index](const auto& tablet_ids) {
                              if (tablet_ids.ok()) {
                                for (const TabletId id : *tablet_ids)
@@ -128,10 +141,8 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     std::vector<CheckedTablet> target_tablets;
     for (const CheckedTablet& tablet : tablets_) {
       TabletHealth assessed = survey_.AssessTablet(tablet.id, tablet.table->replication_factor);
-      if (assessed.state == State::kUnavailable) ++health_.unavailable_count;
-      if (assessed.state == State::kUnderReplicated) ++health_.under_replicated_count;
       if (assessed.state != State::kHealthy) {
-        AddUnhealthyTablet(tablet, std::move(assessed.reason));
+        findings_.push_back({tablet, assessed.state, false, std::move(assessed.reason)});
       } else if (options_.verify_checksums) {
         targets.push_back({tablet.id, std::move(assessed.live_voters)});
         target_tablets.push_back(tablet);
@@ -147,19 +158,45 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   void HandleChecksums(const std::vector<CheckedTablet>& tablets,
                        std::vector<ChecksumOutcome> outcomes) {
     for (size_t index = 0; index < outcomes.size(); ++index) {
-      if (outcomes[index].is_mismatch) ++health_.checksum_mismatch_count;
       if (outcomes[index].problem.empty()) continue;
-      AddUnhealthyTablet(tablets[index], std::move(outcomes[index].problem));
+      findings_.push_back({.tablet = tablets[index],
+                           .is_mismatch = outcomes[index].is_mismatch,
+                           .reason = std::move(outcomes[index].problem)});
+    }
+    for (const Finding& finding : findings_) tables_to_list_again_.insert(finding.tablet.table->id);
+    IgnoreDroppedTablets();
+  }
+
+  // A tablet that was dropped during the check has no replicas, but is not unhealthy.
+  void IgnoreDroppedTablets() {
+    if (tables_to_list_again_.empty()) return Finish();
+    const TableId table_id = tables_to_list_again_.extract(tables_to_list_again_.begin()).value();
+    catalog_.ListTabletIds(
+        table_id, GetListTimeout(), [self = shared_from_this(), table_id](const auto& tablet_ids) {
+          if (!tablet_ids.ok() && !absl::IsNotFound(tablet_ids.status())) return self->Finish();
+          absl::flat_hash_set<TabletId> current_ids;
+          if (tablet_ids.ok()) current_ids.insert(tablet_ids->begin(), tablet_ids->end());
+          std::erase_if(self->findings_, [&](const Finding& finding) {
+            return finding.tablet.table->id == table_id && !finding.is_mismatch &&
+                   !current_ids.contains(finding.tablet.id);
+          });
+          self->IgnoreDroppedTablets();
+        });
+  }
+
+  void Finish() {
+    for (Finding& finding : findings_) {
+      if (finding.state == TabletHealth::State::kUnavailable) ++health_.unavailable_count;
+      if (finding.state == TabletHealth::State::kUnderReplicated) ++health_.under_replicated_count;
+      if (finding.is_mismatch) ++health_.checksum_mismatch_count;
+      health_.unhealthy_tablets.push_back(
+          {finding.tablet.id.value(), finding.tablet.table->name, std::move(finding.reason)});
     }
     if (!health_.unhealthy_tablets.empty() && !cluster_.repair_blocked_reason().empty()) {
       health_.problems.push_back("repair waits: " + cluster_.repair_blocked_reason());
     }
     health_.is_healthy = health_.problems.empty() && health_.unhealthy_tablets.empty();
     on_done_(std::move(health_));
-  }
-
-  void AddUnhealthyTablet(const CheckedTablet& tablet, std::string reason) {
-    health_.unhealthy_tablets.push_back({tablet.id.value(), tablet.table->name, std::move(reason)});
   }
 
   void Fail(const absl::Status& status) {
@@ -174,6 +211,8 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   proto::GetClusterStatusResponse cluster_;
   std::vector<TableDescriptionRef> tables_;
   std::vector<CheckedTablet> tablets_;
+  std::vector<Finding> findings_;
+  std::set<TableId> tables_to_list_again_;
   ReplicaSurvey survey_;
   std::deque<SurveyCall> queue_;
   size_t pending_call_count_ = 0;

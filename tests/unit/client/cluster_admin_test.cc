@@ -64,6 +64,23 @@ TEST_F(ClusterCheckTest, NamesTheTabletsOfADeadServerUntilTheyAreRepaired) {
   EXPECT_TRUE(client().CheckCluster().is_healthy);
 }
 
+TEST_F(ClusterCheckTest, IgnoresATableThatIsDroppedDuringTheCheck) {
+  CreateTable(DefineHashTable(10));
+  TestClient& other_client = OpenOtherClient();
+  // The survey waits for this server, and then finds its tablets under-replicated.
+  GetNode("tserver0").Pause();
+  world().RunFor(3s);
+  Pending<ClusterHealth> check;
+  client().core().CheckCluster({.verify_checksums = true}, check.MakeCallback());
+  world().RunFor(50ms);
+  ASSERT_TRUE(other_client.DropTable().ok());
+  ASSERT_FALSE(check.is_ready());
+  const ClusterHealth health = check.Await(world());
+  EXPECT_EQ(health.tablet_count, 10);
+  EXPECT_EQ(health.under_replicated_count, 0);
+  EXPECT_TRUE(health.is_healthy);
+}
+
 TEST_F(ClusterCheckTest, NamesTheSurvivorOfAnUnavailableTablet) {
   CreateTable(DefineHashTable(1));
   const std::vector<std::string> voters = LocateId(0).voter_addresses;
