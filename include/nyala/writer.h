@@ -10,9 +10,9 @@ namespace nyala {
 
 struct WriterOptions {
   uint64_t max_pending_bytes = 64 * kMiB;  // Of the encoded rows that have no result yet.
-  // The pending bytes are also limited to 1 MiB more than were completed within this time, so an
-  // overloaded cluster blocks the caller instead of making writes time out. Keep it well below the
-  // timeout of the writes.
+  // The pending bytes are also limited to those that were completed within this time, or within an
+  // eighth of the writes' timeout if that is shorter, plus 1 MiB unless writes take twice as long.
+  // So an overloaded cluster blocks the caller instead of making writes time out.
   Duration target_latency = std::chrono::seconds(2);
 };
 

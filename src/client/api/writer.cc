@@ -61,17 +61,19 @@ Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Durat
   ++group.pending_count;
   lock.unlock();
 
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
   client::Promise<WriteResult> promise;
   Future<WriteResult> future = promise.GetFuture();
   table_.host_->StartWrite(std::move(write), timeout)
-      .OnReady([state = state_, &group, byte_count,
+      .OnReady([state = state_, &group, byte_count, start_time, timeout,
                 promise = std::move(promise)](WriteResult result) mutable {
         // A flush must find the results of its writes ready, and a callback its capacity released.
         std::unique_lock state_lock(state->mutex);
         state->pending_bytes -= byte_count;
         const bool is_complete =
             result.outcome == WriteOutcome::kApplied || result.outcome == WriteOutcome::kRowErrors;
-        state->window.RecordResult(is_complete ? byte_count : 0, std::chrono::steady_clock::now());
+        const MonotonicTime now = std::chrono::steady_clock::now();
+        state->window.RecordResult({is_complete ? byte_count : 0, now - start_time, timeout}, now);
         group.status.Update(result.status);
         state_lock.unlock();
         state->has_capacity.notify_all();

@@ -9,7 +9,7 @@ TEST(WriteWindowTest, DoublesWithEachRoundTripUpToTheMaximum) {
   WriteWindow window(64 * kMiB, 2s);
   MonotonicTime now;
   for (int round_trip = 0; round_trip < 7; ++round_trip) {
-    window.RecordResult(window.GetSizeBytes(), now += 5ms);
+    window.RecordResult({window.GetSizeBytes()}, now += 5ms);
   }
   EXPECT_EQ(window.GetSizeBytes(), 64 * kMiB);
 }
@@ -19,12 +19,30 @@ TEST(WriteWindowTest, FollowsTheThroughputOfASaturatedCluster) {
   MonotonicTime now;
   for (const uint64_t bytes_per_second : {20 * kMiB, 2 * kMiB}) {
     for (int step = 0; step < 2000; ++step)
-      window.RecordResult(bytes_per_second / 100, now += 10ms);
-    EXPECT_NEAR(window.GetSizeBytes(), WriteWindow::kMinBytes + 2 * bytes_per_second,
+      window.RecordResult({bytes_per_second / 100}, now += 10ms);
+    EXPECT_NEAR(window.GetSizeBytes(), WriteWindow::kBurstBytes + 2 * bytes_per_second,
                 0.02 * bytes_per_second);
   }
-  window.RecordResult(0, now += 1min);
-  EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kMinBytes);
+  window.RecordResult({}, now += 1min);
+  EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kBurstBytes);
+}
+
+TEST(WriteWindowTest, ShortTimeoutLowersTheTargetLatency) {
+  WriteWindow window(64 * kMiB, 2s);
+  MonotonicTime now;
+  for (int step = 0; step < 2000; ++step) window.RecordResult({10 * kKiB, 1ms, 4s}, now += 1ms);
+  EXPECT_NEAR(window.GetSizeBytes(), WriteWindow::kBurstBytes + 5000 * kKiB, 100 * kKiB);
+}
+
+TEST(WriteWindowTest, SlowWritesRemoveTheBurstAllowanceButTimeoutsDoNot) {
+  WriteWindow window(64 * kMiB, 2s);
+  MonotonicTime now;
+  window.RecordResult({0, 30s, 30s}, now += 1min);
+  EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kBurstBytes);
+  window.RecordResult({kKiB, 5s, 30s}, now += 1min);
+  EXPECT_EQ(window.GetSizeBytes(), kKiB);
+  window.RecordResult({kKiB, 3s, 30s}, now += 1min);
+  EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kBurstBytes + kKiB);
 }
 
 }  // namespace
