@@ -207,6 +207,7 @@ class PackedFileWriter final : public ExtentFileWriter {
     checksum_.Append(bytes);
     appended_bytes_ += bytes.size();
     if (buffer_.size() + bytes.size() < kWriteBufferBytes) {
+      buffer_.reserve(kWriteBufferBytes);
       buffer_.append(bytes);
       return absl::OkStatus();
     }

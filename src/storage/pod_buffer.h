@@ -52,6 +52,9 @@ class PodBuffer {
     if (size > capacity_ || !bytes_) Reallocate(std::max(size, 2 * size_));
     size_ = size;
   }
+  void Reserve(size_t capacity) {
+    if (capacity > capacity_) Reallocate(capacity);
+  }
   void Clear() { size_ = 0; }
 
   // Returns the `count` new elements. Invalidates earlier pointers.

@@ -164,6 +164,7 @@ absl::Status SegmentMerger::LoadNextBlock(Cursor& cursor) {
       cursor.row_bytes[row] += vector.offsets[entry + 1] - vector.offsets[entry];
     }
   }
+  reader.ReleaseBuffer();
   for (const uint32_t row_bytes : cursor.row_bytes) merged_bytes_ += row_bytes;
   cursor.MoveToRow(0);
   return absl::OkStatus();

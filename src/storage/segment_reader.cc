@@ -10,6 +10,8 @@ namespace {
 
 // Reading this much costs about as much as a second system call, so such a segment is read whole.
 constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
+// Bounds the error of an estimate from a page that holds one long string.
+constexpr size_t kMaxReservedBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -142,8 +144,13 @@ absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t
                                        ColumnVector& output) {
   output.Clear();
   output.is_integer = index_->columns[column].is_integer;
-  for (const PageEntry& page : directory.GetPages(column)) {
+  const std::span<const PageEntry> pages = directory.GetPages(column);
+  for (const PageEntry& page : pages) {
     NYALA_RETURN_IF_ERROR(AppendPage(column, page, output));
+    // String pages have similar sizes. Doubling would copy every byte again, and waste up to half.
+    if (&page == pages.data() && pages.size() > 1) {
+      output.bytes.Reserve(std::min(output.bytes.size() * (pages.size() + 1), kMaxReservedBytes));
+    }
   }
   return absl::OkStatus();
 }

@@ -76,6 +76,9 @@ class SegmentReader {
   // The result is valid until the next read.
   absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range);
 
+  // Frees the bytes that were read. The next read allocates again.
+  void ReleaseBuffer() { buffer_.reset(); }
+
   // Makes a result of ReadVerified() outlive the next read. It retains all that was read with it.
   SharedBuffer ShareBytes(std::string_view bytes) {
     is_buffer_shared_ = true;

@@ -35,8 +35,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(storage.memtable_budget_bytes, memory / 100 * 30);
   lower_to(storage.max_memtable_bytes, storage.memtable_budget_bytes / 2);
   lower_to(storage.cache_bytes, memory / 5);
-  // A merge holds a decoded and an encoded block of each of at most 32 inputs: a quarter of
-  // `memory`.
+  // A merge holds a decoded block of each of at most 32 inputs: a sixth of `memory`.
   lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
   if (memory < 512 * kMiB) storage.max_concurrent_compactions = 1;
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);
