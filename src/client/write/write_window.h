@@ -36,7 +36,10 @@ class WriteWindow {
     const std::chrono::duration<double> target_latency =
         std::max(std::min(target_latency_, result.timeout / kTimeoutDivisor), Duration(1));
     recent_bytes_ *= std::exp((std::exchange(decay_time_, now) - now) / target_latency);
-    recent_bytes_ += static_cast<double>(result.completed_bytes);
+    // Pipelined writes often complete together, so a late one counts only with the part of it that
+    // was served within `target_latency`. Otherwise the window would never shrink.
+    recent_bytes_ += static_cast<double>(result.completed_bytes) /
+                     std::max(result.latency / target_latency, 1.0);
     // A timeout may be that of one unavailable tablet, which must not block the others.
     if (result.completed_bytes > 0) is_slow_ = result.latency > kSlowFactor * target_latency;
   }

@@ -39,10 +39,23 @@ TEST(WriteWindowTest, SlowWritesRemoveTheBurstAllowanceButTimeoutsDoNot) {
   MonotonicTime now;
   window.RecordResult({0, 30s, 30s}, now += 1min);
   EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kBurstBytes);
-  window.RecordResult({kKiB, 5s, 30s}, now += 1min);
+  window.RecordResult({3 * kKiB, 6s, 30s}, now += 1min);
   EXPECT_EQ(window.GetSizeBytes(), kKiB);
-  window.RecordResult({kKiB, 3s, 30s}, now += 1min);
+  window.RecordResult({kKiB, 2s, 30s}, now += 1min);
   EXPECT_EQ(window.GetSizeBytes(), WriteWindow::kBurstBytes + kKiB);
+}
+
+TEST(WriteWindowTest, ShrinksWhenAllPendingWritesCompleteTogether) {
+  constexpr uint64_t kBytesPerSecond = kMiB;
+  WriteWindow window(64 * kMiB, 1s);
+  MonotonicTime now;
+  uint64_t pending_bytes = 20 * kMiB;
+  for (int round_trip = 0; round_trip < 10; ++round_trip) {
+    const Duration latency = Duration(1s) * pending_bytes / kBytesPerSecond;
+    window.RecordResult({pending_bytes, latency}, now += latency);
+    pending_bytes = window.GetSizeBytes();
+  }
+  EXPECT_LT(pending_bytes, 3 * kBytesPerSecond);
 }
 
 }  // namespace
