@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "runtime/runtime.h"
 #include "storage/tablet_view.h"
+#include "tserver/merge_budget.h"
 
 namespace nyala::tserver {
 
@@ -21,17 +22,23 @@ class RowReader {
 
   explicit RowReader(const Runtime& runtime);
 
-  // `on_done` runs on the loop, never inside this call.
+  // `on_done` runs on the loop, never inside this call. The values count against `budget` until
+  // then, and the lookup gives ResourceExhausted if `budget` is exhausted when it would start.
   void LookUpRows(storage::TabletView view, std::vector<std::string> keys,
-                  storage::ValueLimits limits, Callback on_done);
+                  storage::ValueLimits limits, Callback on_done,
+                  std::optional<MergeBudget> budget = std::nullopt);
 
  private:
   struct Lookup {
+    void ReadValues();  // Blocks.
+
     storage::TabletView view;
     std::vector<std::string> keys;
     storage::ValueLimits limits;
     Callback on_done;
+    std::optional<MergeBudget> budget;
     absl::StatusOr<Values> values = Values();
+    MergeBudget::Reservation reservation = {};
   };
 
   void StartTask();

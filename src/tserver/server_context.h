@@ -8,6 +8,8 @@
 #include "replication/host.h"
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
+#include "tserver/memory_budget.h"
+#include "tserver/merge_budget.h"
 #include "tserver/row_reader.h"
 #include "tserver/suspect_list.h"
 #include "tserver/table_metadata.h"
@@ -22,6 +24,7 @@ struct ServerContext {
       : runtime(server_runtime),
         options(std::move(server_options)),
         tablets(runtime, options.election_hold_timeout),
+        merge_budget(2 * GetWriteBudgetBytes(options)),
         row_reader(runtime),
         applied_write_counter(runtime.metrics.GetMetric("tablet_writes_applied_total")),
         applied_row_counter(runtime.metrics.GetMetric("rows_applied_total")) {}
@@ -43,6 +46,7 @@ struct ServerContext {
   TableRegistry tables;
   WriterRegistry writers;
   TabletDirectory tablets;
+  const MergeBudget merge_budget;
   RowReader row_reader;
   SuspectList suspects;
   Metric& applied_write_counter;

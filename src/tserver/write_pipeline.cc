@@ -18,6 +18,12 @@ proto::TabletError MakeExpiredError(const WriteIdentity& identity) {
                    " is too old to be retried; an earlier attempt may have been applied"));
 }
 
+proto::TabletError MakeEvaluationError(const Runtime& runtime, const absl::Status& cause) {
+  if (!absl::IsResourceExhausted(cause)) return MakeStorageError(cause);
+  runtime.metrics.CountEvent("write_evaluations_refused_total");
+  return MakeOverloadedError(cause.message(), runtime.random.AddJitter(50ms));
+}
+
 TabletCommand MakeCommand(const WriteAttempt& write) {
   return {TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
 }
@@ -59,7 +65,12 @@ void WritePipeline::ProcessQueue() {
     if (queue_.empty()) return;
     Write& write = queue_.front();
     if (ResolveWithoutExecuting(write)) continue;
-    if (!evaluation_ && (write.needs_existing_rows || write.has_invalid_values)) {
+    // The write that starts an evaluation has passed this check, and its values have been read.
+    if (write.needs_existing_values && !write.starts_evaluation &&
+        tablet_.context().merge_budget.IsExhausted()) {
+      RefuseFirstWrite(
+          MakeEvaluationError(tablet_.context().runtime, MergeBudget::MakeExhaustedError()));
+    } else if (!evaluation_ && (write.needs_existing_rows || write.has_invalid_values)) {
       StartEvaluation();
     } else {
       ProposeFirstWrite();
@@ -96,13 +107,16 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
   ServerContext& context = tablet_.context();
   const WriteIdentity& identity = write.identity;
   bool is_superseded = false;
-  for (auto proposal = proposals_.begin(); proposal != proposals_.end(); ++proposal) {
+  const bool has_proposal =
+      std::ranges::find(proposal_writer_ids_, identity.writer_id) != proposal_writer_ids_.end();
+  for (auto proposal = proposals_.begin(); has_proposal && proposal != proposals_.end();
+       ++proposal) {
     if (proposal->identity.writer_id != identity.writer_id) continue;
     is_superseded |= proposal->identity.sequence_number > identity.sequence_number;
     if (proposal->identity.sequence_number != identity.sequence_number) continue;
     context.runtime.metrics.CountEvent("duplicate_writes_in_log_total");
     write.index = proposal->index;
-    proposals_.splice(std::next(proposal), queue_, queue_.begin());
+    MoveFirstWriteToProposals(std::next(proposal));
     return true;
   }
   if (const RetryRecord* record = tablet_.retry_records().FindRecord(identity.writer_id)) {
@@ -134,6 +148,11 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
 void WritePipeline::RefuseFirstWrite(proto::TabletError error) {
   queue_.front().call->AddRefusal(queue_.front().write_index, std::move(error));
   queue_.pop_front();
+}
+
+void WritePipeline::MoveFirstWriteToProposals(std::list<Write>::iterator position) {
+  proposal_writer_ids_.push_back(queue_.front().identity.writer_id);
+  proposals_.splice(position, queue_, queue_.begin());
 }
 
 void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const {
@@ -194,7 +213,8 @@ void WritePipeline::StartEvaluation() {
       [this, evaluation = std::weak_ptr(evaluation_)](const std::vector<std::string>& keys,
                                                       absl::StatusOr<RowReader::Values> values) {
         if (!evaluation.expired()) OnRowsRead(keys, std::move(values));
-      });
+      },
+      limits.key_count > 0 ? std::optional(tablet_.context().merge_budget) : std::nullopt);
 }
 
 // Tracks either the rows that need existing values, or those that need only existence.
@@ -229,7 +249,9 @@ void WritePipeline::OnRowsRead(const std::vector<std::string>& keys,
     }
     evaluation_->is_reading = false;
   } else {
-    while (!queue_.empty()) RefuseFirstWrite(MakeStorageError(values.status()));
+    const proto::TabletError error =
+        MakeEvaluationError(tablet_.context().runtime, values.status());
+    while (!queue_.empty()) RefuseFirstWrite(error);
     evaluation_.reset();
   }
   ProcessQueue();
@@ -276,8 +298,11 @@ void WritePipeline::ProposeFirstWrite() {
     if (evaluated.has_deferred_rows) {
       tablet_.context().runtime.metrics.CountEvent("writes_with_deferred_rows_total");
     }
-    write.call->AddBytesInFlight(evaluated.rows.size() -
-                                 std::min(evaluated.rows.size(), write.rows.size()));
+    if (evaluated.rows.size() > write.rows.size()) {
+      const uint64_t merged_bytes = evaluated.rows.size() - write.rows.size();
+      write.call->AddBytesInFlight(merged_bytes);
+      write.merged_bytes = tablet_.context().merge_budget.ReserveBytes(merged_bytes);
+    }
     command.row_errors = evaluated.row_errors;
     command.body = evaluated.rows;
   }
@@ -289,7 +314,7 @@ void WritePipeline::ProposeFirstWrite() {
       tablet_.replica().ProposePrepared(std::move(write.prepared_command));
   if (proposal.ok()) {
     write.index = proposal->index;
-    proposals_.splice(proposals_.end(), queue_, queue_.begin());
+    MoveFirstWriteToProposals(proposals_.end());
     return;
   }
   // The evaluator now holds the effects of a write that is not in the log.
@@ -303,8 +328,10 @@ void WritePipeline::OnApplied(LogIndex index, Timestamp timestamp, std::string_v
     const Write& write = proposals_.front();
     if (write.is_indexed) UnindexProposedRows(write);
     write.call->AddOutcome(write.write_index, timestamp, row_errors);
+    proposal_writer_ids_.erase(std::ranges::find(proposal_writer_ids_, write.identity.writer_id));
     proposals_.pop_front();
   }
+  if (proposals_.empty()) proposal_writer_ids_.clear();  // Frees its allocation.
   if (alterations_.empty() || alterations_.front().index != index) return;
   alterations_.front().on_done(std::nullopt);
   alterations_.pop_front();
@@ -318,6 +345,7 @@ void WritePipeline::OnApplied(LogIndex index, Timestamp timestamp, std::string_v
 void WritePipeline::Abort(const proto::TabletError& error) {
   evaluation_.reset();
   proposed_rows_ = {};
+  proposal_writer_ids_.clear();
   for (const Write& write : std::exchange(proposals_, {})) {
     write.call->AddError(write.write_index, error, /*was_not_logged=*/false);
   }

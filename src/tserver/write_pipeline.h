@@ -8,11 +8,13 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/any_invocable.h"
 #include "base/shared_buffer.h"
 #include "base/units.h"
 #include "replication/command_compression.h"
 #include "replication/state_machine.h"
+#include "tserver/merge_budget.h"
 #include "tserver/row_evaluator.h"
 #include "tserver/row_reader.h"
 #include "tserver/table_metadata.h"
@@ -85,6 +87,7 @@ class WritePipeline {
     LogIndex index = 0;
     std::string_view logged_rows;
     bool is_indexed = false;  // In `proposed_rows_`.
+    MergeBudget::Reservation merged_bytes = {};
   };
 
   struct Alteration {
@@ -111,6 +114,7 @@ class WritePipeline {
   // executed. Returns whether it did.
   bool ResolveWithoutExecuting(Write& write);
   void RefuseFirstWrite(proto::TabletError error);
+  void MoveFirstWriteToProposals(std::list<Write>::iterator position);
 
   void ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const;
   void StartEvaluation();
@@ -123,6 +127,8 @@ class WritePipeline {
   Tablet& tablet_;
   std::list<Write> queue_;
   std::list<Write> proposals_;  // In index order.
+  // One for each of `proposals_`, in any order. Searching it is far cheaper than walking that list.
+  absl::InlinedVector<WriterId, 2> proposal_writer_ids_;
   std::list<Alteration> alterations_;
   std::shared_ptr<Evaluation> evaluation_;  // A lookup in progress holds a weak reference.
   // The latest unapplied value of each key (nullopt for a delete). Proposals are added only when

@@ -111,6 +111,34 @@ TEST_F(MergeLimitTest, DoesNotApplyToAClientThatCannotResend) {
   EXPECT_EQ(GetRow(2), "1," + note_);
 }
 
+TEST_F(WriteTest, ManySmallIncrementsOfALargeRowAreRefusedPastTheMergeBudget) {
+  constexpr int kWriterCount = 100;
+  const std::string note(100 * kKiB, 'x');
+  StartCluster();
+  WriteRows(EncodeRow(Operation::kUpsert, 1, 0, note));
+  CheckpointAllReplicas();
+  const int leader = WaitForLeader();
+  std::vector<WriteMessage> writes;
+  std::vector<CallRef<proto::WriteResponse>> calls;
+  for (int index = 0; index < kWriterCount; ++index) {
+    writes.push_back(MakeWrite(EncodeRow(Operation::kIncrement, 1, 1), index + 2));
+    calls.push_back(StartWrite(leader, writes.back()));
+  }
+  std::vector<WriteMessage> refused_writes;
+  for (int index = 0; index < kWriterCount; ++index) {
+    const WriteResult result = WaitForResult(calls[index]);
+    if (!result.has_error()) continue;
+    EXPECT_EQ(result.error().code(), TabletError::OVERLOADED);
+    EXPECT_TRUE(result.was_not_logged());
+    refused_writes.push_back(writes[index]);
+  }
+  // The budget holds about four rows.
+  EXPECT_GT(refused_writes.size(), kWriterCount * 9 / 10);
+  EXPECT_EQ(GetRow(1), absl::StrCat(kWriterCount - refused_writes.size(), ",", note));
+  for (const WriteMessage& write : refused_writes) EXPECT_FALSE(SendWrite(write).has_error());
+  EXPECT_EQ(GetRow(1), absl::StrCat(kWriterCount, ",", note));
+}
+
 TEST_F(WriteTest, MalformedOrMisroutedBatchAppliesNothing) {
   StartCluster();
   const std::string valid_row = EncodeRow(Operation::kUpsert, 1, 1, "a");
