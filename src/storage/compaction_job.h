@@ -8,9 +8,9 @@
 #include "absl/status/statusor.h"
 #include "base/checksum.h"
 #include "storage/compaction_policy.h"
-#include "storage/flush_job.h"
 #include "storage/segment_merger.h"
 #include "storage/segment_writer.h"
+#include "storage/store_task.h"
 #include "storage/tablet_contents.h"
 
 namespace nyala::storage {

@@ -1,7 +1,6 @@
 // Writes the memtables of many tablets into one file.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -10,11 +9,9 @@
 #include "storage/memtable.h"
 #include "storage/segment_writer.h"
 #include "storage/storage_options.h"
+#include "storage/store_task.h"
 
 namespace nyala::storage {
-
-// Set on the loop when the tablet store is destroyed, and polled by its jobs.
-using CancellationFlag = std::shared_ptr<std::atomic<bool>>;
 
 struct FlushTask {
   uint64_t GetMemoryBytes() const;

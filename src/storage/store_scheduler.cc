@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kMemoryCheckInterval = 10ms;
 // Lets the tablets of one scan share a job and a file.
 constexpr Duration kCompactionBatchingDelay = 100ms;
-// Bounds the work of one job's completion on the loop.
-constexpr size_t kMaxTasksPerJob = 512;
 // At `max_live_segment_count`. It is about the write amplification of a large tablet.
 constexpr uint64_t kCompactedBytesPerFlushedByte = 4;
 
@@ -41,8 +39,9 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       resources_(std::make_shared<SharedResources>(options)),
       memtable_budget_bytes_(options.memtable_budget_bytes),
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
+      flush_queue_(runtime, resources_->options, extent_store,
+                   [this](FlushJob& job) { CompleteFlush(job); }),
       pressure_timer_(runtime.executor),
-      flush_retry_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
       pacing_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {
@@ -138,66 +137,16 @@ void StoreScheduler::SubmitFlush(FlushTask task) {
   const uint64_t segment_count = store == nullptr ? 0 : store->live_segment_count();
   const uint64_t max_count = options().max_live_segment_count;
   if (segment_count <= max_count || running_compaction_count_ == 0) {
-    return EnqueueFlush(std::move(task));
+    return flush_queue_.AddTask(std::move(task));
   }
-  runtime_.metrics.CountEvent("storage_delayed_flushes_total");
   const uint64_t compaction_bytes =
       task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
-  delayed_flushes_.push_back({std::move(task), compaction_bytes});
+  flush_queue_.DelayTask(std::move(task), compaction_bytes);
   // Writes may now wait for compactions, so those must not wait for the pacer.
   RunPacedSteps(MonotonicTime::max());
 }
 
-// Called after each compaction step.
-void StoreScheduler::ResumeDelayedFlushes() {
-  uint64_t credit_bytes = options().compaction_step_bytes;
-  for (; !delayed_flushes_.empty(); delayed_flushes_.pop_front()) {
-    DelayedFlush& flush = delayed_flushes_.front();
-    if (running_compaction_count_ > 0 && flush.compaction_bytes > credit_bytes) {
-      flush.compaction_bytes -= credit_bytes;
-      return;
-    }
-    credit_bytes -= std::min(credit_bytes, flush.compaction_bytes);
-    EnqueueFlush(std::move(flush.task));
-  }
-}
-
-void StoreScheduler::EnqueueFlush(FlushTask task) {
-  submitted_flushes_.push_back(std::move(task));
-  if (submitted_flushes_.size() == 1) runtime_.executor.RunAfterIo([this] { StartFlushes(); });
-}
-
-void StoreScheduler::StartFlushes() {
-  std::vector<FlushTask> tasks;
-  uint64_t bytes = 0;
-  for (FlushTask& task : std::exchange(submitted_flushes_, {})) {
-    if (*task.is_cancelled) continue;
-    bytes += task.GetMemoryBytes();
-    tasks.push_back(std::move(task));
-    if (bytes >= options().packed_file_bytes || tasks.size() == kMaxTasksPerJob) {
-      RunFlush(std::exchange(tasks, {}));
-      bytes = 0;
-    }
-  }
-  if (!tasks.empty()) RunFlush(std::move(tasks));
-}
-
-void StoreScheduler::RunFlush(std::vector<FlushTask> tasks) {
-  auto job = std::make_unique<FlushJob>(options().segment, extent_store_, std::move(tasks));
-  const auto run = [running = job.get()] { return running->Run(); };
-  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
-                  [this, job = std::move(job)](const absl::Status& status) {
-                    status.ok() ? CompleteFlush(*job) : RetryFlushLater(*job, status);
-                  });
-}
-
 void StoreScheduler::CompleteFlush(FlushJob& job) {
-  if (std::exchange(is_flush_failing_, false)) runtime_.logger.LogInfo("Flushes succeed again");
-  Metrics& metrics = runtime_.metrics;
-  metrics.CountEvent("storage_flush_jobs_total");
-  metrics.GetMetric("storage_flushed_tablets_total").Add(std::ssize(job.tasks()));
-  metrics.GetMetric("storage_flush_bytes_total")
-      .Add(static_cast<int64_t>(job.file().appended_bytes()));
   compaction_pacer_.RecordFlush(job.file().appended_bytes(), runtime_.clock.GetMonotonicTime());
   std::vector<SegmentRef> outputs;
   for (FlushTask& task : job.tasks()) {
@@ -210,25 +159,7 @@ void StoreScheduler::CompleteFlush(FlushJob& job) {
     QueueForCompaction(task.store_id);
     store->CompleteFlush(outputs);
   }
-  // Freeing a large memtable takes milliseconds, which the loop cannot spare.
-  runtime_.executor.RunOnWorker(
-      WorkQueue::kRead, [tasks = std::move(job.tasks())]() mutable { tasks.clear(); }, nullptr);
   StartCompactions();
-}
-
-void StoreScheduler::RetryFlushLater(FlushJob& job, const absl::Status& cause) {
-  runtime_.metrics.CountEvent("storage_flush_failures_total");
-  if (!std::exchange(is_flush_failing_, true)) {
-    runtime_.logger.LogError("Cannot flush %d tablets; retrying until it succeeds: %s",
-                             job.tasks().size(), cause.ToString());
-  }
-  std::ranges::move(job.tasks(), std::back_inserter(failed_flushes_));
-  if (flush_retry_timer_.is_pending()) return;
-  flush_retry_timer_.Start(runtime_.clock.GetMonotonicTime() + options().flush_retry_interval,
-                           [this] {
-                             for (FlushTask& task : std::exchange(failed_flushes_, {}))
-                               SubmitFlush(std::move(task));
-                           });
 }
 
 void StoreScheduler::QueueForCompaction(uint64_t store_id) {
@@ -267,7 +198,7 @@ void StoreScheduler::StartCompactions() {
 
 void StoreScheduler::ScheduleCompactionStep(std::unique_ptr<CompactionJob> job) {
   uint64_t input_bytes = 0;
-  uint64_t segment_count = delayed_flushes_.empty() ? 0 : options().max_live_segment_count;
+  uint64_t segment_count = flush_queue_.has_delayed_tasks() ? options().max_live_segment_count : 0;
   for (const CompactionTask& task : job->tasks()) {
     input_bytes += task.plan.GetInputBytes();
     if (const SegmentedStore* store = FindStore(task.store_id)) {
@@ -297,7 +228,7 @@ void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
   ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
                   [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
                     if (is_complete.ok() && !*is_complete) {
-                      ResumeDelayedFlushes();
+                      flush_queue_.CreditCompactionBytes(options().compaction_step_bytes);
                       return ScheduleCompactionStep(std::move(job));
                     }
                     CompleteCompaction(*job, is_complete.status());
@@ -305,7 +236,10 @@ void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
                     job.reset();
                     --running_compaction_count_;
                     StartCompactions();
-                    ResumeDelayedFlushes();
+                    // Without a running compaction, no further credit would arrive.
+                    flush_queue_.CreditCompactionBytes(running_compaction_count_ > 0
+                                                           ? options().compaction_step_bytes
+                                                           : UINT64_MAX);
                   });
 }
 
@@ -336,11 +270,10 @@ void StoreScheduler::CompleteCompaction(const CompactionJob& job,
       copies.push_back(job.GetSegment(task.copies[index], task.plan.relocated[index]->cache_id));
     }
     for (const SegmentRef& copy : copies) {
+      metrics.CountEvent("storage_relocated_segments_total");
       metrics.GetMetric("storage_relocated_bytes_total").Add(static_cast<int64_t>(copy->GetSize()));
     }
     if (!task.plan.merged.empty()) metrics.CountEvent("storage_merges_total");
-    if (!copies.empty())
-      metrics.GetMetric("storage_relocated_segments_total").Add(std::ssize(copies));
     store->CompleteCompaction(task.plan, merge_outputs, copies);
     QueueForCompaction(task.store_id);
   }

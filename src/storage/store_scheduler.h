@@ -1,4 +1,4 @@
-// The StorageEngine: decides when stores are flushed and compacted, and runs those jobs.
+// The StorageEngine: decides when stores are flushed and compacted, and runs the compactions.
 #pragma once
 
 #include <deque>
@@ -9,7 +9,7 @@
 #include "absl/container/btree_set.h"
 #include "storage/compaction_job.h"
 #include "storage/compaction_pacer.h"
-#include "storage/flush_job.h"
+#include "storage/flush_queue.h"
 #include "storage/history_pins.h"
 #include "storage/storage_engine.h"
 #include "storage/tablet_contents.h"
@@ -70,12 +70,7 @@ class StoreScheduler final : public StorageEngine {
   void ScheduleMemoryCheck(Duration delay);
   void FlushLargestStores();
 
-  void EnqueueFlush(FlushTask task);
-  void ResumeDelayedFlushes();
-  void StartFlushes();
-  void RunFlush(std::vector<FlushTask> tasks);
   void CompleteFlush(FlushJob& job);
-  void RetryFlushLater(FlushJob& job, const absl::Status& cause);
 
   void StartCompactions();
   void ScheduleCompactionStep(std::unique_ptr<CompactionJob> job);
@@ -98,14 +93,7 @@ class StoreScheduler final : public StorageEngine {
   uint64_t unflushed_bytes_ = 0;
   std::vector<uint64_t> checkpoint_requests_;
 
-  std::vector<FlushTask> submitted_flushes_;
-  struct DelayedFlush {
-    FlushTask task;
-    uint64_t compaction_bytes = 0;  // The progress of compactions for which it waits.
-  };
-  std::deque<DelayedFlush> delayed_flushes_;
-  std::vector<FlushTask> failed_flushes_;
-  bool is_flush_failing_ = false;
+  FlushQueue flush_queue_;
 
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;
@@ -117,7 +105,6 @@ class StoreScheduler final : public StorageEngine {
   bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
 
   Timer pressure_timer_;
-  Timer flush_retry_timer_;
   Timer compaction_timer_;
   Timer pacing_timer_;
   Timer maintenance_timer_;
