@@ -155,6 +155,8 @@ void Peer::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
   SetConnection(std::move(connection));
   SendHello(context_, *connection_, server_id_, proto::PeerHello::ACCEPTED);
   BeginSession(hello);
+  // The silence may be that of a blocked port, to which no leadership must be transferred.
+  session_->needs_port_probe = silence_suspicion_time_.has_value();
 }
 
 void Peer::OnHello(const SharedBuffer& body) {
@@ -222,6 +224,7 @@ void Peer::OnMessages(const SharedBuffer& body) {
     session_->credited_bytes = header.synced_bytes;
     context_.catch_up_sender->Resume(server_id_);
   }
+  if (std::exchange(session_->needs_port_probe, false)) context_.transport->ProbeServer(server_id_);
   if ((header.flags & FrameHeader::kIsEchoRequest) != 0) {
     QueueFrame(FrameHeader::kIsEchoReply);
     Flush();

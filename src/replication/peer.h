@@ -91,6 +91,7 @@ class Peer {
     uint64_t synced_bytes = 0;
     uint64_t reported_synced_bytes = 0;
     std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
+    bool needs_port_probe = false;  // At the first frame.
     uint32_t awaited_echo_count = 0;
     bool is_echo_in_flight = false;
     Task on_echoes_done;

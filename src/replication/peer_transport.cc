@@ -92,6 +92,13 @@ void PeerTransport::ProbeServer(ServerId server_id) {
   if (Peer* peer = FindPeer(server_id)) port_prober_.ProbePort(server_id, *peer);
 }
 
+void PeerTransport::AdvanceSuspicion(ServerId server_id) {
+  Peer* peer = FindPeer(server_id);
+  if (peer == nullptr) return;
+  peer->ExcuseSilence(-context_.options.heartbeat_interval, context_.GetTime());
+  ScheduleTimer(silence_timer_, context_.GetTime(), &PeerTransport::CheckSilence);
+}
+
 void PeerTransport::BanServer(ServerId server_id) {
   context_.server_state->BanServer(server_id);
   // A paused server could otherwise resume a connection whose handshake is long past.

@@ -37,6 +37,9 @@ class PeerTransport {
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
 
+  // Adds a heartbeat interval to the peer's current silence, which its next frame undoes.
+  void AdvanceSuspicion(ServerId server_id);
+
   // See Host::BanServer().
   void BanServer(ServerId server_id);
 

@@ -51,8 +51,10 @@ void PortProber::StartEarlyCheck(ServerId server_id, Peer& peer,
       SetPortBlocked(server_id, true);
     }
   };
-  CallPort(context_, *short_timeout_client_, server_id, [probe, check_evidence](bool is_silent) {
+  CallPort(context_, *short_timeout_client_, server_id, [=, this](bool is_silent) {
     probe->is_port_silent = is_silent;
+    // If the peer connection also ends at that port, it carries no echo and falls silent.
+    if (is_silent && !probe->is_finished) context_.transport->AdvanceSuspicion(server_id);
     check_evidence();
   });
   peer.RequestEchoes(kEchoCount, [probe, check_evidence] {

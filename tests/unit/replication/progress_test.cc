@@ -177,6 +177,29 @@ TEST(ProgressTest, SilentPortThatOneFollowerProbesCostsTwoHeartbeatIntervals) {
   EXPECT_EQ(cluster.GetHost(2).ListSuspectPeers(), std::vector{cluster.GetHost(0).GetServerId()});
 }
 
+TEST(ProgressTest, SilentPortShortensTheWaitForAPeerThatFallsSilentLater) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  cluster.world().RunFor(1s);
+  cluster.AppendToAll(1);
+  cluster.GetNode(0).Pause();
+  for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
+  cluster.world().RunFor(340ms);
+  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
+}
+
+TEST(ProgressTest, SilentPeerThatReconnectsIsProbed) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  cluster.world().network().Partition({"server0"});
+  cluster.world().RunFor(3s);
+  ASSERT_EQ(cluster.GetCounter("rpc_requests_total"), 0);
+  cluster.world().network().Heal();
+  cluster.world().RunFor(3s);
+  EXPECT_GT(cluster.GetCounter("rpc_requests_total"), 0);
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
+}
+
 TEST(ProgressTest, PortBehindASlowLinkIsNotBlocked) {
   ListCluster cluster(3);
   cluster.CreateTablets(5);
