@@ -83,8 +83,20 @@ void HostedReplica::Process() {
   CompleteWaiters();
 }
 
+void HostedReplica::PrefetchForApply(int depth) const {
+  const raft::Entry& entry = group_.log().GetEntry(group_.applied_index() + 1);
+  if (depth == 0) {
+    storage::PrefetchBytes(&entry, sizeof(entry));
+    storage::PrefetchBytes(state_machine_.get(), StateMachine::kPrefetchedBytes);
+    return;
+  }
+  if (depth == 1) storage::PrefetchBytes(entry.payload.data(), entry.payload.size());
+  const bool is_plain_command = entry.type == raft::EntryType::kCommand && !entry.is_compressed;
+  state_machine_->PrefetchForApply(depth - 1, is_plain_command ? entry.payload.view() : "");
+}
+
 void HostedReplica::ApplyCommittedEntries() {
-  while (group_.applied_index() < group_.commit_index() && !is_apply_paused_) {
+  while (HasUnappliedEntries() && !is_apply_paused_) {
     raft::Entry entry = group_.TakeNextCommittedEntry();
     if (entry.is_compressed) {
       std::optional<SharedBuffer> command = DecompressCommand(entry.payload.view());
@@ -117,8 +129,7 @@ void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
 }
 
 uint64_t HostedReplica::EstimateStagingBytes() const {
-  if (group_.applied_index() >= group_.commit_index() || is_apply_paused_ ||
-      HasUnreportedLeadership()) {
+  if (!HasUnappliedEntries() || is_apply_paused_ || HasUnreportedLeadership()) {
     return 0;
   }
   uint64_t byte_count = 0;

@@ -47,6 +47,12 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
   void Process();
 
+  // Continues PrefetchState() with what applying the next entry accesses. Called with each `depth`
+  // below kPrefetchDepthCount in turn.
+  static constexpr int kPrefetchDepthCount = 1 + StateMachine::kPrefetchDepthCount;
+  void PrefetchForApply(int depth) const;
+  bool HasUnappliedEntries() const { return group_.applied_index() < group_.commit_index(); }
+
   // See StateMachine::StageCommand(). The three steps cover the commands that Process() would apply
   // first. The estimate, of work in payload bytes, is zero if nothing may be staged.
   using StagedCommands = absl::InlinedVector<Task, 2>;

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kLeaderCheckInterval = 30s;
 constexpr size_t kReadAheadMessageCount = 16;
+constexpr size_t kPrefetchedReplicaCount = 16;
 constexpr Duration kHandOverTimeout = 1s;
 constexpr Duration kHandOverPollInterval = 5ms;
 
@@ -222,6 +223,7 @@ void ReplicaSet::Flush() {
     // Processing a replica may schedule more.
     // NOLINTNEXTLINE(modernize-loop-convert)
     for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
+      if (position % kPrefetchedReplicaCount == 0) PrefetchScheduledReplicas(position);
       if (HostedReplica* replica = FindReplica(scheduled_tablet_ids_[position])) {
         ProcessReplica(*replica);
       }
@@ -234,6 +236,29 @@ void ReplicaSet::Flush() {
   context_.transport->Flush();
   ScheduleDeadlineTimer();
   is_flush_scheduled_ = was_flush_scheduled;
+}
+
+// Applying an entry follows a chain of pointers, each of which misses the cache on a server with
+// thousands of replicas. The chains of several replicas advance together, so that the misses
+// overlap. See journal/repair-latency.md.
+void ReplicaSet::PrefetchScheduledReplicas(size_t first_position) const {
+  const std::span<const TabletId> remaining =
+      std::span(scheduled_tablet_ids_).subspan(first_position);
+  if (remaining.size() < 2) return;
+  absl::InlinedVector<const HostedReplica*, kPrefetchedReplicaCount> replicas;
+  for (const TabletId id : remaining.first(std::min(remaining.size(), kPrefetchedReplicaCount))) {
+    if (const HostedReplica* replica = FindReplica(id)) {
+      replicas.emplace_back(replica)->PrefetchState();
+    }
+  }
+  const auto applying_end =
+      std::remove_if(replicas.begin(), replicas.end(),
+                     [](const auto* replica) { return !replica->HasUnappliedEntries(); });
+  for (int depth = 0; depth < HostedReplica::kPrefetchDepthCount; ++depth) {
+    for (const HostedReplica* replica : std::span(replicas.begin(), applying_end)) {
+      replica->PrefetchForApply(depth);
+    }
+  }
 }
 
 void ReplicaSet::ApplyCommandsInParallel() {

@@ -64,6 +64,7 @@ class ReplicaSet {
   using Deadline = std::pair<MonotonicTime, TabletId>;
 
   void PostFlush();
+  void PrefetchScheduledReplicas(size_t first_position) const;
   void ApplyCommandsInParallel();
   void ProcessReplica(HostedReplica& replica);
   void ScheduleDeadlineTimer();

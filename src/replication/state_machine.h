@@ -45,6 +45,14 @@ class StateMachine {
   // since the last snapshot are applied again.
   virtual void Apply(const CommittedCommand& command) = 0;
 
+  // Starts to load what Apply() will access into the processor's cache. The host calls it with each
+  // `depth` below kPrefetchDepthCount in turn, and a call dereferences only what the previous one
+  // loaded. Before the first, that is kPrefetchedBytes of this object. `payload` is that of the
+  // next command, or empty if it is compressed.
+  static constexpr int kPrefetchDepthCount = 3;
+  static constexpr size_t kPrefetchedBytes = 256;
+  virtual void PrefetchForApply(int /*depth*/, std::string_view /*payload*/) const {}
+
   // An alternative to Apply() in two steps. This one runs in Executor::RunInParallel(), so it
   // changes only this state machine. The host runs the returned task on the loop, in log order,
   // before anything else can observe the state machine; the task observes no other one. Returns

@@ -78,6 +78,15 @@ class Memtable {
   // No `value` is a tombstone.
   void Append(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value);
 
+  // Start to load what Append() accesses into the processor's cache. The second reads what the
+  // first loads.
+  void PrefetchFields() const { PrefetchBytes(this, 2 * kCacheLineBytes); }
+  void PrefetchFreeSpace() const {
+    __builtin_prefetch(last_chunk_);
+    PrefetchBytes(free_begin_, kCacheLineBytes);
+    PrefetchBytes(free_end_, 8 * kCacheLineBytes, -8 * static_cast<ptrdiff_t>(kCacheLineBytes));
+  }
+
   // Returns null if there is no version of `key`. Loop only.
   const Version* FindLatest(std::string_view key);
 

@@ -85,6 +85,11 @@ void SegmentedStore::SetSegments(std::shared_ptr<const SegmentSet> segments) {
   }
 }
 
+void SegmentedStore::PrefetchForStaging(int depth) const {
+  if (!memtable_) return;
+  depth == 0 ? memtable_->PrefetchFields() : memtable_->PrefetchFreeSpace();
+}
+
 void SegmentedStore::PrefetchState() const {
   constexpr ptrdiff_t kControlBlockBytes = 16;
   PrefetchBytes(this, sizeof(*this));

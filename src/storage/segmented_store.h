@@ -33,6 +33,7 @@ class SegmentedStore final : public TabletStore {
   Timestamp GetHistoryFloor() const override { return history_floor_; }
   void CreateSnapshot(SnapshotCallback on_done) override;
   void PrefetchState() const override;
+  void PrefetchForStaging(int depth) const override;
   TabletStoreStatistics GetStatistics() const override;
 
   // The methods below are for the scheduler. Those that call the listener or a snapshot callback do

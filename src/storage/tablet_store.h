@@ -99,6 +99,11 @@ class TabletStore {
   // Starts to load what CreateScanView() reads into the processor's cache.
   virtual void PrefetchState() const = 0;
 
+  // The same for StageRow(), with `depth` 0 and then 1. Each call dereferences only what the
+  // previous one loaded; before the first, that is kPrefetchedBytes of this object.
+  static constexpr size_t kPrefetchedBytes = 320;
+  virtual void PrefetchForStaging(int depth) const = 0;
+
   virtual TabletStoreStatistics GetStatistics() const = 0;
 };
 

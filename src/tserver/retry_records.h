@@ -31,6 +31,7 @@ class RetryRecords {
   ~RetryRecords();
 
   const RetryRecord* FindRecord(WriterId writer_id) const;
+  void PrefetchRecord(WriterId writer_id) const { records_.prefetch(writer_id); }
 
   // Replaces the writer's record.
   void AddRecord(const WriteIdentity& identity, Timestamp timestamp, std::string_view row_errors);

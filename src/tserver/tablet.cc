@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "schema/row.h"
 #include "schema/write_batch.h"
+#include "storage/pod_buffer.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet_errors.h"
 
@@ -83,6 +84,13 @@ void Tablet::Apply(const replication::CommittedCommand& command) {
     return FailEntry(command.index, status);
   }
   pipeline_.OnApplied(command.index, command.timestamp, {});
+}
+
+void Tablet::PrefetchForApply(int depth, std::string_view payload) const {
+  if (depth == 0)
+    return storage::PrefetchBytes(store_.get(), storage::TabletStore::kPrefetchedBytes);
+  store_->PrefetchForStaging(depth - 1);
+  if (depth == 1) retry_records_.PrefetchRecord(TabletCommand::PeekWriterId(payload));
 }
 
 Task Tablet::StageCommand(const replication::CommittedCommand& command) {

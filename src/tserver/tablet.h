@@ -34,6 +34,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   ~Tablet() override;
 
   void Apply(const replication::CommittedCommand& command) override;
+  void PrefetchForApply(int depth, std::string_view payload) const override;
   Task StageCommand(const replication::CommittedCommand& command) override;
   void OnLeadershipChanged() override;
   void CreateSnapshot(SnapshotCallback on_done) override;

@@ -52,6 +52,13 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
   return command;
 }
 
+WriterId TabletCommand::PeekWriterId(std::string_view payload) {
+  ByteReader reader(payload);
+  reader.ReadFixed<uint8_t>();
+  return reader.ReadFixed<Kind>() == Kind::kWrite ? WriterId(reader.ReadFixed<uint64_t>())
+                                                  : WriterId();
+}
+
 void AppendRowError(std::string& row_errors, uint32_t row_index, proto::RowError::Code code,
                     std::string_view message) {
   if (code == proto::RowError::DEFERRED) code = proto::RowError::INVALID_VALUE;

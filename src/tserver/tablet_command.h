@@ -26,6 +26,8 @@ struct TabletCommand {
 
   SharedBuffer Encode() const;
   static absl::StatusOr<TabletCommand> Decode(std::string_view payload);
+  // Validates nothing. Zero unless `payload` begins like a write.
+  static WriterId PeekWriterId(std::string_view payload);
 
   Kind kind = Kind::kWrite;
   WriteIdentity identity;                    // kWrite only.
