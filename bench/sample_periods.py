@@ -130,7 +130,7 @@ def sample_run(
         progress_path.open("w") as progress,
         subprocess.Popen(command + arguments, stdout=subprocess.DEVNULL, stderr=progress) as run,
     ):
-        while run.poll() is None and "Running\n" not in progress_path.read_text():
+        while run.poll() is None and "Running" not in progress_path.read_text():
             time.sleep(0.02)
         start_time = time.monotonic()
         for index in range(int(workload.duration / period) + 1):

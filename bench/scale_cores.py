@@ -69,7 +69,7 @@ def measure_workload(
         ) as benchmark:
             assert benchmark.stderr is not None
             progress = ""
-            while not progress.endswith("Running\n") and (line := benchmark.stderr.readline()):
+            while "Running" not in progress and (line := benchmark.stderr.readline()):
                 progress += line
             time.sleep(workload.warmup)
             start_seconds = read_loop_seconds(pids)
