@@ -53,6 +53,10 @@ class Executor {
   // threads worth their wake-ups and cache misses.
   virtual bool IsSaturated() const = 0;
 
+  // A hint that a caller waits for the reply to a short request that this loop is sending. A mostly
+  // idle loop may then poll briefly before it sleeps.
+  virtual void ExpectReply() {}
+
   // Calls `task` once with each index below `task_count`, in any order, and returns when all calls
   // have ended. They run on the loop and on at most `max_thread_count` - 1 other threads, and must
   // not block or call the executor.

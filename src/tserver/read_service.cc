@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <utility>
+#include <variant>
 
 #include "absl/strings/str_cat.h"
 #include "proto/tserver.pb.h"
@@ -32,15 +33,31 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   void Start() {
+    Executor& executor = context_.runtime.executor;
+    executor.ExpectReply();  // From a follower.
     for (int index = 0; index < request_.reads_size(); ++index) {
-      const TabletId tablet_id(request_.reads(index).tablet_id());
-      context_.tablets.ConfirmLeader(
-          tablet_id, context_.GetSuspectServerId(request_.header()), 0,
-          [self = GetSelf(), index](Tablet* tablet, LogIndex) { self->ReadRows(index, tablet); });
+      context_.tablets.ConfirmLeader(TabletId(request_.reads(index).tablet_id()),
+                                     context_.GetSuspectServerId(request_.header()), 0,
+                                     [self = GetSelf(), index](Tablet* tablet, LogIndex log_index) {
+                                       self->HandleConfirmation(index, tablet, log_index);
+                                     });
     }
+    // This task follows the one that sends the confirmation round.
+    if (request_.reads_size() == 1) executor.RunAfterIo([self = GetSelf()] { self->ReadEarly(); });
   }
 
  private:
+  using Outcome = std::variant<RowReader::Values, proto::TabletError>;
+  using OutcomeCallback = absl::AnyInvocable<void(Outcome)>;
+
+  // A read that overlaps its confirmation round. It is as valid as one after the round if it
+  // reflects the log index that the round confirms.
+  struct EarlyRead {
+    LogIndex applied_index = 0;
+    std::optional<Outcome> outcome;
+    bool is_confirmed = false;
+  };
+
   std::shared_ptr<GetCall> GetSelf() {
     return std::static_pointer_cast<GetCall>(shared_from_this());
   }
@@ -51,12 +68,39 @@ class GetCall : public TabletCall<proto::GetResponse> {
            request_.reads(read_index).encoded_keys_size() / std::max<uint64_t>(key_count_, 1);
   }
 
-  void ReadRows(int read_index, Tablet* tablet) {
+  void ReadEarly() {
+    Tablet* tablet = context_.tablets.FindReadyLeader(TabletId(request_.reads(0).tablet_id()));
+    if (has_round_ended_ || tablet == nullptr) return;
+    early_read_ = EarlyRead{.applied_index = tablet->replica().GetAppliedEntry().index};
+    ReadRows(0, tablet, [self = GetSelf()](Outcome outcome) {
+      self->early_read_->outcome = std::move(outcome);
+      self->FinishEarlyRead();
+    });
+  }
+
+  void FinishEarlyRead() {
+    if (early_read_->is_confirmed && early_read_->outcome) {
+      AddOutcome(0, *std::move(early_read_->outcome));
+    }
+  }
+
+  void HandleConfirmation(int read_index, Tablet* tablet, LogIndex confirmed_index) {
+    has_round_ended_ = true;
+    if (tablet != nullptr && early_read_ && early_read_->applied_index >= confirmed_index) {
+      early_read_->is_confirmed = true;
+      return FinishEarlyRead();
+    }
+    ReadRows(read_index, tablet, [self = GetSelf(), read_index](Outcome outcome) {
+      self->AddOutcome(read_index, std::move(outcome));
+    });
+  }
+
+  void ReadRows(int read_index, Tablet* tablet, OutcomeCallback on_done) {
     const auto& read = request_.reads(read_index);
     std::optional<proto::TabletError> error =
         tablet != nullptr ? tablet->CheckAccess(read.schema_version())
                           : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()));
-    if (error) return AddError(read_index, *std::move(error));
+    if (error) return on_done(*std::move(error));
 
     RowReader::Values values(read.encoded_keys_size());
     std::vector<std::string> unknown_keys;
@@ -66,7 +110,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     for (int index = 0; index < read.encoded_keys_size() && byte_count <= max_bytes; ++index) {
       const std::string& key = read.encoded_keys(index);
       if (const absl::Status status = tablet->ValidateKey(key); !status.ok()) {
-        return AddError(read_index, MakeInvalidRequestError(status));
+        return on_done(MakeInvalidRequestError(status));
       }
       std::string value;
       const storage::RowPresence presence = tablet->store().LookUpInMemory(key, &value);
@@ -77,18 +121,25 @@ class GetCall : public TabletCall<proto::GetResponse> {
         unknown_indexes.push_back(index);
       }
     }
-    if (unknown_keys.empty()) return AddRows(read_index, std::move(values));
+    if (unknown_keys.empty()) return on_done(std::move(values));
     context_.row_reader.LookUpRows(
         tablet->store().CreateLookupView(), std::move(unknown_keys), {.byte_count = max_bytes},
-        [self = GetSelf(), read_index, values = std::move(values),
+        [on_done = std::move(on_done), values = std::move(values),
          indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
                                                absl::StatusOr<RowReader::Values> stored) mutable {
-          if (!stored.ok()) return self->AddError(read_index, MakeStorageError(stored.status()));
+          if (!stored.ok()) return on_done(MakeStorageError(stored.status()));
           for (size_t index = 0; index < indexes.size(); ++index) {
             values[indexes[index]] = std::move((*stored)[index]);
           }
-          self->AddRows(read_index, std::move(values));
+          on_done(std::move(values));
         });
+  }
+
+  void AddOutcome(int read_index, Outcome outcome) {
+    if (auto* error = std::get_if<proto::TabletError>(&outcome)) {
+      return AddError(read_index, std::move(*error));
+    }
+    AddRows(read_index, std::get<RowReader::Values>(std::move(outcome)));
   }
 
   // Only the values up to the one that exceeds the limit have been read.
@@ -124,6 +175,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   ServerContext& context_;
   proto::GetRequest request_;
   uint64_t key_count_ = 0;  // Of all reads.
+  std::optional<EarlyRead> early_read_;
+  bool has_round_ended_ = false;
 };
 
 // The leader will not see the pages that its followers serve, so it records their highest possible

@@ -43,6 +43,18 @@ void ClientHost::Close() {
   loop_->runtime().executor.Post([slot = slot_] { slot->core.reset(); });
 }
 
+Future<absl::StatusOr<GetResult>> ClientHost::StartRead(std::shared_ptr<TableHandle> table,
+                                                        std::vector<PrimaryKey> keys,
+                                                        Duration timeout) {
+  Promise<absl::StatusOr<GetResult>> promise;
+  Future<absl::StatusOr<GetResult>> future = promise.GetFuture();
+  loop_->RunOrPost([slot = slot_, table = std::move(table), keys = std::move(keys), timeout,
+                    promise = std::move(promise)]() mutable {
+    if (slot->core) slot->core->GetRows(*table, keys, timeout, std::move(promise));
+  });
+  return future;
+}
+
 Future<WriteResult> ClientHost::StartWrite(std::shared_ptr<WriteOperation> operation,
                                            Duration timeout) {
   Promise<WriteResult> promise;

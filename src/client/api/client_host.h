@@ -23,6 +23,9 @@ class ClientLoop {
 
   const Runtime& runtime() const { return runtime_->GetRuntime(); }
 
+  // See PosixRuntime.
+  void RunOrPost(Task task) { runtime_->RunOrPost(std::move(task)); }
+
  private:
   std::shared_ptr<posix::PosixRuntime> runtime_;
   std::thread thread_;
@@ -90,6 +93,9 @@ class ClientHost {
     });
     return future;
   }
+
+  Future<absl::StatusOr<GetResult>> StartRead(std::shared_ptr<TableHandle> table,
+                                              std::vector<PrimaryKey> keys, Duration timeout);
 
   Future<WriteResult> StartWrite(std::shared_ptr<WriteOperation> operation, Duration timeout);
 

@@ -30,10 +30,7 @@ Future<WriteResult> Table::RetryWriteAsync(const WriteResult& unknown, Duration 
 
 Future<absl::StatusOr<GetResult>> Table::GetManyAsync(const std::vector<PrimaryKey>& keys,
                                                       Duration timeout) const {
-  return host_->StartOperation<absl::StatusOr<GetResult>>(
-      [handle = handle_, keys, timeout](ClientCore& core, auto promise) {
-        core.GetRows(*handle, keys, timeout, std::move(promise));
-      });
+  return host_->StartRead(handle_, keys, timeout);
 }
 
 absl::StatusOr<std::optional<Row>> Table::GetRow(PrimaryKey key, Duration timeout) const {

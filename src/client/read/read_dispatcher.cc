@@ -19,6 +19,7 @@ void ReadDispatcher::SendRequest(const RequestRef& request) {
     for (const std::string_view key : call.encoded_keys)
       read.add_encoded_keys(key.data(), key.size());
   }
+  context().runtime().executor.ExpectReply();
   Send<proto::GetResponse>(
       request, proto::METHOD_GET, rpc::Lane::kInteractive, message, {},
       [this, &request = *request](const auto& result, ByteReader& reader, const SharedBuffer&) {

@@ -1,5 +1,7 @@
 #include "runtime/posix/event_loop.h"
 
+#include <thread>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
@@ -13,11 +15,16 @@ namespace {
 constexpr int kScanNiceIncrement = 10;
 constexpr int kBackgroundNiceIncrement = 5;
 constexpr Duration kLoadPeriod = 20ms;
+// Polling counts as busy, so this also bounds the CPU time that it takes.
+constexpr int kMaxPollingBusyPercent = 40;
+// Of RunOrPost(): a task, its batching, its socket write. The loop runs any further tasks.
+constexpr int kMaxCallerRoundCount = 3;
 
 }  // namespace
 
 EventLoop::EventLoop(const PosixRuntimeOptions& options)
-    : offload_thread_count_(options.offload_thread_count),
+    : reply_poll_timeout_(options.reply_poll_timeout),
+      offload_thread_count_(options.offload_thread_count),
       min_offload_busy_percent_(options.min_offload_busy_percent),
       worker_pools_{{
           {*this, {"nyala-log", 1, 0, options.worker_idle_timeout}},
@@ -37,6 +44,26 @@ void EventLoop::Post(Task task) {
   const bool needs_wake_up = std::exchange(needs_wake_up_, false);
   lock.unlock();
   if (needs_wake_up) boost::asio::post(io_context_, [] {});
+}
+
+// While the loop sleeps, Asio's handlers touch only `io_tasks_` and `wake_up_time_`, and no task
+// uses those.
+void EventLoop::RunOrPost(Task task) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(needs_wake_up_, false)) {
+    posted_tasks_.push_back(std::move(task));
+    return;
+  }
+  {
+    const std::lock_guard caller_lock(caller_mutex_);
+    lock.unlock();
+    after_io_tasks_.push_back(std::move(task));
+    for (int round = 0; round < kMaxCallerRoundCount && !after_io_tasks_.empty(); ++round) {
+      std::vector<Task> tasks = std::exchange(after_io_tasks_, {});
+      RunTasks(tasks);
+    }
+  }
+  boost::asio::post(io_context_, [] {});
 }
 
 TimerId EventLoop::ScheduleTimer(MonotonicTime deadline, Task task) {
@@ -71,6 +98,7 @@ void EventLoop::UpdateLoad(MonotonicTime now) {
   if (period < kLoadPeriod) return;
   const double busy_percent = 100 * std::chrono::duration<double>(period - idle_duration_) / period;
   is_saturated_ = busy_percent >= min_offload_busy_percent_;
+  is_mostly_idle_ = busy_percent < kMaxPollingBusyPercent;
   load_period_start_ = now;
   idle_duration_ = {};
 }
@@ -112,6 +140,7 @@ void EventLoop::WaitForEvent() {
       if (!error) wake_up_time_ = MonotonicTime::max();
     });
   }
+  if (std::exchange(is_reply_expected_, false) && PollForReply()) return;
   std::unique_lock lock(mutex_);
   if (!posted_tasks_.empty()) return;
   needs_wake_up_ = true;
@@ -121,6 +150,31 @@ void EventLoop::WaitForEvent() {
   idle_duration_ += std::chrono::steady_clock::now() - wait_start;
   lock.lock();
   needs_wake_up_ = false;
+  lock.unlock();
+  const std::lock_guard wait_for_caller(caller_mutex_);
+}
+
+// Returns whether the loop has work. Any socket event counts as the reply.
+bool EventLoop::PollForReply() {
+  if (reply_poll_timeout_ == Duration::zero() || !is_mostly_idle_ || !reply_poller_.StartWait()) {
+    return false;
+  }
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + reply_poll_timeout_;
+  while (true) {
+    // The thread that will reply may be waiting for this core.
+    std::this_thread::yield();
+    const bool has_event = io_context_.poll() > 0;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      reply_poller_.RecordTimeout();
+      return has_event;
+    }
+    if (has_event) {
+      reply_poller_.RecordReply();
+      return true;
+    }
+    const std::lock_guard lock(mutex_);
+    if (!posted_tasks_.empty()) return true;
+  }
 }
 
 void EventLoop::RunTasks(std::vector<Task>& tasks) {

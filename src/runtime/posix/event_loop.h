@@ -15,6 +15,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "runtime/executor.h"
 #include "runtime/posix/posix_runtime.h"
+#include "runtime/posix/reply_poller.h"
 #include "runtime/posix/worker_pool.h"
 
 namespace nyala::posix {
@@ -36,6 +37,8 @@ class EventLoop final : public Executor {
 
   bool IsSaturated() const override { return is_saturated_; }
 
+  void ExpectReply() override { is_reply_expected_ = true; }
+
   bool ShouldOffload() const { return is_saturated_ && offload_thread_count_ > 0; }
 
   uint32_t offload_thread_count() const { return offload_thread_count_; }
@@ -45,6 +48,7 @@ class EventLoop final : public Executor {
 
   // See PosixRuntime.
   void Run();
+  void RunOrPost(Task task);
   void Stop();
 
   // Waits for running work, and destroys the tasks that have not run. Precedes the destructor.
@@ -64,6 +68,7 @@ class EventLoop final : public Executor {
 
  private:
   void WaitForEvent();
+  bool PollForReply();
   void UpdateLoad(MonotonicTime now);
   void RunTasks(std::vector<Task>& tasks);
   void RunTimers(MonotonicTime now);
@@ -78,6 +83,13 @@ class EventLoop final : public Executor {
   std::vector<Task> posted_tasks_;  // Guarded by `mutex_`.
   bool needs_wake_up_ = false;      // Guarded by `mutex_`.
 
+  // Held by a thread that runs tasks for the sleeping loop. Locked after `mutex_`.
+  std::mutex caller_mutex_;
+
+  const Duration reply_poll_timeout_;
+  ReplyPoller reply_poller_;
+  bool is_reply_expected_ = false;
+
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, MonotonicTime> timer_deadlines_;
   uint64_t next_timer_id_ = 1;
@@ -89,6 +101,7 @@ class EventLoop final : public Executor {
   MonotonicTime load_period_start_;
   Duration idle_duration_{};  // Since `load_period_start_`.
   bool is_saturated_ = false;
+  bool is_mostly_idle_ = true;
 
   std::array<WorkerPool, 5> worker_pools_;  // By WorkQueue, then the offload threads.
 };

@@ -68,6 +68,8 @@ class AsioRuntime final : public PosixRuntime, private Process {
     return result_;
   }
 
+  void RunOrPost(Task task) override { loop_.RunOrPost(std::move(task)); }
+
   void Stop() override { loop_.Stop(); }
 
   void HandleTerminationSignals(Task on_signal) override {

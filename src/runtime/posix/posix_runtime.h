@@ -22,6 +22,9 @@ struct PosixRuntimeOptions {
   // See journal/one-event-loop.md.
   int min_offload_busy_percent = 90;
 
+  // For Executor::ExpectReply(). Zero never polls. See journal/point-reads.md.
+  Duration reply_poll_timeout = 300us;
+
   // Log lines go to standard error.
   LogLevel log_level = LogLevel::kWarning;
 
@@ -50,6 +53,11 @@ class PosixRuntime {
   // Runs the loop on the calling thread, at most once, until Stop(), Process::Terminate() or
   // Process::Restart(). Then waits for running work, and destroys the tasks that have not run.
   virtual RunResult Run() = 0;
+
+  // Thread-safe. Like Executor::Post(), but if the loop is asleep, the calling thread runs `task`
+  // and the RunAfterIo() tasks that follow from it, without waiting for the loop's wake-up. The
+  // loop runs no task meanwhile.
+  virtual void RunOrPost(Task task) = 0;
 
   // Thread-safe. No task starts after the current one.
   virtual void Stop() = 0;

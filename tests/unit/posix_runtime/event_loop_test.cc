@@ -130,6 +130,68 @@ TEST_F(EventLoopTest, TerminationSignalRunsItsTaskOnTheLoop) {
   EXPECT_TRUE(loop_->Run().is_restart_requested);
 }
 
+TEST_F(EventLoopTest, CallerRunsTasksOfASleepingLoopAndTheLoopRunsTheirTimers) {
+  std::jthread loop_thread([&] { loop_->Run(); });
+  const std::thread::id caller_id = std::this_thread::get_id();
+  std::atomic<bool> has_run_on_caller = false;
+  while (!has_run_on_caller) {
+    std::this_thread::sleep_for(1ms);
+    loop_->RunOrPost([&] {
+      executor_.RunAfterIo([&] {
+        if (std::this_thread::get_id() != caller_id) return;
+        has_run_on_caller = true;
+        executor_.ScheduleTimer(GetTime() + 1ms, [&] { loop_->Stop(); });
+      });
+    });
+  }
+  loop_thread.join();
+}
+
+TEST_F(EventLoopTest, TasksOfCallersAndOfTheLoopRunInOrderAndNeverOverlap) {
+  constexpr int kTasksPerThread = 2000;
+  std::jthread loop_thread([&] { loop_->Run(); });
+  int total_count = 0;
+  std::vector<int> run_counts(3);
+  std::vector<std::jthread> threads;
+  threads.reserve(run_counts.size());
+  for (int& run_count : run_counts) {
+    threads.emplace_back([&] {
+      for (int index = 0; index < kTasksPerThread; ++index) {
+        Task task = [&, index] {
+          EXPECT_EQ(run_count++, index);
+          const int count = total_count;
+          std::this_thread::yield();
+          total_count = count + 1;
+          if (index % 7 == 0) executor_.ExpectReply();
+        };
+        index % 3 == 0 ? executor_.Post(std::move(task)) : loop_->RunOrPost(std::move(task));
+        std::this_thread::sleep_for(index % 50 * 1us);
+      }
+    });
+  }
+  threads.clear();
+  executor_.Post([&] { loop_->Stop(); });
+  loop_thread.join();
+  EXPECT_EQ(total_count, 3 * kTasksPerThread);
+}
+
+TEST_F(EventLoopTest, SleepsIfTheExpectedReplyNeverArrives) {
+  const auto count_sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  const auto initial_sleep_count = count_sleeps();
+  executor_.Post([&] {
+    executor_.ExpectReply();
+    executor_.ScheduleTimer(GetTime() + 500ms, [&] {
+      EXPECT_GT(count_sleeps(), initial_sleep_count);
+      loop_->Stop();
+    });
+  });
+  loop_->Run();
+}
+
 TEST(LoopThreadTest, NoPostFromAnotherThreadIsLost) {
   LoopThread loop;
   int run_count = 0;

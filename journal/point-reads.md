@@ -1,0 +1,39 @@
+# Wake-ups in a point read
+
+**Problem.** `dense/point-reads` had a p50 of 0.36 ms, against a target of 0.25. No function took over
+2% of the profile. A read passed through six sleeping threads in a row: the caller (its timer), the
+client's loop, the leader, a follower, the leader and the client's loop. A TCP round trip between two
+idle cores of this virtual machine takes 87 us, so each costs about 43 us, and 0.26 ms was the floor.
+
+## Changes
+
+1. **The caller sends.** If the client's loop is asleep, the calling thread encodes and writes the
+   request, and wakes the loop afterwards. That wake-up overlaps the round trip. The next calls find the
+   loop awake and are posted, so a burst is still batched.
+2. **A loop polls for a reply that is due**, for up to 300 us: the leader for a follower's confirmation,
+   and the client for the response. It yields its core between polls. It polls only while it is under
+   40% busy, polling included, and each consecutive timeout doubles the waits that do not poll, up to
+   1,023. Distant servers therefore cost 0.3 us of polling per read, and an idle process never polls.
+3. **The row is read during the confirmation round.** The result is held until the round ends, and is
+   used only if the replica had applied the index that the round confirms. For a row in a segment, this
+   hides the two wake-ups of the reader thread.
+
+Three wake-ups remain: the caller, the leader and one follower. No clock is involved.
+
+## Figures
+
+Single runs of 3 s on 18 cores, while builds saturated the other 14, which almost doubles all latencies.
+
+| Variant | p50, ms | p99, ms | Servers' CPU seconds | Generator's |
+|---|---|---|---|---|
+| Before | 0.64 | 1.33 | 2.36 | 1.48 |
+| 1 alone | 0.55 | 1.22 | 2.29 | 1.45 |
+| 2 alone, at the leader | 0.62 | 1.22 | 2.50 | 1.55 |
+| 2 alone, at the leader and the client | 0.64 | 1.42 | 2.68 | 2.12 |
+| 1 and 2 | 0.44 | 1.22 | 2.33 | 2.14 |
+
+## Not built
+
+- A client that asks a follower for its term while it asks the leader for the row would save one more
+  wake-up, but would have to judge quorums itself, joint ones included.
+- Confirming with one follower would save the leader a send, and make a silent follower delay reads.
