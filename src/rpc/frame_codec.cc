@@ -58,8 +58,16 @@ absl::Status ValidateHeader(const FrameHeader& header) {
 
 }  // namespace
 
+uint64_t ComputeBodyChecksum(std::string_view prefix, std::span<const SharedBuffer> pieces) {
+  ChecksumBuilder checksum;
+  checksum.Append(prefix);
+  for (const SharedBuffer& piece : pieces) checksum.Append(piece.view());
+  return checksum.GetChecksum();
+}
+
 void FrameEncoder::AddFrame(FrameType type, std::string_view prefix,
-                            std::vector<SharedBuffer> pieces) {
+                            std::vector<SharedBuffer> pieces,
+                            std::optional<uint64_t> body_checksum) {
   size_t body_bytes = prefix.size();
   bool is_contiguous = true;
   for (const SharedBuffer& piece : pieces) {
@@ -72,16 +80,15 @@ void FrameEncoder::AddFrame(FrameType type, std::string_view prefix,
   FrameHeader header{kWireVersion, type, 0, static_cast<uint32_t>(body_bytes), 0};
   const size_t header_offset = copied_bytes_.size();
   copied_bytes_.append(kFrameHeaderBytes, '\0').append(prefix);
-  if (is_contiguous) {
+  if (body_checksum) {
+    header.body_checksum = *body_checksum;
+  } else if (is_contiguous) {
     for (const SharedBuffer& piece : pieces) copied_bytes_.append(piece.view());
     pieces.clear();
     header.body_checksum =
         ComputeChecksum(std::string_view(copied_bytes_).substr(header_offset + kFrameHeaderBytes));
   } else {
-    ChecksumBuilder checksum;
-    checksum.Append(prefix);
-    for (const SharedBuffer& piece : pieces) checksum.Append(piece.view());
-    header.body_checksum = checksum.GetChecksum();
+    header.body_checksum = ComputeBodyChecksum(prefix, pieces);
   }
   header.header_checksum = ComputeHeaderChecksum(header);
   StoreFixed(copied_bytes_.data() + header_offset, header);

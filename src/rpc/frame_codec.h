@@ -33,12 +33,17 @@ struct Frame {
   SharedBuffer body;
 };
 
+// Of the body that is `prefix` followed by `pieces`.
+uint64_t ComputeBodyChecksum(std::string_view prefix, std::span<const SharedBuffer> pieces);
+
 // Turns frames into buffers for one vectored write. Headers and small pieces are copied into a
 // common buffer, and large pieces are referenced.
 class FrameEncoder {
  public:
-  // The body is `prefix` followed by `pieces`, and has at most kMaxFrameBytes.
-  void AddFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> pieces);
+  // The body is `prefix` followed by `pieces`, and has at most kMaxFrameBytes. Its checksum is
+  // computed unless it is given.
+  void AddFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> pieces,
+                std::optional<uint64_t> body_checksum = std::nullopt);
 
   size_t GetByteCount() const { return byte_count_; }
   std::vector<SharedBuffer> TakeBuffers();

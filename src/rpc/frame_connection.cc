@@ -21,8 +21,9 @@ void FrameConnection::SetCallbacks(Callbacks callbacks) {
 }
 
 void FrameConnection::QueueFrame(FrameType type, std::string_view prefix,
-                                 std::vector<SharedBuffer> pieces) {
-  if (stream_) encoder_.AddFrame(type, prefix, std::move(pieces));
+                                 std::vector<SharedBuffer> pieces,
+                                 std::optional<uint64_t> body_checksum) {
+  if (stream_) encoder_.AddFrame(type, prefix, std::move(pieces), body_checksum);
 }
 
 void FrameConnection::Flush() {

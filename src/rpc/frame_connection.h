@@ -36,7 +36,8 @@ class FrameConnection final : private StreamHandler {
 
   // Queues one frame, whose body is `prefix` followed by `pieces`, and has at most kMaxFrameBytes.
   // Nothing is sent before a flush, or after the connection has closed.
-  void QueueFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> pieces);
+  void QueueFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> pieces,
+                  std::optional<uint64_t> body_checksum = std::nullopt);
   void QueueFrame(FrameType type, std::vector<SharedBuffer> pieces) {
     QueueFrame(type, {}, std::move(pieces));
   }

@@ -72,7 +72,8 @@ class FrameRpcServer final : public RpcServer {
 
   // May close `connection`.
   void SendFrame(Connection& connection, FrameType type, std::string_view prefix,
-                 std::vector<SharedBuffer> attachment);
+                 std::vector<SharedBuffer> attachment,
+                 std::optional<uint64_t> checksum = std::nullopt);
 
   void ResumeReading(Connection& connection);
 
@@ -135,38 +136,45 @@ class FrameServerCall final : public ServerCall {
 
   void RespondPartially(const google::protobuf::MessageLite& response,
                         std::vector<SharedBuffer> attachment) override {
-    SendResponse(FrameType::kPartialResponse, response, std::move(attachment));
+    SendResponse({EncodeResponse(call_id_, response), std::move(attachment)}, /*is_last=*/false);
   }
 
   void Respond(const google::protobuf::MessageLite& response,
                std::vector<SharedBuffer> attachment) override {
-    SendResponse(FrameType::kResponse, response, std::move(attachment));
+    SendResponse({EncodeResponse(call_id_, response), std::move(attachment)}, /*is_last=*/true);
   }
 
   void RespondWithError(const absl::Status& status) override { SendError(status); }
 
- private:
-  void SendResponse(FrameType type, const google::protobuf::MessageLite& response,
-                    std::vector<SharedBuffer> attachment) {
+  EncodedResponse PrepareResponse(const google::protobuf::MessageLite& response,
+                                  std::vector<SharedBuffer> attachment) const override {
+    EncodedResponse encoded{EncodeResponse(call_id_, response), std::move(attachment)};
+    encoded.checksum = ComputeBodyChecksum(encoded.prefix, encoded.attachment);
+    return encoded;
+  }
+
+  void SendResponse(EncodedResponse response, bool is_last) override {
     if (connection_.expired()) return;
-    const std::string prefix = EncodeResponse(call_id_, response);
-    if (const absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
+    if (const absl::Status status = CheckBodySize(response.prefix, response.attachment);
+        !status.ok()) {
       // Not InvalidArgument, since the request was executed.
       SendError(absl::InternalError(status.message()));
       return;
     }
-    SendFrame(type, prefix, std::move(attachment));
+    SendFrame(is_last ? FrameType::kResponse : FrameType::kPartialResponse, std::move(response));
   }
 
+ private:
   void SendError(const absl::Status& status) {
-    SendFrame(FrameType::kResponse, EncodeErrorResponse(call_id_, status), {});
+    SendFrame(FrameType::kResponse, {EncodeErrorResponse(call_id_, status)});
   }
 
-  void SendFrame(FrameType type, std::string_view prefix, std::vector<SharedBuffer> attachment) {
+  void SendFrame(FrameType type, EncodedResponse response) {
     const std::shared_ptr<Connection> connection = connection_.lock();
     if (type == FrameType::kResponse) connection_.reset();
     if (connection && connection->frames) {
-      connection->server.SendFrame(*connection, type, prefix, std::move(attachment));
+      connection->server.SendFrame(*connection, type, response.prefix,
+                                   std::move(response.attachment), response.checksum);
     }
   }
 
@@ -301,9 +309,10 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
 }
 
 void FrameRpcServer::SendFrame(Connection& connection, FrameType type, std::string_view prefix,
-                               std::vector<SharedBuffer> attachment) {
+                               std::vector<SharedBuffer> attachment,
+                               std::optional<uint64_t> checksum) {
   connection.unanswered_since.reset();
-  connection.frames->QueueFrame(type, prefix, std::move(attachment));
+  connection.frames->QueueFrame(type, prefix, std::move(attachment), checksum);
   connection.frames->FlushAfterIo();
   UpdateBufferedBytes(connection);
   EnforceBufferLimit();

@@ -16,6 +16,13 @@
 
 namespace nyala::rpc {
 
+// The body of a response frame.
+struct EncodedResponse {
+  std::string prefix;
+  std::vector<SharedBuffer> attachment;
+  std::optional<uint64_t> checksum;
+};
+
 // One incoming call, used on the loop. Responses are dropped if the connection has closed. The
 // responses of one loop iteration to one connection share a write. Destroying a call before its
 // final response answers Unavailable.
@@ -33,6 +40,12 @@ class ServerCall {
   virtual void Respond(const google::protobuf::MessageLite& response,
                        std::vector<SharedBuffer> attachment = {}) = 0;
   virtual void RespondWithError(const absl::Status& status) = 0;
+
+  // Thread-safe. Lets the thread that produced a large response compute its checksum, while the
+  // bytes are in that processor's cache.
+  virtual EncodedResponse PrepareResponse(const google::protobuf::MessageLite& response,
+                                          std::vector<SharedBuffer> attachment) const = 0;
+  virtual void SendResponse(EncodedResponse response, bool is_last) = 0;
 };
 
 using ServerCallPtr = std::unique_ptr<ServerCall>;

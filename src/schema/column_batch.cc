@@ -213,6 +213,14 @@ bool ColumnBatchBuilder::HasCompressedValues() const {
       columns_, [](const ColumnBuilder& column) { return !column.compressed_values_.empty(); });
 }
 
+void ColumnBatchBuilder::ExpectGrowth(double factor) {
+  for (ColumnBuilder& column : columns_) {
+    for (ByteBuffer* buffer : {&column.values_, &column.end_offsets_}) {
+      buffer->Reserve(static_cast<size_t>(static_cast<double>(buffer->size()) * factor));
+    }
+  }
+}
+
 void ColumnBatchBuilder::MoveRowsFrom(ColumnBatchBuilder& source) {
   for (size_t index = 0; index < columns_.size(); ++index) {
     columns_[index].MoveRowsFrom(source.columns_[index]);

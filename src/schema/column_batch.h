@@ -128,6 +128,9 @@ class ColumnBatchBuilder {
 
   bool HasCompressedValues() const;
 
+  // Reserves `factor` times the present size of each buffer.
+  void ExpectGrowth(double factor);
+
   // Appends the rows of `source`, which has the same types and no compressed values, and empties
   // it.
   void MoveRowsFrom(ColumnBatchBuilder& source);

@@ -18,16 +18,19 @@ Cache::Shard& Cache::GetShard(CacheKey key) {
 std::shared_ptr<const void> Cache::FindObject(CacheKey key, const CacheHint* hint) {
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
-  const auto found = shard.entries.find(key);
-  if (found == shard.entries.end()) return nullptr;
-  if (found->second.was_used == 0) found->second.was_used = 1;
-  if (hint != nullptr) hint->RecordEntry(&found->second, found->second.object.get());
-  return found->second.object;
+  const auto* entry =
+      static_cast<const Entry*>(hint != nullptr ? hint->FindEntry(shard.generation) : nullptr);
+  if (entry == nullptr) {
+    const auto found = shard.entries.find(key);
+    if (found == shard.entries.end()) return nullptr;
+    entry = &found->second;
+    if (hint != nullptr) hint->RecordEntry(shard.generation, entry, entry->object.get());
+  }
+  if (entry->was_used == 0) entry->was_used = 1;
+  return entry->object;
 }
 
 void Cache::Prefetch(std::span<const CacheKey> keys) {
-  constexpr ptrdiff_t kControlBlockBytes = 16;
-  constexpr size_t kObjectBytes = 128;
   for (const CacheKey& key : keys) {
     Shard& shard = GetShard(key);
     const std::lock_guard lock(shard.mutex);
@@ -38,7 +41,7 @@ void Cache::Prefetch(std::span<const CacheKey> keys) {
     const std::lock_guard lock(shard.mutex);
     const auto found = shard.entries.find(key);
     if (found == shard.entries.end()) continue;
-    PrefetchBytes(found->second.object.get(), kObjectBytes, -kControlBlockBytes);
+    PrefetchBytes(found->second.object.get(), kCachedObjectBytes, -kControlBlockBytes);
   }
 }
 
@@ -47,6 +50,7 @@ void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint6
   if (bytes > shard_capacity_bytes_) return;
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
+  ++shard.generation;
   const auto [entry, is_new] = shard.entries.try_emplace(key);
   if (is_new) shard.eviction_queue.push_back(key);
   shard.used_bytes += bytes - entry->second.bytes;
@@ -73,6 +77,7 @@ void Cache::EvictExcess(Shard& shard) {
     } else {
       shard.used_bytes -= oldest->second.bytes;
       shard.entries.erase(oldest);
+      ++shard.generation;
     }
   }
 }

@@ -57,11 +57,12 @@ class Cache {
   struct Entry {
     std::shared_ptr<const void> object;
     uint64_t bytes : 63 = 0;
-    uint64_t was_used : 1 = 0;
+    mutable uint64_t was_used : 1 = 0;
   };
 
   struct alignas(64) Shard {
     std::mutex mutex;
+    uint64_t generation = 1;  // See CacheHint.
     absl::flat_hash_map<CacheKey, Entry> entries;
     std::deque<CacheKey> eviction_queue;
     uint64_t used_bytes = 0;

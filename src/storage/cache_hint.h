@@ -9,12 +9,28 @@
 
 namespace nyala::storage {
 
+// What std::make_shared() puts before an object.
+inline constexpr ptrdiff_t kControlBlockBytes = 16;
+// How much of a cached object is prefetched.
+inline constexpr size_t kCachedObjectBytes = 128;
+
 // A cache lookup waits for three dependent loads: the table entry, the object, and its array. The
 // object's parent keeps their addresses, so that those loads, and those of several objects,
-// overlap. The addresses are only prefetched, so they may be stale. Thread-safe.
+// overlap. Prefetched addresses may be stale. Thread-safe. A hint is used with one key only.
 class CacheHint {
  public:
-  void RecordEntry(const void* entry, const void* object) const {
+  CacheHint() = default;
+  // A copy is empty, since its owner may use it with another key.
+  CacheHint(const CacheHint& /*other*/) noexcept {}
+  CacheHint& operator=(const CacheHint&) = delete;
+
+  // These two require the lock of the key's shard. `generation` changes whenever an entry of the
+  // shard may move, and is never zero.
+  const void* FindEntry(uint64_t generation) const {
+    return generation == generation_ ? Load(entry_) : nullptr;
+  }
+  void RecordEntry(uint64_t generation, const void* entry, const void* object) const {
+    generation_ = generation;
     StoreIfChanged(entry_, entry);
     StoreIfChanged(object_, object);
   }
@@ -25,12 +41,10 @@ class CacheHint {
   }
 
   void PrefetchObject() const {
-    constexpr ptrdiff_t kControlBlockBytes = 16;
-    constexpr size_t kObjectBytes = 128;
     const void* entry = Load(entry_);
     if (entry == nullptr) return;
     __builtin_prefetch(entry);
-    PrefetchBytes(Load(object_), kObjectBytes, -kControlBlockBytes);
+    PrefetchBytes(Load(object_), kCachedObjectBytes, -kControlBlockBytes);
   }
 
   // Starts to load one cache line of every `stride` bytes, from the first `max_bytes` of the array.
@@ -52,6 +66,7 @@ class CacheHint {
     if (Load(address) != value) std::atomic_ref(address).store(value, std::memory_order_relaxed);
   }
 
+  mutable uint64_t generation_ = 0;
   mutable const void* entry_ = nullptr;
   mutable const void* object_ = nullptr;
   mutable const void* array_begin_ = nullptr;

@@ -51,14 +51,7 @@ class BatchSink final : public RowSink {
     schema::ColumnBuilder& builder = output_.column(column);
     return schema::GetFixedWidth(builder.kind()) == 0 ? &builder : nullptr;
   }
-  void ExpectGrowth(double factor) override {
-    for (size_t index = 0; index < output_.column_count(); ++index) {
-      schema::ColumnBuilder& column = output_.column(index);
-      for (schema::ByteBuffer* buffer : {&column.values(), &column.end_offsets()}) {
-        buffer->Reserve(static_cast<size_t>(static_cast<double>(buffer->size()) * factor));
-      }
-    }
-  }
+  void ExpectGrowth(double factor) override { output_.ExpectGrowth(factor); }
 
  private:
   schema::ColumnBatchBuilder& output_;

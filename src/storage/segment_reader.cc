@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
 // Bounds the error of an estimate from a page that holds one long string.
 constexpr size_t kMaxReservedBytes = 2 * kMiB;
+// The kernel's read-ahead caches a file in large units, which are twice as fast to copy. Near the
+// end of a segment it would load other tablets' extents. See journal/scan-copies.md.
+constexpr uint64_t kMinSequentialBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -25,18 +28,22 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
   if (!buffer_ || range.offset < buffer_offset_ ||
       range.GetEnd() > buffer_offset_ + buffer_->size()) {
     uint64_t end = range.GetEnd();
+    CacheMode cache_mode = cache_mode_;
     buffer_offset_ = range.offset;
     if (segment_->GetSize() <= kSmallSegmentBytes) {
       buffer_offset_ = 0;
       end = segment_->GetSize();
     } else if (range.offset >= read_ahead_begin_ && end <= read_ahead_end_) {
       end = read_ahead_end_;
+      if (is_read_ahead_sequential_ && end + kMinSequentialBytes <= segment_->GetSize()) {
+        cache_mode = CacheMode::kSequential;
+      }
     }
     if (!buffer_ || std::exchange(is_buffer_shared_, false))
       buffer_ = std::make_shared<PodBuffer<char>>();
     buffer_->Clear();
     buffer_->Resize(end - buffer_offset_);
-    if (absl::Status status = segment_->extent->Read(buffer_offset_, *buffer_, cache_mode_);
+    if (absl::Status status = segment_->extent->Read(buffer_offset_, *buffer_, cache_mode);
         !status.ok()) {
       buffer_->Clear();
       return status;

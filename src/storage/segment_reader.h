@@ -61,7 +61,9 @@ class SegmentReader {
   absl::Status ReadColumn(const BlockDirectory& directory, uint32_t column, ColumnVector& output);
 
   // The caller will need most of [begin, end), so the first read within it reads the rest of it.
-  void SetReadAhead(uint64_t begin, uint64_t end) {
+  // If `is_sequential`, the caller will also need most of what follows it in the segment.
+  void SetReadAhead(uint64_t begin, uint64_t end, bool is_sequential = false) {
+    is_read_ahead_sequential_ = is_sequential;
     read_ahead_begin_ = begin;
     read_ahead_end_ = end;
   }
@@ -97,6 +99,7 @@ class SegmentReader {
   uint64_t read_ahead_begin_ = 0;
   uint64_t read_ahead_end_ = 0;
   uint64_t buffer_offset_ = 0;
+  bool is_read_ahead_sequential_ = false;
   bool is_buffer_shared_ = false;
   std::shared_ptr<PodBuffer<char>> buffer_;  // Null before the first read.
 };

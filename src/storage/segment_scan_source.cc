@@ -184,8 +184,14 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
   // A few pages must not retain the buffer of the whole column.
   const bool shares_buffer = 2 * rows.size() > pages.back().first_row + pages.back().row_count;
   while (pages.back().first_row > rows.back()) pages = pages.first(pages.size() - 1);
-  if (rows.size() >= pages.size())
-    reader_.SetReadAhead(pages.front().bytes.offset, pages.back().bytes.GetEnd());
+  if (rows.size() >= pages.size()) {
+    const uint64_t begin = pages.front().bytes.offset;
+    const uint64_t end = pages.back().bytes.GetEnd();
+    const uint64_t block_bytes =
+        directory.pages.back().bytes.GetEnd() - directory.pages[0].bytes.offset;
+    reader_.SetReadAhead(begin, end,
+                         /*is_sequential=*/is_bulk_read && 2 * (end - begin) > block_bytes);
+  }
   for (const PageEntry& page : pages) {
     const uint32_t end_row = page.first_row + page.row_count;
     const size_t count = &page == &pages.back()

@@ -91,7 +91,6 @@ void SegmentedStore::PrefetchForStaging(int depth) const {
 }
 
 void SegmentedStore::PrefetchState() const {
-  constexpr ptrdiff_t kControlBlockBytes = 16;
   PrefetchBytes(this, sizeof(*this));
   PrefetchBytes(segments_.get(), kControlBlockBytes + sizeof(SegmentSet), -kControlBlockBytes);
 }

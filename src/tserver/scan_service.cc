@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <iterator>
 #include <memory>
 #include <utility>
 
@@ -26,6 +27,7 @@ constexpr int64_t kMaxQueuedTaskCount = 1024;
 // own.
 constexpr size_t kMaxMergedPageBytes = 64 * kKiB;
 constexpr size_t kMergedBatchBytes = 512 * kKiB;
+constexpr double kMergedRowCountMargin = 1.3;
 constexpr size_t kPrefetchedTabletCount = 8;
 
 struct ScanMetrics {
@@ -58,9 +60,22 @@ struct PageResult {
   schema::EncodedColumnBatch batch;
 };
 
+struct TaskResponse {
+  rpc::EncodedResponse encoded;
+  size_t tablet_count = 0;
+};
+
 struct ScanTask {
   std::vector<Page> pages;
-  std::vector<PageResult> results;
+  std::vector<TaskResponse> responses;
+  int64_t total_row_count = 0;
+  int64_t total_byte_count = 0;
+
+  // Of the response that is being built.
+  proto::ScanResponse message;
+  std::vector<SharedBuffer> attachment;
+  size_t attachment_bytes = 0;
+  size_t tablet_count = 0;
 };
 
 class ScanCall : public TabletCall<proto::ScanResponse> {
@@ -195,16 +210,21 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   void StartTask() {
     stored_bytes_ = 0;
     auto task = std::make_shared<ScanTask>(ScanTask{std::exchange(pages_, {})});
+    SetServerFields(task->message);
     metrics_.queued_tasks.Add();
     context_.runtime.executor.RunOnWorker(
         WorkQueue::kScan, [self = GetSelf(), task] { self->ReadPages(*task); },
         [self = GetSelf(), task] {
           self->metrics_.queued_tasks.Add(-1);
-          for (PageResult& result : task->results) self->AddPageResult(result);
+          self->metrics_.rows.Add(task->total_row_count);
+          self->metrics_.bytes.Add(task->total_byte_count);
+          for (TaskResponse& response : task->responses) {
+            self->SendPreparedResponse(std::move(response.encoded), response.tablet_count);
+          }
         });
   }
 
-  // Runs on a worker thread.
+  // This method and the next two run on a worker thread.
   void ReadPages(ScanTask& task) {
     const bool is_abandoned = context_.runtime.clock.GetMonotonicTime() > deadline();
     const std::vector<schema::TypeKind> types = spec_.GetProjectedTypes(*schema_);
@@ -213,7 +233,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     PageResult merged;
     const auto finish_merged_result = [&] {
       merged.batch = merged_builder.Finish();
-      task.results.push_back(std::exchange(merged, {}));
+      AddPageResult(task, std::exchange(merged, {}));
     };
     for (size_t index = 0; index < task.pages.size(); ++index) {
       if (index % kPrefetchedTabletCount == 0) {
@@ -224,7 +244,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       const std::string& start_key = request_.scans(page.scan_index).start_key();
       const int64_t max_bytes = std::min(remaining_bytes_.load(), max_page_bytes_);
       if (max_bytes <= 0 || is_abandoned) {
-        task.results.push_back({{page.scan_index}, start_key});
+        AddPageResult(task, {{page.scan_index}, start_key});
         continue;
       }
       absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
@@ -232,32 +252,41 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
           builder);
       if (!resume_key.ok()) {
         builder = schema::ColumnBatchBuilder(types);
-        task.results.push_back({{page.scan_index}, std::move(resume_key)});
+        AddPageResult(task, {{page.scan_index}, std::move(resume_key)});
         continue;
       }
       const size_t plain_bytes = builder.GetByteCount();
       if (request_.merges_batches() && !resume_key->has_value() &&
           plain_bytes <= kMaxMergedPageBytes && !builder.HasCompressedValues()) {
         remaining_bytes_ -= static_cast<int64_t>(plain_bytes);
+        const bool is_first_merged_page = merged_builder.row_count() == 0;
         merged_builder.MoveRowsFrom(builder);
+        if (is_first_merged_page && plain_bytes > 0) {
+          merged_builder.ExpectGrowth(
+              kMergedRowCountMargin *
+              static_cast<double>(
+                  std::min(task.pages.size() - index, kMergedBatchBytes / plain_bytes)));
+        }
         merged.scan_indexes.push_back(page.scan_index);
         if (merged_builder.GetByteCount() >= kMergedBatchBytes) finish_merged_result();
         continue;
       }
       schema::EncodedColumnBatch batch = builder.Finish();
       remaining_bytes_ -= static_cast<int64_t>(std::max(plain_bytes, batch.byte_count));
-      task.results.push_back({{page.scan_index}, std::move(resume_key), std::move(batch)});
+      AddPageResult(task, {{page.scan_index}, std::move(resume_key), std::move(batch)});
     }
     if (!merged.scan_indexes.empty()) finish_merged_result();
+    if (task.tablet_count > 0) FinishTaskResponse(task);
   }
 
-  void AddPageResult(PageResult& page) {
-    const int scan_index = page.scan_indexes.front();
+  void AddPageResult(ScanTask& task, PageResult page) const {
+    Result& result = *task.message.add_results();
+    result.set_scan_index(page.scan_indexes.front());
+    task.tablet_count += page.scan_indexes.size();
     if (!page.resume_key.ok()) {
-      return AddError(scan_index, MakeStorageError(page.resume_key.status()));
+      *result.mutable_error() = MakeStorageError(page.resume_key.status());
+      return;
     }
-    Result& result = StartResult();
-    result.set_scan_index(scan_index);
     result.mutable_merged_scan_indexes()->Add(page.scan_indexes.begin() + 1,
                                               page.scan_indexes.end());
     if (std::optional<std::string>& resume_key = *page.resume_key) {
@@ -265,10 +294,18 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       result.set_resume_key(*std::move(resume_key));
     }
     result.set_batch_size(static_cast<uint32_t>(page.batch.byte_count));
-    for (SharedBuffer& piece : page.batch.pieces) AppendAttachment(std::move(piece));
-    metrics_.rows.Add(static_cast<int64_t>(page.batch.row_count));
-    metrics_.bytes.Add(static_cast<int64_t>(page.batch.byte_count));
-    FinishResult(page.scan_indexes.size());
+    std::ranges::move(page.batch.pieces, std::back_inserter(task.attachment));
+    task.total_row_count += static_cast<int64_t>(page.batch.row_count);
+    task.total_byte_count += static_cast<int64_t>(page.batch.byte_count);
+    task.attachment_bytes += page.batch.byte_count;
+    if (task.attachment_bytes >= kMaxMergedBytes) FinishTaskResponse(task);
+  }
+
+  void FinishTaskResponse(ScanTask& task) const {
+    task.responses.push_back({PrepareResponse(task.message, std::exchange(task.attachment, {})),
+                              std::exchange(task.tablet_count, 0)});
+    task.message.clear_results();
+    task.attachment_bytes = 0;
   }
 
   void AddError(int scan_index, proto::TabletError error) {

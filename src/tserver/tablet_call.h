@@ -37,9 +37,8 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     attachment_.push_back(std::move(piece));
   }
 
-  void FinishResult(size_t tablet_count = 1) {
-    NYALA_CHECK(remaining_count_ >= tablet_count, "a call got more results than it has tablets");
-    remaining_count_ -= tablet_count;
+  void FinishResult() {
+    CountResults(1);
     if (remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
     } else if (!std::exchange(is_send_scheduled_, true)) {
@@ -50,19 +49,42 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     }
   }
 
- private:
+ protected:
   static constexpr size_t kMaxMergedBytes = 4 * kMiB;
 
-  void SendResponse() {
-    if constexpr (requires { response_.server_timestamp(); }) {
-      response_.set_server_timestamp(server_.GetHybridClock().GetTimestamp());
+  // Thread-safe. `response` has had SetServerFields().
+  rpc::EncodedResponse PrepareResponse(const Response& response,
+                                       std::vector<SharedBuffer> attachment) const {
+    return call_->PrepareResponse(response, std::move(attachment));
+  }
+
+  // `response` has the results of `tablet_count` tablets.
+  void SendPreparedResponse(rpc::EncodedResponse response, size_t tablet_count) {
+    if (response_.results_size() > 0) SendResponse();
+    CountResults(tablet_count);
+    call_->SendResponse(std::move(response), /*is_last=*/remaining_count_ == 0);
+  }
+
+  void SetServerFields(Response& response) {
+    if constexpr (requires { response.server_timestamp(); }) {
+      response.set_server_timestamp(server_.GetHybridClock().GetTimestamp());
     }
-    if constexpr (requires { response_.durable_timestamp(); }) {
-      response_.set_durable_timestamp(server_.GetHybridClock().GetDurableTimestamp());
+    if constexpr (requires { response.durable_timestamp(); }) {
+      response.set_durable_timestamp(server_.GetHybridClock().GetDurableTimestamp());
       const std::vector<uint64_t>& suspects =
           server_.suspects.GetServerIds(*server_.host, server_.runtime.clock.GetMonotonicTime());
-      response_.mutable_suspect_server_ids()->Add(suspects.begin(), suspects.end());
+      response.mutable_suspect_server_ids()->Add(suspects.begin(), suspects.end());
     }
+  }
+
+ private:
+  void CountResults(size_t tablet_count) {
+    NYALA_CHECK(remaining_count_ >= tablet_count, "a call got more results than it has tablets");
+    remaining_count_ -= tablet_count;
+  }
+
+  void SendResponse() {
+    SetServerFields(response_);
     if (remaining_count_ == 0) {
       call_->Respond(response_, std::exchange(attachment_, {}));
     } else {

@@ -1,0 +1,36 @@
+#include "storage/cache.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <vector>
+
+namespace nyala::storage {
+namespace {
+
+struct CachedNumber {
+  size_t GetAllocatedBytes() const { return 100; }
+
+  int value = 0;
+};
+
+TEST(CacheTest, HintsChangeNoResultAcrossReplacementsEvictionsAndRehashes) {
+  constexpr uint64_t kKeyCount = 500;
+  Cache cache(64'000);
+  std::vector<CacheHint> hints(kKeyCount);
+  std::mt19937 random(1);
+  int hit_count = 0;
+  for (int step = 0; step < 100'000; ++step) {
+    const CacheKey key(1, random() % kKeyCount);
+    if (step % 5000 == 0) cache.SetCapacityPercent(10 + random() % 90);
+    // Phases without insertions let the hints stay valid.
+    if (step % 5000 > 3000 && random() % 4 == 0) cache.Insert(key, CachedNumber{step});
+    const auto found = cache.Find<CachedNumber>(key, &hints[key.second]);
+    ASSERT_EQ(found, cache.Find<CachedNumber>(key)) << "step " << step;
+    hit_count += found != nullptr ? 1 : 0;
+  }
+  EXPECT_GT(hit_count, 10'000);
+}
+
+}  // namespace
+}  // namespace nyala::storage
