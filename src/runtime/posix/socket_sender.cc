@@ -13,6 +13,12 @@ ssize_t SendVectors(int descriptor, std::span<iovec> vectors) {
   return byte_count >= 0 ? byte_count : -errno;
 }
 
+size_t SendOperation::GetByteCount() const {
+  size_t byte_count = 0;
+  for (const iovec& vector : vectors_) byte_count += vector.iov_len;
+  return byte_count;
+}
+
 void SendOperation::Run() {
   State expected = State::kQueued;
   if (!state_.compare_exchange_strong(expected, State::kRunning)) return;

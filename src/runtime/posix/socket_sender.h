@@ -26,6 +26,8 @@ class SendOperation {
   SendOperation(int descriptor, std::span<const iovec> vectors)
       : descriptor_(descriptor), vectors_(vectors.begin(), vectors.end()) {}
 
+  size_t GetByteCount() const;
+
   // Does nothing if the operation was cancelled.
   void Run();
 

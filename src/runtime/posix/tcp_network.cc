@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <deque>
 #include <iterator>
 
@@ -24,7 +25,7 @@ using boost::system::error_code;
 
 // After this many bytes from one socket, the other sockets and the timers get their turn.
 constexpr size_t kMaxReadBytesPerIteration = 1 * kMiB;
-constexpr size_t kMaxBuffersPerWrite = 128;
+constexpr size_t kMaxBuffersPerWrite = IOV_MAX;
 // A write of this size takes far longer than a wake-up, so even an idle loop offloads it.
 constexpr size_t kMinLargeWriteBytes = 512 * kKiB;
 constexpr int kMaxAcceptsPerIteration = 256;
@@ -163,6 +164,11 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     socket_.async_wait(tcp::socket::wait_read, BindHandler([this](error_code) { ReadBytes(); }));
   }
 
+  void WaitUntilWritable() {
+    socket_.async_wait(tcp::socket::wait_write,
+                       BindHandler([this](error_code) { ResumeWriting(); }));
+  }
+
   void ReadBytes() {
     for (size_t total_bytes = 0; total_bytes < kMaxReadBytesPerIteration;) {
       if (is_reading_paused_) {
@@ -223,8 +229,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
     if (result >= 0) {
       ConsumeQueuedBytes(result);
     } else if (result == -EAGAIN || result == -EINTR) {
-      socket_.async_wait(tcp::socket::wait_write,
-                         BindHandler([this](error_code) { ResumeWriting(); }));
+      WaitUntilWritable();
       return false;
     } else {
       // The read side delivers what has arrived, and then reports the failure.
@@ -252,8 +257,11 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   void ContinueAfterOffloadedSend() {
     const std::optional<ssize_t> result = send_operation_->TryTakeResult();
     if (!result) return;
-    send_operation_.reset();
-    if (HandleSendResult(*result)) SendQueuedBuffers(*result > 0 && loop_.ShouldOffload());
+    const size_t offered_bytes = std::exchange(send_operation_, nullptr)->GetByteCount();
+    if (!HandleSendResult(*result)) return;
+    // After a short write the socket is full, and another operation would only find that out.
+    if (*result > 0 && std::cmp_less(*result, offered_bytes)) return WaitUntilWritable();
+    SendQueuedBuffers(*result > 0 && loop_.ShouldOffload());
   }
 
   // Sends what the socket takes at once, as Write() would have done without offloading.
