@@ -118,6 +118,7 @@ bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
     size_t count = 0;
     while (count < pending.size() &&
            (has_more = reader.ReadNext(pending[count].header, pending[count].message))) {
+      replica_index_.prefetch(pending[count].header.tablet_id);
       // The next read would invalidate the entries.
       if (std::holds_alternative<raft::AppendRequest>(pending[count++].message)) break;
     }

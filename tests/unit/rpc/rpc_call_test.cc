@@ -39,6 +39,21 @@ TEST_F(RpcCallTest, PartialResponsesPrecedeTheFinalOne) {
   EXPECT_TRUE(results[1]->is_last);
 }
 
+TEST_F(RpcCallTest, PreparedResponsesOfAnySizePassTheChecksum) {
+  const Results& results = StartCall(kHoldMethod);
+  WaitForHeldCalls(1);
+  ServerCall& call = *held_calls_[0];
+  const std::string large(100'000, 'x');
+  call.SendResponse(call.PrepareResponse(Message(), {SharedBuffer("small")}), /*is_last=*/false);
+  call.SendResponse(call.PrepareResponse(Message(), {SharedBuffer("a"), SharedBuffer(large)}),
+                    /*is_last=*/true);
+  world_.RunFor(1s);
+  ASSERT_EQ(results.size(), 2);
+  EXPECT_EQ(results[0]->attachment.view(), "small");
+  EXPECT_EQ(results[1]->attachment.view(), "a" + large);
+  EXPECT_TRUE(results[1]->is_last);
+}
+
 TEST_F(RpcCallTest, ErrorsAndDroppedCallsReachTheCaller) {
   const Results& failed = StartCall(kHoldMethod);
   const Results& dropped = StartCall(kHoldMethod);
