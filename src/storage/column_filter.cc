@@ -21,9 +21,27 @@ Ordinal GetInfinityOrdinal(TypeKind kind) {
              : std::bit_cast<int64_t>(std::numeric_limits<double>::infinity());
 }
 
+// Returns the lowest numerator whose integer exceeds `ordinal`, or 2^31 if there is none.
+int64_t FindNumeratorAbove(Ordinal ordinal, double divisor) {
+  int64_t begin = std::numeric_limits<int32_t>::min();
+  for (int64_t end = -begin; begin < end;) {
+    const int64_t middle = begin + (end - begin) / 2;
+    if (ConvertFractionToInteger(static_cast<int32_t>(middle), divisor) > ordinal) {
+      end = middle;
+    } else {
+      begin = middle + 1;
+    }
+  }
+  return begin;
+}
+
 // Keeps the rows whose integer is in [lower, upper], or outside it if `is_negated`.
 NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, Ordinal lower, Ordinal upper,
                                          bool is_negated, std::span<uint8_t> mask) {
+  if (vector.divisor != 0) {
+    lower = FindNumeratorAbove(std::max(lower, kMinOrdinal + 1) - 1, vector.divisor);
+    upper = FindNumeratorAbove(upper, vector.divisor) - 1;
+  }
   vector.VisitCodes([&]<typename Code>(const Code* codes) {
     // Only a vector that was not narrowed has 8-byte codes, and its base is zero.
     const Ordinal lowest = sizeof(Code) == sizeof(int64_t) ? std::numeric_limits<int64_t>::min()

@@ -27,24 +27,40 @@ void StoreCell(char* target, uint64_t value) {
   }
 }
 
-NYALA_VECTORIZED void GatherIntegers(const ColumnVector& source, RowSelection selection,
-                                     TypeKind kind, char* __restrict target) {
+// `decode` maps the sum of the base and a code to the row's integer.
+template <typename T, typename Decode>
+void GatherCodes(const ColumnVector& source, RowSelection selection, Decode decode,
+                 char* __restrict target) {
   const uint64_t base = source.base;
   const size_t count = selection.rows.size();
   const uint32_t* __restrict rows = selection.rows.data();
-  schema::VisitPhysicalType(kind, [&]<typename T>(T) {
-    source.VisitCodes([&](const auto* __restrict codes) {
-      if (selection.is_consecutive) {
-        codes += rows[0] - selection.first_row;
-        for (size_t index = 0; index < count; ++index) {
-          StoreCell<T>(target + index * sizeof(T), base + codes[index]);
-        }
-      } else {
-        for (size_t index = 0; index < count; ++index) {
-          StoreCell<T>(target + index * sizeof(T), base + codes[rows[index] - selection.first_row]);
-        }
+  source.VisitCodes([&](const auto* __restrict codes) {
+    if (selection.is_consecutive) {
+      codes += rows[0] - selection.first_row;
+      for (size_t index = 0; index < count; ++index) {
+        StoreCell<T>(target + index * sizeof(T), decode(base + codes[index]));
       }
-    });
+    } else {
+      for (size_t index = 0; index < count; ++index) {
+        StoreCell<T>(target + index * sizeof(T),
+                     decode(base + codes[rows[index] - selection.first_row]));
+      }
+    }
+  });
+}
+
+NYALA_VECTORIZED void GatherIntegers(const ColumnVector& source, RowSelection selection,
+                                     TypeKind kind, char* __restrict target) {
+  const auto decode_fraction = [divisor = static_cast<double>(source.divisor)](uint64_t numerator) {
+    return ConvertFractionToInteger(static_cast<int32_t>(numerator), divisor);
+  };
+  schema::VisitPhysicalType(kind, [&]<typename T>(T) {
+    if (source.divisor != 0) {
+      GatherCodes<T>(source, selection, decode_fraction, target);
+    } else {
+      GatherCodes<T>(
+          source, selection, [](uint64_t sum) { return sum; }, target);
+    }
   });
 }
 
@@ -128,6 +144,22 @@ NYALA_VECTORIZED void NarrowPlainCodes(ColumnVector& vector) {
   vector.codes = bit_count > 16  ? SubtractBase<uint32_t>(values, minimum)
                  : bit_count > 8 ? SubtractBase<uint16_t>(values, minimum)
                                  : SubtractBase<uint8_t>(values, minimum);
+}
+
+// Returns whether ConvertFractionToInteger() restores each of `values` from its numerator.
+NYALA_VECTORIZED bool FindNumerators(std::span<const int64_t> values, double divisor,
+                                     int64_t* __restrict numerators) {
+  // Adding this rounds a small double to an integer, and leaves that in the low bits.
+  constexpr double kRoundingOffset = 0x1.8p52;
+  int64_t differences = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const auto number = std::bit_cast<double>(FlipFloatBits(values[index]));
+    const auto numerator =
+        static_cast<int32_t>(std::bit_cast<int64_t>(number * divisor + kRoundingOffset));
+    numerators[index] = numerator;
+    differences |= ConvertFractionToInteger(numerator, divisor) ^ values[index];
+  }
+  return differences == 0;
 }
 
 // For each byte, the positions of its set bits, and then zeros.
@@ -262,6 +294,7 @@ void ColumnVector::Clear() {
   code_width = sizeof(int64_t);
   row_count = 0;
   base = 0;
+  divisor = 0;
   codes.Clear();
   offsets.Clear();
   bytes.Clear();
@@ -270,6 +303,23 @@ void ColumnVector::Clear() {
 
 void ColumnVector::NarrowCodes() {
   if (!codes.empty()) NarrowPlainCodes(*this);
+}
+
+void ColumnVector::NarrowCodesOrFractions() {
+  constexpr uint32_t kMaxDivisor = 1'000'000;
+  NarrowCodes();
+  if (codes.empty() || code_width != sizeof(int64_t)) return;
+  const std::span<const int64_t> values = GetPlainIntegers();
+  std::array<int64_t, 16> sample_numerators{};
+  const auto sample = values.first(std::min(values.size(), sample_numerators.size()));
+  for (uint32_t candidate = 1; candidate <= kMaxDivisor; candidate *= 10) {
+    if (!FindNumerators(sample, candidate, sample_numerators.data())) continue;
+    PodBuffer<char> numerators(codes.size());
+    if (!FindNumerators(values, candidate, reinterpret_cast<int64_t*>(numerators.data()))) continue;
+    codes = std::move(numerators);
+    divisor = candidate;
+    return NarrowCodes();
+  }
 }
 
 size_t ColumnVector::GetAllocatedBytes() const {

@@ -1,6 +1,7 @@
 // The in-memory form of a column: a decoded page, or the input of the page encoder.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -22,6 +23,12 @@ bool IsStoredAsInteger(const schema::DataType& type);
 template <typename Bits>
 constexpr Bits FlipFloatBits(Bits bits) {
   return bits < 0 ? bits ^ std::numeric_limits<Bits>::max() : bits;
+}
+
+// Returns the stored integer of the double `numerator / divisor`. It never falls as `numerator`
+// rises.
+inline int64_t ConvertFractionToInteger(int32_t numerator, double divisor) {
+  return FlipFloatBits(std::bit_cast<int64_t>(numerator / divisor));
 }
 
 int64_t ConvertCellToInteger(schema::TypeKind kind, std::string_view cell_bytes);
@@ -69,7 +76,9 @@ struct ColumnVector {
   }
 
   int64_t GetInteger(size_t row) const {
-    return static_cast<int64_t>(VisitCodes([&](auto* typed) { return base + typed[row]; }));
+    const uint64_t sum = VisitCodes([&](auto* typed) { return base + typed[row]; });
+    return divisor == 0 ? static_cast<int64_t>(sum)
+                        : ConvertFractionToInteger(static_cast<int32_t>(sum), divisor);
   }
 
   size_t GetEntryCount() const { return offsets.empty() ? 0 : offsets.size() - 1; }
@@ -127,6 +136,10 @@ struct ColumnVector {
   // Stores the codes in the fewest bytes, relative to `base`.
   void NarrowCodes();
 
+  // Like NarrowCodes(). If the integers are those of doubles with few decimal places, which span
+  // most of 64 bits, it stores their numerators instead.
+  void NarrowCodesOrFractions();
+
   size_t GetByteCount() const { return codes.size() + offsets.size() * 4 + bytes.size(); }
   size_t GetAllocatedBytes() const;
 
@@ -134,7 +147,8 @@ struct ColumnVector {
   bool has_dictionary = false;  // Strings only. Each row's integer is then the index of its entry.
   uint8_t code_width = sizeof(int64_t);
   uint32_t row_count = 0;
-  uint64_t base = 0;  // A row's integer is `base` plus its code, modulo 2^64.
+  uint64_t base = 0;     // A row's integer is `base` plus its code, modulo 2^64.
+  uint32_t divisor = 0;  // If not zero, that sum is a numerator for ConvertFractionToInteger().
   PodBuffer<char> codes;
   PodBuffer<uint32_t> offsets;  // Zero, then the end of each entry in `bytes`.
   PodBuffer<char> bytes;

@@ -133,7 +133,7 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
   }
   ColumnVector vector(index_->columns[column].is_integer);
   NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector));
-  vector.NarrowCodes();
+  column < kSystemColumnCount ? vector.NarrowCodes() : vector.NarrowCodesOrFractions();
   return caches_->pages.Insert(key, std::move(vector));
 }
 

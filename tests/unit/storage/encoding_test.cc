@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <cmath>
+
 #include "storage/column_filter.h"
 #include "storage/integer_encoding.h"
 #include "storage/key_filter.h"
@@ -113,7 +115,7 @@ TEST(ColumnFilterTest, AgreesWithTheSchemaOnDecodedPagesAndValueRanges) {
     for (const EncodedPage& page : encoded.pages) {
       ASSERT_TRUE(AppendDecodedPage(reader.ReadBytes(page.size), page.row_count, vector));
     }
-    if (random.GenerateBool()) vector.NarrowCodes();
+    if (random.GenerateBool()) vector.NarrowCodesOrFractions();
     for (int count = 0; count < 10; ++count) {
       const schema::Predicate predicate = GeneratePredicate(random, column);
       const ColumnFilter filter(column, predicate);
@@ -130,6 +132,75 @@ TEST(ColumnFilterTest, AgreesWithTheSchemaOnDecodedPagesAndValueRanges) {
             << "round " << round;
       }
     }
+  }
+}
+
+std::string EncodeDouble(double number) {
+  std::string bytes;
+  AppendFixed(bytes, number);
+  return bytes;
+}
+
+ColumnVector NarrowDoubles(const std::vector<double>& numbers) {
+  ColumnVector vector(true);
+  for (const double number : numbers) {
+    *vector.ExtendIntegers(1) =
+        ConvertCellToInteger(schema::TypeKind::kFloat64, EncodeDouble(number));
+  }
+  vector.NarrowCodesOrFractions();
+  return vector;
+}
+
+TEST(ColumnVectorTest, OnlyExactDecimalFractionsAreNarrowed) {
+  std::vector<double> numbers(100, 12.5);
+  numbers[50] = -0.07;
+  EXPECT_EQ(NarrowDoubles(numbers).divisor, 100);
+  EXPECT_EQ(NarrowDoubles(numbers).code_width, 2);
+  using Limits = std::numeric_limits<double>;
+  for (const double other : {-0.0, 0.1 + 0.2, 1e-7, 21'474'836.48, 1e300, Limits::infinity(),
+                             Limits::quiet_NaN(), Limits::denorm_min()}) {
+    numbers.back() = other;
+    EXPECT_EQ(NarrowDoubles(numbers).divisor, 0) << other;
+  }
+}
+
+TEST(ColumnVectorTest, FractionsAreFilteredAndGatheredLikeTheirDoubles) {
+  SeededRandom random(1);
+  const schema::Column column{"column", {schema::TypeKind::kFloat64}, false, std::nullopt, 1};
+  constexpr double kDivisors[] = {1, 10, 100, 1000, 1'000'000};
+  for (int round = 0; round < 1000; ++round) {
+    const double divisor = random.ChooseElement(kDivisors);
+    const uint64_t shift = random.GenerateBelow(32);
+    std::vector<double> numbers = {0, (std::numeric_limits<int32_t>::min() >> shift) / divisor};
+    while (numbers.size() < 100) {
+      numbers.push_back((static_cast<int32_t>(random.GenerateUint64()) >> shift) / divisor);
+    }
+    const ColumnVector vector = NarrowDoubles(numbers);
+    ASSERT_LE(vector.code_width, 4) << "round " << round;
+
+    schema::Predicate predicate = GeneratePredicate(random, column);
+    if (!predicate.operands.empty() && random.GenerateBool(80)) {
+      const double operand = numbers[random.GenerateBelow(numbers.size())];
+      const double neighbors[] = {operand, std::nextafter(operand, 1e300),
+                                  std::nextafter(operand, -1e300)};
+      predicate.operands = {EncodeDouble(random.ChooseElement(neighbors))};
+    }
+    std::vector<uint8_t> mask(numbers.size(), 1);
+    ColumnFilter(column, predicate).FilterRows(vector, mask);
+    std::string expected_values;
+    for (size_t row = 0; row < numbers.size(); ++row) {
+      const std::string cell = EncodeDouble(numbers[row]);
+      ASSERT_EQ(vector.GetInteger(row), ConvertCellToInteger(column.type.kind, cell));
+      ASSERT_EQ(mask[row],
+                schema::MatchesCell(predicate, column.type.kind, schema::Cell::FromBytes(cell)))
+          << "round " << round << ", row " << row;
+      if (mask[row] != 0) expected_values += cell;
+    }
+    PodBuffer<uint32_t> rows;
+    ListSelectedRows(mask, 0, rows);
+    schema::ColumnBuilder output(column.type.kind);
+    GatherRows(vector, {.rows = rows, .is_consecutive = rows.size() == mask.size()}, output);
+    ASSERT_EQ(output.values().view(), expected_values) << "round " << round;
   }
 }
 
