@@ -28,19 +28,23 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
   if (!buffer_ || range.offset < buffer_offset_ ||
       range.GetEnd() > buffer_offset_ + buffer_->size()) {
     uint64_t end = range.GetEnd();
+    uint64_t begin = range.offset;
     CacheMode cache_mode = cache_mode_;
-    buffer_offset_ = range.offset;
     if (segment_->GetSize() <= kSmallSegmentBytes) {
-      buffer_offset_ = 0;
+      begin = 0;
       end = segment_->GetSize();
     } else if (range.offset >= read_ahead_begin_ && end <= read_ahead_end_) {
       end = read_ahead_end_;
       if (is_read_ahead_sequential_ && end + kMinSequentialBytes <= segment_->GetSize()) {
+        // Linux reads ahead only for a read that continues the previous one.
         cache_mode = CacheMode::kSequential;
+        char first_byte = 0;
+        NYALA_RETURN_IF_ERROR(segment_->extent->Read(range.offset, {&first_byte, 1}, cache_mode));
       }
     }
     if (!buffer_ || std::exchange(is_buffer_shared_, false))
       buffer_ = std::make_shared<PodBuffer<char>>();
+    buffer_offset_ = begin;
     buffer_->Clear();
     buffer_->Resize(end - buffer_offset_);
     if (absl::Status status = segment_->extent->Read(buffer_offset_, *buffer_, cache_mode);
