@@ -48,3 +48,29 @@ With syncs of up to 400 ms, one seed in 100 elected 9 of 20 leaders twice. Votes
 pre-votes did not, so a retry's pre-vote succeeded while the deciding vote was still on its way to a disk.
 Scaling the election timeout by the recent peak sync only made that rarer. A replica that has voted in the
 current election now sends its pre-vote messages after its sync too, and so behind the vote.
+
+## The slowest observer set the outage
+
+**Problem.** On 300 one-core machines the outage was 1.06 and 1.72 s, with a 400 ms timeout. It was
+reproduced on 48 such machines with the same requests per server (64,000 rows/s in batches of up to 800),
+by stopping three servers one after the other. Each peer logged the silence at which it gave up.
+
+The guess was that false suspicions had raised the timeouts. They had, but only to 485 ms. The larger
+cause was the rule that a late timer excuses its delay plus one heartbeat interval: on a core that is 95%
+busy, several ticks in a row are late. A third of the peers gave up after 530 to 813 ms. A tablet needs
+both of its followers, and the outage is that of the last tablet, so it followed the slowest of 32 peers.
+
+| Option | Effect |
+|---|---|
+| Excuse less | Not tried. The rule is what keeps an oversubscribed machine from flapping. |
+| Send suspect lists in heartbeats | Not built: a protocol change, and up to one interval later. |
+| Take a pre-vote or a prompt as a report that the leader is down. The receiver then judges that one server by its own unexcused silence and the configured timeout. | Chosen. The first peer that gives up now sets the time, and nobody gives up before 400 ms of real silence. |
+
+| Longest probe write after each of the three faults | | | | Slowest peer's silence |
+|---|---|---|---|---|
+| Before | 2.03 s | 1.92 s | 2.23 s | 813 ms |
+| With reports | 1.06 s | 1.13 s | 1.13 s | 517 ms |
+| With reports, a later run | 1.11 s | 1.21 s | 0.97 s | |
+
+The outage fell by three times as much as the detection did; that was not traced. The probe took up to
+0.55 s with no fault on those machines. frame-pacing.md continues from there.

@@ -192,6 +192,7 @@ class AssembledHost final : public Host {
     transport_.AllowActivation(ActivationRule::kAllPeers);
   }
   std::vector<ServerId> ListSuspectPeers() const override { return transport_.ListSuspectPeers(); }
+  Duration GetFrameInterval() const override { return transport_.frame_pacer().GetInterval(); }
   bool IsActive() const override { return transport_.is_serving(); }
   proto::BootHistory GetBootHistory() const override { return server_state_->GetBootHistory(); }
 

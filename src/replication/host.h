@@ -77,6 +77,9 @@ class Host {
   // The servers that share a tablet with this one, and are silent or refuse connections.
   virtual std::vector<ServerId> ListSuspectPeers() const = 0;
 
+  // The least time between two frames to a peer. Zero unless small frames queue on their way.
+  virtual Duration GetFrameInterval() const = 0;
+
   // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
   // has confirmed its boot history and the role has called AllowActivation().
 

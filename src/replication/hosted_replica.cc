@@ -60,6 +60,11 @@ raft::Group& HostedReplica::GetGroupForInput() {
 
 void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                    const raft::Message& message) {
+  const auto* vote_request = std::get_if<raft::VoteRequest>(&message);
+  if ((vote_request != nullptr && vote_request->is_pre_vote) ||
+      std::holds_alternative<raft::ElectionPrompt>(message)) {
+    context_.transport->OnServerReportedDown(group_.leader_id());
+  }
   // Confirming the known leader changes nothing in the group, so it leaves nothing to process.
   const bool is_plain_confirmation = std::holds_alternative<raft::ConfirmRequest>(message) &&
                                      term == group_.term() &&

@@ -61,6 +61,7 @@ Peer::Peer(HostContext& context, ServerId server_id)
       server_id_(server_id),
       dial_timer_(context.runtime.executor),
       last_heard_time_(context.GetTime()),
+      silence_start_time_(last_heard_time_),
       last_used_time_(last_heard_time_) {}
 
 bool Peer::CheckHello(HostContext& context, const proto::PeerHello& hello,
@@ -156,7 +157,7 @@ void Peer::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
   SendHello(context_, *connection_, server_id_, proto::PeerHello::ACCEPTED);
   BeginSession(hello);
   // The silence may be that of a blocked port, to which no leadership must be transferred.
-  session_->needs_port_probe = silence_suspicion_time_.has_value();
+  session_->needs_port_probe = suspected_silence_start_time_.has_value();
 }
 
 void Peer::OnHello(const SharedBuffer& body) {
@@ -173,10 +174,11 @@ void Peer::OnHello(const SharedBuffer& body) {
 void Peer::BeginSession(const proto::PeerHello& hello) {
   session_ = Session{};
   has_dropped_messages_ = true;
-  last_heard_time_ = last_used_time_ = context_.GetTime();
+  last_used_time_ = context_.GetTime();
+  EndSilence(last_used_time_);
   if (boot_id_ != GetBootId(hello)) {
     boot_id_ = GetBootId(hello);
-    silence_suspicion_time_.reset();
+    suspected_silence_start_time_.reset();
     is_remote_serving_ = false;
     UpdateReachability();
   }
@@ -195,6 +197,8 @@ void Peer::OnMessages(const SharedBuffer& body) {
   context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position,
                                          /*is_urgent=*/!reader.remaining().empty());
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
+  context_.transport->frame_pacer().RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
+                                                body.size());
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
   dial_delay_ = {};
   OnHeard(now);
@@ -251,13 +255,17 @@ void Peer::OnEchoReply() {
   std::exchange(session_->on_echoes_done, nullptr)();
 }
 
-void Peer::OnHeard(MonotonicTime now) {
-  last_heard_time_ = now;
+void Peer::EndSilence(MonotonicTime now) {
+  last_heard_time_ = silence_start_time_ = now;
   observed_byte_count_ = connection_->GetReceivedByteCount();
+  is_reported_down_ = false;
+}
+
+void Peer::OnHeard(MonotonicTime now) {
+  EndSilence(now);
   is_suspect_ = false;
-  if (silence_suspicion_time_) {
-    context_.transport->OnSuspicionEnded(now - *silence_suspicion_time_);
-    silence_suspicion_time_.reset();
+  if (const auto start_time = std::exchange(suspected_silence_start_time_, std::nullopt)) {
+    context_.transport->OnFalseSuspicion(now - *start_time);
   }
 }
 
@@ -333,8 +341,8 @@ void Peer::QueueFrame(uint64_t flags) {
   has_unflushed_frames_ = true;
 }
 
-void Peer::Flush() {
-  if (!session_) return;
+bool Peer::Flush() {
+  if (!session_) return false;
   auto& receipts = session_->unsynced_receipts;
   if (!receipts.empty() && !context_.delegate->IsOverMemoryLimit()) {
     for (; !receipts.empty() && context_.log->IsSynced(receipts.front().first);
@@ -347,10 +355,10 @@ void Peer::Flush() {
       unreported_bytes > context_.options.peer_window_bytes / 4 + sizeof(FrameHeader)) {
     QueueFrame();
   }
-  if (std::exchange(has_unflushed_frames_, false)) {
-    last_sent_time_ = context_.GetTime();
-    connection_->Flush();
-  }
+  if (!std::exchange(has_unflushed_frames_, false)) return false;
+  last_sent_time_ = context_.GetTime();
+  connection_->Flush();
+  return true;
 }
 
 void Peer::SendHeartbeat() {
@@ -365,22 +373,25 @@ void Peer::Tick(MonotonicTime now) {
 }
 
 void Peer::ExcuseSilence(Duration duration, MonotonicTime now) {
-  last_heard_time_ = std::min(last_heard_time_ + duration, now);
+  silence_start_time_ = std::min(silence_start_time_ + duration, now);
 }
 
 MonotonicTime Peer::CheckSilence(MonotonicTime now, Duration timeout) {
   if (session_ && connection_->GetReceivedByteCount() != observed_byte_count_) {
     // Part of a large frame has arrived.
-    observed_byte_count_ = connection_->GetReceivedByteCount();
-    last_heard_time_ = now;
+    EndSilence(now);
   }
-  if (now - last_heard_time_ < timeout) return last_heard_time_ + timeout;
-  if (is_reachable_) silence_suspicion_time_ = now;
+  MonotonicTime deadline = silence_start_time_ + timeout;
+  if (is_reported_down_) {
+    deadline = std::min(deadline, last_heard_time_ + context_.options.suspicion_timeout);
+  }
+  if (now < deadline) return deadline;
+  if (is_reachable_) suspected_silence_start_time_ = silence_start_time_;
   Suspect("is silent");
   // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
   const Duration redial_timeout = context_.options.max_suspicion_timeout;
   if (connection_ != nullptr &&
-      now - std::max(last_heard_time_, connection_time_) > redial_timeout) {
+      now - std::max(silence_start_time_, connection_time_) > redial_timeout) {
     dial_delay_ = {};
     Disconnect(false);
   }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "proto/replica_storage.pb.h"
+#include "replication/frame_pacer.h"
 #include "replication/host_context.h"
 #include "replication/message_coding.h"
 #include "rpc/frame_connection.h"
@@ -41,6 +42,10 @@ class Peer {
   // or another call, drops it.
   void RequestEchoes(uint32_t count, Task on_done);
 
+  // Another server considers the peer down. Until it is heard again, its silence is measured
+  // against the configured timeout, and none is excused. Returns whether the report is the first.
+  bool RecordDownReport() { return !std::exchange(is_reported_down_, true); }
+
   // The peer's wall clock minus this server's monotonic clock.
   Duration clock_offset() const { return clock_offset_; }
 
@@ -64,7 +69,8 @@ class Peer {
   uint64_t GetSendWindow() const;
 
   // Writes the queued messages, and returns credit for received bytes that are now synced.
-  void Flush();
+  // Returns whether it wrote a frame.
+  bool Flush();
 
   void SendHeartbeat();
 
@@ -105,6 +111,7 @@ class Peer {
   void OnEchoReply();
   void SendEchoRequest();
   void QueueFrame(uint64_t flags = 0);
+  void EndSilence(MonotonicTime now);
   void OnHeard(MonotonicTime now);
   void Suspect(const char* reason);
 
@@ -121,12 +128,15 @@ class Peer {
   uint64_t observed_byte_count_ = 0;
 
   MonotonicTime last_heard_time_;
+  MonotonicTime silence_start_time_;  // `last_heard_time_` plus the excused silence.
   MonotonicTime last_used_time_;
   MonotonicTime last_sent_time_;
-  std::optional<MonotonicTime> silence_suspicion_time_;
+  std::optional<MonotonicTime> suspected_silence_start_time_;
   Duration clock_offset_{};
+  QueueingDelayEstimator delay_estimator_;
 
   bool is_suspect_ = false;
+  bool is_reported_down_ = false;
   bool is_port_blocked_ = false;
   bool is_reachable_ = false;
   bool is_remote_serving_ = false;

@@ -14,12 +14,19 @@ namespace {
 // The time constant with which a raised suspicion timeout returns to its setting.
 constexpr Duration kSuspicionDecayTime = 60s;
 
+bool IsElectionMessage(const raft::Message& message) {
+  return std::holds_alternative<raft::VoteRequest>(message) ||
+         std::holds_alternative<raft::VoteGrant>(message) ||
+         std::holds_alternative<raft::ElectionPrompt>(message);
+}
+
 }  // namespace
 
 PeerTransport::PeerTransport(HostContext& context)
     : context_(context),
       heartbeat_timer_(context.runtime.executor),
       silence_timer_(context.runtime.executor),
+      flush_timer_(context.runtime.executor),
       suspicion_timeout_(context.options.suspicion_timeout) {}
 
 void PeerTransport::Start() {
@@ -135,11 +142,21 @@ uint64_t PeerTransport::GetSendWindow(ServerId server_id) const {
 void PeerTransport::Send(ServerId server_id, const MessageHeader& header,
                          const raft::Message& message) {
   if (Peer* peer = FindPeer(server_id)) peer->Send(header, message);
+  // Writes wait for each step of an election, so those are not paced.
+  if (IsElectionMessage(message)) next_flush_time_ = {};
   context_.replicas->ScheduleFlush();
 }
 
 void PeerTransport::Flush() {
-  for (const auto& [server_id, peer] : peers_) peer->Flush();
+  const MonotonicTime now = context_.GetTime();
+  if (now < next_flush_time_) {
+    if (flush_timer_.is_pending()) return;
+    context_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
+    return flush_timer_.Start(next_flush_time_, [this] { Flush(); });
+  }
+  bool has_written = false;
+  for (const auto& [server_id, peer] : peers_) has_written |= peer->Flush();
+  if (has_written) next_flush_time_ = now + frame_pacer_.GetInterval();
 }
 
 void PeerTransport::OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
@@ -216,9 +233,15 @@ void PeerTransport::CheckSilence() {
   }
 }
 
-void PeerTransport::OnSuspicionEnded(Duration duration) {
+void PeerTransport::OnServerReportedDown(ServerId server_id) {
+  Peer* peer = FindPeer(server_id);
+  if (peer != nullptr && peer->RecordDownReport()) {
+    ScheduleTimer(silence_timer_, context_.GetTime(), &PeerTransport::CheckSilence);
+  }
+}
+
+void PeerTransport::OnFalseSuspicion(Duration silence) {
   const Duration maximum = context_.options.max_suspicion_timeout;
-  const Duration silence = suspicion_timeout_ + duration;
   // No allowed timeout would have avoided the suspicion.
   if (silence > maximum) return;
   context_.runtime.metrics.CountEvent("peer_false_suspicions_total");

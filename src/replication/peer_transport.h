@@ -54,10 +54,17 @@ class PeerTransport {
 
   // Queues the message until Flush(), or drops it if the server is unreachable.
   void Send(ServerId server_id, const MessageHeader& header, const raft::Message& message);
-  void Flush();
 
-  // A peer that was suspected for its silence has been heard again, `duration` later.
-  void OnSuspicionEnded(Duration duration);
+  // Writes the queued messages, at once or at the end of the pacer's interval.
+  void Flush();
+  FramePacer& frame_pacer() { return frame_pacer_; }
+  const FramePacer& frame_pacer() const { return frame_pacer_; }
+
+  // Another server has lost `server_id` as the leader of a group.
+  void OnServerReportedDown(ServerId server_id);
+
+  // A peer that was suspected for its silence has been heard again, after `silence` in all.
+  void OnFalseSuspicion(Duration silence);
 
  private:
   Peer& GetOrAddPeer(ServerId server_id);
@@ -72,6 +79,9 @@ class PeerTransport {
   absl::btree_map<ServerId, std::unique_ptr<Peer>> peers_;
   Timer heartbeat_timer_;
   Timer silence_timer_;
+  FramePacer frame_pacer_;
+  Timer flush_timer_;
+  MonotonicTime next_flush_time_;
   MonotonicTime last_excuse_time_;
   Duration suspicion_timeout_;
   Duration disk_stall_duration_{};

@@ -42,15 +42,28 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     if (remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
     } else if (!std::exchange(is_send_scheduled_, true)) {
-      server_.runtime.executor.RunAfterIo([self = this->shared_from_this()] {
-        self->is_send_scheduled_ = false;
-        if (self->response_.results_size() > 0) self->SendResponse();
-      });
+      SchedulePartialResponse();
     }
   }
 
  protected:
   static constexpr size_t kMaxMergedBytes = 4 * kMiB;
+  static constexpr int kMergedFrameIntervalCount = 3;
+
+  // While frames are paced, the other results usually follow within a few intervals.
+  void SchedulePartialResponse() {
+    auto send = [self = this->shared_from_this()] {
+      self->is_send_scheduled_ = false;
+      if (self->response_.results_size() > 0) self->SendResponse();
+    };
+    const Runtime& runtime = server_.runtime;
+    const Duration delay = server_.host->GetFrameInterval() * kMergedFrameIntervalCount;
+    if (delay == Duration::zero()) {
+      runtime.executor.RunAfterIo(std::move(send));
+    } else {
+      runtime.executor.ScheduleTimer(runtime.clock.GetMonotonicTime() + delay, std::move(send));
+    }
+  }
 
   // Thread-safe. `response` has had SetServerFields().
   rpc::EncodedResponse PrepareResponse(const Response& response,

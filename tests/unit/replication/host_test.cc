@@ -59,6 +59,32 @@ TEST(HostTest, SilentLeaderIsReplacedAndCannotConfirmReadsAfterResuming) {
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 40);
 }
 
+TEST(HostTest, FollowerWithLateTimersDoesNotDelayTheReplacementOfASilentLeader) {
+  for (const size_t late_server : {1, 2}) {
+    ListCluster cluster(3);
+    cluster.CreateTablets(20);
+    cluster.GetNode(0).Pause();
+    for (Duration elapsed{}; elapsed < 800ms; elapsed += 80ms) {
+      cluster.GetNode(late_server).Pause();
+      cluster.world().RunFor(75ms);
+      cluster.GetNode(late_server).Resume();
+      cluster.world().RunFor(5ms);
+    }
+    EXPECT_TRUE(cluster.HasAllLeaders(0)) << "late_server " << late_server;
+  }
+}
+
+TEST(HostTest, LeaderThatOnlyOneFollowerCannotHearIsNotSuspectedByTheOther) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(20);
+  cluster.world().network().SetLinkBlocked(cluster.GetNode(0).name(), cluster.GetNode(1).name(),
+                                           true);
+  cluster.world().RunFor(5s);
+  EXPECT_EQ(cluster.GetHost(1).ListSuspectPeers().size(), 1);
+  EXPECT_TRUE(cluster.GetHost(2).ListSuspectPeers().empty());
+  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 20);
+}
+
 TEST(HostTest, LeaderWithAHungDiskIsReplaced) {
   ListCluster cluster(3);
   cluster.CreateTablets(5);
