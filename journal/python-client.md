@@ -105,6 +105,19 @@ Two gaps were real:
 The narrow ordered scan is bound by encoding and comparing keys. A wide get remains the worst case for
 Python, at about 70% of C++, because it creates three million objects.
 
+## A large get overlaps its conversion
+
+The binding reads more than 4,096 keys in parts, and creates the dicts of one part while the next ones
+arrive. If the parts differ in their schema, or a key is invalid, it repeats the read as one. Milliseconds for 100,000
+keys, each the median of 7, in three alternating runs at a load average near 90:
+
+| Columns | Before | After |
+|---|---|---|
+| 2 | 300, 265, 292 | 241, 225, 245 |
+| 30 | 676, 590, 652 | 512, 535, 473 |
+
+With no idle core, the wide get gained nothing: 606, 652, 593 against 567, 605, 610.
+
 ## Where TPC-H's time goes
 
 At a load of 45: `nyala sql` took 1.7 to 2.2, 1.4 to 1.5 and 1.4 to 1.6 s for queries 1, 6 and 12;

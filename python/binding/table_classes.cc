@@ -4,6 +4,9 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include <chrono>
+#include <span>
+
 #include "blocking.h"
 #include "capsules.h"
 #include "definitions.h"
@@ -13,6 +16,8 @@
 
 namespace nyala::python {
 namespace {
+
+constexpr size_t kKeysPerPart = 4096;
 
 struct Description {
   TableDescriptionRef table;
@@ -52,10 +57,39 @@ nb::tuple ExportWriteResult(const PendingWrite& write) {
                         result.can_retry);
 }
 
+// Creates the dicts of each part while the later parts are read. Returns nullopt if the parts have
+// different schemas, or if a key is invalid, since that error has the key's index in its part.
+std::optional<nb::tuple> GetRowsInParts(const Table& table, std::span<const PrimaryKey> keys,
+                                        Duration timeout) {
+  std::vector<Future<absl::StatusOr<GetResult>>> parts;
+  for (size_t start = 0; start < keys.size(); start += kKeysPerPart) {
+    const auto part_keys = keys.subspan(start, std::min(kKeysPerPart, keys.size() - start));
+    parts.push_back(table.GetManyAsync({part_keys.begin(), part_keys.end()}, timeout));
+  }
+  TableDescriptionRef description;
+  nb::list rows;
+  for (auto& part : parts) {
+    const absl::StatusOr<GetResult> result = AwaitResult(std::move(part));
+    if (absl::IsInvalidArgument(result.status())) return std::nullopt;
+    RaiseIfError(result.status());
+    if (!description) description = result->table;
+    if (result->table->schema->version() != description->schema->version()) return std::nullopt;
+    rows.extend(ExportRows(*result));
+  }
+  return nb::make_tuple(Description{description}, rows);
+}
+
 nb::tuple GetRows(const Handle<Table>& table, const DictReader& key_reader, const nb::list& keys,
-                  double timeout) {
-  const GetResult result = GetValueOrRaise(
-      AwaitResult(table.get().GetManyAsync(key_reader.ReadKeys(keys), ConvertSeconds(timeout))));
+                  double timeout_seconds) {
+  const std::vector<PrimaryKey> primary_keys = key_reader.ReadKeys(keys);
+  Duration timeout = ConvertSeconds(timeout_seconds);
+  if (primary_keys.size() > kKeysPerPart) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (auto result = GetRowsInParts(table.get(), primary_keys, timeout)) return *result;
+    timeout -= std::min<Duration>(timeout, std::chrono::steady_clock::now() - start_time);
+  }
+  const GetResult result =
+      GetValueOrRaise(AwaitResult(table.get().GetManyAsync(primary_keys, timeout)));
   return nb::make_tuple(Description{result.table}, ExportRows(result));
 }
 

@@ -66,7 +66,9 @@ def compare_clients(row_count, column_count, run_count):
         LocalCluster(directory).start(LocalClusterOptions(tserver_count=3)) as cluster,
         cluster.connect() as client,
     ):
-        for time_client in list(runs) * run_count:
+        # Each client goes first in turn, since the servers still delete the previous run's table.
+        orders = itertools.cycle([list(runs), list(reversed(runs))])
+        for time_client in itertools.chain(*itertools.islice(orders, run_count)):
             table = client.create_table("timing", schema, ["c0"], hash_buckets=6)
             runs[time_client].append(time_client(cluster, table, row_count, repeat_count))
             client.drop_table("timing")

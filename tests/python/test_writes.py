@@ -77,6 +77,16 @@ def test_operations_keep_omitted_columns(table):
     assert table.get_many([{"id": 3}, {"id": 2}]) == [None, {"id": 2, "name": None, "count": 2}]
 
 
+def test_get_of_many_keys_keeps_their_order_and_indexes(table):
+    ids = random.Random(1).sample(range(10_000), 10_000)
+    table.upsert([{"id": key, "count": key} for key in ids if key % 7])
+    keys = [{"id": key} for key in ids]
+    counts = [row and row["count"] for row in table.get_many(keys)]
+    assert counts == [key if key % 7 else None for key in ids]
+    with pytest.raises(nyala.InvalidArgument, match="key 10000"):
+        table.get_many([*keys, {"id": None}])
+
+
 def test_rejected_rows_do_not_affect_the_others(table):
     table.insert([{"id": 1}])
     rows = [{"id": 1}, {"id": 2}, {"id": 3, "count": 1.5}, {"name": "no key"}, {"id": 2}, {"id": 4}]
