@@ -74,8 +74,37 @@ The kernel's peak RSS under overload, with servers on their own cores and reques
 | 128 MiB | 3 | With offload threads | 103, 119 |
 
 A heap sample had 14 MiB in received frames and 9.5 in one merge. A tablet server now uses at most one core
-per 40 MiB of its limit. **At 64 MiB, overload still exceeds the limit,** by 3 MiB in that run. A replica
+per 40 MiB of its limit. At 64 MiB, overload still exceeded the limit, by 3 MiB in that run. A replica
 checksum is outside the budgets too: it held 30 MiB on three scan threads.
 
-**Not solved.** A single request of tens of MiB is admitted whatever the limit, and is held more than once.
+## A merge held twice what it needed
+
+Heap samples under overload had 49 MiB in one merge at a limit of 256 MiB, and 14 MiB at 64. Each input kept
+its encoded block after decoding it, and its decoded strings grew by doubling. Now the encoded block is freed,
+and the strings are reserved from the size of the first page. The two were not measured apart, and the later
+runs also have the smaller window of [overload.md](overload.md).
+
+| Limit | Kernel's peak RSS before, MiB | After |
+|---|---|---|
+| 256 MiB | 233, 234, 234, 252, 232 | 219 |
+| 128 MiB | | 110, 104 |
+| 64 MiB | 77 (63 before the final checks, with the heap profiler) | 62, 59 |
+
+Smaller blocks would have saved more. They were rejected by reasoning: scans pay for each block.
+
+## Small updates of large rows
+
+Admission counts a request's bytes, and one increment of 20 bytes reads and logs a whole row. One call that
+increments 1,200 rows of 500 KB in 600 tablets took servers with 128 MiB to 257 MiB, since each tablet may
+read one row whatever its share of the request's limit.
+
+| Option | Verdict |
+|---|---|
+| Charge each request an estimate from the tablet's largest row | Rejected by reasoning: unknown after a restart, and one outlier would slow every write |
+| Let evaluations wait for memory | Rejected by reasoning: a second queue, with timeouts and fairness of its own |
+| **Count the rows that were read and merged, and refuse with `OVERLOADED` past two write budgets** | Chosen: 109 MiB, and 3.1 and 3.9 s for the call instead of 4.3 and 4.8 |
+
+## Not solved
+
+A single request of tens of MiB is admitted whatever the limit, and is held more than once.
 Scans are not slowed while their responses wait to be read: past a bound, the connection is closed.

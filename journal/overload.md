@@ -68,7 +68,43 @@ A few minutes earlier, one core had completed 597,000 of 1,350,000 rows/s, so th
 the 10% in question. With 256 MiB and 3 cores, one pair gave 484,000 in a closed loop and 383,000 of
 1,500,000. The overloaded servers purged their allocator 800 times instead of 126, which may be the cause.
 
-**Not solved.**
+## The window did not limit the latency
+
+Comparing two runs hid the loss in the machine's noise. The share of the *applied* rows that belong to
+completed batches does not depend on that noise, and it showed that servers kept their rate while clients timed out.
+
+3 servers pinned to one core each, in `/dev/shm`, 440 tablets, 64 writers, 200 small clients, 8 analysts,
+800,000 rows/s offered (over four times the capacity), and a 5 s timeout, which is half of the workload's.
+Single runs of 10 s at a load average of 55 to 135. No run had an election or a failed small request.
+
+| Change, each on top of the last | Limit, MiB | Applied rows/s | Goodput | Share |
+|---|---|---|---|---|
+| Before | 256 | 163,000 | 70,000 | 43% |
+| The target latency is at most an eighth of the timeout | 256 | 178,000 | 112,000 | 63% |
+| No extra 1 MiB while writes take twice the target | 256 | 191,000; 176,000 | 181,000; 144,000 | 95%; 82% |
+| | 128 | 121,000 | 87,000 | 72% |
+| | 64 | 116,000 | 72,000 | 62% |
+| A late write counts with target / latency of its bytes | 128 | 125,000 | 119,000 | 96% |
+| | 64 | 84,000 | 83,000 | 99% |
+
+The last was the root cause, found in a trace of one writer. Its pending writes share requests, so they
+complete together, and all of their bytes returned to the window at once, however long they had taken. With
+the batch that may exceed the window, it grew in each round trip: 2.4, 4.9, 6.3 MB, and then a timeout.
+
+**Wrong guess.** The allocator's purges were the suspect for the lost 21%. They cost 0.1 to 0.2 more page
+faults per row and replica, but larger batches make up for that: 5.7 us against 5.9 in a closed loop.
+
+**Fairness,** on the same cluster with 256 MiB and a 10 s timeout, one run each, with no failed small request:
+
+| Load | Batches | Small writes, p50 and p99 in ms | Point reads |
+|---|---|---|---|
+| 630,000 rows/s offered to one tablet | 218,000 rows/s | 4.9, 154 | 3.2, 108 |
+| 8 analysts scan all columns back to back | All 20,000 rows/s, p99 34 ms | 3.3, 21 | 2.9, 20 |
+
+## Not solved
+
 - `Table::WriteAsync` has no window, so an open-loop caller can still queue past its timeout.
-- The window cannot go below 1 MiB or one batch, so thousands of bulk writers on a small cluster can too.
+- The window cannot go below one batch, so thousands of bulk writers on a small cluster can too.
+- Scans have the lowest CPU priority. On one overloaded core they took 1 to 2 s, and with other programs on
+  that core, up to a quarter of them passed a 5 s timeout.
 - The drain after a failover was not measured.

@@ -63,6 +63,42 @@ average to 170 and the mean sync to 53 ms. Flushes and compactions fell behind, 
 timed out. No answer was wrong, no election started, and the RSS peaked at 81 MiB. The memory limiter
 made it worse; see [memory-limit.md](memory-limit.md). That run was not repeated.
 
+## Why the CPU time per row rises
+
+The guess above, that only the batch size changed, was wrong. CPU time by thread, in us per row and replica, for
+the same shape at 60,000 rows/s in `/dev/shm`, with a steady 70 rows per sync:
+
+| Seconds | Loop | Log | Lookups | Flush and compaction | Compacted bytes per row | Segment lookups per row |
+|---|---|---|---|---|---|---|
+| 0-30 | 6.5 | 1.1 | 1.3 | 2.7 | 304 | 0.022 |
+| 30-60 | 6.7 | 1.1 | 1.9 | 3.5 | 521 | 0.028 |
+| 60-90 | 6.7 | 1.1 | 2.3 | 3.4 | 440 | 0.033 |
+
+In 4 minutes on a contended disk, lookups rose from 1.4 to 4.0 by 100 s and then stayed at 3.5 to 4.2, and
+flush and compaction went from 4.0 to 5.1. The loop and the log do not rise. Both causes belong to the start of a run:
+
+- A flush has about 300 rows of a tablet, so a tablet of 20 MB has three tiers, and an empty one has none.
+- An update that draws a missing key takes a more frequent one. As the table fills, more updates and reads
+  need a row that is in neither a memtable nor the cache of 13 MiB, and decode a page of each column.
+
+No function has more than 11% of the lookups' profile. Copies out of sparse files are 8 to 15% of
+compaction. Neither was changed.
+
+## Log files were too small to be recycled
+
+A release frees 192 MiB at once, and the log keeps 48 spare files at most, because a start reads each. Files
+now have an eighth of the memory budgets instead of a 64th: 8 MiB instead of 1 at a limit of 128 MiB. More spares
+would have kept the three syncs that recycling one file costs, for every MiB.
+
+| | Files per GB of log | Removed instead of recycled |
+|---|---|---|
+| Before, 240 s | 856 | 57% |
+| After, 90 s | 84 | 14% |
+
+A removed file's successor is prewritten, so that share of the log's bytes is written twice.
+`write_bytes` in `/proc` is no measure of this: it gave 1.0 to 2.4 times the servers' own counts, rising
+with the number of syncs. `bench/sample_periods.py` reads the device's counter instead.
+
 ## A key overwritten a million times
 
 One tablet with 10,000 rows, of which one got a million single-row upserts of 400 bytes from 32 clients. Medians
@@ -77,6 +113,15 @@ in ms from Python, beside an equal table without those writes. One run, in `/dev
 
 A scan pays up to 2.4 ms more, probably for the versions that are still in the memtable, which has a size
 limit. It does not grow with the total.
+
+A second run alternated between the two tables in each of 200 repetitions, which removes the machine's noise:
+
+| Overwrites | 0 | 250,000 | 500,000 | 750,000 | 1,000,000 |
+|---|---|---|---|---|---|
+| Get of the key; in the other table | 0.39; 0.38 | 0.53; 0.53 | 0.24; 0.25 | 0.39; 0.39 | 0.44; 0.44 |
+| Increment of it | 1.06; 1.06 | 0.82; 0.80 | 0.50; 0.50 | 0.58; 0.56 | 0.93; 0.96 |
+| Upsert of another key | 0.81; 0.79 | 0.69; 0.68 | 0.41; 0.42 | 0.70; 0.69 | 0.81; 0.84 |
+| Scan of one column | 1.96; 1.76 | 1.78; 2.15 | 1.53; 1.75 | 2.01; 2.23 | 2.45; 2.66 |
 
 ## Half-empty files were copied too eagerly
 
