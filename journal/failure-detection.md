@@ -74,3 +74,21 @@ both of its followers, and the outage is that of the last tablet, so it followed
 
 The outage fell by three times as much as the detection did; that was not traced. The probe took up to
 0.55 s with no fault on those machines. frame-pacing.md continues from there.
+
+## Port probes on a network that loses packets
+
+With 3,000 servers on 15 machines, table creation saturates the tunnels, and 7 to 9% of the TCP segments
+are retransmissions. With the early check and a probe for every pre-vote, one machine's 200 servers logged
+100 to 140 blocked ports a second from the first second of the creation. One lost SYN was enough: its
+retransmission comes after 1 s, and the probe gave up after 400 ms, whatever the heartbeat interval. Each
+such verdict caused pre-votes, and each pre-vote caused probes by the other servers.
+
+Three changes, measured only together:
+
+- The probe waits for the suspicion timeout, which follows the heartbeat interval.
+- A pre-vote causes a probe only if its sender's frames say that it has found a blocked port.
+- After a block that ends within 1.5 s, a server skips the early check for a minute, and needs four failed
+  calls in a row. A real block then takes it 1.6 s to find.
+
+The same machine then logged 0 to 19 blocked ports a second in the first 40 s. Its 40 to 100 suspicions of
+silence a second remained.

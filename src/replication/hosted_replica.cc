@@ -71,7 +71,8 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                      sender.server_id == group_.leader_id();
   (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
   // The candidate may have found the leader's port blocked, and a client tells only one follower.
-  if (std::holds_alternative<raft::VoteRequest>(message)) ProbeLeader();
+  const Peer* candidate = vote_request ? context_.transport->FindPeer(sender.server_id) : nullptr;
+  if (candidate != nullptr && candidate->has_blocked_peer()) ProbeLeader();
 }
 
 void HostedReplica::Process() {

@@ -27,6 +27,7 @@ struct FrameHeader {
   static constexpr uint64_t kNeedsConnection = 4;
   static constexpr uint64_t kIsEchoRequest = 16;
   static constexpr uint64_t kIsEchoReply = 32;
+  static constexpr uint64_t kHasBlockedPeer = 64;
 
   uint64_t flags = 0;
   Timestamp timestamp = 0;
@@ -203,6 +204,7 @@ void Peer::OnMessages(const SharedBuffer& body) {
   dial_delay_ = {};
   OnHeard(now);
 
+  has_blocked_peer_ = (header.flags & FrameHeader::kHasBlockedPeer) != 0;
   const bool was_reachable = is_reachable_;
   is_remote_serving_ = (header.flags & FrameHeader::kIsServing) != 0;
   UpdateReachability();
@@ -329,6 +331,7 @@ void Peer::QueueFrame(uint64_t flags) {
                      .synced_bytes = session_->synced_bytes};
   if (context_.transport->is_serving()) header.flags |= FrameHeader::kIsServing;
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
+  if (context_.transport->has_blocked_peer()) header.flags |= FrameHeader::kHasBlockedPeer;
   if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
   std::string prefix;
   AppendFixed(prefix, header);

@@ -38,6 +38,9 @@ class Peer {
   bool is_port_blocked() const { return is_port_blocked_; }
   void SetPortBlocked(bool is_blocked);
 
+  // The peer has found the port of one of its own peers blocked.
+  bool has_blocked_peer() const { return has_blocked_peer_; }
+
   // Runs `on_done` after `count` successive round trips to the peer's loop. The end of the session,
   // or another call, drops it.
   void RequestEchoes(uint32_t count, Task on_done);
@@ -138,6 +141,7 @@ class Peer {
   bool is_suspect_ = false;
   bool is_reported_down_ = false;
   bool is_port_blocked_ = false;
+  bool has_blocked_peer_ = false;
   bool is_reachable_ = false;
   bool is_remote_serving_ = false;
   bool has_confirmed_history_ = false;

@@ -212,6 +212,7 @@ void PeerTransport::Tick() {
     if (peer->IsUnused(now)) unused_ids.push_back(server_id);
   }
   for (const ServerId server_id : unused_ids) {
+    port_prober_.RemoveServer(server_id);
     peers_.erase(server_id);
     context_.replicas->OnServerDown(server_id);
   }

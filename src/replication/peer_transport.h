@@ -36,6 +36,7 @@ class PeerTransport {
 
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
+  bool has_blocked_peer() const { return port_prober_.has_blocked_port(); }
 
   // Adds a heartbeat interval to the peer's current silence, which its next frame undoes.
   void AdvanceSuspicion(ServerId server_id);

@@ -200,6 +200,28 @@ TEST(ProgressTest, SilentPeerThatReconnectsIsProbed) {
   EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
 }
 
+TEST(ProgressTest, PortThatLosesConnectionsNowAndThenIsBlockedOnlyOnce) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(5);
+  MoveLeaderPortToSilentHost(cluster);
+  const ServerId leader_id = cluster.GetHost(0).GetServerId();
+  const std::string address = cluster.GetHost(0).GetServerAddress(leader_id);
+  cluster.GetHost(2).SetServerAddress(leader_id, address);
+  for (int round = 0; round < 10; ++round) {
+    cluster.GetHost(1).SetServerAddress(leader_id, "firewall:7000");
+    GetReplica(cluster, 1).ProbeLeader();
+    cluster.world().RunFor(500ms);
+    cluster.GetHost(1).SetServerAddress(leader_id, address);
+    cluster.world().RunFor(2s);
+  }
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 1);
+
+  cluster.GetHost(1).SetServerAddress(leader_id, "firewall:7000");
+  GetReplica(cluster, 1).ProbeLeader();
+  cluster.world().RunFor(2s);
+  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 2);
+}
+
 TEST(ProgressTest, PortBehindASlowLinkIsNotBlocked) {
   ListCluster cluster(3);
   cluster.CreateTablets(5);
