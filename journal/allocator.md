@@ -24,3 +24,10 @@ Raft log, and builds frames from 28 KiB pieces instead of one growing string; th
 measured separately.
 
 Free pages are now kept for 10 s: see compaction-pacing.md. Transparent huge pages failed: see page-cache.md.
+
+## Larger thread caches
+
+jemalloc is 6.5% of the servers' samples under `dense/freight` at 250,000 rows/s. With
+`tcache_gc_incr_bytes:2097152,tcache_nslots_small_max:1024,tcache_nslots_small_min:64,tcache_nslots_large:32`
+it was 4.8%, and the peak RSS rose from 561 to 595 MiB (one run each). That was not adopted: the setting is
+fixed before `--memory-limit` is parsed, and a server with 64 MiB has no room for it.

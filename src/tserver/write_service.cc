@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/strings/str_cat.h"
 #include "base/coding.h"
+#include "storage/pod_buffer.h"
 #include "tserver/memory_budget.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr uint64_t kOverheadBytesPerWrite = 256;
 // Validating and compressing a byte takes this many times as long as applying it.
 constexpr uint64_t kPreparationCostFactor = 2;
+constexpr size_t kPrefetchedTabletCount = 16;
 
 absl::Status ValidateRequest(const proto::WriteRequest& request, size_t attachment_size) {
   uint64_t rows_size = 0;
@@ -137,10 +140,29 @@ void WriteService::PrepareWritesInParallel(std::vector<TabletWrite>& writes) {
   });
 }
 
+// Each step is done for all tablets before the next, so that their cache misses overlap.
+void WriteService::PrefetchTablets(std::span<const TabletWrite> writes) const {
+  absl::InlinedVector<Tablet*, kPrefetchedTabletCount> tablets;
+  for (const TabletWrite& write : writes) {
+    if (Tablet* tablet = context_.tablets.FindTablet(write.tablet_id)) {
+      storage::PrefetchBytes(tablets.emplace_back(tablet), sizeof(Tablet));
+    }
+  }
+  for (Tablet* tablet : tablets) {
+    tablet->replica().PrefetchState();
+    tablet->retry_records().PrefetchRecord(writes.front().attempt.identity.writer_id);
+  }
+}
+
 void WriteService::SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id) {
   PrepareWritesInParallel(writes);
   TabletDirectory& tablets = context_.tablets;
-  for (TabletWrite& write : writes) {
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (index % kPrefetchedTabletCount == 0 && index + 1 < writes.size()) {
+      PrefetchTablets(std::span(writes).subspan(
+          index, std::min(kPrefetchedTabletCount, writes.size() - index)));
+    }
+    TabletWrite& write = writes[index];
     const TabletId tablet_id = write.tablet_id;
     if (Tablet* tablet = tablets.FindReadyLeader(tablet_id)) {
       tablet->pipeline().SubmitWrite(std::move(write.attempt));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "proto/tserver.pb.h"
@@ -33,6 +34,7 @@ class WriteService {
   void RedirectWrites(std::vector<TabletWrite>& writes);
   void RefuseWrites(std::vector<TabletWrite>& writes, const proto::TabletError& error);
   void PrepareWritesInParallel(std::vector<TabletWrite>& writes);
+  void PrefetchTablets(std::span<const TabletWrite> writes) const;
   void SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id);
 
   ServerContext& context_;
