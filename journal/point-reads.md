@@ -32,6 +32,12 @@ Single runs of 3 s on 18 cores, while builds saturated the other 14, which almos
 | 2 alone, at the leader and the client | 0.64 | 1.42 | 2.68 | 2.12 |
 | 1 and 2 | 0.44 | 1.22 | 2.33 | 2.14 |
 
+All three, alternating with the old build at a higher load: p50 0.54 against 0.76, and 0.68 against 0.85.
+Change 3 was not measured alone; the lookup that it hides was 4.5% of the profile.
+
+The first version took any Asio handler for the reply. Moving the loop's wake-up timer runs one, so the
+poll then ended at once.
+
 ## Not built
 
 - A client that asks a follower for its term while it asks the leader for the row would save one more

@@ -50,7 +50,30 @@ A loop that only filters one 8-byte column and gathers 10% of it and of two 4-by
 | These three together | 24 tablets: 95, 99, 97 to 108, 109, 110. 4,000 tablets: 70, 69, 66 to 77, 76, 79. |
 | Doubles with up to six decimal places are cached as numerators of 1, 2 or 4 bytes. The stored format is unchanged. | The filter: 18.6 to 11.9%. 24 tablets: 114, 118, 115 to 120, 120, 123. 4,000 tablets: 73, 67, 70 to 77, 79, 78. Other doubles gain nothing, and cost seven tests of 16 values per decoded page. |
 | An offloaded write takes 1,024 buffers instead of 128, and a short write waits for the socket at once | The loop's share of a full scan: 16.4 to 13.8%. The rate did not change beyond the noise. |
-| A bulk read of a large segment starts the kernel's read-ahead, which caches it in large folios | Reading one file in a scan's pattern: 105 to 32 ns per row when cached, and 0.59 to 0.09 s when not |
+| A bulk read of a large segment starts the kernel's read-ahead, which caches it in large folios | Reading one file in a scan's pattern: 105 to 32 ns per row when cached, and 0.59 to 0.09 s when not. In a server, `pread` only went from 19.6 to 15.7% of a full scan, since its target is cold. |
+
+| All steps (3d07ce3) | Before | After |
+|---|---|---|
+| 3 columns, 24 tablets (not consecutive runs) | 95, 99, 97 | 144, 135, 136 |
+| 3 columns, 4,000 tablets | 73, 74, 73 | 84, 87, 86 |
+| Full scan | 2.64, 2.70, 2.58 | 2.69, 2.86, 2.86 |
+
+## What remains
+
+- **Full scans:** `sendmsg` is 39% (the copy 15%, allocating, zeroing and freeing socket pages 14%), `pread`
+  16%, the two checksums 10%, and hand-offs between threads about 12%. Each pass misses the processor's
+  cache, since four clients keep up to 256 MiB in flight.
+- **4,000 tablets:** filtering and gathering are 26%, sending 17%, and the confirmation round about 12%.
+  No other function exceeds 3%.
+
+Variants of the full scan, two runs of three periods each:
+
+| Variant | Range |
+|---|---|
+| Default: pages of 4 MiB | 2.70 to 2.93 |
+| Pages of 1 MiB, and of 768 KiB | 2.26 to 2.84, and 2.02 to 2.47 |
+| `tcp_notsent_lowat` of 512 KiB, to reuse socket pages sooner | 2.48 to 2.79 |
+| `--offload-threads=0` | 2.90 to 3.26. Not the default, since each page would stall the loop for about 1 ms. |
 
 ## Wrong guesses
 
@@ -63,7 +86,9 @@ A loop that only filters one 8-byte column and gathers 10% of it and of two 4-by
 
 ## Not built
 
-- **`sendfile`** saves 12 to 50 ns in the loop above, and needs another path for TLS.
+- **`sendfile`** for stored string pages is the only option that could reach 4 M: it would remove an
+  estimated 28%. It needs a frame whose checksum is composed of the stored ones, another path for TLS,
+  and a thread that may block on the disk in the middle of a frame.
 - **Stored integer pages on the wire** would save an estimated 17% of a full scan. The client's loop would
   decode them, and it already limits the rate. The wire format would depend on the segment format.
 - **One confirmation per pair of servers** would save 12% at 4,000 tablets, but changes the safety

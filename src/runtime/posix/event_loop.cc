@@ -154,21 +154,22 @@ void EventLoop::WaitForEvent() {
   const std::lock_guard wait_for_caller(caller_mutex_);
 }
 
-// Returns whether the loop has work. Any socket event counts as the reply.
+// Returns whether the loop may have work. Any socket event counts as the reply.
 bool EventLoop::PollForReply() {
   if (reply_poll_timeout_ == Duration::zero() || !is_mostly_idle_ || !reply_poller_.StartWait()) {
     return false;
   }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + reply_poll_timeout_;
-  while (true) {
+  // Moving the wake-up timer also runs a handler, which queues no task.
+  for (bool has_run_handler = false;;) {
     // The thread that will reply may be waiting for this core.
     std::this_thread::yield();
-    const bool has_event = io_context_.poll() > 0;
+    has_run_handler |= io_context_.poll() > 0;
     if (std::chrono::steady_clock::now() >= deadline) {
       reply_poller_.RecordTimeout();
-      return has_event;
+      return has_run_handler;
     }
-    if (has_event) {
+    if (!io_tasks_.empty()) {
       reply_poller_.RecordReply();
       return true;
     }
