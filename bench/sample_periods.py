@@ -199,6 +199,9 @@ def main(
         if not result_path.exists():
             raise click.ClickException("the run ended without a result")
         result = json.loads(result_path.read_text())
+        # `row_limit` can end the traffic before the last period.
+        end_time = workload.warmup + result["measured_seconds"] + period / 4
+        samples = [sample for sample in samples if sample.time <= end_time]
         periods = [
             describe_period(start, end, result["timeline"]) for start, end in pairwise(samples)
         ]

@@ -68,6 +68,17 @@ def test_freight_survives_fault(run_nyala, tmp_path, name, overrides, expected_a
     assert "<svg" in (tmp_path / "a.svg").read_text()
 
 
+def test_sample_periods_reports_the_traffic(tmp_path):
+    command = [sys.executable, WORKLOAD_DIRECTORY.parents[1] / "sample_periods.py"]
+    command += [WORKLOAD_DIRECTORY / "freight.toml", "--period=2", f"--directory={tmp_path}"]
+    fields = SMALL_SHAPE | {"duration": 6}
+    command += [f"--set={field}={value}" for field, value in fields.items()]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    cells_by_label = {line.split("|")[0].strip(): line.split("|")[1:] for line in lines}
+    for label in ("Applied rows/s", "Completed rows/s", "File count"):
+        assert int(cells_by_label[label][0].replace(",", "")) > 0
+
+
 def test_deletes_and_dropped_ranges_are_verified(run_nyala, tmp_path):
     overrides = {
         "tables.rolling_events.hash_buckets": 2,
