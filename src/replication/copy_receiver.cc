@@ -14,6 +14,10 @@ namespace {
 
 // Lets the orders of one repair round gather, so that their tablets share a stream and a sync.
 constexpr Duration kBatchingDelay = 5ms;
+// However small a tablet is, its copy costs a flush, an installation and two configuration changes.
+// A busy server spreads those over time. See journal/repair-latency.md.
+constexpr Duration kPacedIntervalPerTablet = 4ms;
+constexpr uint32_t kMaxTabletsPerPacedCopy = 16;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr uint32_t kMaxRetryDelayFactor = 25;
 // An order that has not been repeated for this many probe intervals has been withdrawn.
@@ -116,14 +120,21 @@ void CopyReceiver::StartDownloads() {
     ++position;
   }
 
+  const bool is_paced =
+      context_.runtime.executor.GetBusyPercent() >= options.min_busy_percent_for_paced_copies;
+  const uint32_t max_tablet_count =
+      is_paced ? std::min(options.max_tablets_per_copy, kMaxTabletsPerPacedCopy)
+               : options.max_tablets_per_copy;
   // Sources are drawn at random, so that the receivers of one repair do not all start on the same.
   while (download_count_ < options.max_concurrent_copies && !tablets_by_source.empty()) {
+    if (next_paced_start_time_ > now) return ScheduleStart(next_paced_start_time_);
     const auto source = std::next(
         tablets_by_source.begin(),
         static_cast<ptrdiff_t>(context_.runtime.random.GenerateBelow(tablets_by_source.size())));
     std::vector<TabletId>& waiting = source->second;
-    const auto batch_end =
-        waiting.begin() + std::min<ptrdiff_t>(std::ssize(waiting), options.max_tablets_per_copy);
+    const ptrdiff_t tablet_count = std::min<ptrdiff_t>(std::ssize(waiting), max_tablet_count);
+    const auto batch_end = waiting.begin() + tablet_count;
+    if (is_paced) next_paced_start_time_ = now + tablet_count * kPacedIntervalPerTablet;
     StartDownload(source->first, {waiting.begin(), batch_end});
     waiting.erase(waiting.begin(), batch_end);
     if (waiting.empty()) tablets_by_source.erase(source);

@@ -58,6 +58,7 @@ class CopyReceiver {
   ByteRateLimiter rate_limiter_;
   absl::btree_map<TabletId, Request> requests_;
   Timer start_timer_;
+  MonotonicTime next_paced_start_time_;
   uint32_t download_count_ = 0;
 };
 

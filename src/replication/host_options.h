@@ -69,6 +69,8 @@ struct HostOptions {
   // Small tablets share one copy, up to these limits.
   uint32_t max_tablets_per_copy = 128;
   uint64_t max_bytes_per_copy = 64 * kMiB;
+  // A server whose loop is at least this busy starts copies at a limited rate of tablets.
+  double min_busy_percent_for_paced_copies = 50;
 
   // The rate at which stored extents are read back and verified.
   uint64_t scrub_bytes_per_second = 2 * kMiB;

@@ -19,6 +19,7 @@ constexpr Duration kLoadPeriod = 20ms;
 constexpr int kMaxPollingBusyPercent = 40;
 // Of RunOrPost(): a task, its batching, its socket write. The loop runs any further tasks.
 constexpr int kMaxCallerRoundCount = 3;
+constexpr std::chrono::duration<double> kMeanLoadPeriod = 200ms;
 
 }  // namespace
 
@@ -99,6 +100,8 @@ void EventLoop::UpdateLoad(MonotonicTime now) {
   const double busy_percent = 100 * std::chrono::duration<double>(period - idle_duration_) / period;
   is_saturated_ = busy_percent >= min_offload_busy_percent_;
   is_mostly_idle_ = busy_percent < kMaxPollingBusyPercent;
+  mean_busy_percent_ +=
+      (busy_percent - mean_busy_percent_) * std::min(period / kMeanLoadPeriod, 1.0);
   load_period_start_ = now;
   idle_duration_ = {};
 }

@@ -36,6 +36,7 @@ class EventLoop final : public Executor {
                      absl::FunctionRef<void(size_t)> task) override;
 
   bool IsSaturated() const override { return is_saturated_; }
+  double GetBusyPercent() const override { return mean_busy_percent_; }
 
   void ExpectReply() override { is_reply_expected_ = true; }
 
@@ -100,6 +101,7 @@ class EventLoop final : public Executor {
   const int min_offload_busy_percent_;
   MonotonicTime load_period_start_;
   Duration idle_duration_{};  // Since `load_period_start_`.
+  double mean_busy_percent_ = 0;
   bool is_saturated_ = false;
   bool is_mostly_idle_ = true;
 

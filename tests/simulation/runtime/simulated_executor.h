@@ -28,7 +28,8 @@ class SimulatedExecutor final : public Executor {
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
-  bool IsSaturated() const override { return true; }  // Options decide what runs in parallel.
+  bool IsSaturated() const override { return true; }    // Options decide what runs in parallel.
+  double GetBusyPercent() const override { return 0; }  // Tasks take no simulated time.
   void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                      absl::FunctionRef<void(size_t)> task) override;
 

@@ -54,6 +54,9 @@ TEST(SaturationTest, FollowsTheIdleTimeOfTheLoop) {
   };
   EXPECT_TRUE(wait_for_saturation(true, 30ms, 0ms));
   EXPECT_TRUE(wait_for_saturation(false, 0ms, 30ms));
+
+  loop.RunAndWait([] { std::this_thread::sleep_for(1s); });
+  EXPECT_GT(loop.RunAndWait([&] { return executor.GetBusyPercent(); }), 50);
 }
 
 struct Endpoint final : StreamHandler {
