@@ -148,6 +148,12 @@ void Peer::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const proto::PeerHello& hello) {
   const bool is_new_address =
       context_.server_state->SetAddress(server_id_, hello.sender().address());
+  // A server that was paused finds the dials that the peer has given up in its accept queue. Had
+  // the peer lost a connection that is still heard, its close would follow, and then another dial.
+  if (session_ && !is_new_address && boot_id_ == GetBootId(hello) &&
+      context_.GetTime() - last_heard_time_ < context_.options.heartbeat_interval) {
+    return;
+  }
   // When both servers dial at once, the connection from the lower ID survives.
   if (connection_ != nullptr && !session_ && !is_new_address &&
       context_.server_state->server_id() < server_id_ &&

@@ -1,6 +1,8 @@
 // Slow links, slow disks and dead peers cost time, but no elections and no repeated work.
 #include <gtest/gtest.h>
 
+#include "replication/proto_conversion.h"
+#include "rpc/frame_connection.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
 
@@ -220,6 +222,30 @@ TEST(ProgressTest, PortThatLosesConnectionsNowAndThenIsBlockedOnlyOnce) {
   GetReplica(cluster, 1).ProbeLeader();
   cluster.world().RunFor(2s);
   EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 2);
+}
+
+TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  const Host& dialer = cluster.GetHost(1);
+  proto::PeerHello hello;
+  hello.set_protocol_version(2);
+  hello.set_cluster_id(dialer.GetClusterId().value());
+  *hello.mutable_sender() = MakeServerAddress(dialer.GetServerId(), "server1:7000");
+  hello.set_recipient_id(cluster.GetHost(0).GetServerId().value());
+  *hello.mutable_boot_history() = dialer.GetBootHistory();
+  cluster.AppendToAll(1);
+
+  const Runtime& runtime = cluster.GetNode(1).runtime();
+  const auto connection =
+      rpc::FrameConnection::Create(runtime, runtime.network.Connect("server0:7000"));
+  bool is_closed = false;
+  connection->SetCallbacks(
+      {.on_frame = [](auto, const auto&) { FAIL() << "the dial was answered"; },
+       .on_closed = [&](const auto&) { is_closed = true; }});
+  connection->QueueFrame(rpc::FrameType::kPeerHello, {SharedBuffer(hello.SerializeAsString())});
+  connection->Flush();
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return is_closed; }));
 }
 
 TEST(ProgressTest, PortBehindASlowLinkIsNotBlocked) {
