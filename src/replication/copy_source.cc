@@ -5,7 +5,6 @@
 #include "absl/container/btree_set.h"
 #include "base/check.h"
 #include "replication/peer_transport.h"
-#include "replication/proto_conversion.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 
@@ -104,8 +103,7 @@ void CopySource::RespondToBegin(Copy& copy) {
     }
   }
   for (const ServerId server_id : member_ids) {
-    *response.add_addresses() =
-        MakeServerAddress(server_id, context_.server_state->GetAddress(server_id));
+    *response.add_addresses() = context_.server_state->EncodeAddress(server_id);
   }
   std::exchange(copy.begin_call, nullptr)->Respond(response);
   ExtendExpiry(response.copy_id(), context_.GetTime());

@@ -12,6 +12,7 @@
 #include "replication/checkpointer.h"
 #include "replication/copy_receiver.h"
 #include "replication/copy_source.h"
+#include "replication/leadership_handover.h"
 #include "replication/outbox.h"
 #include "replication/peer_transport.h"
 #include "replication/proto_conversion.h"
@@ -133,7 +134,7 @@ class AssembledHost final : public Host {
   void RunAfterSync(Task task) override { log_.RunAfterSync(std::move(task)); }
 
   void HandOverLeaderships(Task on_done) override {
-    replicas_.HandOverLeaderships(std::move(on_done));
+    StartLeadershipHandover(context_, std::move(on_done));
   }
 
   Replica* FindReplica(TabletId tablet_id) override { return replicas_.FindReplica(tablet_id); }

@@ -343,8 +343,7 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
   for (const raft::Member& member : group_.applied_configuration().members) {
     const ServerId server_id = member.id.server_id;
     if (member.can_vote() || server_id == group_.leader_id()) {
-      *hint.add_voters() =
-          MakeServerAddress(server_id, context_.server_state->GetAddress(server_id));
+      *hint.add_voters() = context_.server_state->EncodeAddress(server_id);
     }
   }
   return error;

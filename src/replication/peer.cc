@@ -6,7 +6,6 @@
 #include "replication/catch_up_sender.h"
 #include "replication/host.h"
 #include "replication/peer_transport.h"
-#include "replication/proto_conversion.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 #include "replication/shared_log.h"
@@ -42,8 +41,7 @@ void SendHello(HostContext& context, rpc::FrameConnection& connection, ServerId 
   proto::PeerHello hello;
   hello.set_protocol_version(kProtocolVersion);
   hello.set_cluster_id(state.cluster_id().value());
-  *hello.mutable_sender() =
-      MakeServerAddress(state.server_id(), state.GetAddress(state.server_id()));
+  *hello.mutable_sender() = state.EncodeAddress(state.server_id());
   hello.set_recipient_id(recipient_id.value());
   *hello.mutable_boot_history() = state.GetBootHistory();
   hello.set_verdict(verdict);

@@ -18,8 +18,6 @@ namespace {
 constexpr Duration kLeaderCheckInterval = 30s;
 constexpr size_t kReadAheadMessageCount = 16;
 constexpr size_t kPrefetchedReplicaCount = 16;
-constexpr Duration kHandOverTimeout = 1s;
-constexpr Duration kHandOverPollInterval = 5ms;
 
 bool Involves(const raft::Group& group, ServerId server_id) {
   return server_id == group.self().server_id || server_id == group.leader_id() ||
@@ -170,37 +168,11 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
   }
 }
 
-void ReplicaSet::HandOverLeaderships(Task on_done) {
+void ReplicaSet::AvoidLeaderships() {
   is_stopping_ = true;
-  std::vector<TabletId> led_tablet_ids;
   for (const auto& [tablet_id, replica] : replicas_) {
-    if (replica->group().is_leader() &&
-        replica->group().GetActiveConfiguration().members.size() > 1) {
-      led_tablet_ids.push_back(tablet_id);
-    }
     replica->GetGroupForInput().SetAvoidsLeadership(true);
   }
-  WaitForHandOver(std::move(led_tablet_ids), context_.GetTime() + kHandOverTimeout,
-                  std::move(on_done));
-}
-
-void ReplicaSet::WaitForHandOver(std::vector<TabletId> tablet_ids, MonotonicTime deadline,
-                                 Task on_done) {
-  context_.runtime.executor.ScheduleTimer(
-      context_.GetTime() + kHandOverPollInterval,
-      [this, tablet_ids = std::move(tablet_ids), deadline, on_done = std::move(on_done)]() mutable {
-        const size_t handed_over_count = std::ranges::count_if(tablet_ids, [&](TabletId tablet_id) {
-          const HostedReplica* replica = FindReplica(tablet_id);
-          return replica == nullptr || (replica->GetLeaderId() && !replica->group().is_leader());
-        });
-        if (handed_over_count == tablet_ids.size() || context_.GetTime() >= deadline) {
-          context_.runtime.logger.LogInfo("Handed over %d of %d leaderships", handed_over_count,
-                                          tablet_ids.size());
-          on_done();
-        } else {
-          WaitForHandOver(std::move(tablet_ids), deadline, std::move(on_done));
-        }
-      });
 }
 
 void ReplicaSet::ScheduleProcessing(HostedReplica& replica) {

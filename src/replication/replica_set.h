@@ -49,8 +49,8 @@ class ReplicaSet {
   void OnServerUp(ServerId server_id);
   void OnServerDown(ServerId server_id);
 
-  // See Host::HandOverLeaderships().
-  void HandOverLeaderships(Task on_done);
+  // The server is stopping. Also covers the replicas that are added later.
+  void AvoidLeaderships();
   bool is_stopping() const { return is_stopping_; }
 
   void ScheduleProcessing(HostedReplica& replica);
@@ -70,7 +70,6 @@ class ReplicaSet {
   void ScheduleDeadlineTimer();
   void OnDeadlineTimer();
   void CheckLeaders();
-  void WaitForHandOver(std::vector<TabletId> tablet_ids, MonotonicTime deadline, Task on_done);
 
   HostContext& context_;
   ReplicaMap replicas_;

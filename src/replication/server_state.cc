@@ -95,6 +95,10 @@ const std::string& ServerState::GetAddress(ServerId server_id) const {
   return found == addresses_.end() ? kUnknown : found->second;
 }
 
+proto::ServerAddress ServerState::EncodeAddress(ServerId server_id) const {
+  return MakeServerAddress(server_id, GetAddress(server_id));
+}
+
 bool ServerState::SetAddress(ServerId server_id, const std::string& address) {
   if (address.empty() || server_id == this->server_id() || GetAddress(server_id) == address) {
     return false;
@@ -107,7 +111,7 @@ bool ServerState::SetAddress(ServerId server_id, const std::string& address) {
 void ServerState::AppendAddress(ServerId server_id) {
   if (GetAddress(server_id).empty()) return;
   proto::HostRecord record;
-  *record.add_addresses() = MakeServerAddress(server_id, GetAddress(server_id));
+  *record.add_addresses() = EncodeAddress(server_id);
   context_.log->AppendServerRecord(record);
 }
 

@@ -35,6 +35,7 @@ class ServerState {
 
   // Empty if unknown.
   const std::string& GetAddress(ServerId server_id) const;
+  proto::ServerAddress EncodeAddress(ServerId server_id) const;
 
   // Returns whether the address changed.
   bool SetAddress(ServerId server_id, const std::string& address);

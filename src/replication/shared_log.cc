@@ -11,6 +11,8 @@
 namespace nyala::replication {
 namespace {
 
+constexpr Duration kPeakLifetime = 5s;
+
 // A release frees an eighth of the log's limit at once, and those files are the next to be written.
 wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& directory) {
   constexpr uint64_t kMaxSpareFileCount = 48;  // Each start reads the beginning of every spare.
@@ -19,11 +21,6 @@ wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& dir
           .max_spare_file_count = std::clamp<uint64_t>(
               options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount)};
 }
-
-}  // namespace
-namespace {
-
-constexpr Duration kPeakLifetime = 5s;
 
 std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
 
