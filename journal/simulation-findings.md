@@ -140,12 +140,17 @@ Five failures were the simulator's:
 | 60007204 at da8fd71 | A forced recovery is refused | An earlier bit flip in a log was detected only during the recovery, which made a third lost server. | The recovery runs only once no flipped bit remains. |
 | 20330712 | The search exceeded its limit, on a key with 7,600 operations and 47 unknown outcomes | Each higher number of unknown outcomes repeated the whole search. | The search is breadth-first in that number, and skips a node if an earlier one had a superset of its unknown outcomes. The same history is valid, in at most 71,000 of 300,000 steps for each key. |
 
-**Still possible.** The catalog's search is exponential in its unknown outcomes. With
+The catalog's search is exponential in its unknown outcomes. With
 `--faults restored_disk_with_lagging_peer` alone, runs last up to 1,600 simulated seconds. Of 100 such
 seeds, one exceeded the search limit and one the CPU limit. The masters' outage in that fault was
 then shortened from 10 s to 4 s, which only hid the limit, so it is 10 s again. Of seeds 1 to 100 with that
-fault alone, seed 16 exceeds the search limit and is undecided. With all faults, 100,800 fresh seeds pass:
+fault alone, seed 16 exceeded the search limit at e0dc0d7. With all faults, 100,800 fresh seeds passed:
 3,150 from each of 80000000, 80010000, ... 80310000.
+
+That history has about 3,000 operations, of which 80 have unknown outcomes. The unseen creations of one name
+were already ordered, but the search still tried each of them at every node, and each gives a state of its
+own. It now tries only the first that is left, which any valid order can use in place of a later one. With
+the product and the fault of e0dc0d7, seed 16 is then valid in 11,794 of 300,000 steps.
 
 ## Forced recovery
 

@@ -52,6 +52,7 @@ class UnknownOutcomeReducer {
         sequence_ids_.try_emplace({operation.kind, operation.name}, sequence_ids_.size() + 1)
             .first->second;
     order.sequence_number = ++last_sequence_number_;
+    order.is_interchangeable = true;
     return operation.kind == Kind::kDrop || order.start_time <= last_drop_times_[operation.name];
   }
 

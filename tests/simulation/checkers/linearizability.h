@@ -32,6 +32,9 @@ struct OrderConstraints {
   // Operations with the same nonzero ID are in the order of their `sequence_number`.
   uint64_t sequence_id = 0;
   uint64_t sequence_number = 0;
+  // The operations of this sequence have unknown outcomes and equivalent effects, and start in
+  // their order. An order that skips one can use it in place of the next, so none is skipped.
+  bool is_interchangeable = false;
 };
 
 std::string FormatConstraints(const OrderConstraints& constraints);
@@ -111,7 +114,8 @@ class LinearizabilityChecker {
         continue;
       }
       const auto precedes = [&](const Operation* other) {
-        return !other->order.is_outcome_unknown && PrecedesInSequence(*other, *operation);
+        return (order.is_interchangeable || !other->order.is_outcome_unknown) &&
+               PrecedesInSequence(*other, *operation);
       };
       if (order.sequence_id == 0 || std::ranges::none_of(started, precedes)) {
         minimal.push_back(operation);

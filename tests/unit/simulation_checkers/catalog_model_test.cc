@@ -43,5 +43,28 @@ TEST(CatalogModelTest, DecidesHistoryWithManyUnknownOutcomes) {
   }
 }
 
+// Each successful drop needs one of the unknown creations, and any of them would do.
+TEST(CatalogModelTest, DecidesLongHistoryWithInterchangeableCreations) {
+  constexpr int kCreationCount = 30;
+  std::vector<CatalogOperation> operations;
+  int64_t token = 0;
+  for (const std::string name : {"a", "b", "c"}) {
+    for (int index = 1; index <= kCreationCount; ++index) {
+      const OrderConstraints order = {.start_time = index * 1ms, .is_outcome_unknown = true};
+      operations.push_back({.order = order, .kind = Kind::kCreate, .name = name, .token = ++token});
+      operations.push_back({.order = order, .kind = Kind::kDrop, .name = name});
+    }
+  }
+  Duration time = 1s;
+  for (int round = 0; round < 10; ++round) {
+    for (const std::string name : {"a", "b", "c"}) {
+      operations.push_back({.order = {time, time + 1ms}, .kind = Kind::kDrop, .name = name});
+      operations.push_back({.order = {time + 2ms, time + 3ms}, .kind = Kind::kList});
+      time += 1s;
+    }
+  }
+  EXPECT_EQ(CheckCatalogHistory(operations), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace nyala::simulation
