@@ -124,7 +124,14 @@ Beside 8 full scans, the one sender was always behind, so the loop took its oper
 `make test-threads` hung in the test that signals a master as soon as it listens. The instrumented server
 lost 34 of 120 such signals, 8 of 36 with `--offload-threads=0`, and none of 90 that came 0.3 s later. The
 release build lost none of 600. The sanitizer defers signals, and probably drops one while a thread
-starts. That target now leaves the test out; `make test` still runs it.
+starts. That target left the test out for a while.
+
+The guess about threads was wrong. A ten-line program with one thread, whose handler writes to a pipe that
+it polls with `epoll_wait`, lost 2 of 400 signals under GCC 12's sanitizer, and none without it. With a
+`signalfd` in place of the handler it lost none of 400. Reading the code also showed a real loss: a signal
+that came after a rejoin had stopped the loop was consumed by that loop's handler, and the server started
+again. The runtime now blocks both signals and reads a `signalfd`, which fixes both
+(`SignalDuringARestartReachesTheNextRuntime`), and the target runs the test again.
 
 **Not solved.** A server uses about three cores for writes, however many it has. The loop keeps Raft,
 retry records, the evaluation and compression of updates, socket reads, frame checksums, TLS, and the

@@ -1,12 +1,14 @@
 #include "runtime/posix/posix_runtime.h"
 
 #include <sys/random.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
 #include <optional>
 
-#include <boost/asio/signal_set.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "base/check.h"
 #include "runtime/posix/event_loop.h"
@@ -74,7 +76,14 @@ class AsioRuntime final : public PosixRuntime, private Process {
 
   void HandleTerminationSignals(Task on_signal) override {
     on_signal_ = std::move(on_signal);
-    signals_.emplace(loop_.io_context(), SIGTERM, SIGINT);
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, SIGINT);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    const int descriptor = signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC);
+    NYALA_CHECK(descriptor >= 0, "signalfd: errno ", errno);
+    signals_.emplace(loop_.io_context(), descriptor);
     WaitForSignal();
   }
 
@@ -90,11 +99,16 @@ class AsioRuntime final : public PosixRuntime, private Process {
   }
 
   void WaitForSignal() {
-    signals_->async_wait(loop_.DeferHandler([this](boost::system::error_code error, int) {
-      if (error) return;
-      WaitForSignal();
-      on_signal_();
-    }));
+    signals_->async_wait(boost::asio::posix::descriptor_base::wait_read,
+                         loop_.DeferHandler([this](boost::system::error_code error) {
+                           if (error) return;
+                           WaitForSignal();
+                           // Only this task consumes a signal, so a loop that stops first leaves it
+                           // pending.
+                           signalfd_siginfo signal{};
+                           while (read(signals_->native_handle(), &signal, sizeof(signal)) > 0)
+                             on_signal_();
+                         }));
   }
 
   SystemClock clock_;
@@ -105,7 +119,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
   EventLoop loop_;
   std::unique_ptr<Network> network_;
   std::optional<Runtime> runtime_;
-  std::optional<boost::asio::signal_set> signals_;
+  std::optional<boost::asio::posix::stream_descriptor> signals_;
   Task on_signal_;
   RunResult result_;
 };

@@ -62,7 +62,9 @@ class PosixRuntime {
   // Thread-safe. No task starts after the current one.
   virtual void Stop() = 0;
 
-  // Runs `on_signal` on the loop for each SIGTERM and SIGINT.
+  // Runs `on_signal` on the loop for each SIGTERM and SIGINT. It blocks those signals for good, so
+  // one that arrives as the loop stops waits for the next runtime. Must precede the creation of
+  // every other thread, which inherits that mask.
   virtual void HandleTerminationSignals(Task on_signal) = 0;
 };
 

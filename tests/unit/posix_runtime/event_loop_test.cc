@@ -192,6 +192,22 @@ TEST_F(EventLoopTest, SleepsIfTheExpectedReplyNeverArrives) {
   loop_->Run();
 }
 
+TEST_F(EventLoopTest, SignalDuringARestartReachesTheNextRuntime) {
+  loop_->HandleTerminationSignals([] { ADD_FAILURE(); });
+  executor_.Post([&] {
+    runtime_.process.Restart();
+    std::raise(SIGTERM);
+  });
+  EXPECT_TRUE(loop_->Run().is_restart_requested);
+
+  const std::unique_ptr<PosixRuntime> next_loop = PosixRuntime::Create({}).value();
+  next_loop->HandleTerminationSignals([&] { next_loop->Stop(); });
+  next_loop->GetRuntime().executor.ScheduleTimer(GetTime() + 10s, [&] {
+    next_loop->GetRuntime().process.Terminate(absl::DeadlineExceededError("no signal"));
+  });
+  EXPECT_EQ(next_loop->Run().status, absl::OkStatus());
+}
+
 TEST(LoopThreadTest, NoPostFromAnotherThreadIsLost) {
   LoopThread loop;
   int run_count = 0;
