@@ -1,4 +1,4 @@
-// A follower: appending the leader's entries, confirming its leadership and installing copies.
+// A follower: appending the leader's entries, and confirming its leadership.
 #include <algorithm>
 
 #include "base/check.h"
@@ -61,35 +61,6 @@ void Group::Handle(const ReplicaId& sender, const ConfirmRequest& request) {
   } else {
     environment_.SendAfterSync(sender, ConfirmAck{request.round});
   }
-}
-
-void Group::InstallSnapshot(SnapshotPosition position, Term source_term) {
-  NYALA_CHECK(position.index >= applied_index_);
-  if (source_term > term()) AdoptTerm(source_term);
-  if (is_leader()) StepDown();
-  election_ = {};
-
-  // Acknowledged entries after the snapshot are kept, unless they contradict it.
-  if (position.index <= log_.last_index() && log_.GetTerm(position.index) == position.term) {
-    log_.DropThrough(position.index);
-    std::erase_if(unapplied_configurations_, [&](const Configuration& configuration) {
-      return configuration.index <= position.index;
-    });
-  } else {
-    log_ = Log(position.index, position.term);
-    unapplied_configurations_.clear();
-  }
-  applied_index_ = position.index;
-  applied_timestamp_ = position.timestamp;
-  commit_index_ = std::max(commit_index_, position.index);
-  applied_configuration_ = std::move(position.configuration);
-  is_removed_ |= applied_configuration_.Excludes(self_);
-  if (!leader_id_) ScheduleElectionRetry();
-}
-
-// A leader of this term has every entry that was committed in this term or before.
-void Group::AcknowledgeCopy(const ReplicaId& leader) {
-  environment_.SendAfterSync(leader, AppendAck{commit_index_});
 }
 
 }  // namespace nyala::raft

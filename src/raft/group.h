@@ -63,6 +63,9 @@ class Group {
                                              : unapplied_configurations_.back();
   }
 
+  // Null unless the leader is known and in the active configuration.
+  const Member* FindLeader() const { return GetActiveConfiguration().FindMember(leader_id_); }
+
   SnapshotPosition GetAppliedPosition() const;
 
   // Inputs. CopyOrder is for the host, which also checks the recipient.
@@ -123,11 +126,10 @@ class Group {
   // is proven once GetConfirmedRound() reaches it (6.4), and so is `fence`: every later leader's
   // timestamps are above it.
   uint64_t RequestConfirmation(Timestamp fence);
+  uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
 
   // Sends the commit index now to the followers that would otherwise get it with the next tick.
-  // Requires is_leader().
   void BroadcastCommitIndex();
-  uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
 
   // Starts to replace the voter on `old_server_id` by a new replica. Either ID may be zero.
   // `annotation` follows the configuration in its entry, for the host to interpret.
@@ -249,6 +251,8 @@ class Group {
   bool ShouldDropLearner(const Member& learner) const;
   bool HasCaughtUpQuorum(const Configuration& configuration) const;
   bool HandOverLeadership();
+
+  // copy.cc
   void OrderCopy(const Progress& progress, BootId boot_id);
   void Handle(const ReplicaId& sender, const MissingReplicaNotice& notice);
   void Handle(const ReplicaId& sender, const CopyStartNotice& notice);
@@ -269,7 +273,7 @@ class Group {
   std::unique_ptr<LeaderState> leader_;
   Election election_;
   uint8_t election_attempt_count_ = 0;
-  bool has_known_leader_ = false;  // Since this process started.
+  bool has_known_leader_ = false;  // Since this process started, or a majority was last down.
   bool avoids_leadership_ = false;
   bool is_removed_ = false;
 };

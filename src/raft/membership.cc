@@ -1,4 +1,4 @@
-// Membership changes by joint consensus (4.3), leadership transfer and copy orders.
+// Membership changes by joint consensus (4.3), and leadership transfer.
 //
 // A replacement passes through three configurations: with a learner, joint, and final. Each records
 // the whole intent, so any leader continues from its log.
@@ -171,63 +171,6 @@ bool Group::HandOverLeadership() {
   return std::ranges::any_of(GetActiveConfiguration().members, [&](const Member& member) {
     return TransferLeadership(member.id.server_id);
   });
-}
-
-// The copy includes what the member has acknowledged, such as the seal of a tablet that it has
-// deleted since.
-void Group::OrderCopy(const Progress& progress, BootId boot_id) {
-  CopyOrder order{
-      .boot_id = boot_id,
-      .minimum_index = std::max({log_.base_index(), progress.id.added_index, progress.match_index}),
-      .preferred_source_id = self_.server_id};
-  for (const Progress& source : leader_->progress) {
-    if (source.id != self_ && source.id != progress.id && !source.avoids_leadership &&
-        IsCaughtUp(source.id.server_id)) {
-      order.preferred_source_id = source.id.server_id;
-    }
-  }
-  environment_.Send(progress.id, order);
-}
-
-// A deposed leader must not recreate a replica that was removed and has forgotten its votes. So the
-// order names the boot, and waits for a round that starts after that boot is known. A removal
-// during that boot leaves a tombstone.
-void Group::Handle(const ReplicaId& sender, const MissingReplicaNotice& notice) {
-  if (!is_leader()) {
-    if (sender.server_id == leader_id_) OnLeaderLost();
-    return;
-  }
-  Progress* progress = FindProgress(sender);
-  if (progress == nullptr || sender == self_) return;
-  progress->state = Progress::State::kProbeSent;
-  progress->is_missing_entries = true;
-  progress->copy_boot_id = notice.boot_id;
-  progress->copy_round = RequestConfirmation(0);
-}
-
-bool Group::HasCopyInProgress() const {
-  return is_leader() && std::ranges::any_of(leader_->progress, [&](const Progress& progress) {
-           return progress.is_copying && environment_.IsReachable(progress.id.server_id);
-         });
-}
-
-ServerId Group::FindFailedVoter() const {
-  if (!is_leader()) return {};
-  for (const Progress& progress : leader_->progress) {
-    if (progress.has_copy_failed && GetActiveConfiguration().IsVoter(progress.id)) {
-      return progress.id.server_id;
-    }
-  }
-  return {};
-}
-
-void Group::Handle(const ReplicaId& sender, const CopyStartNotice& /*notice*/) {
-  if (Progress* progress = FindProgress(sender))
-    progress->is_copying = progress->is_missing_entries;
-}
-
-void Group::Handle(const ReplicaId& sender, const CopyFailureNotice& /*notice*/) {
-  if (Progress* progress = FindProgress(sender)) progress->has_copy_failed = true;
 }
 
 }  // namespace nyala::raft

@@ -44,8 +44,8 @@ void CopyReceiver::OnCopyOrder(const raft::ReplicaId& leader, const MessageHeade
                                const raft::CopyOrder& order) {
   Request& request = GetRequest(header.tablet_id, header.recipient_added_index);
   if (request.added_index == header.recipient_added_index &&
-      (!request.order || request.order->term <= header.term)) {
-    request.order = Order{leader, header.term, order, context_.GetTime()};
+      (!request.order || request.order->leader.term <= header.term)) {
+    request.order = Order{{leader, header.term}, order, context_.GetTime()};
     // The order may come from a new leader.
     if (request.is_running) NotifyLeader(header.tablet_id, request, raft::CopyStartNotice{});
   }
@@ -76,7 +76,7 @@ bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
 ServerId CopyReceiver::ChooseSource(TabletId tablet_id, const Request& request) const {
   std::vector<ServerId> source_ids;
   if (request.order) {
-    source_ids = {request.order->details.preferred_source_id, request.order->leader.server_id};
+    source_ids = {request.order->details.preferred_source_id, request.order->leader.id.server_id};
   }
   if (const HostedReplica* replica = FindReplica(tablet_id, request)) {
     for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
@@ -214,19 +214,23 @@ void CopyReceiver::RetryLater(TabletId tablet_id, Request& request, bool has_fai
   }
 }
 
-void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
-                                const raft::Message& message) {
-  const auto send = [&](const raft::ReplicaId& leader, Term term) {
-    context_.transport->Send(leader.server_id,
-                             {tablet_id, request.added_index, leader.added_index, term}, message);
-  };
-  if (request.order) return send(request.order->leader, request.order->term);
+std::optional<CopyReceiver::Leader> CopyReceiver::FindLeader(TabletId tablet_id,
+                                                             const Request& request) const {
+  if (request.order) return request.order->leader;
   // A corrupt replica is restored without an order.
   const HostedReplica* replica = FindReplica(tablet_id, request);
-  if (replica == nullptr || replica->group().is_leader()) return;
-  const raft::Group& group = replica->group();
-  if (const raft::Member* leader = group.GetActiveConfiguration().FindMember(group.leader_id())) {
-    send(leader->id, group.term());
+  if (replica == nullptr || replica->group().is_leader()) return std::nullopt;
+  const raft::Member* member = replica->group().FindLeader();
+  if (member == nullptr) return std::nullopt;
+  return Leader{member->id, replica->group().term()};
+}
+
+void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
+                                const raft::Message& message) {
+  if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {
+    context_.transport->Send(leader->id.server_id,
+                             {tablet_id, request.added_index, leader->id.added_index, leader->term},
+                             message);
   }
 }
 
@@ -242,7 +246,7 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
 
   context_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
   const Term term =
-      std::max(Term(checkpoint.record.term()), request.order ? request.order->term : Term());
+      std::max(Term(checkpoint.record.term()), request.order ? request.order->leader.term : Term());
   Snapshot snapshot{std::move(*checkpoint.record.mutable_state()), std::move(checkpoint.extents)};
   if (replica == nullptr) {
     NYALA_ASSIGN_OR_RETURN(
@@ -259,10 +263,7 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
   context_.runtime.metrics.CountEvent("copies_installed_total");
 
   raft::Group& group = replica->GetGroupForInput();
-  if (request.order) {
-    group.AcknowledgeCopy(request.order->leader);
-  } else if (const raft::Member* leader =
-                 group.GetActiveConfiguration().FindMember(group.leader_id())) {
+  if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {
     group.AcknowledgeCopy(leader->id);
   }
   return absl::OkStatus();

@@ -26,9 +26,13 @@ class CopyReceiver {
   void RequestRestoration(const HostedReplica& replica);
 
  private:
-  struct Order {
-    raft::ReplicaId leader;
+  struct Leader {
+    raft::ReplicaId id;
     Term term;
+  };
+
+  struct Order {
+    Leader leader;
     raft::CopyOrder details;
     MonotonicTime arrival_time;
   };
@@ -44,6 +48,7 @@ class CopyReceiver {
 
   Request& GetRequest(TabletId tablet_id, LogIndex added_index);
   HostedReplica* FindReplica(TabletId tablet_id, const Request& request) const;
+  std::optional<Leader> FindLeader(TabletId tablet_id, const Request& request) const;
   bool IsNeeded(TabletId tablet_id, const Request& request) const;
   ServerId ChooseSource(TabletId tablet_id, const Request& request) const;
   void ScheduleStart(MonotonicTime time);

@@ -16,8 +16,6 @@ namespace {
 
 constexpr char kNeverSentPayloadKey[] = "nyala.rpc/never_sent";
 
-int64_t ToMilliseconds(Duration duration) { return duration / 1ms; }
-
 class FrameRpcClient final : public RpcClient {
  public:
   FrameRpcClient(const Runtime& runtime, RpcClientOptions options)
@@ -225,9 +223,9 @@ void FrameRpcClient::CheckConnection(Connection& connection, MonotonicTime sched
   }
   if (connection.silence >= options_.silence_timeout) {
     runtime_.metrics.CountEvent("rpc_silent_servers_total");
-    CloseConnection(connection, absl::StatusCode::kUnavailable,
-                    absl::StrFormat("the server was silent for %d ms",
-                                    ToMilliseconds(options_.silence_timeout)));
+    CloseConnection(
+        connection, absl::StatusCode::kUnavailable,
+        absl::StrFormat("the server was silent for %d ms", options_.silence_timeout / 1ms));
     return;
   }
   if (connection.silence >= options_.ping_interval && !connection.is_ping_sent) {
