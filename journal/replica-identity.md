@@ -43,4 +43,5 @@ for a sync to carry it. I had assumed that only a power loss could drop it; a ki
 | After a start, the first three pre-votes wait for every running voter | The longest log wins, with or without a witness | About a second, if a voter runs but cannot vote |
 | Detect a restored file by its inode and change time | Covers file-level restores with a witness down | Misses block snapshots, and every moved directory needs unanimous elections. Not built. |
 
-The second and third are in. Each has a test in `DurabilityTest` that fails without it.
+The second and third are in. Each has a test in `DurabilityTest` that fails without it. The fourth was
+built later; see [restored-files.md](restored-files.md).

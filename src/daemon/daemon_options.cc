@@ -38,6 +38,7 @@ struct Flags {
   std::string masters;
   std::string certificate_directory;
   bool is_insecure = false;
+  bool trusts_copied_data = false;
   int core_count = 1;
   std::optional<int> offload_thread_count;
   std::string log_level = "info";
@@ -91,6 +92,9 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
           ->type_name("DIR");
   command.add_flag("--insecure", flags.is_insecure, "Allow non-loopback addresses without TLS")
       ->excludes(certificates);
+  command.add_flag("--trust-copied-data", flags.trusts_copied_data,
+                   "Serve from a copied data directory although a peer is down; an old copy can "
+                   "lose acknowledged writes");
   command.add_option("--threads", flags.core_count, "Number of cores that this server may use")
       ->check(CLI::Range(1, 1024));
   command
@@ -158,6 +162,7 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   replication::HostOptions& host = options.host;
   host.data_directory = flags.data_directory;
   host.advertised_address = flags.advertised_address;
+  host.trusts_copied_data = flags.trusts_copied_data;
   NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
                          AnnotateWithFlag("--copy-rate", ParseByteSize(flags.copy_rate)));
   NYALA_ASSIGN_OR_RETURN(

@@ -72,7 +72,7 @@ HttpResponse ServePage(const Runtime& runtime, const Server& server, uint64_t st
   if (path == "/healthz") return {200, "ok\n"};
   if (path == "/readyz") {
     if (!server.GetHost().GetClusterId()) return {503, "not yet a member of a cluster\n"};
-    if (!server.GetHost().IsActive()) return {503, "waiting for peers to confirm this disk\n"};
+    if (!server.GetHost().IsActive()) return {503, server.GetHost().DescribeInactivity() + "\n"};
     return {200, "ok\n"};
   }
   if (path == "/" && server.master) {

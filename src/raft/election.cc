@@ -83,9 +83,10 @@ void Group::StartPreVote() {
   Handle(self_, VoteGrant{.is_pre_vote = true});
 }
 
-// After a start, a voter's disk may be an old copy that no witness can yet tell from the current
-// one. So the first attempts let the longest log of all running voters win, and not only of a
-// majority. Later ones do not, since a voter that cannot answer must not block the group.
+// After a start or the loss of a majority, a voter's disk may be an old copy that no witness can
+// yet tell from the current one. So the first attempts let the longest log of all running voters
+// win, and not only of a majority. Later ones do not, since a voter that cannot answer must not
+// block the group.
 bool Group::AwaitsRunningVoter() const {
   constexpr uint8_t kUnanimousAttemptCount = 3;
   if (has_known_leader_ || !term() || election_attempt_count_ > kUnanimousAttemptCount)

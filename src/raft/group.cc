@@ -119,8 +119,13 @@ void Group::OnServerUp(ServerId server_id) {
 }
 
 void Group::OnServerDown(ServerId server_id) {
+  const bool is_quorum_lost = !IsQuorumReachable();
+  if (is_quorum_lost) {
+    has_known_leader_ = false;
+    election_attempt_count_ = 0;
+  }
   if (is_leader()) {
-    if (!IsQuorumReachable()) {
+    if (is_quorum_lost) {
       environment_.CountEvent("quorum_losses_total");
       StepDown();
     }
@@ -131,7 +136,7 @@ void Group::OnServerDown(ServerId server_id) {
 
 void Group::CheckLeader() {
   if (!leader_id_ || is_leader()) return;
-  if (const Member* leader = GetActiveConfiguration().FindMember(leader_id_)) {
+  if (const Member* leader = FindLeader()) {
     environment_.Send(leader->id, LeaderCheck{});
   } else {
     // The leader is removing itself, or was added by an entry that has not arrived. If it still

@@ -21,6 +21,7 @@
 #include "replication/scrubber.h"
 #include "replication/server_state.h"
 #include "replication/shared_log.h"
+#include "wal/directory_stamp.h"
 
 namespace nyala::replication {
 namespace {
@@ -62,7 +63,10 @@ class AssembledHost final : public Host {
   absl::Status ReadDataDirectory() {
     const std::string directory = GetStateDirectory(context_.options);
     NYALA_RETURN_IF_ERROR(context_.runtime.file_system.CreateDirectories(directory));
-    NYALA_RETURN_IF_ERROR(log_.Open(directory + "/log", replay_));
+    const std::string log_directory = directory + "/log";
+    NYALA_ASSIGN_OR_RETURN(const uint64_t directory_stamp,
+                           wal::RecoverDirectoryStamp(context_.runtime.file_system, log_directory));
+    NYALA_RETURN_IF_ERROR(log_.Open(log_directory, replay_));
     RecoveredServer& server = replay_.server();
     if (server.identity && server.identity->is_master() != context_.options.is_master) {
       return absl::FailedPreconditionError(
@@ -88,7 +92,7 @@ class AssembledHost final : public Host {
       }
     }
     recovered_shared_state_ = std::move(server.shared_state);
-    context_.server_state = &server_state_.emplace(context_, std::move(server));
+    context_.server_state = &server_state_.emplace(context_, std::move(server), directory_stamp);
     return absl::OkStatus();
   }
 
@@ -195,6 +199,7 @@ class AssembledHost final : public Host {
   std::vector<ServerId> ListSuspectPeers() const override { return transport_.ListSuspectPeers(); }
   Duration GetFrameInterval() const override { return transport_.frame_pacer().GetInterval(); }
   bool IsActive() const override { return transport_.is_serving(); }
+  std::string DescribeInactivity() const override { return transport_.DescribeInactivity(); }
   proto::BootHistory GetBootHistory() const override { return server_state_->GetBootHistory(); }
 
   bool WitnessServer(ServerId server_id, const proto::BootHistory& history) override {

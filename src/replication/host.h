@@ -81,7 +81,8 @@ class Host {
   virtual Duration GetFrameInterval() const = 0;
 
   // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
-  // has confirmed its boot history and the role has called AllowActivation().
+  // has confirmed its boot history and the role has called AllowActivation(). A server whose log
+  // files were copied or restored waits for its unreachable peers too.
 
   // Called when the other role has confirmed the boot history: a majority of the masters that of a
   // tablet server, and the reachable tablet servers that of a master.
@@ -91,6 +92,7 @@ class Host {
   // all of its peers have confirmed its boot history.
   virtual void AllowActivationByAllPeers() = 0;
   virtual bool IsActive() const = 0;
+  virtual std::string DescribeInactivity() const = 0;  // For the operator. Requires !IsActive().
   virtual proto::BootHistory GetBootHistory() const = 0;
 
   // Acts as a witness for `server_id`. Returns false if a position witnessed earlier is missing

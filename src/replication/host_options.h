@@ -38,6 +38,10 @@ struct HostOptions {
   std::string data_directory;
   std::string advertised_address;
   bool is_master = false;  // A data directory opens only in the role that created it.
+  // Lets a server whose files were copied start without all of its peers. That loses acknowledged
+  // writes if the copy is old, so it is only for a peer that is lost for good, or for a system that
+  // changes the files' attributes at every start. See journal/restored-files.md.
+  bool trusts_copied_data = false;
 
   Duration heartbeat_interval = 100ms;
   // Silence after which a peer is suspect. False suspicions raise it, up to the maximum.

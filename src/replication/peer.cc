@@ -24,6 +24,7 @@ struct FrameHeader {
   static constexpr uint64_t kIsServing = 1;
   static constexpr uint64_t kHasDroppedMessages = 2;
   static constexpr uint64_t kNeedsConnection = 4;
+  static constexpr uint64_t kIsPositionUrgent = 8;
   static constexpr uint64_t kIsEchoRequest = 16;
   static constexpr uint64_t kIsEchoReply = 32;
   static constexpr uint64_t kHasBlockedPeer = 64;
@@ -199,8 +200,9 @@ void Peer::OnMessages(const SharedBuffer& body) {
   }
   const MonotonicTime now = context_.GetTime();
   context_.hybrid_clock.ObserveTimestamp(header.timestamp);
-  context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position,
-                                         /*is_urgent=*/!reader.remaining().empty());
+  const bool is_urgent =
+      !reader.remaining().empty() || (header.flags & FrameHeader::kIsPositionUrgent) != 0;
+  context_.server_state->WitnessPosition(server_id_, boot_id_, header.log_position, is_urgent);
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
   context_.transport->frame_pacer().RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
                                                 body.size());
@@ -370,6 +372,11 @@ bool Peer::Flush() {
 
 void Peer::SendHeartbeat() {
   if (session_) QueueFrame();
+  Flush();
+}
+
+void Peer::SendUrgentPosition() {
+  if (session_) QueueFrame(FrameHeader::kIsPositionUrgent);
   Flush();
 }
 

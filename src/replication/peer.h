@@ -77,6 +77,9 @@ class Peer {
 
   void SendHeartbeat();
 
+  // Sends a heartbeat whose log position the peer syncs as if an acknowledgement came with it.
+  void SendUrgentPosition();
+
   // Sends a heartbeat, unless other frames have just been sent.
   void Tick(MonotonicTime now);
 

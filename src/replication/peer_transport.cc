@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "proto/replication.pb.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
@@ -20,6 +22,10 @@ bool IsElectionMessage(const raft::Message& message) {
          std::holds_alternative<raft::ElectionPrompt>(message);
 }
 
+constexpr Duration kMinPublicationInterval = 20ms;
+// Of two peers, at least one is outside the pair of servers that acknowledged a write.
+constexpr int kPublicationPeerCount = 2;
+
 }  // namespace
 
 PeerTransport::PeerTransport(HostContext& context)
@@ -27,6 +33,7 @@ PeerTransport::PeerTransport(HostContext& context)
       heartbeat_timer_(context.runtime.executor),
       silence_timer_(context.runtime.executor),
       flush_timer_(context.runtime.executor),
+      publication_timer_(context.runtime.executor),
       suspicion_timeout_(context.options.suspicion_timeout) {}
 
 void PeerTransport::Start() {
@@ -44,14 +51,42 @@ void PeerTransport::AllowActivation(ActivationRule rule) {
   context_.runtime.executor.Post([this] { UpdateServing(); });
 }
 
-void PeerTransport::UpdateServing() {
-  if (!is_active_ && activation_rule_ != ActivationRule::kNotAllowed) {
-    is_active_ = std::ranges::all_of(peers_, [&](const auto& entry) {
-      const Peer& peer = *entry.second;
-      return !peer.is_referenced() || peer.has_confirmed_history() ||
-             (peer.is_suspect() && activation_rule_ == ActivationRule::kReachablePeers);
-    });
+void PeerTransport::UpdateActivation() {
+  bool has_unchecked_suspect = false;
+  for (const auto& [server_id, peer] : peers_) {
+    if (!peer->is_referenced() || peer->has_confirmed_history()) continue;
+    if (!peer->is_suspect()) return;
+    has_unchecked_suspect = true;
   }
+  ServerState& state = *context_.server_state;
+  if (!state.is_data_copied()) {
+    is_active_ = !has_unchecked_suspect || activation_rule_ == ActivationRule::kReachablePeers;
+  } else if (!has_unchecked_suspect) {
+    state.AcceptCopiedData();
+    is_active_ = true;
+  } else if (!std::exchange(has_logged_inactivity_, true)) {
+    context_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
+  }
+}
+
+std::string PeerTransport::DescribeInactivity() const {
+  const ServerState& state = *context_.server_state;
+  std::vector<std::string> addresses;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer->is_referenced() && !peer->has_confirmed_history()) {
+      addresses.push_back(state.GetAddress(server_id));
+    }
+  }
+  if (!state.is_data_copied() || addresses.empty()) return "waiting for peers to confirm this disk";
+  return absl::StrFormat(
+      "the files in %s were copied or restored, and may lack writes that only %s can confirm. "
+      "Start those servers. If they are lost for good, or the copy was made after this server last "
+      "stopped, restart it with --trust-copied-data",
+      context_.options.data_directory, absl::StrJoin(addresses, ", "));
+}
+
+void PeerTransport::UpdateServing() {
+  if (!is_active_ && activation_rule_ != ActivationRule::kNotAllowed) UpdateActivation();
   const bool is_serving = is_active_ && disk_stall_duration_ < context_.options.disk_stall_timeout;
   if (std::exchange(is_serving_, is_serving) == is_serving) return;
 
@@ -157,6 +192,30 @@ void PeerTransport::Flush() {
   bool has_written = false;
   for (const auto& [server_id, peer] : peers_) has_written |= peer->Flush();
   if (has_written) next_flush_time_ = now + frame_pacer_.GetInterval();
+}
+
+void PeerTransport::OnPositionAdvanced() {
+  if (!is_serving_ || publication_timer_.is_pending() ||
+      std::ranges::none_of(peers_, [](const auto& entry) {
+        return entry.second->is_referenced() && !entry.second->is_reachable();
+      })) {
+    return;
+  }
+  publication_timer_.Start(std::max(context_.GetTime(), next_publication_time_),
+                           [this] { PublishPosition(); });
+}
+
+// The masters are used only where peers are few, so their load does not follow the cluster's size.
+void PeerTransport::PublishPosition() {
+  next_publication_time_ = context_.GetTime() + kMinPublicationInterval;
+  context_.runtime.metrics.CountEvent("position_publications_total");
+  int peer_count = 0;
+  for (const auto& [server_id, peer] : peers_) {
+    if (!peer->is_referenced() || !peer->is_reachable()) continue;
+    peer->SendUrgentPosition();
+    if (++peer_count == kPublicationPeerCount) return;
+  }
+  context_.delegate->PublishLogPosition();
 }
 
 void PeerTransport::OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,

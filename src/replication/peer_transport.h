@@ -22,6 +22,7 @@ class PeerTransport {
   // See Host::AllowActivation().
   void AllowActivation(ActivationRule rule);
   bool is_active() const { return is_active_; }
+  std::string DescribeInactivity() const;
 
   // Active, and the disk is not hung. Peers treat a server that is not serving as down.
   bool is_serving() const { return is_serving_; }
@@ -67,7 +68,13 @@ class PeerTransport {
   // A peer that was suspected for its silence has been heard again, after `silence` in all.
   void OnFalseSuspicion(Duration silence);
 
+  // While a peer is down, one other server may be the only witness of an acknowledgement. A third
+  // then gets each new log position without waiting for a heartbeat. See journal/restored-files.md.
+  void OnPositionAdvanced();
+
  private:
+  void UpdateActivation();
+  void PublishPosition();
   Peer& GetOrAddPeer(ServerId server_id);
   void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const SharedBuffer& hello_bytes);
@@ -83,11 +90,14 @@ class PeerTransport {
   FramePacer frame_pacer_;
   Timer flush_timer_;
   MonotonicTime next_flush_time_;
+  Timer publication_timer_;
+  MonotonicTime next_publication_time_;
   MonotonicTime last_excuse_time_;
   Duration suspicion_timeout_;
   Duration disk_stall_duration_{};
   PortProber port_prober_{context_};
   ActivationRule activation_rule_ = ActivationRule::kNotAllowed;
+  bool has_logged_inactivity_ = false;
   bool is_active_ = false;
   bool is_serving_ = false;
 };

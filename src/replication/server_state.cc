@@ -28,8 +28,9 @@ proto::LogPosition MakePosition(uint64_t boot_id, uint64_t offset) {
 
 }  // namespace
 
-ServerState::ServerState(HostContext& context, RecoveredServer recovered)
+ServerState::ServerState(HostContext& context, RecoveredServer recovered, uint64_t directory_stamp)
     : context_(context),
+      directory_stamp_(directory_stamp),
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
       addresses_(std::move(recovered.addresses)),
@@ -45,6 +46,10 @@ ServerState::ServerState(HostContext& context, RecoveredServer recovered)
     identity_.set_is_master(context.options.is_master);
     identity_.set_server_id(random.GenerateId<ServerId>().value());
   }
+  if (identity_.directory_stamp() == 0 || context.options.trusts_copied_data) {
+    identity_.set_directory_stamp(directory_stamp_);
+  }
+  if (is_data_copied()) context.runtime.metrics.CountEvent("copied_data_starts_total");
   identity_.set_boot_id(random.GenerateId<BootId>().value());
   addresses_[server_id()] = context.options.advertised_address;
   context.hybrid_clock.ObserveTimestamp(recovered.clock);
@@ -52,6 +57,11 @@ ServerState::ServerState(HostContext& context, RecoveredServer recovered)
 
 void ServerState::SetClusterId(ClusterId cluster_id) {
   identity_.set_cluster_id(cluster_id.value());
+  AppendFullRecord();
+}
+
+void ServerState::AcceptCopiedData() {
+  identity_.set_directory_stamp(directory_stamp_);
   AppendFullRecord();
 }
 
@@ -135,7 +145,7 @@ bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& h
     context_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
     return false;
   }
-  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), /*is_urgent=*/false);
+  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), history.is_urgent());
   return true;
 }
 
@@ -153,10 +163,13 @@ void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t o
   if (offset == 0) return;
   proto::LogPosition& position = witnessed_positions_[server_id];
   // Offsets rise across boots, so a late message from an earlier boot changes nothing.
-  if (offset <= position.offset()) return;
-  position.set_boot_id(boot_id.value());
-  position.set_offset(offset);
-  unlogged_witness_ids_.insert(server_id);
+  if (offset > position.offset()) {
+    position.set_boot_id(boot_id.value());
+    position.set_offset(offset);
+    unlogged_witness_ids_.insert(server_id);
+  } else if (!is_urgent || !unlogged_witness_ids_.contains(server_id)) {
+    return;
+  }
   const MonotonicTime deadline =
       context_.GetTime() + (is_urgent ? kUrgentWitnessSyncDelay : kWitnessSyncDelay);
   if (witness_timer_.is_pending() && witness_timer_.deadline() <= deadline) return;

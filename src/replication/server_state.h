@@ -15,7 +15,7 @@ namespace nyala::replication {
 class ServerState {
  public:
   // Begins a new boot, as a new server if `recovered` has no identity. Stores nothing yet.
-  ServerState(HostContext& context, RecoveredServer recovered);
+  ServerState(HostContext& context, RecoveredServer recovered, uint64_t directory_stamp);
 
   ServerId server_id() const { return ServerId(identity_.server_id()); }
   BootId boot_id() const { return BootId(identity_.boot_id()); }
@@ -23,6 +23,11 @@ class ServerState {
   bool is_master() const { return identity_.is_master(); }
 
   void SetClusterId(ClusterId cluster_id);
+
+  // Whether the log files were copied or restored since the server was last active. Such a copy may
+  // lack writes that only one other server has, and that no witness has seen.
+  bool is_data_copied() const { return identity_.directory_stamp() != directory_stamp_; }
+  void AcceptCopiedData();
 
   // Logs all of the state, so that earlier records of it can be released.
   void AppendFullRecord();
@@ -63,6 +68,7 @@ class ServerState {
 
   HostContext& context_;
   proto::HostRecord::Identity identity_;
+  const uint64_t directory_stamp_;
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "replication/checkpointer.h"
 #include "replication/message_coding.h"
+#include "replication/peer_transport.h"
 #include "replication/replica_set.h"
 #include "replication/server_state.h"
 
@@ -106,6 +107,7 @@ void SharedLog::StartSync() {
 void SharedLog::OnSynced() {
   if (last_record_offset_ >= position_) {
     position_ = log_->GetSyncedOffset();
+    context_.transport->OnPositionAdvanced();
     const MonotonicTime now = context_.GetTime();
     last_sync_duration_ = now - std::exchange(sync_start_time_, now);
     if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {

@@ -51,6 +51,12 @@ class File {
 
 enum class OpenMode { kReadOnly, kReadWrite, kCreateNew };
 
+// A write sets both times. A rename, or a change of any attribute, sets only the change time.
+struct FileTimes {
+  uint64_t modification_nanos = 0;
+  uint64_t change_nanos = 0;
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -71,6 +77,12 @@ class FileSystem {
   virtual absl::Status Remove(const std::string& path) = 0;
 
   virtual absl::Status SyncDirectory(const std::string& path) = 0;
+
+  // A power loss may revert the times that a write has set, even after File::Sync().
+  virtual absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) = 0;
+
+  // Sets both times of an existing file to the current time, durably.
+  virtual absl::Status TouchFile(const std::string& path) = 0;
 };
 
 }  // namespace nyala

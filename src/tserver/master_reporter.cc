@@ -46,6 +46,11 @@ void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
   ScheduleReport();
 }
 
+void MasterReporter::PublishLogPosition() {
+  for (const LinkRef& link : links_) link->is_position_urgent = true;
+  SendHeartbeats();
+}
+
 // One timer serves all masters, so an idle server wakes once per interval.
 void MasterReporter::OnHeartbeatTimer() {
   for (const LinkRef& link : links_) link->is_heartbeat_due = true;
@@ -75,7 +80,7 @@ void MasterReporter::SendHeartbeats() {
 // A master that did not answer is tried again only at the regular interval.
 bool MasterReporter::HasNews(const Link& link) const {
   return link.state == Link::State::kConfirmed &&
-         (link.needs_full_report || !link.changed_tablet_ids.empty() ||
+         (link.needs_full_report || link.is_position_urgent || !link.changed_tablet_ids.empty() ||
           link.has_reported_active != host_.IsActive());
 }
 
@@ -99,6 +104,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.mutable_server()->set_server_id(host_.GetServerId().value());
   request.mutable_server()->set_address(options_.host.advertised_address);
   *request.mutable_boot_history() = host_.GetBootHistory();
+  request.mutable_boot_history()->set_is_urgent(std::exchange(link->is_position_urgent, false));
   request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
   request.set_location(options_.location);
   request.set_http_address(options_.http_address);

@@ -103,6 +103,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
 
   void OnReplicaChanged(TabletId tablet_id) override { reporter_->OnReplicaChanged(tablet_id); }
 
+  void PublishLogPosition() override { reporter_->PublishLogPosition(); }
+
   std::string EncodeSharedState() override { return context_.writers.Encode(); }
 
   absl::Status MergeSharedState(std::string_view state) override {

@@ -44,14 +44,13 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
 }
 
 absl::Status LogDirectory::CreateFile(const LogFile& file) const {
-  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kCreateNew, file));
-  return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
+  return FinishFile(OpenMode::kCreateNew, file);
 }
 
 absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& file) const {
-  NYALA_RETURN_IF_ERROR(RenameDurably(GetFilePath(oldest_sequence), GetUnfinishedPath()));
-  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kReadWrite, file));
-  return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
+  NYALA_RETURN_IF_ERROR(file_system_.Rename(GetFilePath(oldest_sequence), GetUnfinishedPath()));
+  NYALA_RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
+  return FinishFile(OpenMode::kReadWrite, file);
 }
 
 absl::Status LogDirectory::RemoveFile(uint64_t oldest_sequence) const {
@@ -73,9 +72,11 @@ absl::Status LogDirectory::WriteHeader(const std::string& path, OpenMode mode,
   return opened->Sync();
 }
 
-absl::Status LogDirectory::RenameDurably(const std::string& old_path,
-                                         const std::string& new_path) const {
-  NYALA_RETURN_IF_ERROR(file_system_.Rename(old_path, new_path));
+absl::Status LogDirectory::FinishFile(OpenMode mode, const LogFile& file) const {
+  const std::string path = GetFilePath(file.sequence);
+  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), mode, file));
+  NYALA_RETURN_IF_ERROR(file_system_.Rename(GetUnfinishedPath(), path));
+  NYALA_RETURN_IF_ERROR(file_system_.TouchFile(path));
   return file_system_.SyncDirectory(path_);
 }
 

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxImageCount = 4;
 constexpr Duration kRepairTimeout = 3min;
 constexpr Duration kWitnessSyncTimeout = 1500ms;
+constexpr Duration kElectionTimeout = 2s;
+constexpr std::array kFileCopyModes = {FileCopyMode::kAllFiles, FileCopyMode::kAllFilesWithTimes,
+                                       FileCopyMode::kChangedFilesWithTimes};
 
 }  // namespace
 
@@ -23,6 +26,7 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"bit_flip", 4, [this] { return FlipBitWhileRunning(); }},
       {"bit_flip_while_down", 1, [this] { return DamageWhileDown(/*restores_image=*/false); }},
       {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
+      {"restored_files_without_witness", 1, [this] { return RestoreFilesWithoutWitness(); }},
       {"restored_disk", 2, [this] { return DamageWhileDown(/*restores_image=*/true); }},
   };
 }
@@ -109,14 +113,12 @@ std::string DiskFaults::RestoreDiskWithLaggingPeer() {
   SimulationContext& context = environment_.context();
   SimulatedServer* victim = ChooseVictimInHealthyCluster();
   if (victim == nullptr || victim->is_master) return "";
-  std::vector<SimulatedServer*> peers = environment_.cluster().tservers();
-  std::erase(peers, victim);
-  SimulatedServer& lagging_peer = *context.random().ChooseElement(peers);
-  std::erase(peers, &lagging_peer);
-  SimulatedServer& current_peer = *context.random().ChooseElement(peers);
+  const std::array<SimulatedServer*, 2> peers = ChooseTwoPeers(*victim);
+  SimulatedServer& lagging_peer = *peers[0];
+  SimulatedServer& current_peer = *peers[1];
 
   const DiskImage image = victim->node.disk().SaveImage();
-  for (SimulatedServer* peer : {&lagging_peer, &current_peer}) {
+  for (SimulatedServer* peer : peers) {
     ++peer->restart_block_count;
     peer->node.Crash(CrashKind::kKill);
     context.RunFor(3 * environment_.cluster().scenario().tserver.master_heartbeat_interval)
@@ -136,6 +138,34 @@ std::string DiskFaults::RestoreDiskWithLaggingPeer() {
       environment_.ScheduleRecovery([&current_peer] { --current_peer.restart_block_count; }));
 }
 
+// While one server is down, the victim's files are copied. Moments later all servers are killed, so
+// that no witness has stored a later position. The victim gets the copy, and returns with all
+// servers but one of those that have the writes.
+std::string DiskFaults::RestoreFilesWithoutWitness() {
+  SimulationContext& context = environment_.context();
+  SeededRandom& random = context.random();
+  const SimulatedCluster& cluster = environment_.cluster();
+  SimulatedServer* victim = ChooseVictimInHealthyCluster();
+  if (victim == nullptr) return "";
+  const auto [lagging_peer, current_peer] = ChooseTwoPeers(*victim);
+
+  ++lagging_peer->restart_block_count;
+  lagging_peer->node.Crash(CrashKind::kKill);
+  context.RunFor(1s).IgnoreError();
+  DiskImage image = victim->node.disk().SaveImage();
+  context.RunFor(random.GenerateDuration(1ms, 400ms)).IgnoreError();
+  ++current_peer->restart_block_count;
+  for (SimulatedServer* server : cluster.servers()) server->node.Crash(CrashKind::kKill);
+  victim->node.disk().RestoreFiles(std::move(image), random.ChooseElement(kFileCopyModes));
+  --lagging_peer->restart_block_count;
+  context.RunFor(random.GenerateDuration(1s, 5s)).IgnoreError();
+  --current_peer->restart_block_count;
+  WaitUntilActive(*victim);
+  context.RunFor(kElectionTimeout).IgnoreError();
+  return absl::StrCat(victim->node.name(), " with ", lagging_peer->node.name(), " lagging and ",
+                      current_peer->node.name(), " down");
+}
+
 // The witnesses must have stored the victim's position. Until the masters return, the victim must
 // wait for all of its peers.
 void DiskFaults::RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer) {
@@ -150,6 +180,15 @@ void DiskFaults::RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagg
   context.RunFor(context.random().GenerateDuration(10ms, 10s)).IgnoreError();
   for (SimulatedServer* master : cluster.masters()) --master->restart_block_count;
   context.CountEvent("restarted_witnesses");
+}
+
+std::array<SimulatedServer*, 2> DiskFaults::ChooseTwoPeers(const SimulatedServer& server) {
+  const SimulatedCluster& cluster = environment_.cluster();
+  std::vector<SimulatedServer*> peers = server.is_master ? cluster.masters() : cluster.tservers();
+  std::erase(peers, &server);
+  SimulatedServer* first_peer = environment_.random().ChooseElement(peers);
+  std::erase(peers, first_peer);
+  return {first_peer, environment_.random().ChooseElement(peers)};
 }
 
 void DiskFaults::WaitUntilActive(const SimulatedServer& server) {
@@ -197,8 +236,9 @@ SimulatedServer* DiskFaults::ChooseVictim() {
 
 std::string DiskFaults::FlipRandomBit(SimulatedServer& server) {
   DiskImage image = server.node.disk().SaveImage();
-  std::erase_if(image.files,
-                [](const auto& file) { return !file.first.starts_with(kStateDirectory); });
+  std::erase_if(image.files, [](const auto& file) {
+    return !file.first.starts_with(kStateDirectory) || file.second.empty();
+  });
   if (image.files.empty()) return "";
   const auto& [path, bytes] = environment_.random().ChooseElement(image.files);
   // The zeros at the end of a log file hold no data.

@@ -1,6 +1,7 @@
 // Disk errors, and the faults that destroy synced data.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -32,8 +33,10 @@ class DiskFaults {
   std::string FlipBitWhileRunning();
   std::string DamageWhileDown(bool restores_image);
   std::string RestoreDiskWithLaggingPeer();
+  std::string RestoreFilesWithoutWitness();
 
   void RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer);
+  std::array<SimulatedServer*, 2> ChooseTwoPeers(const SimulatedServer& server);
   void WaitUntilActive(const SimulatedServer& server);
   bool WaitForRepairUnderLoad();
   // Ends all faults, and waits for the repair, before it calls ChooseVictim().

@@ -314,6 +314,10 @@ void SimulatedCluster::CheckDataIsIntact(SimulatedServer& server) {
       server.node.metrics().GetMetric("corrupt_replicas_total").value() != 0) {
     context_.ReportFailure(server.node.name() + " found its data damaged, but no fault damaged it");
   }
+  if (server.node.metrics().GetMetric("copied_data_starts_total").value() != 0) {
+    context_.ReportFailure(server.node.name() +
+                           " found its files copied, but no fault copied them");
+  }
 }
 
 }  // namespace nyala::simulation

@@ -150,6 +150,35 @@ TEST_F(RepairTest, MaintenanceMovesLeadersAndSuspendsRepair) {
   EXPECT_TRUE(cluster_.PollUntil([&] { return cluster_.CountLeaderships(victim_) >= 22; }, 10s));
 }
 
+// With three tablet servers the witnesses are the masters, and with four a third peer. The copy is
+// made at several phases of their heartbeats.
+TEST(RestoredDiskTest, ThirdServerWitnessesWithin50MillisecondsWhileAPeerIsDown) {
+  for (int round = 0; round < 10; ++round) {
+    SCOPED_TRACE(absl::StrCat("round ", round));
+    TestCluster cluster(/*tserver_count=*/3 + round % 2);
+    cluster.InitializeCluster();
+    ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 16)).ok());
+    TestServer& restored = cluster.tservers[1];
+    const ServerId old_id = restored.GetHost().GetServerId();
+    cluster.tservers[2].node.Crash(simulation::CrashKind::kKill);
+    cluster.world.RunFor(5s + round * 70ms);
+    const simulation::DiskImage image = restored.node.disk().SaveImage();
+    restored.GetHost().FindReplica(restored.GetHost().ListTablets().front())->RequestCheckpoint();
+    cluster.world.RunFor(50ms);
+
+    for (auto* servers : {&cluster.masters, &cluster.tservers}) {
+      for (TestServer& server : *servers) server.node.Crash(simulation::CrashKind::kPowerLoss);
+    }
+    restored.node.disk().RestoreImage(image);
+    for (TestServer& server : cluster.masters) server.node.Start();
+    for (size_t index = 1; index < cluster.tservers.size(); ++index) {
+      cluster.tservers[index].node.Start();
+    }
+    cluster.world.RunFor(5s);
+    EXPECT_NE(restored.GetHost().GetServerId(), old_id);
+  }
+}
+
 // The image is not rolled back, so no witness objects to it: only the catalog can.
 TEST(ReplacedServerTest, DiskOfAFullyReplacedServerRejoinsAsANewServer) {
   TestCluster cluster(4);
