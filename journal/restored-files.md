@@ -36,6 +36,12 @@ later writes. A power loss would then have made an intact server look copied, in
 recover without a peer. So the log touches each file after its rename, with an `fsync`. The simulated disk
 drops unsynced times at a power loss, and a seed fails if an undamaged server finds its files copied.
 
+Two mistakes showed in the simulator. The first version ignored the newest log file, whose touch a crash can
+prevent, and so missed a restore across the first batch of a file. It also waited for the members of applied
+configurations. After a start, those of an idle tablet can name a server that was replaced long ago, and
+seed 17 waited for ever. Only the voters of the latest configurations count now. The older rule for a start
+without masters had the same fault (`RestartWithoutMastersDoesNotWaitForAReplacedPeer`).
+
 The log keeps the old stamp until all peers have confirmed the server, so a restart does not end the wait.
 `chown` looks like a restore in place, and no evidence separates the two. It costs a wait only if a peer is
 down, and `--trust-copied-data` ends that.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "proto/replication.pb.h"
@@ -25,6 +26,21 @@ bool IsElectionMessage(const raft::Message& message) {
 constexpr Duration kMinPublicationInterval = 20ms;
 // Of two peers, at least one is outside the pair of servers that acknowledged a write.
 constexpr int kPublicationPeerCount = 2;
+
+// The voters that have not confirmed this server's boot history. Only the latest configurations
+// count: after a start, an applied one may still name a server that was replaced long ago.
+absl::btree_set<ServerId> ListUnconfirmedVoters(const HostContext& context) {
+  absl::btree_set<ServerId> server_ids;
+  for (const auto& [tablet_id, replica] : context.replicas->replicas()) {
+    for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
+      const Peer* peer = context.transport->FindPeer(member.id.server_id);
+      if (member.can_vote() && peer != nullptr && !peer->has_confirmed_history()) {
+        server_ids.insert(member.id.server_id);
+      }
+    }
+  }
+  return server_ids;
+}
 
 }  // namespace
 
@@ -52,18 +68,17 @@ void PeerTransport::AllowActivation(ActivationRule rule) {
 }
 
 void PeerTransport::UpdateActivation() {
-  bool has_unchecked_suspect = false;
-  for (const auto& [server_id, peer] : peers_) {
-    if (!peer->is_referenced() || peer->has_confirmed_history()) continue;
-    if (!peer->is_suspect()) return;
-    has_unchecked_suspect = true;
-  }
+  const bool awaits_reachable_peer = std::ranges::any_of(peers_, [](const auto& entry) {
+    const Peer& peer = *entry.second;
+    return peer.is_referenced() && !peer.has_confirmed_history() && !peer.is_suspect();
+  });
+  if (awaits_reachable_peer) return;
   ServerState& state = *context_.server_state;
-  if (!state.is_data_copied()) {
-    is_active_ = !has_unchecked_suspect || activation_rule_ == ActivationRule::kReachablePeers;
-  } else if (!has_unchecked_suspect) {
+  is_active_ = (activation_rule_ == ActivationRule::kReachablePeers && !state.is_data_copied()) ||
+               ListUnconfirmedVoters(context_).empty();
+  if (!state.is_data_copied()) return;
+  if (is_active_) {
     state.AcceptCopiedData();
-    is_active_ = true;
   } else if (!std::exchange(has_logged_inactivity_, true)) {
     context_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
   }
@@ -72,10 +87,8 @@ void PeerTransport::UpdateActivation() {
 std::string PeerTransport::DescribeInactivity() const {
   const ServerState& state = *context_.server_state;
   std::vector<std::string> addresses;
-  for (const auto& [server_id, peer] : peers_) {
-    if (peer->is_referenced() && !peer->has_confirmed_history()) {
-      addresses.push_back(state.GetAddress(server_id));
-    }
+  for (const ServerId server_id : ListUnconfirmedVoters(context_)) {
+    addresses.push_back(state.GetAddress(server_id));
   }
   if (!state.is_data_copied() || addresses.empty()) return "waiting for peers to confirm this disk";
   return absl::StrFormat(

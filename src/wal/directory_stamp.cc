@@ -9,20 +9,27 @@
 #include "wal/log_directory.h"
 
 namespace nyala::wal {
+namespace {
+
+bool AreEqual(FileTimes times) { return times.change_nanos == times.modification_nanos; }
+
+}  // namespace
 
 absl::StatusOr<uint64_t> RecoverDirectoryStamp(FileSystem& file_system,
                                                const std::string& directory) {
   const LogDirectory log_directory(file_system, directory);
   NYALA_ASSIGN_OR_RETURN(const std::vector<uint64_t> sequences, log_directory.RecoverFiles());
+  NYALA_ASSIGN_OR_RETURN(const FileTimes directory_times, file_system.GetFileTimes(directory));
   std::vector<std::string> changed_paths;
   bool needs_new_stamp = false;
   for (const uint64_t sequence : sequences) {
     const std::string path = log_directory.GetFilePath(sequence);
     NYALA_ASSIGN_OR_RETURN(const FileTimes times, file_system.GetFileTimes(path));
-    if (times.change_nanos == times.modification_nanos) continue;
+    if (AreEqual(times)) continue;
     changed_paths.push_back(path);
-    // A crash may have separated the rename of the newest file from its TouchFile().
-    needs_new_stamp |= sequence != sequences.back();
+    // A crash may have separated the rename of the newest file from its TouchFile(). That rename
+    // has made the times of the directory equal.
+    needs_new_stamp |= sequence != sequences.back() || !AreEqual(directory_times);
   }
 
   const std::string stamp_path = directory + "/stamp";

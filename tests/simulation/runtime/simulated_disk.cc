@@ -236,6 +236,11 @@ void SimulatedDisk::RestoreFiles(DiskImage image, FileCopyMode mode) {
     }
   }
   RestoreImage(image);
+  if (mode == FileCopyMode::kAllFiles) return;
+  for (const std::string& path : image.directories) {
+    Inode& directory = *FindInode(path).value();
+    directory.times = directory.durable_times = {.change_nanos = GenerateFileTimes().change_nanos};
+  }
 }
 
 void SimulatedDisk::FlipBit(const std::string& path, uint64_t bit_index) {
@@ -332,7 +337,11 @@ void SimulatedDisk::ApplyChange(DirectoryChange change) {
     change.change_nanos = change.inode->times.change_nanos = GenerateFileTimes().change_nanos;
   }
   if (change.source) change.source->directory->entries.erase(change.source->name);
-  if (change.target) change.target->directory->entries[change.target->name] = change.inode;
+  if (change.target) {
+    Inode& directory = *change.target->directory;
+    directory.entries[change.target->name] = change.inode;
+    directory.times = directory.durable_times = GenerateFileTimes();
+  }
   unsynced_changes_.push_back(std::move(change));
 }
 

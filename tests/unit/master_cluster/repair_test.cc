@@ -179,6 +179,23 @@ TEST(RestoredDiskTest, ThirdServerWitnessesWithin50MillisecondsWhileAPeerIsDown)
   }
 }
 
+// No later entry records that the last configuration was committed, so after the restart the
+// applied one still has the replaced server.
+TEST(ReplacedServerTest, RestartWithoutMastersDoesNotWaitForAReplacedPeer) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 8)).ok());
+  cluster.tservers[0].RestartWithEmptyDisk();
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.HasHealthyTablets(8));
+
+  for (TestServer& master : cluster.masters) master.node.Crash(simulation::CrashKind::kKill);
+  TestServer& server = cluster.tservers[1];
+  server.node.Crash(simulation::CrashKind::kKill);
+  server.node.Start();
+  EXPECT_TRUE(cluster.PollUntil([&] { return server.GetHost().IsActive(); }, 10s));
+}
+
 // The image is not rolled back, so no witness objects to it: only the catalog can.
 TEST(ReplacedServerTest, DiskOfAFullyReplacedServerRejoinsAsANewServer) {
   TestCluster cluster(4);
