@@ -1,7 +1,7 @@
 """Injects faults in rounds, within the assumptions of docs/guarantees.md.
 
 Data is destroyed on one server at a time, and only while the cluster is healthy. A server starts on
-an old copy of its disk only if no other fault is active, or if the other role saw a later state.
+an old copy of its files only if every other server runs, or starts within seconds.
 """
 
 import itertools
@@ -15,7 +15,12 @@ from random import Random
 
 from history.faults.cluster import REPAIR_DELAY_SECONDS, Cluster, list_server_hosts
 from history.faults.network import LoopbackNetwork, NamespaceNetwork
-from history.faults.transient import NETWORK_FAULT_NAMES, PROCESS_FAULT_NAMES, TransientFaults
+from history.faults.transient import (
+    NETWORK_FAULT_NAMES,
+    PROCESS_FAULT_NAMES,
+    TransientFaults,
+    pause_processes,
+)
 from history.recording import Recorder, read_clock
 from history.session import (
     CONVERGENCE_TIMEOUT_SECONDS,
@@ -36,6 +41,7 @@ PROCEDURE_NAMES = [
     "roll_back_master",
     "roll_back_tserver_in_outage",
     "roll_back_master_in_outage",
+    "roll_back_without_witness",
     "damage_extents",
     "damage_log",
     "maintain_tserver",
@@ -159,6 +165,27 @@ class Injector:
             cluster.start_server(name)
             time.sleep(self._random.uniform(0, self._max_seconds / 8))
         return first_names
+
+    def roll_back_without_witness(self):
+        """Two servers acknowledge writes alone. One gets older files, and the other returns last.
+
+        No server that runs meanwhile has seen a later state than that of the files.
+        """
+        cluster = self._cluster
+        pair = self._random.sample(cluster.tserver_names, 2)
+        restored_name, late_name = pair
+        cluster.stop_servers([name for name in cluster.server_names if name not in pair])
+        with pause_processes([cluster.get_process(restored_name)]):
+            cluster.copy_data_directory(restored_name)
+        time.sleep(1.5)
+        cluster.stop_servers(pair)
+        cluster.restore_data_directory(restored_name)
+        for name in cluster.server_names:
+            if name != late_name:
+                cluster.start_server(name)
+        time.sleep(2)
+        cluster.start_server(late_name)
+        return pair
 
     def damage_extents(self):
         """The server serves from damaged files, and must restore the replicas that it finds bad."""
