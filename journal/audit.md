@@ -28,9 +28,8 @@ simulator's checkers before it wrote the new workloads, but not the write, scan 
 | Drain, master changes, rolling restart | Operations | Faults of those names |
 | Maintenance mode, and TLS, under faults | Operations, Security | New |
 
-The history test does not check these, which have other tests: power loss, full, hanging and failing
-disks, clock jumps, the release of dropped data's space, roles, memory limits, import, export, SQL,
-DuckDB, Polars, the C++ interface, five replicas or five masters, and the expiry of retry records.
+A [second audit](second-audit.md) added availability, the analytic readers, backups and five replicas,
+and lists what the history test still does not check.
 
 A workload that delayed `retry()` by minutes was written and discarded. The client keeps resending by
 itself, so a late `retry()` reaches no server and tests no retry record.
