@@ -18,6 +18,8 @@ constexpr size_t kTargetFrameBytes = 1 * kMiB;
 constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
+// See Peer::IsIdle() and journal/idle-heartbeats.md.
+constexpr Duration kIdleDelay = 5s;
 
 // Precedes the messages of every frame. A heartbeat is a frame without messages.
 struct FrameHeader {
@@ -28,6 +30,7 @@ struct FrameHeader {
   static constexpr uint64_t kIsEchoRequest = 16;
   static constexpr uint64_t kIsEchoReply = 32;
   static constexpr uint64_t kHasBlockedPeer = 64;
+  static constexpr uint64_t kIsIdle = 128;  // The sender may omit its next heartbeat.
 
   uint64_t flags = 0;
   Timestamp timestamp = 0;
@@ -207,6 +210,7 @@ void Peer::OnMessages(const SharedBuffer& body) {
   context_.transport->frame_pacer().RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
                                                 body.size());
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
+  session_->is_remote_idle = (header.flags & FrameHeader::kIsIdle) != 0;
   dial_delay_ = {};
   OnHeard(now);
 
@@ -339,6 +343,8 @@ void Peer::QueueFrame(uint64_t flags) {
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
   if (context_.transport->has_blocked_peer()) header.flags |= FrameHeader::kHasBlockedPeer;
   if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
+  session_->has_announced_idle = IsIdle();
+  if (session_->has_announced_idle) header.flags |= FrameHeader::kIsIdle;
   std::string prefix;
   AppendFixed(prefix, header);
 
@@ -380,9 +386,24 @@ void Peer::SendUrgentPosition() {
   Flush();
 }
 
-void Peer::Tick(MonotonicTime now) {
+uint64_t Peer::CountActivity() const {
+  return context_.log->GetPosition() + session_->sent_bytes + session_->outgoing.size() +
+         session_->received_bytes;
+}
+
+bool Peer::IsIdle() const {
+  return session_->idle_duration >= kIdleDelay && CountActivity() == session_->activity_count;
+}
+
+void Peer::Tick(MonotonicTime now, bool is_odd_tick) {
   if (is_referenced()) last_used_time_ = now;
-  if (session_ && now - last_sent_time_ >= context_.options.heartbeat_interval / 2) QueueFrame();
+  if (!session_) return;
+  const Duration interval = context_.options.heartbeat_interval;
+  const uint64_t activity_count = CountActivity();
+  const bool was_active = std::exchange(session_->activity_count, activity_count) != activity_count;
+  session_->idle_duration = was_active ? Duration() : session_->idle_duration + interval;
+  const bool may_omit = is_odd_tick && session_->has_announced_idle && IsIdle();
+  if (now - last_sent_time_ >= (may_omit ? interval * 3 / 2 : interval / 2)) QueueFrame();
   Flush();
 }
 
@@ -399,6 +420,7 @@ MonotonicTime Peer::CheckSilence(MonotonicTime now, Duration timeout) {
   if (is_reported_down_) {
     deadline = std::min(deadline, last_heard_time_ + context_.options.suspicion_timeout);
   }
+  if (session_ && session_->is_remote_idle) deadline += context_.options.heartbeat_interval;
   if (now < deadline) return deadline;
   if (is_reachable_) suspected_silence_start_time_ = silence_start_time_;
   Suspect("is silent");

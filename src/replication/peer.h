@@ -80,8 +80,9 @@ class Peer {
   // Sends a heartbeat whose log position the peer syncs as if an acknowledgement came with it.
   void SendUrgentPosition();
 
-  // Sends a heartbeat, unless other frames have just been sent.
-  void Tick(MonotonicTime now);
+  // Sends a heartbeat, unless other frames have just been sent, or the link is idle and
+  // `is_odd_tick`.
+  void Tick(MonotonicTime now, bool is_odd_tick);
 
   // Must follow a change of PeerTransport::is_serving().
   void UpdateReachability();
@@ -104,10 +105,19 @@ class Peer {
     uint64_t reported_synced_bytes = 0;
     std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
     bool needs_port_probe = false;  // At the first frame.
+    uint64_t activity_count = 0;    // CountActivity() at the last tick.
+    Duration idle_duration{};       // For which that count has not changed.
+    bool has_announced_idle = false;
+    bool is_remote_idle = false;
     uint32_t awaited_echo_count = 0;
     bool is_echo_in_flight = false;
     Task on_echoes_done;
   };
+
+  // Rises with this server's log position, and with each message to or from the peer.
+  uint64_t CountActivity() const;
+  // The peer has had nothing to witness, receive or send for a while. Needs a session.
+  bool IsIdle() const;
 
   void Dial();
   void SetConnection(std::unique_ptr<rpc::FrameConnection> connection);

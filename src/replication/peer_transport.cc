@@ -264,8 +264,8 @@ void PeerTransport::Tick() {
   const MonotonicTime now = context_.GetTime();
   // Heartbeats fall on multiples of the interval by the wall clock, so that those of all peers
   // arrive together and share a wake-up.
-  const Duration phase =
-      Duration(context_.runtime.clock.GetWallTimeNanos()) % options.heartbeat_interval;
+  const Duration wall_time(context_.runtime.clock.GetWallTimeNanos());
+  const Duration phase = wall_time % options.heartbeat_interval;
   const bool is_early = phase > options.heartbeat_interval * 3 / 4;
   ScheduleTimer(heartbeat_timer_, now + options.heartbeat_interval * (is_early ? 2 : 1) - phase,
                 &PeerTransport::Tick);
@@ -277,9 +277,10 @@ void PeerTransport::Tick() {
       is_stalled ? disk_stall_duration_ + options.heartbeat_interval : Duration();
   UpdateServing();
 
+  const bool is_odd_tick = (wall_time / options.heartbeat_interval + (is_early ? 1 : 0)) % 2 != 0;
   std::vector<ServerId> unused_ids;
   for (const auto& [server_id, peer] : peers_) {
-    peer->Tick(now);
+    peer->Tick(now, is_odd_tick);
     if (peer->is_port_blocked()) ProbeServer(server_id);
     if (peer->IsUnused(now)) unused_ids.push_back(server_id);
   }

@@ -28,6 +28,22 @@ TEST(HostTest, IdleGroupsNeitherSyncNorElect) {
   EXPECT_EQ(cluster.GetNode(0).metrics().GetMetric("elections_won_total").value(), 100);
 }
 
+TEST(HostTest, IdlePeerIsNotSuspectedInABriefPauseButSoonAfterALoss) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(20);
+  cluster.world().RunFor(10s);
+  // The pauses begin in each part of the idle heartbeat interval.
+  for (int index = 0; index < 20; ++index) {
+    cluster.GetNode(0).Pause(/*freeze_clock=*/false);
+    cluster.world().RunFor(280ms);
+    cluster.GetNode(0).Resume();
+    cluster.world().RunFor(730ms);
+  }
+  EXPECT_EQ(cluster.GetCounter("peer_suspicions_total"), 0);
+  cluster.GetNode(0).Pause(/*freeze_clock=*/false);
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 600ms));
+}
+
 TEST(HostTest, ElectionsAfterAKillShareSyncsAndNeedNoTimeout) {
   ListCluster cluster(3);
   cluster.CreateTablets(300);
