@@ -45,6 +45,7 @@ def build_run_arguments(name, output_directory, overrides=None):
         ("silent-loss", {"cluster.repair_delay": 2}, ["pause"]),
         ("pause", {"faults.0.duration": 2}, ["pause", "resume"]),
         ("master-kill", {"faults.0.duration": 1}, ["kill", "start"]),
+        ("master-kill", {"faults.0.duration": 1, "probe.ddl_interval": 0.1}, ["kill", "start"]),
         ("full-restart", {}, ["restart", "start"]),
         ("hung-disk", {"faults.0.duration": 4}, ["hang_disk", "end"]),
         ("blocked-inbound", {"faults.0.duration": 3}, ["block_inbound", "end"]),
@@ -61,6 +62,9 @@ def test_freight_survives_fault(run_nyala, tmp_path, name, overrides, expected_a
     assert result["passed"]
     assert [event["action"] for event in result["fault"]["events"]] == expected_actions
     assert result["fault"]["longest_write_outage_seconds"] > 0
+    assert bool(result["fault"]["longest_ddl_outage_seconds"]) == (
+        "probe.ddl_interval" in overrides
+    )
     assert result["verification"]["after_run"]["row_count"] > 20_000
     assert (result["servers"]["copy_count"] > 0) == ("cluster.repair_delay" in overrides)
     assert not [path for path in (tmp_path / "output" / "cluster").iterdir() if path.is_dir()]

@@ -53,6 +53,7 @@ def make_record(timeline=(), unhealthy_counts=(), **fields):
         "processes": [make_totals(1100, failure_count) | {"timeline": list(timeline)}],
         "servers": {"cpu_seconds": 4.0},
         "fault_events": [],
+        "ddl_end_times": [],
         "health_samples": [
             {"time": time, "unhealthy_tablet_count": count} for time, count in unhealthy_counts
         ],
@@ -126,3 +127,8 @@ def test_observed_fault_is_timed_from_the_stall_of_the_probe(actual_time):
     assert fault["longest_write_outage_seconds"] == 0.9
     assert (fault["events"][0]["time"], fault["events"][0]["scheduled_time"]) == (actual_time, 5)
     assert fault["recovery_seconds"] == 12 - actual_time
+
+
+def test_ddl_outage_is_the_longest_interval_between_creations_from_the_fault_on():
+    record = make_record(fault_events=[KILL_EVENT], ddl_end_times=[1, 4.5, 4.75, 5.5, 5.75])
+    assert build_result([record], VERIFIED)["fault"]["longest_ddl_outage_seconds"] == 0.75

@@ -5,6 +5,7 @@ meaning within a RESULT_FORMAT_VERSION. docs/benchmarking.md lists the fields.
 """
 
 import csv
+import itertools
 import json
 import math
 import statistics
@@ -231,7 +232,11 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
     repair_start_time = fault_time + record["workload"]["cluster"]["repair_delay"]
     is_repaired = peak_unhealthy_count > 0 and not returns and recovery_time > repair_start_time
     probes = timeline.merge_period("probe_write", fault_time - FAULT_MARGIN_SECONDS, math.inf)
+    ddl_intervals = itertools.pairwise(record["ddl_end_times"])
     return {
+        "longest_ddl_outage_seconds": max(
+            (end - start for start, end in ddl_intervals if end > fault_time), default=None
+        ),
         "longest_write_outage_seconds": _divide(max(probes.histogram, default=None), 1e6),
         "recovery_seconds": recovery_time - fault_time,
         "repair_seconds": recovery_time - repair_start_time if is_repaired else None,

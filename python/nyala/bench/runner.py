@@ -5,12 +5,13 @@ import os
 import signal
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from nyala.bench.cluster import Cluster
+from nyala.bench.ddl_probe import DdlProbe
 from nyala.bench.faults import FaultDriver
 from nyala.bench.generator import GeneratorGroup
 from nyala.bench.resources import CPU_SECONDS, ResourceMonitor, read_process_usage
@@ -97,7 +98,7 @@ class Runner:
             if resources and workload.faults:
                 faults = FaultDriver(workload, self._cluster, generators.processes[0], resources)
                 stack.callback(faults.cancel)
-            record |= self._run_traffic(generators, shard, resources, faults)
+            record |= self._run_traffic(generators, shard, resources, faults, stack)
         (self._output_directory / RECORD_FILE_NAME).write_text(json.dumps(record))
         return record
 
@@ -140,6 +141,7 @@ class Runner:
         shard: Shard,
         resources: ResourceMonitor | None,
         faults: FaultDriver | None,
+        stack: ExitStack,
     ) -> dict[str, Any]:
         unix_time = shard.start_time or time.time() + START_DELAY_SECONDS
         self._start_time = time.monotonic() + unix_time - time.time()
@@ -159,8 +161,12 @@ class Runner:
             resources.sample_processes(is_baseline=True)
         start_time, start_cpu_seconds = self._get_time(), _read_cpu_seconds(generators)
         start_totals = add_totals(generators.call_all("get_progress"))
+        ddl_probe = None
         if faults:
             faults.start(self._get_time)
+            if self._workload.probe.ddl_interval:
+                ddl_probe = DdlProbe(self._workload, self._cluster.masters, self._get_time)
+                stack.enter_context(closing(ddl_probe))
         self._run_until_end(
             generators, shard, resources, faults, warmup_end_time + self._workload.duration
         )
@@ -169,11 +175,14 @@ class Runner:
         end_time, end_cpu_seconds = self._get_time(), _read_cpu_seconds(generators)
         end_totals = add_totals(generators.call_all("get_progress"))
         reports = generators.stop_all(self._output_directory)
+        ddl_end_times = ddl_probe.stop() if ddl_probe else []
 
         if resources:
             resources.sample_metrics()
         while faults and not faults.is_finished():
             time.sleep(TICK_SECONDS)
+        if ddl_probe:
+            ddl_probe.drop_tables()
         return {
             "start_unix_time": unix_time,
             "late_seconds": late_seconds,
@@ -186,6 +195,7 @@ class Runner:
             "servers": resources.summarize_usage(end_time - start_time) if resources else None,
             "fault_events": sorted(faults.events, key=lambda e: e["time"]) if faults else [],
             "health_samples": faults.health_samples if faults else [],
+            "ddl_end_times": ddl_end_times,
             "probed_tablet_count": faults.probed_tablet_count if faults else 0,
         }
 

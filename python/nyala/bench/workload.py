@@ -111,6 +111,7 @@ class ProbeSpec(Section):
     interval: Positive = 0.1
     rounds_per_cycle: PositiveCount = 1
     unaffected_writes_per_second: NonNegative = 200
+    ddl_interval: Positive | None = None
 
 
 class FaultSpec(Section):
