@@ -64,3 +64,25 @@ The model completes no replacement while it plans, which is the worst case for t
 changes but the growing number of visits, that planning had not ended after about 3 minutes. The other
 changes were not measured separately. The larger creation batch is outside the model, and was not
 measured.
+
+## DDL after a failover
+
+`customer/master-failover` creates a table of one tablet every 50 ms beside 200,000 others. Single runs with
+300 servers on 18 cores of a busy machine, data in memory:
+
+| Load | Longest time between two creations, `kill` | The same, silent loss | Slowest probe write |
+|---|---|---|---|
+| 2,000 rows/s | Under 0.2 s; the successor led after 2 ms | 1.06 s; the successor led after 0.5 s | 0.10 s, against 0.06 s before the faults |
+| 21,000 rows/s, which saturates the cores | Not separated | 2.0 s; a creation took 0.5 s without a fault | 1.3 s, against 0.8 s |
+
+The first run meets the target of 1.5 s. It also showed two costs:
+
+- Each finished creation started a sweep of the repair planner over all tablets, and the leader used 39% of
+  a core. Now the planner inspects only the new tablets.
+- A master that starts or resumes gets the full reports of all servers at once, and was suspected by the others
+  both times. A false suspicion raises their timeout, and so delays the next failover. Reports above 1 KiB
+  now wait unparsed in a queue, of which each loop iteration takes 2 ms.
+
+**Not done.** The second half of the 1.06 s is probably the client's: it gives up on the leader after 400 ms,
+just before the others do, and their hint sends it back for another 400 ms. Ignoring that hint would make
+every waiting client poll the two others through the election.

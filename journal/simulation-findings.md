@@ -164,7 +164,7 @@ now waits for the sync. `RecoveryThatAPowerLossUndoesCanBeRepeated` fails withou
 
 The first runs also showed that repeating the command can fail: once a lost server's replicas are all
 replaced, the masters forget its address, and refuse the whole command. The simulated operator
-leaves that address out, as a real one must.
+leaves that address out, as a real one had to. The catalog now keeps such addresses, and accepts them.
 
 ## Runs with the durability checker and forced recovery
 

@@ -106,11 +106,7 @@ absl::StatusOr<const ServerView*> AdminService::ValidateModeChange(
     return absl::UnavailableError("some tablet servers have not reported yet");
   }
   const ServerView* server = context_.view.FindServerByAddress(request.address());
-  if (server == nullptr) {
-    return absl::NotFoundError(absl::StrFormat(
-        "no tablet server has the address '%s'; 'nyala cluster check' lists the addresses",
-        request.address()));
-  }
+  if (server == nullptr) return MakeUnknownAddressError(request.address());
   if (request.mode() != proto::SERVER_MODE_DRAINING || server->mode == request.mode()) {
     return server;
   }

@@ -111,7 +111,8 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
     }
     case proto::CatalogCommand::kRemoveServerId: {
       const ServerId server_id(command.remove_server_id());
-      if (load_.GetServerLoad(server_id).member_count == 0 && servers_.erase(server_id) != 0) {
+      if (load_.GetServerLoad(server_id).member_count == 0 && servers_.contains(server_id)) {
+        removed_addresses_.insert(servers_.extract(server_id).mapped().address());
         // The witnesses of its log position may all be replaced in time. A copy of its disk could
         // then rejoin unnoticed, take new replicas, and be found out at any later moment.
         lost_server_ids_.insert(server_id);
@@ -194,7 +195,13 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
       std::ranges::count(operation.tablet_ids(), 0U) != 0) {
     return;
   }
-  if (operation.stage() == Operation::CREATING) observer_->OnCreationFinished();
+  if (operation.stage() == Operation::CREATING) {
+    for (const uint64_t tablet_id : operation.tablet_ids()) {
+      if (table->IsCreatingTablet(TabletId(tablet_id))) {
+        observer_->OnTabletCreated(TabletId(tablet_id));
+      }
+    }
+  }
 
   if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
     operation.set_stage(Operation::SEALING);
@@ -278,6 +285,7 @@ absl::Status Catalog::UpdateConfigurations(std::string_view bytes) {
 
 void Catalog::DeclareLosses(const proto::Losses& losses) {
   for (const uint64_t server_id : losses.server_ids()) lost_server_ids_.emplace(server_id);
+  removed_addresses_.insert(losses.removed_addresses().begin(), losses.removed_addresses().end());
   for (const proto::Losses::Survivor& survivor : losses.survivors()) {
     const TabletId tablet_id(survivor.tablet_id());
     const Tablet* tablet = tablets_.Find(tablet_id);

@@ -54,7 +54,8 @@ class CatalogObserver {
   virtual void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                                const Configuration* new_configuration) = 0;
   virtual void OnServerRecordChanged(ServerId server_id) = 0;
-  virtual void OnCreationFinished() = 0;
+  // Table::IsCreatingTablet() is false from this command on.
+  virtual void OnTabletCreated(TabletId tablet_id) = 0;
   virtual void OnCatalogRestored() = 0;
 };
 
@@ -77,6 +78,8 @@ class Catalog {
   const ReplicaLoad& load() const { return load_; }
   const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
   const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
+  // Of the lost servers whose last replica was replaced, and whose record is gone.
+  const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
@@ -123,6 +126,7 @@ class Catalog {
   TabletMap<Tablet> tablets_;
   std::map<ServerId, proto::ServerRecord> servers_;
   absl::btree_set<ServerId> lost_server_ids_;
+  absl::btree_set<std::string> removed_addresses_;
   std::map<TabletId, ServerId> survivor_ids_;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;

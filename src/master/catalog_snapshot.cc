@@ -53,6 +53,9 @@ std::string Catalog::EncodeSnapshot() const {
   for (const ServerId server_id : lost_server_ids_) {
     snapshot.mutable_losses()->add_server_ids(server_id.value());
   }
+  for (const std::string& address : removed_addresses_) {
+    snapshot.mutable_losses()->add_removed_addresses(address);
+  }
   for (const auto& [tablet_id, server_id] : survivor_ids_) {
     proto::Losses::Survivor& survivor = *snapshot.mutable_losses()->add_survivors();
     survivor.set_tablet_id(tablet_id.value());

@@ -54,14 +54,12 @@ struct TabletLeader {
 
 struct ClusterChanges {
   bool empty() const {
-    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed &&
-           !has_creation_finished;
+    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed;
   }
 
-  std::vector<TabletId> tablet_ids;  // Whose leader or configuration changed; may repeat.
+  std::vector<TabletId> tablet_ids;  // New, or with a new leader or configuration; may repeat.
   absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
   bool has_server_changed = false;                 // A state, mode, address or location.
-  bool has_creation_finished = false;
 };
 
 // Times are measured in the master's running time, which does not advance while its process is
@@ -112,7 +110,7 @@ class ClusterView final : public CatalogObserver {
   void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                        const Configuration* new_configuration) override;
   void OnServerRecordChanged(ServerId server_id) override;
-  void OnCreationFinished() override { changes_.has_creation_finished = true; }
+  void OnTabletCreated(TabletId tablet_id) override { changes_.tablet_ids.push_back(tablet_id); }
   void OnCatalogRestored() override;
 
  private:

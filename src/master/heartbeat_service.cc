@@ -5,19 +5,45 @@
 #include "absl/strings/str_format.h"
 
 namespace nyala::master {
+namespace {
+
+constexpr size_t kMinLargeReportBytes = 1 * kKiB;
+
+// Defers the parsing of a request, which is half of the cost of a report.
+struct EncodedRequest {
+  bool ParseFromArray(const char* data, int size) {
+    bytes.assign(data, size);
+    return true;
+  }
+
+  std::string bytes;
+};
+
+}  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
-    : context_(context) {
-  rpc_server.RegisterMethod<proto::HeartbeatRequest>(
-      proto::METHOD_HEARTBEAT,
-      [this](const proto::HeartbeatRequest& request, const rpc::ServerCallPtr& call) {
-        const absl::StatusOr<proto::HeartbeatResponse> response = HandleHeartbeat(request);
-        if (response.ok()) {
-          call->Respond(*response);
-        } else {
-          call->RespondWithError(response.status());
+    : context_(context), large_reports_(context.runtime) {
+  rpc_server.RegisterMethod<EncodedRequest>(
+      proto::METHOD_HEARTBEAT, [this](EncodedRequest request, rpc::ServerCallPtr call) {
+        if (request.bytes.size() < kMinLargeReportBytes) {
+          return AnswerHeartbeat(request.bytes, *call);
         }
+        large_reports_.AddTask([this, request = std::move(request), call = std::move(call)] {
+          AnswerHeartbeat(request.bytes, *call);
+        });
       });
+}
+
+void HeartbeatService::AnswerHeartbeat(const std::string& encoded_request, rpc::ServerCall& call) {
+  proto::HeartbeatRequest request;
+  const absl::StatusOr<proto::HeartbeatResponse> response =
+      request.ParseFromString(encoded_request) ? HandleHeartbeat(request)
+                                               : absl::InvalidArgumentError("malformed request");
+  if (response.ok()) {
+    call.Respond(*response);
+  } else {
+    call.RespondWithError(response.status());
+  }
 }
 
 absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
@@ -77,6 +103,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
 
 // A catalog without tablets may have no tablet servers to wait for.
 bool HeartbeatService::HaveWitnessesAnswered() const {
+  if (large_reports_.size() > 0) return false;
   if (!first_confirmation_time_ && context_.catalog.tablets().size() > 0) return false;
   return context_.view.running_time() - first_confirmation_time_.value_or(Duration()) >=
          2 * context_.options.heartbeat_interval;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "master/master_context.h"
+#include "master/paced_task_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -19,6 +20,7 @@ class HeartbeatService {
   bool HaveWitnessesAnswered() const;
 
  private:
+  void AnswerHeartbeat(const std::string& encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddSuspectServers(proto::HeartbeatResponse& response);
@@ -26,6 +28,8 @@ class HeartbeatService {
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;
+  // After a start or a pause of this master, all servers send their full reports at once.
+  PacedTaskQueue large_reports_;
   // The running time at which a tablet server first confirmed this boot's history.
   std::optional<Duration> first_confirmation_time_;
   std::vector<ServerId> suspect_server_ids_;

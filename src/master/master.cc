@@ -2,15 +2,15 @@
 
 #include <optional>
 
-#include "absl/strings/str_join.h"
 #include "base/check.h"
 #include "master/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
 #include "master/heartbeat_service.h"
 #include "master/leader.h"
+#include "master/master_metrics.h"
 #include "master/metadata_service.h"
+#include "master/server_state_logger.h"
 #include "master/status_page.h"
-#include "master/table_metrics.h"
 
 namespace nyala::master {
 namespace {
@@ -166,8 +166,8 @@ class MasterServer final : public Master, public replication::HostDelegate {
     }
     cluster_initializer_.SearchForCluster();
     RunStep();
-    UpdateGauges();
-    LogServerStates();
+    UpdateGauges(context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr);
+    server_state_logger_.LogChanges(view_, runtime_.logger);
     if (host_->HasDiscardedData() && IsSettledVoter()) host_->RemoveDiscardedData();
     tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
   }
@@ -182,48 +182,6 @@ class MasterServer final : public Master, public replication::HostDelegate {
            !configuration.HasPendingChange();
   }
 
-  // One line per state and second, however many servers have entered that state.
-  void LogServerStates() {
-    constexpr size_t kMaxNamedServerCount = 3;
-    if (view_.running_time() < next_log_time_) return;
-    std::map<ServerState, std::vector<std::string>> addresses_by_state;
-    for (const auto& [server_id, server] : view_.servers()) {
-      if (server.state != std::exchange(logged_states_[server_id], server.state)) {
-        addresses_by_state[server.state].push_back(server.address);
-      }
-    }
-    next_log_time_ = view_.running_time() + 1s;
-    for (auto& [state, addresses] : addresses_by_state) {
-      const size_t count = addresses.size();
-      addresses.resize(std::min(count, kMaxNamedServerCount));
-      runtime_.logger.LogInfo(
-          "Tablet servers that are now %s: %s%s", DescribeServerState(state),
-          absl::StrJoin(addresses, ", "),
-          count > addresses.size() ? absl::StrCat(" and ", count - addresses.size(), " more") : "");
-    }
-    std::erase_if(logged_states_,
-                  [&](const auto& entry) { return view_.FindServer(entry.first) == nullptr; });
-  }
-
-  // Only the leader reports the health of tablets, so that a sum over the masters is right.
-  void UpdateGauges() {
-    const auto set_gauge = [&](std::string_view name, size_t value) {
-      runtime_.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
-    };
-    const RepairPlanner* planner = leader_ ? &leader_->replica_manager.repair_planner() : nullptr;
-    set_gauge("master_is_leader", leader_ ? 1 : 0);
-    set_gauge("master_tablets", catalog_.tablets().size());
-    set_gauge("master_running_operations", catalog_.changing_table_ids().size());
-    set_gauge("master_live_tservers", std::ranges::count_if(view_.servers(), [](const auto& entry) {
-                return entry.second.IsLive();
-              }));
-    set_gauge("master_under_replicated_tablets", leader_ ? planner->under_replicated_count() : 0);
-    set_gauge("master_unavailable_tablets", leader_ ? planner->CountUnavailableTablets() : 0);
-    set_gauge("master_changing_tablets", leader_ ? planner->CountChangingTablets() : 0);
-    set_gauge("master_blocked_tablets",
-              leader_ ? planner->CountTablets(TabletCondition::kNoTarget) : 0);
-  }
-
   Runtime runtime_;
   MasterOptions options_;
   std::unique_ptr<rpc::RpcServer> rpc_server_;
@@ -235,8 +193,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   HeartbeatService heartbeat_service_;
   MetadataService metadata_service_;
   std::optional<Leader> leader_;
-  std::map<ServerId, ServerState> logged_states_;
-  Duration next_log_time_{};
+  ServerStateLogger server_state_logger_;
 
   Timer tick_timer_;
   Timer step_timer_;

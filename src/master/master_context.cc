@@ -54,4 +54,9 @@ LogIndex MasterContext::ProposeCommand(proto::CatalogCommand command) const {
   return proposal.ok() ? proposal->index : 0;
 }
 
+absl::Status MakeUnknownAddressError(const std::string& address) {
+  return absl::NotFoundError(absl::StrCat("no tablet server has the address '", address,
+                                          "'; 'nyala cluster check' lists the addresses"));
+}
+
 }  // namespace nyala::master

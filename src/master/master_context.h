@@ -71,6 +71,8 @@ struct MasterContext {
   std::optional<Duration> healthy_since_time;
 };
 
+absl::Status MakeUnknownAddressError(const std::string& address);
+
 // Lets a component that is destroyed with the loss of leadership pass `this` to callbacks.
 class CallbackGuard {
  public:

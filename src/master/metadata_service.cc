@@ -6,14 +6,9 @@
 #include "master/locations.h"
 
 namespace nyala::master {
-namespace {
-
-constexpr Duration kMaxAnswerTimePerIteration = 2ms;
-
-}  // namespace
 
 MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_server)
-    : context_(context) {
+    : context_(context), answers_(context.runtime) {
   rpc_server.RegisterMethod<proto::ListTablesRequest>(
       proto::METHOD_LIST_TABLES, [this](const proto::ListTablesRequest&, rpc::ServerCallPtr call) {
         HandleListTables(std::move(call));
@@ -29,25 +24,9 @@ MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_ser
       });
 }
 
-void MetadataService::QueueAnswer(Task answer) {
-  if (queued_answers_.empty()) context_.runtime.executor.RunAfterIo([this] { RunQueuedAnswers(); });
-  queued_answers_.push_back(std::move(answer));
-}
-
-void MetadataService::RunQueuedAnswers() {
-  const Clock& clock = context_.runtime.clock;
-  const MonotonicTime deadline = clock.GetMonotonicTime() + kMaxAnswerTimePerIteration;
-  do {
-    queued_answers_.front()();
-    queued_answers_.pop_front();
-  } while (!queued_answers_.empty() && clock.GetMonotonicTime() < deadline);
-  if (!queued_answers_.empty())
-    context_.runtime.executor.RunAfterIo([this] { RunQueuedAnswers(); });
-}
-
 template <typename Response>
 bool MetadataService::ShedCall(rpc::ServerCall& call) {
-  if (queued_answers_.size() < context_.options.max_waiting_request_count) return false;
+  if (answers_.size() < context_.options.max_waiting_request_count) return false;
   context_.runtime.metrics.CountEvent("master_shed_reads_total");
   Response response;
   *response.mutable_error() = context_.MakeOverloadedError();
@@ -73,7 +52,7 @@ void MetadataService::AnswerAsLeader(Fence fence, rpc::ServerCallPtr call,
   auto on_confirmed = [this, call = std::move(call), read_catalog = std::move(read_catalog)](
                           const absl::StatusOr<LogIndex>& index) mutable {
     if (!index.ok()) return context_.RedirectCall<Response>(*call);
-    QueueAnswer([this, call = std::move(call), read_catalog = std::move(read_catalog)] {
+    answers_.AddTask([this, call = std::move(call), read_catalog = std::move(read_catalog)] {
       if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
       if (const auto response = read_catalog(); response.ok()) {
         call->Respond(*response);
@@ -129,7 +108,7 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
   if (request.allow_stale() && context_.host.IsActive() &&
       context_.catalog.FindVisibleTable(table_id) != nullptr) {
     if (ShedCall<proto::GetLocationsResponse>(*call)) return;
-    QueueAnswer([this, table_id, limit, request = std::move(request), call = std::move(call)] {
+    answers_.AddTask([this, table_id, limit, request = std::move(request), call = std::move(call)] {
       if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
         call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit,
                                     /*is_confirmed=*/false));

@@ -1,9 +1,8 @@
 // Serves ListTables, GetTable and GetLocations.
 #pragma once
 
-#include <deque>
-
 #include "master/master_context.h"
+#include "master/paced_task_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -26,11 +25,6 @@ class MetadataService {
   template <typename Response, typename ReadCatalog>
   void AnswerAsLeader(Fence fence, rpc::ServerCallPtr call, ReadCatalog read_catalog);
 
-  // Runs `answer` in a later loop iteration. One quorum round can confirm thousands of calls, and
-  // answering them together would delay the heartbeats that keep this master the leader.
-  void QueueAnswer(Task answer);
-  void RunQueuedAnswers();
-
   // Answers with OVERLOADED, and returns true, if too many calls are waiting.
   template <typename Response>
   bool ShedCall(rpc::ServerCall& call);
@@ -40,7 +34,7 @@ class MetadataService {
   void HandleGetLocations(proto::GetLocationsRequest request, rpc::ServerCallPtr call);
 
   MasterContext& context_;
-  std::deque<Task> queued_answers_;
+  PacedTaskQueue answers_;  // One quorum round can confirm thousands of calls.
 };
 
 }  // namespace nyala::master

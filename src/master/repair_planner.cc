@@ -37,7 +37,7 @@ const char* DescribeCondition(TabletCondition condition) {
 }
 
 void RepairPlanner::NoteChanges(const ClusterChanges& changes) {
-  needs_sweep_ = needs_sweep_ || changes.has_server_changed || changes.has_creation_finished;
+  needs_sweep_ = needs_sweep_ || changes.has_server_changed;
   changed_ids_.insert(changed_ids_.end(), changes.tablet_ids.begin(), changes.tablet_ids.end());
 }
 

@@ -56,11 +56,8 @@ absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
       has_lost_server = true;
       recovery.lost_ids.insert(server_id);
     }
-    if (!is_known) {
-      return absl::NotFoundError(absl::StrFormat(
-          "no tablet server has the address '%s'; 'nyala cluster check' lists the addresses",
-          address));
-    }
+    if (context_.catalog.removed_addresses().contains(address)) continue;
+    if (!is_known) return MakeUnknownAddressError(address);
     if (!has_lost_server) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "tablet server %s is live; name only servers that are lost for good", address));

@@ -53,6 +53,9 @@ TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
   EXPECT_EQ(response.tablets_size(), unavailable_count);
   for (const auto& tablet : response.tablets()) EXPECT_EQ(tablet.refusal(), "");
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(40); }, 10s));
+  // The masters have removed the records of both servers by now.
+  cluster.world.RunFor(5s);
+  EXPECT_EQ(RecoverTablets(cluster, 2).value().tablets_size(), 0);
 
   cluster.WaitForLeaderMaster().node.Crash(CrashKind::kPowerLoss);
   cluster.tservers[0].node.Start();

@@ -1,4 +1,6 @@
-#include "master/table_metrics.h"
+#include "master/master_metrics.h"
+
+#include <algorithm>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
@@ -38,6 +40,24 @@ MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planne
     values["table_unavailable_tablets" + labels] = counts.unavailable_count;
   }
   return values;
+}
+
+void UpdateGauges(const MasterContext& context, const RepairPlanner* planner) {
+  const auto set_gauge = [&](std::string_view name, size_t value) {
+    context.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+  };
+  const bool is_leader = planner != nullptr;
+  set_gauge("master_is_leader", is_leader ? 1 : 0);
+  set_gauge("master_tablets", context.catalog.tablets().size());
+  set_gauge("master_running_operations", context.catalog.changing_table_ids().size());
+  set_gauge("master_live_tservers",
+            std::ranges::count_if(context.view.servers(),
+                                  [](const auto& entry) { return entry.second.IsLive(); }));
+  set_gauge("master_under_replicated_tablets", is_leader ? planner->under_replicated_count() : 0);
+  set_gauge("master_unavailable_tablets", is_leader ? planner->CountUnavailableTablets() : 0);
+  set_gauge("master_changing_tablets", is_leader ? planner->CountChangingTablets() : 0);
+  set_gauge("master_blocked_tablets",
+            is_leader ? planner->CountTablets(TabletCondition::kNoTarget) : 0);
 }
 
 }  // namespace nyala::master
