@@ -55,7 +55,8 @@ def make_record(timeline=(), unhealthy_counts=(), **fields):
         "fault_events": [],
         "ddl_end_times": [],
         "health_samples": [
-            {"time": time, "unhealthy_tablet_count": count} for time, count in unhealthy_counts
+            {"time": time, "check_seconds": 0.1, "unhealthy_tablet_count": count}
+            for time, count in unhealthy_counts
         ],
         "probed_tablet_count": 667,
     } | fields

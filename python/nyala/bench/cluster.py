@@ -17,6 +17,8 @@ from nyala.local import LocalCluster, LocalClusterOptions
 from nyala.local.process import ServerProcess
 
 HTTP_TIMEOUT_SECONDS = 5
+# With more processes, continuous cluster checks would be a large part of the load.
+MAX_ALWAYS_CHECKED_PROCESS_COUNT = 50
 
 
 class Cluster(ABC):
@@ -101,14 +103,16 @@ class NyalaCluster(Cluster):
         return self._client.check_cluster(checksum=checksum)
 
     def poll_health(self) -> dict[str, Any]:
-        if self._processes:
+        if 0 < len(self._processes) <= MAX_ALWAYS_CHECKED_PROCESS_COUNT:
             return self.check_health()
-        # A survey of every replica would saturate the link of the machine that runs the probes.
         try:
             status = self._client.get_cluster_status(timeout=HTTP_TIMEOUT_SECONDS)
         except Error:
             return {"healthy": False, "tablet_count": 0}
         unhealthy_count = status["under_replicated_count"] + status["unavailable_count"]
+        # A check of a remote cluster would saturate the link of the machine that runs the probes.
+        if unhealthy_count == 0 and self._processes:
+            return self.check_health()
         return status | {"healthy": unhealthy_count == 0}
 
     def read_metrics(self, http_address: str) -> dict[str, float]:

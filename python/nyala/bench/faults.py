@@ -195,10 +195,11 @@ class FaultDriver:
         while self.events:
             self._sleep_until(self._get_time() + poll_seconds)
             have_faults_ended = injection.done()
+            start_time = self._get_time()
             health = self._cluster.poll_health()
             # Without a leader master, the check lists no tablets.
             if health["tablet_count"] > 0:
-                self._add_health_sample(health)
+                self._add_health_sample(health, start_time)
             # The check can still pass just after a fault begins, even after SIGKILL.
             has_begun = self._peak_unhealthy_count > 0 or not self.events[-1]["is_start"]
             deadline = self.events[-1]["time"] + self._workload.recovery_timeout
@@ -207,11 +208,12 @@ class FaultDriver:
             ):
                 return
 
-    def _add_health_sample(self, health: dict[str, Any]) -> None:
+    def _add_health_sample(self, health: dict[str, Any], start_time: float) -> None:
         unhealthy_count = health["under_replicated_count"] + health["unavailable_count"]
         self.health_samples.append(
             {
                 "time": self._get_time(),
+                "check_seconds": self._get_time() - start_time,
                 "unhealthy_tablet_count": unhealthy_count,
                 "unavailable_tablet_count": health["unavailable_count"],
             }

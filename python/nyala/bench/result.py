@@ -216,11 +216,11 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
     events = [_correct_first_event(record, timeline), *events[1:]]
     fault_time = events[0]["time"]
     # Tablets are healthy from the first sample after the last one that says otherwise.
-    recovery_time = math.inf
+    recovery_time, check_seconds = math.inf, None
     for sample in reversed(samples):
         if sample["unhealthy_tablet_count"] > 0:
             break
-        recovery_time = sample["time"]
+        recovery_time, check_seconds = sample["time"], sample["check_seconds"]
     peak_unhealthy_count = max((each["unhealthy_tablet_count"] for each in samples), default=0)
     returns = [
         event["time"]
@@ -241,6 +241,7 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
         "recovery_seconds": recovery_time - fault_time,
         "repair_seconds": recovery_time - repair_start_time if is_repaired else None,
         "catch_up_seconds": recovery_time - returns[-1] if returns else None,
+        "check_seconds": check_seconds,
         "probed_tablet_count": record["probed_tablet_count"],
         "peak_unhealthy_tablet_count": peak_unhealthy_count,
         "events": events,
