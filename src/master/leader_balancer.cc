@@ -32,9 +32,14 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     const Tablet* tablet = catalog_.tablets().Find(tablet_id);
     const ServerView* leader = view_.FindServer(view_.FindLiveLeader(tablet_id));
     if (tablet == nullptr || leader == nullptr) continue;
-    if (leader->AcceptsReplicas() && tablet->configuration.HasPendingChange()) continue;
+    const bool is_balancing = leader->AcceptsReplicas();
+    if (is_balancing && (tablet->configuration.HasPendingChange() ||
+                         balancing_transfer_count_ >= options_.max_balancing_transfer_count)) {
+      continue;
+    }
     const ServerId new_leader_id = ChooseNewLeader(*tablet, *leader);
     if (!new_leader_id) continue;
+    if (is_balancing) ++balancing_transfer_count_;
     --total_counts_[leader->id];
     --table_counts_[{tablet->table_id, leader->id}];
     ++total_counts_[new_leader_id];
@@ -53,6 +58,7 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
 
 void LeaderBalancer::StartRound() {
   needs_round_ = false;
+  balancing_transfer_count_ = 0;
   count_cursor_ = kCatalogTabletId;
   server_count_ = std::max<size_t>(1, view_.CountServersAcceptingReplicas());
 }

@@ -49,6 +49,7 @@ class LeaderBalancer {
   TabletId count_cursor_;  // Nonzero while the round counts.
   std::optional<TabletSampler> sampler_;
   size_t server_count_ = 1;
+  size_t balancing_transfer_count_ = 0;  // In this round.
   absl::flat_hash_map<ServerId, int64_t> total_counts_;
   absl::flat_hash_map<std::pair<TableId, ServerId>, int64_t> table_counts_;
 };

@@ -34,6 +34,9 @@ struct MasterOptions {
 
   // A server is given leaderships once it has been live for this long.
   Duration leader_balance_delay = 3s;
+  // The number of transfers that one round, of which there is at most one per retry interval, may
+  // make for balance. More can saturate the network; see journal/scale-runs.md.
+  uint32_t max_balancing_transfer_count = 1000;
   // Replicas are rebalanced once no server has joined, returned or gone silent for this long.
   Duration replica_balance_delay = 10s;
   // The number of replicas that rebalancing or a drain moves to or from one server at a time.

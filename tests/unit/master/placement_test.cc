@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "master/leader_balancer.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -129,6 +130,27 @@ TEST(BalancingTest, RestartedServerGetsItsLeadershipsBack) {
   ASSERT_EQ(model.GetLeaderCountRange().minimum, 0);
   EXPECT_LE(BalanceLeaders(model), 800);
   EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 30);
+}
+
+TEST(BalancingTest, RoundLimitsTransfersForBalanceButNotThoseForMaintenance) {
+  ClusterModel model({.max_balancing_transfer_count = 10});
+  model.AddServers(6);
+  model.CreateTable("events", 600);
+  model.StopServer(ServerId(1));
+  model.AdvanceTime(5s);
+  model.ResumeServer(ServerId(1));
+  model.AdvanceTime(5s);
+  const auto count_transfers = [&] {
+    return LeaderBalancer(model.catalog, model.view, model.options, model.random)
+        .PlanTransfers()
+        .size();
+  };
+  EXPECT_EQ(count_transfers(), 10);
+
+  model.SetServerMode(ServerId(2), proto::SERVER_MODE_MAINTENANCE);
+  EXPECT_EQ(count_transfers(), 10 + model.view.FindServer(ServerId(2))->leader_count);
+  BalanceLeaders(model);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 10);
 }
 
 TEST(BalancingTest, ServerInMaintenanceLeadsNothingAndKeepsItsReplicas) {
