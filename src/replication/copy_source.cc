@@ -120,18 +120,17 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   Executor& executor = context_.runtime.executor;
   executor.ScheduleTimer(start_time, [&executor, request, extents = found->second.extents,
                                       call = std::move(call)]() mutable {
-    ComputeOnWorker(
-        executor, WorkQueue::kBackground,
-        [request, extents = std::move(extents)] {
-          return ReadExtents(extents, request.offset(), request.size());
-        },
-        [call = std::move(call)](absl::StatusOr<SharedBuffer> bytes) {
-          if (bytes.ok()) {
-            call->Respond(proto::FetchCopyResponse(), {*std::move(bytes)});
-          } else {
-            call->RespondWithError(bytes.status());
-          }
-        });
+    auto read_chunk = [request, extents = std::move(extents),
+                       &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
+      NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes,
+                             ReadExtents(extents, request.offset(), request.size()));
+      return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
+    };
+    ComputeOnWorker(executor, WorkQueue::kBackground, std::move(read_chunk),
+                    [call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+                      if (!response.ok()) return call->RespondWithError(response.status());
+                      call->SendResponse(*std::move(response), /*is_last=*/true);
+                    });
   });
 }
 
