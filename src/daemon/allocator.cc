@@ -1,5 +1,8 @@
 #include "daemon/allocator.h"
 
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
 #include "daemon/process_usage.h"
 
 // The sanitizers bring their own allocator.
@@ -8,8 +11,9 @@
 
 // Each arena keeps its own free pages, so there are few. Free pages are returned within 10 s,
 // which spares a busy loop most page faults. An idle or full server returns them at once.
+// Large blocks get no arena of their own; see SizeAllocator().
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc reads this symbol.
-const char* malloc_conf = "narenas:2,dirty_decay_ms:10000,muzzy_decay_ms:0";
+const char* malloc_conf = "narenas:2,dirty_decay_ms:10000,muzzy_decay_ms:0,oversize_threshold:0";
 #endif
 
 namespace nyala::daemon {
@@ -22,6 +26,18 @@ constexpr Duration kMinCpuTimeBetweenReleases = 500ms;
 constexpr int64_t kMinFaultsBetweenReleases = 256;
 
 }  // namespace
+
+void SizeAllocator([[maybe_unused]] uint64_t memory_limit_bytes) {
+#ifdef NYALA_USES_JEMALLOC
+  size_t threshold_bytes = std::max<size_t>(memory_limit_bytes / 16, 8 * kMiB);
+  // An arena exists only once a thread has used it. This thread ends in its own.
+  for (unsigned arena_index : {1U, 0U}) {
+    mallctl("thread.arena", nullptr, nullptr, &arena_index, sizeof(arena_index));
+    mallctl(absl::StrCat("arena.", arena_index, ".oversize_threshold").c_str(), nullptr, nullptr,
+            &threshold_bytes, sizeof(threshold_bytes));
+  }
+#endif
+}
 
 void ReleaseFreeMemory() {
 #ifdef NYALA_USES_JEMALLOC

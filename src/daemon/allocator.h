@@ -5,6 +5,11 @@
 
 namespace nyala::daemon {
 
+// jemalloc returns a free range of 8 MiB to the kernel at once, so large log batches would fault
+// their pages in each time. This raises that size to a sixteenth of `memory_limit_bytes`. Called on
+// the main thread. See journal/full-load-failover.md.
+void SizeAllocator(uint64_t memory_limit_bytes);
+
 // Blocks. jemalloc's own decay takes 2 s, and advances only while the process allocates.
 void ReleaseFreeMemory();
 

@@ -130,6 +130,8 @@ absl::Status RunDaemon(const DaemonOptions& options) {
   std::signal(SIGXFSZ, SIG_IGN);
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<AddressSpaceHolder> address_space_holder,
                          AddressSpaceHolder::Start());
+  const auto* tablet_server_options = std::get_if<tserver::TabletServerOptions>(&options.role);
+  SizeAllocator(tablet_server_options != nullptr ? tablet_server_options->memory_limit_bytes : 0);
   NYALA_RETURN_IF_ERROR(posix::RaiseDescriptorLimit());
   NYALA_RETURN_IF_ERROR(posix::CreatePosixFileSystem()->CreateDirectories(options.data_directory));
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<DirectoryLock> lock,
