@@ -12,7 +12,6 @@ namespace nyala::replication {
 namespace {
 
 constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
-constexpr int kPauseSyncCount = 4;
 constexpr Duration kMaxPause = 50ms;
 
 }  // namespace
@@ -96,8 +95,7 @@ void CatchUpSender::FinishRound(ServerId server_id, std::vector<Batch> batches,
     }
   }
   // Reading the log back yields to client traffic, by pausing longer the slower the disk is.
-  const Duration pause =
-      records.empty() ? Duration() : kPauseSyncCount * context_.log->GetSyncLatency();
+  const Duration pause = records.empty() ? Duration() : context_.log->GetSyncLatency();
   context_.runtime.executor.ScheduleTimer(context_.GetTime() + std::min(pause, kMaxPause),
                                           [this, server_id] {
                                             queues_.at(server_id).is_busy = false;
