@@ -18,6 +18,7 @@ constexpr Duration kBatchingDelay = 5ms;
 // A busy server spreads those over time. See journal/repair-latency.md.
 constexpr Duration kPacedIntervalPerTablet = 4ms;
 constexpr uint32_t kMaxTabletsPerPacedCopy = 16;
+constexpr Duration kMaxRecoveredTimerDelay = 20ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr uint32_t kMaxRetryDelayFactor = 25;
 // An order that has not been repeated for this many probe intervals has been withdrawn.
@@ -134,7 +135,10 @@ void CopyReceiver::StartDownloads() {
     std::vector<TabletId>& waiting = source->second;
     const ptrdiff_t tablet_count = std::min<ptrdiff_t>(std::ssize(waiting), max_tablet_count);
     const auto batch_end = waiting.begin() + tablet_count;
-    if (is_paced) next_paced_start_time_ = now + tablet_count * kPacedIntervalPerTablet;
+    if (is_paced) {
+      next_paced_start_time_ = std::max(next_paced_start_time_, now - kMaxRecoveredTimerDelay) +
+                               tablet_count * kPacedIntervalPerTablet;
+    }
     StartDownload(source->first, {waiting.begin(), batch_end});
     waiting.erase(waiting.begin(), batch_end);
     if (waiting.empty()) tablets_by_source.erase(source);
