@@ -4,11 +4,6 @@
 
 namespace nyala::master {
 
-bool IsServerListed(const Catalog& catalog, const ServerView& server) {
-  return server.state != ServerState::kLost ||
-         catalog.load().GetServerLoad(server.id).member_count != 0;
-}
-
 template <typename Response, typename Answer>
 replication::Replica::IndexCallback AdminService::AnswerOnSuccess(rpc::ServerCallPtr call,
                                                                   Answer answer) {
@@ -36,7 +31,7 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
     *response.add_masters() = std::move(master);
   }
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (!IsServerListed(context_.catalog, server)) continue;
+    if (!context_.view.IsServerListed(server)) continue;
     const ServerLoad& load = context_.catalog.load().GetServerLoad(server_id);
     proto::GetClusterStatusResponse::TabletServer& output = *response.add_tservers();
     *output.mutable_server() = context_.GetTabletServerAddress(server_id);

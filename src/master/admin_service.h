@@ -33,7 +33,4 @@ class AdminService {
   CallbackGuard guard_;
 };
 
-// False for a server that is lost and is a member of no tablet.
-bool IsServerListed(const Catalog& catalog, const ServerView& server);
-
 }  // namespace nyala::master

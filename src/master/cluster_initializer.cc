@@ -73,9 +73,8 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
   // A master that was removed from the group has the cluster ID and no replica. It must not create
   // the first replica again, so the cluster ID is logged after the replica.
   if (host.GetClusterId()) return absl::OkStatus();
-  if (const replication::Replica* replica = context_.FindCatalogReplica();
-      replica != nullptr &&
-      Configuration::FromProto(replica->GetStatus().committed_configuration()) != configuration) {
+  if (context_.FindCatalogReplica() != nullptr &&
+      context_.GetMasterConfiguration() != configuration) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "master %s was interrupted while it was initialized with other masters", own_address));
   }

@@ -213,6 +213,11 @@ bool ClusterView::IsServerLive(ServerId server_id) const {
   return server != nullptr && server->IsLive();
 }
 
+bool ClusterView::IsServerListed(const ServerView& server) const {
+  return server.state != ServerState::kLost ||
+         catalog_.load().GetServerLoad(server.id).member_count != 0;
+}
+
 bool ClusterView::HasUnknownServer() const {
   return std::ranges::any_of(
       servers_, [](const auto& entry) { return entry.second.state == ServerState::kUnknown; });

@@ -81,6 +81,8 @@ class ClusterView final : public CatalogObserver {
   const ServerView* FindServer(ServerId server_id) const;
   const ServerView* FindServerByAddress(const std::string& address) const;
   bool IsServerLive(ServerId server_id) const;
+  // Whether operators see the server. A lost one is listed until its last replica is replaced.
+  bool IsServerListed(const ServerView& server) const;
   bool HasUnknownServer() const;
   size_t CountServersAcceptingReplicas() const;
 

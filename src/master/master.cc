@@ -176,8 +176,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   bool IsSettledVoter() const {
     const replication::Replica* replica = context_.FindCatalogReplica();
     if (replica == nullptr || !replica->GetLeaderId()) return false;
-    const Configuration configuration =
-        Configuration::FromProto(replica->GetStatus().committed_configuration());
+    const Configuration configuration = context_.GetMasterConfiguration();
     return configuration.FindMember(host_->GetServerId()) != nullptr &&
            !configuration.HasPendingChange();
   }

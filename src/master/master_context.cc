@@ -24,16 +24,18 @@ proto::TabletError MasterContext::MakeOverloadedError() const {
   return error;
 }
 
+Configuration MasterContext::GetMasterConfiguration() const {
+  const replication::Replica* replica = FindCatalogReplica();
+  if (replica == nullptr) return {};
+  return Configuration::FromProto(replica->GetStatus().committed_configuration());
+}
+
 std::vector<proto::ServerAddress> MasterContext::ListMasters() const {
   std::vector<proto::ServerAddress> masters;
-  const replication::Replica* replica = FindCatalogReplica();
-  if (replica == nullptr) return masters;
-  const proto::ReplicaStatus status = replica->GetStatus();
-  for (const proto::Member& member : status.committed_configuration().members()) {
-    const ServerId server_id(member.server_id());
+  for (const Member& member : GetMasterConfiguration().members) {
     proto::ServerAddress& master = masters.emplace_back();
-    master.set_server_id(server_id.value());
-    master.set_address(host.GetServerAddress(server_id));
+    master.set_server_id(member.server_id.value());
+    master.set_address(host.GetServerAddress(member.server_id));
   }
   return masters;
 }

@@ -22,7 +22,8 @@ struct MasterContext {
   proto::TabletError MakeNotLeaderError() const;
   proto::TabletError MakeOverloadedError() const;
 
-  // The members of the catalog's committed configuration.
+  // The catalog's committed configuration, which is empty without a replica, and its members.
+  Configuration GetMasterConfiguration() const;
   std::vector<proto::ServerAddress> ListMasters() const;
 
   proto::ServerAddress GetTabletServerAddress(ServerId server_id) const;

@@ -33,7 +33,7 @@ void MasterMembership::RunStep() {
             return;
           }
           const ServerId new_id(reply->message.server_id());
-          const Configuration configuration = GetConfiguration();
+          const Configuration configuration = context_.GetMasterConfiguration();
           if (configuration.FindMember(new_id) != nullptr ||
               configuration.FindMember(member_id) == nullptr || configuration.HasPendingChange()) {
             return;
@@ -52,8 +52,7 @@ void MasterMembership::RunStep() {
 void MasterMembership::RenewIdentity(ServerId server_id, const std::string& address) {
   context_.runtime.metrics.CountEvent("master_renewed_identities_total");
   proto::RenewIdentityRequest request;
-  *request.mutable_configuration() =
-      context_.FindCatalogReplica()->GetStatus().committed_configuration();
+  *request.mutable_configuration() = context_.GetMasterConfiguration().ToProto();
   context_.rpc_client.Call<proto::RenewIdentityResponse>(
       {.address = address, .server_id = server_id, .timeout = context_.options.rpc_timeout},
       proto::METHOD_RENEW_IDENTITY, request, {}, [](const auto& /*reply*/) {});
@@ -94,7 +93,7 @@ absl::StatusOr<bool> MasterMembership::AddMaster(const std::string& address,
   }
   if (!cluster_id) return false;  // It has yet to hear from a master in its --masters.
   const ServerId server_id(identity.server_id());
-  const Configuration configuration = GetConfiguration();
+  const Configuration configuration = context_.GetMasterConfiguration();
   if (configuration.HasPendingChange()) return false;
   if (configuration.FindMember(server_id) != nullptr) return true;
   ServerId replaced_id;
@@ -110,7 +109,7 @@ absl::StatusOr<bool> MasterMembership::AddMaster(const std::string& address,
 }
 
 absl::StatusOr<bool> MasterMembership::RemoveMaster(const std::string& address) {
-  const Configuration configuration = GetConfiguration();
+  const Configuration configuration = context_.GetMasterConfiguration();
   for (const proto::ServerAddress& master : context_.ListMasters()) {
     if (master.address() != address) continue;
     if (configuration.HasPendingChange()) return false;
@@ -137,7 +136,7 @@ absl::Status MasterMembership::ReplaceMember(ServerId old_id, ServerId new_id,
                                              const std::string& new_address) {
   proto::ReplaceReplicaRequest::Replacement replacement;
   replacement.set_tablet_id(kCatalogTabletId.value());
-  replacement.set_expected_configuration_index(GetConfiguration().index);
+  replacement.set_expected_configuration_index(context_.GetMasterConfiguration().index);
   replacement.set_old_server_id(old_id.value());
   replacement.set_is_repair(old_id && new_id);
   if (new_id) {
@@ -147,11 +146,6 @@ absl::Status MasterMembership::ReplaceMember(ServerId old_id, ServerId new_id,
   const absl::Status status = context_.FindCatalogReplica()->ReplaceReplica(replacement);
   // The refusal may be due to a change that is not committed yet, so the caller retries.
   return status.ok() ? status : absl::UnavailableError(status.message());
-}
-
-Configuration MasterMembership::GetConfiguration() const {
-  return Configuration::FromProto(
-      context_.FindCatalogReplica()->GetStatus().committed_configuration());
 }
 
 }  // namespace nyala::master

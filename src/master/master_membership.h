@@ -25,7 +25,6 @@ class MasterMembership {
   // Starts a change unless one is pending. Either ID may be zero.
   bool HaveServersHeardOf(LogIndex configuration_index);
   absl::Status ReplaceMember(ServerId old_id, ServerId new_id, const std::string& new_address);
-  Configuration GetConfiguration() const;
 
   MasterContext& context_;
   Duration next_poll_time_{};

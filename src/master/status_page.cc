@@ -6,7 +6,6 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_replace.h"
-#include "master/admin_service.h"
 
 namespace nyala::master {
 namespace {
@@ -77,7 +76,7 @@ void AppendHealth(const MasterContext& context, const RepairPlanner& planner, st
   size_t server_count = 0;
   size_t live_count = 0;
   for (const auto& [server_id, server] : context.view.servers()) {
-    if (IsServerListed(context.catalog, server)) ++server_count;
+    if (context.view.IsServerListed(server)) ++server_count;
     if (server.IsLive()) ++live_count;
   }
   const auto append_figure = [&](const char* label, const std::string& value) {
@@ -205,7 +204,7 @@ void AppendMasters(const MasterContext& context, std::string& page) {
 void AppendServers(const MasterContext& context, std::string& page) {
   std::vector<const ServerView*> servers;
   for (const auto& [server_id, server] : context.view.servers()) {
-    if (IsServerListed(context.catalog, server)) servers.push_back(&server);
+    if (context.view.IsServerListed(server)) servers.push_back(&server);
   }
   std::ranges::stable_sort(servers, {}, [](const ServerView* server) {
     return std::pair<bool, std::string_view>(server->AcceptsReplicas(), server->address);

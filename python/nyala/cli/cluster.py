@@ -108,7 +108,10 @@ def _print_health(health: dict[str, Any]) -> None:
         )
         if len(tablets) > MAX_PRINTED_TABLET_COUNT:
             click.echo(f"... and {len(tablets) - MAX_PRINTED_TABLET_COUNT} more; --json lists all.")
-    for problem in filter(None, [*health["problems"], health["repair_blocked_reason"]]):
+    problems, blocked_reason = health["problems"], health["repair_blocked_reason"]
+    if blocked_reason and not any(blocked_reason in problem for problem in problems):
+        problems = [*problems, blocked_reason]
+    for problem in problems:
         click.echo(escape_control_characters(problem))
     if health["healthy"]:
         click.echo(f"Healthy: {_format_tablet_counts(health)}.")
