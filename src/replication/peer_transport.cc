@@ -223,9 +223,13 @@ void PeerTransport::PublishPosition() {
   next_publication_time_ = context_.GetTime() + kMinPublicationInterval;
   context_.runtime.metrics.CountEvent("position_publications_total");
   int peer_count = 0;
-  for (const auto& [server_id, peer] : peers_) {
-    if (!peer->is_referenced() || !peer->is_reachable()) continue;
-    peer->SendUrgentPosition();
+  // Each server takes its successors by ID, so that no server is the witness of all.
+  auto entry = peers_.upper_bound(context_.server_state->server_id());
+  for (size_t count = 0; count < peers_.size(); ++count, ++entry) {
+    if (entry == peers_.end()) entry = peers_.begin();
+    Peer& peer = *entry->second;
+    if (!peer.is_referenced() || !peer.is_reachable()) continue;
+    peer.SendUrgentPosition();
     if (++peer_count == kPublicationPeerCount) return;
   }
   context_.delegate->PublishLogPosition();

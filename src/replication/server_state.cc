@@ -145,7 +145,11 @@ bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& h
     context_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
     return false;
   }
-  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), history.is_urgent());
+  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), /*is_urgent=*/false);
+  if (history.is_urgent()) {
+    AppendWitnessedPositions();
+    context_.log->file_log().RequestSync();
+  }
   return true;
 }
 
