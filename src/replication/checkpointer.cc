@@ -33,6 +33,10 @@ void Checkpointer::CancelCheckpoints(TabletId tablet_id) {
   }
 }
 
+void Checkpointer::OnReplicaDeleted(uint64_t rewrite_bytes) {
+  planned_offset_ -= std::min(planned_offset_, rewrite_bytes);
+}
+
 void Checkpointer::ScheduleRound() {
   if (std::exchange(is_round_scheduled_, true)) return;
   context_.runtime.executor.RunAfterIo([this] { RunRound(); });

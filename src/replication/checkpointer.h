@@ -30,6 +30,10 @@ class Checkpointer {
   // The replica's state machine is about to be destroyed.
   void CancelCheckpoints(TabletId tablet_id);
 
+  // Brings the next release forward. The log's limit follows the size of the checkpoints, and an
+  // idle server would otherwise keep what the old limit allowed.
+  void OnReplicaDeleted(uint64_t rewrite_bytes);
+
   // Records `snapshot` as the replica's state at its applied index, for a new or copied replica.
   void StoreInitialCheckpoint(HostedReplica& replica, Snapshot snapshot);
 

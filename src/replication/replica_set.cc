@@ -92,6 +92,7 @@ void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   replica_index_.erase(tablet_id);
   replica->Close();
   context_.checkpointer->CancelCheckpoints(tablet_id);
+  context_.checkpointer->OnReplicaDeleted(replica->recovery().rewrite_bytes);
   context_.log->AppendDeletion(tablet_id);
   // A crash before the sync brings the replica back, so its extents must outlive the sync.
   context_.log->RunAfterSync([extents = std::move(replica->recovery().extents)] {});

@@ -112,6 +112,24 @@ TEST(ProgressTest, LeaderWhosePortAnswersOnlyPingsIsNotDeposedByAProbe) {
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 1);
 }
 
+// The deletion records alone are too few bytes to make the next release due.
+TEST(ProgressTest, IdleServerReleasesTheLogOfDeletedReplicas) {
+  constexpr uint64_t kFileBytes = 16 * kKiB;
+  ListCluster cluster(3, {.log_file_bytes = kFileBytes});
+  cluster.CreateTablets(400);
+  cluster.AppendToAll(2);
+  cluster.world().RunFor(5s);
+  const Metric& retained_bytes = cluster.GetNode(0).metrics().GetMetric("wal_retained_bytes");
+  ASSERT_GT(retained_bytes.value(), 8 * kFileBytes);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    for (size_t server = 0; server < 3; ++server) {
+      cluster.GetHost(server).DeleteDroppedReplica(tablet_id);
+    }
+  }
+  cluster.world().RunFor(5s);
+  EXPECT_LT(retained_bytes.value(), 8 * kFileBytes);
+}
+
 TEST(ProgressTest, SpareLogFilesAreAFractionOfTheLogLimit) {
   constexpr uint64_t kFileBytes = 16 * kKiB;
   ListCluster cluster(3, {.log_file_bytes = kFileBytes, .max_log_bytes = 48 * kFileBytes});
