@@ -54,4 +54,15 @@ every boot is durably witnessed before it serves. Not built.
 A may have been killed before it synced B's position, and then confirms B. The first elections after a start
 wait for every running voter, so A's longer log wins. But a C that was only partitioned has not restarted, and
 won with B's vote. That rule now also applies after a replica has lost sight of a majority
-(`RestoredFilesLoseNothingIfTheLaggingVoterWasOnlyPartitioned`).
+(`RestoredFilesLoseNothingIfTheLaggingVoterWasOnlyPartitioned`). That test first passed without the rule too.
+With A's disk slow for 0.5 s after its start, 21 of its 60 tablets lose the write without the rule.
+
+## Results
+
+Real processes on tmpfs, with A and B killed 0 or 0.1 s after the acknowledgement, with and without the masters:
+
+| Restore | Runs that lost the write |
+|---|---|
+| `cp --archive`, a rename of the copy, or changed files with their times | 0 of 24 |
+| Changed files without their times, which only a witness can detect. Masters sync within 20 ms. | 2 of 8: both with the masters killed at once |
+| The same, killed at once, and the masters sync at once | 0 of 20. It remains a race of about one sync. |

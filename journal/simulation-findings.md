@@ -152,6 +152,11 @@ were already ordered, but the search still tried each of them at every node, and
 own. It now tries only the first that is left, which any valid order can use in place of a later one. With
 the product and the fault of e0dc0d7, seed 16 is then valid in 11,794 of 300,000 steps.
 
+With `restored_files_without_witness` alone, one of 40 seeds kept 1.3 MB of log after its tables were dropped.
+The log's limit follows the size of the checkpoints, and deletion records were too few bytes to make the next
+release due. A deleted replica now counts with its checkpoint's size. `IdleServerReleasesTheLogOfDeletedReplicas`
+shows that mechanism and fails without the change; the seed itself shifts with it.
+
 ## Forced recovery
 
 The command may lose writes, so the histories cannot be checked if it runs under load. It runs

@@ -175,12 +175,17 @@ TEST(DurabilityTest, RestoredFilesLoseNothingIfTheLaggingVoterWasOnlyPartitioned
     SCOPED_TRACE(absl::StrCat("seed ", seed));
     ListCluster cluster(3, {}, seed);
     cluster.CreateTablets(6, /*spreads_leaders=*/true);
+    cluster.world().RunFor(1s);
     cluster.world().network().Partition({"server2"});
     RollBackAcknowledgement(cluster, 0ms, FileCopyMode::kAllFilesWithTimes);
     cluster.world().network().Heal();
     cluster.GetNode(1).Start();
     cluster.world().RunFor(3s);
+    // Server 0 confirms server 1, and is then too slow to start an election first.
     cluster.GetNode(0).Start();
+    cluster.GetNode(0).SetDiskHanging(true);
+    cluster.world().RunFor(500ms);
+    cluster.GetNode(0).SetDiskHanging(false);
     cluster.world().RunFor(10s);
     ExpectCommandOnServer2(cluster);
   }
