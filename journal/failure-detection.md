@@ -40,7 +40,37 @@ on a shared machine. All passed. The change makes `ListSuspectPeers()` include `
 
 Slow writes become rare after 4 s instead of lasting through the fault, but p99 is unchanged. The
 likely cause, not confirmed, is that a client learns the hint only from a response, so one whose next
-call goes to the victim still waits. The change is not merged: it has no test and no simulator run.
+call goes to the victim still waits. It was merged later, with the changes of the next section.
+
+## A blocked port is found in one heartbeat interval
+
+**Problem.** `dense/blocked-inbound` had an outage of 0.86 to 0.97 s: the client's 400 ms of silence, and
+then the follower's 400 ms for its probe.
+
+| Option | Verdict |
+|---|---|
+| The client warns a follower after 150 ms of silence | 0.58 s at best, and every stall would bring warnings from all clients. Not built. |
+| Peers probe each other all the time | Costs idle CPU and connections. Not built. |
+| A probe timeout of 100 ms | Deposes a leader that is slow, or behind a slow link |
+| That timeout, if 8 successive echoes on the peer connection have also returned | Chosen |
+
+That alone gave 0.67 s. Four of the five peer connections had been dialed to the blocked port, so they
+carried no echo. The victim's frames kept arriving on them for up to 230 ms, which delayed the suspicion as
+much. So a silent port now also counts as one heartbeat interval of silence. The price: if a client
+complains, a stall of 300 ms is a suspicion.
+
+The victim then dialed those peers again, was trusted, and was given leaderships back, which it lost again.
+A silent peer that reconnects is now probed. A voter also probes when it gets a pre-vote, since a client
+with one tablet tells only one follower.
+
+| Shared machine, 200,000 rows/s, alternately | Before | After |
+|---|---|---|
+| Longest write outage | 0.91, 1.00 s | 0.57, 0.60 s |
+| Elections, with those that rebalance | 2,368; 2,429 | 1,718; 1,477 |
+
+An earlier run gave 0.56 s. I judged false verdicts from packet loss to be negligible, because they need a
+client's complaint too. The probes on pre-votes broke that premise: see "Port probes on a network that
+loses packets".
 
 ## A pre-vote overtook a vote
 

@@ -38,3 +38,23 @@ the former 1.5 GiB did not cover a 15 s pause. The pause then started no copy, a
 and even tablets without a replica on it waited 2.1 s. A round of reading the log back now pauses for
 four sync latencies, and the master's leadership transfers to a server with a backlog are refused.
 docs/performance.md has the result.
+
+## The catch-up after a pause
+
+It took 3.5 s. A trace of the resumed server's loop, in steps of 100 ms, showed three causes.
+
+| Cause | Change | Gain |
+|---|---|---|
+| Its accept queue held the dials that each peer had given up. Each replaced the working connection, so no entry arrived until the queue was empty. | A dial is ignored while the connection to the same boot is heard | Entries flow after about 0.25 s instead of 0.5 s |
+| The leaders paused for four sync latencies after each 2 MiB | One sync latency | On a quiet machine at 400,000 rows/s, single runs: 3.62 s with four, 3.85 s with two, 3.04 s with one. The slowest unaffected write in the catch-up took 71 ms with four and 34 ms with one. |
+| Its loop took up to 160,000 page faults per second, mostly on log batches. jemalloc purges a free range of 8 MiB at once. | That threshold is a sixteenth of the memory limit | About 80,000 faults instead of 165,000 in one pair of runs. On that saturated shared machine the time did not improve: 4.7 s with this and the shorter pause, 4.3 s without. |
+
+**Wrong guess.** `oversize_threshold:0` in `malloc_conf` changed nothing (2.7 against 2.9 s, and as many
+faults). In jemalloc 5.3 the first arena keeps 8 MiB whatever that option says. A program that grows and
+frees 100 strings of 3 to 9 MB took 150,000 faults with or without the option, 35,000 with
+`arena.0.oversize_threshold` raised, and 6,500 with both.
+
+**Not built: leaving half of the window to new entries.** Tablets that have caught up find the window full
+and join the queue again. But under heavy ingest, new entries alone can fill half, and the queue would starve.
+
+**What remains.** The resumed loop is about 90% busy throughout, with logging, decompression and insertion.

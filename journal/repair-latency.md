@@ -1,0 +1,61 @@
+# Write latency during a repair
+
+**Problem.** In `dense/kill`, write p99.9 in the repair was 2.2 to 2.6 times that before the fault. The
+suspects were the sources' flushes, page faults, log syncs behind extent writes, and long loop iterations.
+
+**Measurement.** A temporary patch logged, for each 100 ms and server, the loop's busy time, longest
+iteration and page faults, and the log's sync times.
+
+- It is not the disk. With the data in memory, the ratio was higher still. On a quiet machine, syncs
+  averaged 0.5 to 3 ms in the repair, against about 1 ms before it.
+- It is queueing at the loops. They are 70% busy before the fault and 75 to 80% after it, and reached 100%
+  while all 2,000 copies ran at once.
+- In a profile of saturated loops, receiving, checksumming and faulting in the copies' bytes took about 12%.
+  Configuration changes and installations were not among the symbols that grew most.
+- A backlog feeds itself: the duplicate check walked a tablet's proposals in flight, which took 1% of the
+  loop before the fault and 6% in the repair.
+- At all times, about a quarter of the loop was cache misses on the way from a replica to its memtable.
+
+## A busy receiver starts 250 tablets per second
+
+The byte rate does not limit this repair: each server receives 113 MB. A lower one would slow the repair of
+large tablets, and a fixed tablet rate would slow that of an idle cluster (0.4 s). So the limit applies only
+while the receiver's loop is over half busy, in copies of 16 tablets. With the default `--copy-rate`, it
+binds only for tablets below 0.8 MiB.
+
+`dense/kill` at 400,000 rows/s on a quiet 32-core machine, alternately. All four runs have the prefetching
+below.
+
+| | Write p99.9 before and in the repair | Ratio | Repair |
+|---|---|---|---|
+| Paced, first run on the machine | Output lost; 180 ms | | Output lost |
+| Unpaced | 47 and 117 ms | 2.5 | 1.35 s |
+| Paced | 51 and 84 ms | 1.6 | 2.41 s |
+| Unpaced | 42 and 97 ms | 2.3 | 1.02 s |
+
+On a shared machine at 300,000 rows/s, two pairs gave ratios of 4.9 and 2.2 paced, and 8.2 and 4.2
+unpaced. The p99.9 of a repair is among its two slowest writes, so single runs vary that much.
+
+Those paced runs fell short of the nominal rate, because each late timer delayed all later copies. Up to
+20 ms of that is now made up. The source also computes a chunk's frame checksum on its worker. Neither was
+measured alone.
+
+With both, on the shared machine at 300,000 rows/s, `silent-loss` repaired in 2.7 s with a ratio of 3.5. With
+`--copy-rate 12MiB`, `kill` copied 383 MB in 7.2 s, which is 84% of five sources at that rate.
+
+**Cost.** The repair takes about a second longer under load, and 4 s for a server that receives 1,000 small
+replicas.
+
+## Prefetching for the apply step
+
+The flush of the replicas takes them in groups of 16, and advances the pointer chains of a group together:
+replica; entry and tablet; payload and store; memtable and retry record; the memtable's free space.
+`dense/freight` at 300,000 rows/s, one profile each, in ms per second over six loops:
+
+| | Without | With |
+|---|---|---|
+| Processing replicas, with the prefetching | 1,194 | 837 |
+| The whole loop | 3,516 | 3,153 |
+| Rows per server CPU-second | 49,100 | 51,700 |
+
+Its effect on the ratio was not measured alone.
