@@ -91,6 +91,16 @@ The last was the root cause, found in a trace of one writer. Its pending writes 
 complete together, and all of their bytes returned to the window at once, however long they had taken. With
 the batch that may exceed the window, it grew in each round trip: 2.4, 4.9, 6.3 MB, and then a timeout.
 
+Three alternating pairs with `bench/sample_periods.py --cores 1`, 256 MiB, the workload's 10 s timeout and 12 s,
+at a load average of 40 to 75. None had an election, a copy, or a failed small request or scan.
+
+| Load | Goodput, rows/s | Applied rows/s | Peak RSS, MiB | Small writes, p99 in ms |
+|---|---|---|---|---|
+| Closed loop | 159,000; 181,000; 131,000 | 155,000; 181,000; 133,000 | 205; 210; 200 | 369; 197; 369 |
+| Three times that | 212,000; 203,000; 172,000 | 215,000; 188,000; 160,000 | 225; 218; 230 | 475; 324; 696 |
+
+Overload beats the closed loop, probably because each writer then merges more batches into one request.
+
 **Wrong guess.** The allocator's purges were the suspect for the lost 21%. They cost 0.1 to 0.2 more page
 faults per row and replica, but larger batches make up for that: 5.7 us against 5.9 in a closed loop.
 
@@ -105,6 +115,8 @@ faults per row and replica, but larger batches make up for that: 5.7 us against 
 
 - `Table::WriteAsync` has no window, so an open-loop caller can still queue past its timeout.
 - The window cannot go below one batch, so thousands of bulk writers on a small cluster can too.
+- The window cannot tell queueing from distance. If an idle cluster needs over a quarter of the timeout
+  for a write, a `Writer` sends one at a time.
 - Scans have the lowest CPU priority. On one overloaded core they took 1 to 2 s, and with other programs on
   that core, up to a quarter of them passed a 5 s timeout.
 - The drain after a failover was not measured.

@@ -118,6 +118,22 @@ keys, each the median of 7, in three alternating runs at a load average near 90:
 
 With no idle core, the wide get gained nothing: 606, 652, 593 against 567, 605, 610.
 
+## Three alternating runs of every size
+
+`compare_clients.py` with its data in `/dev/shm`, at a load average of 40 to 80. Python's speed as a share of C++:
+
+| Rows | Columns | Writes (5 operations) | Scan | Ordered scan | Get |
+|---|---|---|---|---|---|
+| 1 | 2 | 70 to 75% | 71% | 72% | 75% |
+| 1 | 30 | 68 to 74% | 64% | 62% | 80% |
+| 1,000,000 | 2 | 95 to 109% | 130% | 96% | 100% |
+| 1,000,000 | 30 | 92 to 110% | 87% | 71% | 63% |
+| 10,000,000 | 2 | 98 to 107% | 98% | 91% | 82% |
+| 10,000,000 | 30 | 96 to 116% | 147% | 107% | 78% |
+
+So the 62% and 77% of the single run above were noise. The ordered scan at 71% took 272, 468 and 436 ms
+against 318, 258 and 311. A get reads 100,000 keys at most, and its time includes freeing the dicts.
+
 ## Where TPC-H's time goes
 
 At a load of 45: `nyala sql` took 1.7 to 2.2, 1.4 to 1.5 and 1.4 to 1.6 s for queries 1, 6 and 12;
