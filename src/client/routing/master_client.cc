@@ -7,6 +7,11 @@
 #include "proto/replication.pb.h"
 
 namespace nyala::client {
+namespace {
+
+constexpr Duration kElectionPollInterval = 50ms;
+
+}  // namespace
 
 MasterClient::MasterClient(CoreContext& context)
     : context_(context),
@@ -26,6 +31,16 @@ void MasterClient::StartAttempt(const CallRef& call) {
   if (call->fallback && call->retry.failure_count >= addresses_.size()) {
     call->request = std::move(call->fallback);
   }
+  // The other masters name a silent leader until they suspect it too.
+  const MonotonicTime now = context_.scheduler().GetTime();
+  if (size_t& index = GetNextIndex(*call);
+      index == call->silent_master_index && now < call->silent_master_retry_time) {
+    index = (index + 1) % addresses_.size();
+    context_.scheduler().ScheduleTimer(now + std::min(remaining, kElectionPollInterval),
+                                       [this, call] { StartAttempt(call); });
+    return;
+  }
+  call->attempt_start_time = now;
   call->master_index = GetNextIndex(*call);
   const Duration attempt_timeout =
       context_.options().attempt_timeout * (1 + call->retry.failure_count / addresses_.size());
@@ -67,6 +82,13 @@ void MasterClient::DiscoverCluster(const CallRef& call, const rpc::CallOptions& 
 }
 
 void MasterClient::HandleStatus(const CallRef& call, const absl::Status& status) {
+  const MonotonicTime now = context_.scheduler().GetTime();
+  const Duration silence_timeout = context_.options().rpc.silence_timeout;
+  if (absl::IsUnavailable(status) && addresses_.size() > 1 &&
+      now - call->attempt_start_time >= silence_timeout) {
+    call->silent_master_index = call->master_index;
+    call->silent_master_retry_time = now + silence_timeout;
+  }
   // One master's address may have been taken over by a server of another cluster.
   const bool may_be_foreign =
       absl::IsPermissionDenied(status) && call->retry.failure_count < addresses_.size();

@@ -50,6 +50,9 @@ class MasterClient {
     bool accepts_follower = false;
     size_t master_index = 0;
     size_t uninitialized_count = 0;  // Of consecutive masters without a cluster.
+    MonotonicTime attempt_start_time;
+    size_t silent_master_index = 0;  // Not tried again before `silent_master_retry_time`.
+    MonotonicTime silent_master_retry_time = MonotonicTime::min();
     RetryState retry;
     std::string last_error = "no master was tried";
   };

@@ -54,6 +54,20 @@ TEST_F(RoutingTest, OutageAfterAPauseIsTheDetectionTimeAndNeedsNoMaster) {
   EXPECT_EQ(client().GetCounter("master_requests_total"), master_request_count);
 }
 
+TEST_F(RoutingTest, CallWaitsOnlyOnceForASilentMaster) {
+  // The pauses begin in each part of the masters' heartbeat interval.
+  for (int index = 0; index < 8; ++index) {
+    simulation::SimulatedNode& leader = GetNode(client().CheckCluster().status.leader_master);
+    world().RunFor(10s + index * 25ms);
+    const Duration start = world().now();
+    leader.Pause();
+    EXPECT_TRUE(client().OpenTable().ok());
+    EXPECT_LT((world().now() - start) / 1ms, 700);
+    world().RunFor(5s);
+    leader.Resume();
+  }
+}
+
 TEST_F(RoutingTest, ClientLearnsOfASilentServerFromAnyOther) {
   const std::string leader = LocateId(0).leader_address;
   const int64_t other_id = FindIdWithOtherLeader(0);
