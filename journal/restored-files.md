@@ -66,3 +66,9 @@ Real processes on tmpfs, with A and B killed 0 or 0.1 s after the acknowledgemen
 | `cp --archive`, a rename of the copy, or changed files with their times | 0 of 24 |
 | Changed files without their times, which only a witness can detect. Masters sync within 20 ms. | 2 of 8: both with the masters killed at once |
 | The same, killed at once, and the masters sync at once | 0 of 20. It remains a race of about one sync. |
+
+With the simulator's `restored_files_without_witness` alone, 5 of 12 seeds apply conflicting entries if copies
+are trusted. With the detection, 40 of 40 pass.
+
+`SyncBatches` with batches of 1 MB recycles a file every 16 syncs. Alternating on a shared disk, a sync took
+2.30, 2.10 and 2.07 ms without the touch, and 2.17, 2.19 and 2.14 ms with it. The means differ by under 1%.
