@@ -35,3 +35,16 @@ One such round at the instant of the fault needs that instant, which an observed
 the rounds rotate, and the outage is that of a sample. In the run above, 14 servers stopped 2.8 s before the
 scheduled time, and the result dated the fault to within 0.1 s: outage 1.9 s with `--heartbeat-interval 1s`,
 and 200,000 replicas repaired 18 s after the delay.
+
+## The check as the benchmark's clock
+
+| 200,000 tablets on 100 servers, busy machine | Before | After |
+|---|---|---|
+| Check, three runs | 3.5, 2.8, 2.9 s | 1.0, 0.7, 1.0 s |
+| With checksums, one run | 6.3 s | 2.2 s |
+| The servers' loops in that run | 12.4 CPU-seconds | 5.8 |
+
+The benchmark ran checks back to back during a repair. In `customer`, one took 2.3 s under load even after
+these changes, while the master's log showed a repair of 0.3 s. So the earlier repair times of 6 and 10 s at that
+size were probably mostly the check's. With over 50 processes, the benchmark now polls the master's counts,
+confirms a count of zero with one check, and reports how long that took.

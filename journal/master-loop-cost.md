@@ -83,6 +83,10 @@ The first run meets the target of 1.5 s. It also showed two costs:
   both times. A false suspicion raises their timeout, and so delays the next failover. Reports above 1 KiB
   now wait unparsed in a queue, of which each loop iteration takes 2 ms.
 
-**Not done.** The second half of the 1.06 s is probably the client's: it gives up on the leader after 400 ms,
-just before the others do, and their hint sends it back for another 400 ms. Ignoring that hint would make
-every waiting client poll the two others through the election.
+With both changes, the same run had no false suspicion instead of two, and the leader used 29% of a core.
+The longest time between two creations was 1.34 s, although the successor led after 0.4 s.
+
+The rest was the client's. It gives up on a silent leader after 400 ms, just before the other masters do, and
+their hint sent it back for another 400 ms. A call now avoids that master for 400 ms, and asks the others
+every 50 ms. In the simulator, 5 of 8 calls took over 800 ms before, and all take under 700 ms now. The run
+above then gave **0.59 s** for the silent loss and 0.26 s for the kill. The slowest probe write took 0.10 s.

@@ -46,3 +46,20 @@ Creating 2,000,000 tablets took 218 and 235 s after placement stopped visiting e
 A victim with 4,710 MiB of files was repaired in 59.0 s from four sources at 20 MiB/s. The first attempt
 measured nothing, because `--start-at` was ignored without `--shard-count`. In the second, the caps slowed
 the preload, so the traffic began 19 s after the fault and there is no outage figure.
+
+## 300 servers on one machine, without its disk
+
+Single runs on 18 hyperthreads of a busy machine, with data in `/dev/shm`, no analysts and a repair delay of
+3 s. The probe adds 6,700 rows/s, except in the last row.
+
+| Rows/s | Fault | Outage | Repair, by the master's log | `repair_seconds` | Servers' cores |
+|---|---|---|---|---|---|
+| 2,000 | Silent loss | 0.54 s | 0.30 s | 2.4 | 8.0 |
+| 2,000 | Kill | 0.11 s | 0.24 s | 3.1 | 8.1 |
+| 10,000 | Silent loss | 0.67 s | 0.64 s | 5.2, with a last check of 3.3 s | 10.7 |
+| 21,000, and a probe of 10,000 | A master | | | | 14.3; write p50 180 ms |
+
+So the earlier misses at 50,000 rows/s were probably an overloaded CPU as well as the disk. With 200,000
+tablets, nearly every row has its own entries and frames, about 0.45 ms of CPU in the last row. At
+10,000 rows/s the servers' profile is `sendmsg` 20%, waiting and waking 23%, `recv` 7% and the log's
+thread 7%; applying rows is 2%. No function of the product stands out.

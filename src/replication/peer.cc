@@ -19,7 +19,7 @@ constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
 // See Peer::IsIdle() and journal/idle-heartbeats.md.
-constexpr Duration kIdleDelay = 5s;
+constexpr Duration kIdleDelay = 1s;
 
 // Precedes the messages of every frame. A heartbeat is a frame without messages.
 struct FrameHeader {
