@@ -106,5 +106,6 @@ read one row whatever its share of the request's limit.
 
 ## Not solved
 
+At 64 MiB, one overloaded run on an idle machine peaked at 65 MiB, counting its final scan and checksums.
 A single request of tens of MiB is admitted whatever the limit, and is held more than once.
 Scans are not slowed while their responses wait to be read: past a bound, the connection is closed.

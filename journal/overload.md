@@ -101,6 +101,9 @@ at a load average of 40 to 75. None had an election, a copy, or a failed small r
 
 Overload beats the closed loop, probably because each writer then merges more batches into one request.
 
+On an otherwise idle machine, with 15 s, the closed loop gave 195,000, 206,000 and 205,000 rows/s, and three times
+that gave 229,000, 230,000 and 236,000, with a peak RSS of 228 to 231 MiB.
+
 **Wrong guess.** The allocator's purges were the suspect for the lost 21%. They cost 0.1 to 0.2 more page
 faults per row and replica, but larger batches make up for that: 5.7 us against 5.9 in a closed loop.
 

@@ -99,6 +99,31 @@ A removed file's successor is prewritten, so that share of the log's bytes is wr
 `write_bytes` in `/proc` is no measure of this: it gave 1.0 to 2.4 times the servers' own counts, rising
 with the number of syncs. `bench/sample_periods.py` reads the device's counter instead.
 
+## 15 minutes after those changes
+
+`bench/sample_periods.py` with `dense/sustained`: 3 servers with 128 MiB and 2,000 replicas each, 50,000 rows/s, a
+range dropped every 3.5 million events, and 60 s of history. One run in `/dev/shm`, so it says nothing of the disk, on
+a shared machine. No request failed, no answer was wrong, and no election started. Every second period of 90 s:
+
+| End, s | 93 | 273 | 453 | 633 | 813 |
+|---|---|---|---|---|---|
+| Median of each second's write p99, ms | 28 | 37 | 36 | 26 | 26 |
+| CPU per row with its three replicas, us | 46 | 50 | 55 | 56 | 55 |
+| Compacted bytes per row | 1,401 | 1,649 | 2,303 | 2,107 | 2,125 |
+| Peak RSS so far, MiB | 88 | 90 | 95 | 98 | 98 |
+| Segments, MiB | 961 | 1,692 | 2,367 | 2,278 | 2,958 |
+| Extent files, MiB | 1,503 | 2,845 | 3,890 | 3,764 | 4,542 |
+| Log files, MiB | 413 | 628 | 512 | 788 | 680 |
+| File count | 402 | 404 | 470 | 475 | 508 |
+
+The CPU time stayed between 53 and 56 us from the sixth minute on. A server ended with 23 times its memory
+limit in segments. Write amplification was 2.4, and space amplification 1.5 to 1.7, against 1.3 in the earlier runs;
+that difference was not traced. One second had a p99 of 1.7 s.
+
+`upsert-batched` for 90 s with dropped ranges, on an idle machine's disk, averaged 616,000 rows/s, and 372,000 to
+878,000 per 15 s. Six parallel `dd` gave 1,506 and then 864 MB/s just before. At 1,390 bytes of log and flush per
+row, that is a roofline of 1,080,000 or 620,000 rows/s, so the disk varies too much to tell whether 70% is met.
+
 ## A key overwritten a million times
 
 One tablet with 10,000 rows, of which one got a million single-row upserts of 400 bytes from 32 clients. Medians
