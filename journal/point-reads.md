@@ -38,6 +38,13 @@ Change 3 was not measured alone; the lookup that it hides was 4.5% of the profil
 The first version took any Asio handler for the reply. Moving the loop's wake-up timer runs one, so the
 poll then ended at once.
 
+**On a quiet machine the gain is smaller, and both targets are still missed.** Release e0dc0d7 against
+ae48d78, two runs each on one host: p50 0.38 and 0.38 ms against 0.344 and 0.344, and p99 0.82 and 0.82
+against 0.87 and 0.83. I had expected 0.25 from 43 us per wake-up, so that estimate is too high for the
+removed ones, or work on cold caches is more of the path than I assumed. It was not traced there. On the
+busy machine, polling cost the generator 45 to 65% more CPU, and the servers up to 8%. Its cost in
+`freight` was not measured.
+
 ## Not built
 
 - A client that asks a follower for its term while it asks the leader for the row would save one more

@@ -58,6 +58,10 @@ A loop that only filters one 8-byte column and gathers 10% of it and of two 4-by
 | 3 columns, 4,000 tablets | 73, 74, 73 | 84, 87, 86 |
 | Full scan | 2.64, 2.70, 2.58 | 2.69, 2.86, 2.86 |
 
+The workloads themselves on a quiet machine, e0dc0d7 against ae48d78, one run each on one host:
+`scan-flushed` 130 to 148, and `scan-full` 2.94 to 3.22. `scan-flushed-4000-tablets` has no such pair. It
+gave 67 on a slower host, where `scan-flushed` gave 120. All three targets are still missed.
+
 ## What remains
 
 - **Full scans:** `sendmsg` is 39% (the copy 15%, allocating, zeroing and freeing socket pages 14%), `pread`
