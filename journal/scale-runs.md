@@ -63,3 +63,38 @@ So the earlier misses at 50,000 rows/s were probably an overloaded CPU as well a
 tablets, nearly every row has its own entries and frames, about 0.45 ms of CPU in the last row. At
 10,000 rows/s the servers' profile is `sendmsg` 20%, waiting and waking 23%, `recv` 7% and the log's
 thread 7%; applying rows is 2%. No function of the product stands out.
+
+## 300 machines, with shared failure evidence and paced frames
+
+At `f2568aa`: 300 one-core servers, 24 generator machines, a repair delay of 10 s, and the analysts'
+selectivity at 0.01. Each run lost three servers, 12 s apart, so a fault overlaps the end of the last repair.
+
+| Run | Rows/s | Faults | Outages, s | Repairs by the master's log, s | Write p99.9 before and in a repair, ms |
+|---|---|---|---|---|---|
+| 1 | 406,844 | SIGSTOP and power loss; SIGSTOP; SIGKILL | 0.75, 0.83, 0.66 | 1.7, 1.9, 1.7 | 1,671 and 688 |
+| 2 | 398,775 | SIGKILL; SIGSTOP; SIGSTOP | 0.67, 1.16, 0.73 | 1.6, 1.2, 1.5 | 754 and 1,933 |
+
+Run 1 passed: 19.3 million rows read back, and equal checksums. Run 2 had no failed request or wrong answer
+during the traffic, but its read-back is void. The first run's ledgers, which have another seed, were
+unpacked over its own, so nearly every row counted as both lost and extra, and the machines were gone
+before that was noticed.
+
+- Run 2 also had a 2.0 s probe write, 11 s after its last fault. Both runs counted about 80 false
+  suspicions, which is two or three servers that stalled for their 32 peers. Whether the machine or the
+  server stalled is not known.
+- The probe's round takes 0.11 s at the median with no fault, and a failover is several such rounds. That
+  would explain 0.4 s after SIGKILL. The rest of the 0.66 s was not traced.
+
+## Leader balancing kept 3,000 servers overloaded
+
+Creating 2,000,000 tablets saturates the tunnels, so servers suspect each other and leaders move. The
+master then asked for 19,000 leadership transfers a second, 7.2 million in twelve minutes. They kept the
+tunnels saturated, which caused more suspicions, and so more imbalance. After 200 servers were stopped, the
+cluster did not recover: four minutes later 35,000 to 60,000 tablets were unhealthy, and thousands of requests
+had failed.
+
+The first guess was the port probes (failure-detection.md). They were one cause, but fixing them left this.
+A round now makes at most 1,000 transfers for balance. Restarting only the masters with that limit, in the
+collapsed cluster, gave 2 unhealthy tablets after 30 s, and one machine's suspicions fell from about 50 a
+second to none. At this size a round takes 5 s, so the leaders of a returned machine take about 11 minutes
+to move back. Transfers off a server in maintenance are not limited.

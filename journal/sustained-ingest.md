@@ -176,3 +176,23 @@ structures and this run's 4.1 million rows per GB, and was not measured at these
 So stored bytes cannot exhaust the memory, but they can exceed the cache. Filters share about 5% of
 `--memory-limit`, so each GiB of the limit keeps the filters of about 8 GB. Beyond that, a lookup reads one
 filter for each segment that it probes, from the page cache or the disk. Full-row upserts read none.
+
+## 15 minutes on a real disk
+
+At `c429c0e`, on one 8-core machine with the generator: 3 servers with 128 MiB, and 50,000 rows/s. No request
+failed, and there was no election or copy. Sizes are those of the largest server.
+
+| Period's end, s | 93 | 273 | 453 | 633 | 813 | 903 |
+|---|---|---|---|---|---|---|
+| Completed rows/s | 49,931 | 49,587 | 50,052 | 49,063 | 50,727 | 50,822 |
+| Median of the p99s, ms | 27 | 49 | 77 | 75 | 75 | 84 |
+| Worst p99, ms | 111 | 143 | 565 | 373 | 393 | 623 |
+| CPU per row, µs | 56 | 60 | 64 | 67 | 67 | 68 |
+| Compaction, bytes per row | 1,415 | 1,684 | 2,129 | 2,207 | 1,910 | 2,133 |
+| Peak RSS, MiB | 90 | 90 | 102 | 102 | 102 | 102 |
+| Log, MiB | 510 | 501 | 494 | 792 | 607 | 735 |
+| Extent files and segments, MiB | 1,404; 958 | 4,039; 2,516 | 3,249; 2,141 | 4,039; 2,719 | 5,159; 3,288 | 4,812; 3,139 |
+| Files | 361 | 437 | 446 | 428 | 558 | 470 |
+
+The p99 triples while the tables fill, and is level from the eighth minute. Log and flush add 1,410 bytes
+per row, so write amplification is 2.5 at the end, or 2.7 as the device counts it.
