@@ -62,7 +62,7 @@ void MasterClient::DiscoverCluster(const CallRef& call, const rpc::CallOptions& 
       options, proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
       [this, call](absl::StatusOr<rpc::Reply<Response>> reply) {
         if (!reply.ok()) {
-          call->uninitialized_count = 0;
+          call->uninitialized_indexes.clear();
           HandleStatus(call, reply.status());
         } else if (!reply->message.is_master()) {
           call->Fail(absl::InvalidArgumentError(
@@ -71,14 +71,20 @@ void MasterClient::DiscoverCluster(const CallRef& call, const rpc::CallOptions& 
           if (!context_.cluster_id())
             context_.set_cluster_id(ClusterId(reply->message.cluster_id()));
           StartAttempt(call);
-        } else if (++call->uninitialized_count >= addresses_.size()) {
-          call->Fail(absl::FailedPreconditionError(
-              absl::StrCat("the masters ", absl::StrJoin(addresses_, ","),
-                           " belong to no cluster; run `nyala cluster init` once")));
         } else {
-          RetryOnNextMaster(call, "it belongs to no cluster");
+          HandleUninitializedMaster(call);
         }
       });
+}
+
+void MasterClient::HandleUninitializedMaster(const CallRef& call) {
+  call->uninitialized_indexes.insert(call->master_index);
+  if (call->uninitialized_indexes.size() < addresses_.size()) {
+    return RetryOnNextMaster(call, "it belongs to no cluster");
+  }
+  call->Fail(absl::FailedPreconditionError(
+      absl::StrCat("the masters ", absl::StrJoin(addresses_, ","),
+                   " belong to no cluster; run `nyala cluster init` once")));
 }
 
 void MasterClient::HandleStatus(const CallRef& call, const absl::Status& status) {

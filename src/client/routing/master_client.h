@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -49,7 +50,7 @@ class MasterClient {
     MonotonicTime deadline;
     bool accepts_follower = false;
     size_t master_index = 0;
-    size_t uninitialized_count = 0;  // Of consecutive masters without a cluster.
+    std::set<size_t> uninitialized_indexes;  // Of masters without a cluster, since the last error.
     MonotonicTime attempt_start_time;
     size_t silent_master_index = 0;  // Not tried again before `silent_master_retry_time`.
     MonotonicTime silent_master_retry_time = MonotonicTime::min();
@@ -95,6 +96,7 @@ class MasterClient {
 
   void StartAttempt(const CallRef& call);
   void DiscoverCluster(const CallRef& call, const rpc::CallOptions& options);
+  void HandleUninitializedMaster(const CallRef& call);
   void HandleStatus(const CallRef& call, const absl::Status& status);
   void HandleRedirect(const CallRef& call, const proto::TabletError& error);
   void RetryOnNextMaster(const CallRef& call, absl::string_view cause);

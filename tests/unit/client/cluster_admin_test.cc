@@ -34,6 +34,11 @@ TEST_F(ClusterInitTest, NeedsEveryMasterAndIsIdempotent) {
   EXPECT_THAT(client().OpenTable(), HasError(StatusCode::kNotFound, "events"));
 }
 
+TEST_F(ClusterInitTest, SilentMasterMayBelongToACluster) {
+  GetNode(master_addresses()[2]).Pause();
+  EXPECT_THAT(client().OpenTable(), HasError(StatusCode::kUnavailable, "no leader"));
+}
+
 using ClusterCheckTest = SimulatedClusterFixture;
 
 TEST_F(ClusterCheckTest, PassesUnderWriteLoad) {
