@@ -181,3 +181,15 @@ leaves that address out, as a real one had to. The catalog now keeps such addres
 ## 102,000 fresh seeds without a failure
 
 At `ca31182`: 6,000 seeds from each of 70000000, 70010000, ... 70160000.
+
+## After the changes to failure detection, restores and repair pacing
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `f337ab5` | 3,150 from each of 100300000, 100310000, ... 100610000 | 4 of 100,800 |
+| `a9406f1` | 3,150 from each of 110300000, 110310000, ... 110610000 | None of 100,800 |
+
+**Found: a client reported that the masters belong to no cluster** (seeds 100352266, 100401929, 100480990
+and 100521158). It counted consecutive answers of that kind, which had meant one from each master until a
+call began to skip a silent one. It now counts distinct masters. `SilentMasterMayBelongToACluster` fails
+without that. The 500 seeds that the change was first tested with could not have shown a rate of 1 in 25,000.

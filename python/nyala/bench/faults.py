@@ -202,6 +202,10 @@ class FaultDriver:
                 self._add_health_sample(health, start_time)
             # The check can still pass just after a fault begins, even after SIGKILL.
             has_begun = self._peak_unhealthy_count > 0 or not self.events[-1]["is_start"]
+            # The master's counts, too, can be zero between the elections and its own timeout.
+            if self.events[-1]["action"] == "observe":
+                elapsed_seconds = self._get_time() - self.events[-1]["time"]
+                has_begun = has_begun and elapsed_seconds > self._workload.cluster.repair_delay
             deadline = self.events[-1]["time"] + self._workload.recovery_timeout
             if have_faults_ended and (
                 (health["healthy"] and has_begun) or self._get_time() > deadline
