@@ -32,6 +32,10 @@ struct MasterOptions {
   // 0 places replicas without that bound; see journal/placement.md.
   uint32_t max_peer_count = 32;
 
+  // The number of repairs in progress in the cluster. More can saturate the network, so that their
+  // commands and learners time out; see journal/scale-runs.md.
+  uint32_t max_concurrent_repairs = 10'000;
+
   // A server is given leaderships once it has been live for this long.
   Duration leader_balance_delay = 3s;
   // The number of transfers that one round, of which there is at most one per retry interval, may

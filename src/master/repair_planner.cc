@@ -52,7 +52,7 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
     QueueTablet(changed_ids_.back());
     changed_ids_.pop_back();
   }
-  if (needs_sweep_ && !sweep_cursor_ && repair_queue_.empty()) {
+  if (needs_sweep_ && !sweep_cursor_ && !CanStartQueuedRepair()) {
     needs_sweep_ = false;
     sweep_cursor_ = kCatalogTabletId;
   }
@@ -66,7 +66,7 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
   std::optional<Placer> placer;
   size_t budget = options_.batch_tablet_count;
   const auto has_budget = [&] { return budget > 0 && !(placer && placer->HasUsedStepBudget()); };
-  for (; has_budget() && !repair_queue_.empty(); --budget) {
+  for (; has_budget() && CanStartQueuedRepair(); --budget) {
     const TabletId tablet_id = repair_queue_.begin()->second;
     repair_queue_.erase(repair_queue_.begin());
     PlanReplacement(tablet_id, /*is_repair=*/true, placer, replacements);
@@ -80,7 +80,12 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
 }
 
 bool RepairPlanner::HasBacklog() const {
-  return needs_sweep_ || sweep_cursor_ || !changed_ids_.empty() || !repair_queue_.empty();
+  return needs_sweep_ || sweep_cursor_ || !changed_ids_.empty() || CanStartQueuedRepair();
+}
+
+bool RepairPlanner::CanStartQueuedRepair() const {
+  return !repair_queue_.empty() && pending_.size() + CountTablets(TabletCondition::kRepairing) <
+                                       options_.max_concurrent_repairs;
 }
 
 bool RepairPlanner::IsRepairActive() const {

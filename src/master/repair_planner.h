@@ -94,6 +94,7 @@ class RepairPlanner {
   void RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis);
   void SetCondition(TabletId tablet_id, TabletCondition condition);
   void QueueRetries();
+  bool CanStartQueuedRepair() const;
   // Returns false if a move must wait for its target.
   bool PlanReplacement(TabletId tablet_id, bool is_repair, std::optional<Placer>& placer,
                        std::vector<Replacement>& output);

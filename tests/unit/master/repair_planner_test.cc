@@ -49,6 +49,21 @@ TEST_F(RepairPlannerTest, WaitsForTheDelayThenSpreadsAllRepairsAtOnce) {
   EXPECT_EQ(planner_.under_replicated_count(), 0);
 }
 
+TEST_F(RepairPlannerTest, RepairsBeyondTheLimitStartAsOthersFinish) {
+  model_.options.max_concurrent_repairs = 200;
+  model_.AddServers(6);
+  model_.CreateTable("events", 1000);
+  model_.StopServer(kVictimId);
+  std::vector<Replacement> repairs = PlanAfter(31s);
+  for (const size_t expected_count : {200, 200, 100}) {
+    ASSERT_EQ(repairs.size(), expected_count);
+    EXPECT_TRUE(PlanAfter(2s).empty());
+    for (const Replacement& repair : repairs) model_.CompleteReplacement(repair);
+    repairs = PlanAfter(100ms);
+  }
+  EXPECT_TRUE(planner_.problems().empty());
+}
+
 TEST_F(RepairPlannerTest, EmptyDiskIsRepairedAtOnceAndNotOnlyOntoTheNewServer) {
   model_.AddServers(8);
   model_.CreateTable("events", 800);
