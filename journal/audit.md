@@ -2,7 +2,8 @@
 
 A model that wrote none of the product listed its promises again, reviewed the checks that others had
 changed, and extended the [history test](history-test.md). It read the rejoin check and the
-simulator's checkers before it wrote the new workloads, but not the write, scan or storage code.
+simulator's checkers before it wrote the new workloads, but not the write, scan or storage code. The [second audit](second-audit.md) has the
+later findings, and the runs at the last source change.
 
 ## Promises and their checks
 
@@ -93,7 +94,7 @@ the same lead shortens the 10 minutes of a retry record; that could only leave a
 | `LeaderWithAHungDiskIsReplaced` used 2 s | Too weak. It uses the default: no election at 4.5 s, and one per tablet by 5.5 s. |
 | `ReadTablet` in the DDL tests retried on `NOT_LEADER` | Undone. 6bd53ef fixed the server's answer instead. |
 | Schema tests and a fuzzer lost cases | Accepted: their three functions had no caller and were deleted. |
-| `make test-threads` leaves out the test of a signal at start | Accepted with a doubt. The test still runs in the ordinary build, and the handler is installed before the port opens. Nobody has shown that ThreadSanitizer is what loses the signal, and I did not reproduce it. |
+| `make test-threads` leaves out the test of a signal at start | Accepted with a doubt. The test still runs in the ordinary build, and the handler is installed before the port opens. The cause was [found later](one-event-loop.md), and the test runs there again. |
 | The `scaling` workloads may have 3 servers | Correct: they are new, and their count is checked exactly. |
 | Other changes to tests since 0.1.0 | New cases, or new signatures with the same assertions |
 
@@ -128,7 +129,7 @@ tablets took 35 s at a load average of 170; what delayed health for the rest of 
 Health events now record the causes. In seed 56, the repair of one tablet of `sequences` took about 20 s. I
 did not find out whether that was its size or the learner's timeout.
 
-### After the last source change
+### At the end of this audit
 
 At ca31182, for 37.5 minutes in all. The first four ran side by side, and injected 632 faults of all 28
 kinds. Every checker passed in every run, and so did `pytest tests/history`.

@@ -43,12 +43,22 @@ My own script, on three tablet servers with 24 tablets. C is killed, and the run
 acknowledge a write, and are killed after a delay. B gets the copy back, and starts with C. A get must fail
 or show the write, and must show it once A has started.
 
-| Restore | Masters | Lost at 86ad925, delay 0 | Lost after the fix, delay 0 | The same, 0.1 s |
+Each cell is the number of runs that lost the write. "Undetected" restores overwrite only the changed files
+without their times, or replace an ext4 image on a loop device. "Files" are `cp -a`, a rename of the copy, or
+the changed files with their times. The delay is 0, or 0 and 0.1 s.
+
+| Restore | Masters | 86ad925 | First fix (aaa53df) | f337ab5, a9406f1 and d8a5a43 |
 |---|---|---|---|---|
-| `cp -a` of all files | Either | 4 of 4 | 0 of 4 | 0 of 4 |
-| Rename of the copy; or only changed files, with their times | Either | | 0 of 8 | 0 of 8 |
-| Only changed files, without their times; or an ext4 image on a loop device | Running | 4 of 4 | 0 of 4 | 0 of 4 |
-| The same | Killed too | 4 of 4 | **4 of 4** | 0 of 4 |
+| Files | Running, or killed too | 4 of 4 | 0 of 24 | 0 of 84 |
+| Files (`cp -a`) | Paused before the write | | | 0 of 5 |
+| Undetected | Running | 4 of 4 | 0 of 8 | 0 of 38 |
+| Undetected | Killed too, 0.1 s later | | 0 of 4 | 0 of 10 |
+| Undetected | Killed too, at once | 4 of 4 | 4 of 4 | **1 of 28** |
+| Undetected | Paused before the write | | | **10 of 10** |
+
+**The last two rows still lose acknowledged writes under default settings.** The guarantees state both. No
+running server then has evidence that separates the restore from a power loss after which A never returns.
+Closing them takes either acknowledgements that wait for a third witness, or no recovery without A.
 
 ## Reviews of changed checks
 
@@ -65,3 +75,41 @@ or show the write, and must show it once A has started.
 | Storage, write window and checksum tests follow new signatures | The same assertions |
 | The filter test narrows with `NarrowCodesOrFractions` | As strict: that begins with the old `NarrowCodes`. |
 | History: a refused creation is recorded as "refused" instead of "exists" | My change, a rename only. Only `AlreadyExists` counts as that. |
+| The test of a partitioned voter hangs a disk for 0.5 s (74fbc73) | Stricter: it now fails without the election rule. |
+| Benchmark tests expect the `wide` shape and two new fields | Additions only |
+
+I also read every change to the servers and clients, and found no fault. One was there: after 6e07dc4, a
+client with a silent master could report that the masters belong to no cluster. The simulator found it, and
+a9406f1 fixed it.
+
+## Runs
+
+On one shared 32-core machine, at load averages of 35 to 110. Seconds are those requested for the load. All
+12 checkers passed in every run. Each run injected all 32 kinds of fault, except seed 71, which preceded
+`roll_back_without_witness`, and seed 97. Runs at one commit ran side by side.
+
+| Commit | Seed | Seconds | Options | Faults | Writes with a result | Longest wait for health |
+|---|---|---|---|---|---|---|
+| 86ad925 | 71 | 100 | 5 replicas | | 28,008 | 7.0 s |
+| fabb54f | 73 | 120 | Servers under AddressSanitizer and UndefinedBehaviorSanitizer, with no report | | | 22.2 s |
+| 74fbc73 | 74 | 150 | 300 tablets | | | 4.9 s |
+| f337ab5 | 91 | 720 | | 152 | 432,947 | 7.2 s |
+| f337ab5 | 92 | 720 | 600 tablets | 184 | 271,608 | 18.1 s |
+| f337ab5 | 93 | 720 | TLS | 222 | 348,796 | 28.8 s |
+| f337ab5 | 94 | 720 | 5 replicas | 180 | 298,719 | 9.5 s |
+| a9406f1 | 95 | 270 | | 95 | 169,528 | 7.1 s |
+| a9406f1 | 96 | 270 | 300 tablets, TLS | 100 | 101,912 | 9.8 s |
+| a9406f1 | 97 | 270 | Nine faults that hit masters | 100 | 137,343 | 2.1 s |
+| d8a5a43 | 98 | 260 | | 87 | 160,154 | 3.6 s |
+| d8a5a43 | 99 | 260 | 600 tablets, TLS | 77 | 80,281 | 12.6 s |
+| d8a5a43 | 100 | 260 | 5 replicas | 106 | 105,474 | 4.4 s |
+
+d8a5a43 is the last source change. It limits the repairs in progress to 10,000, which these runs never
+reach. From f337ab5 on, the slowest availability probe took 1.4 s.
+
+### Real machines
+
+Another model ran this, and reported the result. At f337ab5, 3 masters and 5 tablet servers ran on their own
+virtual machines for 270 s, with seed 81. The faults were six power losses (one tablet server twice, all
+masters, all tablet servers, everything twice), four partitions, a pause of 15 s, and 30 s of 10% packet
+loss. All checkers passed, on 417,073 records. That mode has no availability probe.
