@@ -78,3 +78,14 @@ memory and correctness columns mean much. Nyala's figures are from other minutes
   `dense-light` has no preload.
 - The `dense-light/kill` run was stopped when the load average passed 400. 258 of 2,000 tablets were
   still unhealthy 140 s after the repair delay. It needs a quiet machine.
+
+### On an idle machine
+
+docs/performance.md has the figures. These runs gave none:
+
+- `dense-light/silent-loss` never recovered within `recovery_timeout`. With a 60 s attempt timeout, over 11,000
+  requests failed and 25 tablets remained after 120 s. With 2 s, 2,017 copies had started.
+- Wrong guess: that the masters' 60 s `tserver_unresponsive_timeout_ms` held up that repair. With 5 s, all
+  2,000 tablets were still unhealthy 50 s after the repair delay.
+- `scan-full` completed no scan in a measured period of 5 s. The cause was not traced; the adapter holds
+  each tablet's rows until it has all of them.
