@@ -113,3 +113,10 @@ Another model ran this, and reported the result. At f337ab5, 3 masters and 5 tab
 virtual machines for 270 s, with seed 81. The faults were six power losses (one tablet server twice, all
 masters, all tablet servers, everything twice), four partitions, a pause of 15 s, and 30 s of 10% packet
 loss. All checkers passed, on 417,073 records. That mode has no availability probe.
+
+## A second model's review of the audit's own fixes
+
+The guard for columns that differ only in case looked at the statement's text, and so missed a third
+column: DuckDB renames `VALUE` to `VALUE_1`, which then hides `value_1`. It also did not cover
+`to_dataset()`. Both now refuse the whole table. That change came after the last history run, and only
+the Python tests cover it. The cluster check's fix and the history test's changes were accepted.

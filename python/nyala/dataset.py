@@ -54,6 +54,16 @@ class Scanner:
         return pa.Table.from_batches(batches, self.projected_schema)
 
 
+def check_distinct_names(kind: str, names: Sequence[str]) -> None:
+    """DuckDB ignores case. It reads the first such name, and renames the other over a third."""
+    names_by_key: dict[str, str] = {}
+    for name in names:
+        if (variant := names_by_key.setdefault(name.lower(), name)) != name:
+            raise InvalidArgument(
+                f"SQL cannot tell the {kind} {variant!r} and {name!r} apart; rename one"
+            )
+
+
 class Dataset(ds.FileSystemDataset):
     """One snapshot of a table.
 
@@ -65,6 +75,7 @@ class Dataset(ds.FileSystemDataset):
     def __init__(
         self, table: "Table", schema: pa.Schema, timestamp: int, filter: pc.Expression | None = None
     ) -> None:
+        check_distinct_names("columns", schema.names)
         file_format, file_system = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()
         fragment = file_format.make_fragment(f"/dev/null/{UNSUPPORTED_MESSAGE}", file_system)
         super().__init__([fragment], schema, file_format, file_system)

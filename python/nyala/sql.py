@@ -11,7 +11,7 @@ import duckdb
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.dataset import Dataset
+from nyala.dataset import Dataset, check_distinct_names
 from nyala.description import TableDescription
 from nyala.errors import Error, InvalidArgument
 
@@ -93,10 +93,13 @@ def _register_tables(
     """Opens only the tables that the statement mentions, so that no other can make it fail."""
     descriptions = client.describe_tables()
     text = statement.replace('""', '"').replace("''", "'")
-    mentioned_names = _find_mentioned_names("tables", [each.name for each in descriptions], text)
+    mentioned_names = [
+        each.name
+        for each in descriptions
+        if re.search(rf"(?<!\w){re.escape(each.name)}(?!\w)", text, re.IGNORECASE)
+    ]
+    check_distinct_names("tables", mentioned_names)
     tables = {name: client.open_table(name) for name in mentioned_names}
-    for table in tables.values():
-        _find_mentioned_names("columns", table.schema.names, text)
     if timestamp is None:
         timestamp = max((table.get_snapshot_timestamp() for table in tables.values()), default=0)
     for description in descriptions:
@@ -104,20 +107,6 @@ def _register_tables(
             _register_placeholder(connection, description)
     for name, table in tables.items():
         connection.register(name, Dataset(table, table.schema, timestamp))
-
-
-def _find_mentioned_names(kind: str, names: list[str], text: str) -> list[str]:
-    """Refuses a mention of `names` that differ only in case, which DuckDB ignores."""
-    names_by_key: dict[str, list[str]] = {}
-    for name in names:
-        if re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text, re.IGNORECASE):
-            names_by_key.setdefault(name.lower(), []).append(name)
-    for variants in names_by_key.values():
-        if len(variants) > 1:
-            raise InvalidArgument(
-                f"SQL cannot tell the {kind} {' and '.join(map(repr, variants))} apart; rename one"
-            )
-    return [variants[0] for variants in names_by_key.values()]
 
 
 def _register_placeholder(

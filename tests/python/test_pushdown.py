@@ -249,7 +249,7 @@ def test_polars_reads_the_rows_in_one_order(client):
 
 @pytest.fixture
 def small_table(client, table_name):
-    rows = pa.table({"id": [1, 2], "value": [20, 10], "VALUE": [5, 6]})
+    rows = pa.table({"id": [1, 2], "value": [20, 10], "count": [5, 6]})
     table = client.create_table(table_name, rows.schema, ["id"])
     table.insert(rows)
     return table
@@ -262,14 +262,20 @@ def test_field_index_refers_to_the_table_and_not_to_the_projection(small_table):
         scan.to_tokens()
 
 
-def test_sql_refuses_columns_that_differ_only_in_case(client, small_table):
-    with run_query(client, f"SELECT sum(id) FROM {small_table.name}") as (_, batches):
-        assert next(batches)[0].to_pylist() == [3]
-    with (
-        pytest.raises(nyala.InvalidArgument, match="cannot tell the columns 'value' and 'VALUE'"),
-        run_query(client, f'SELECT "VALUE" FROM {small_table.name}'),
-    ):
-        pass
+def test_sql_refuses_columns_that_differ_only_in_case(client, table_name):
+    rows = pa.table({"id": [1], "value": [20], "VALUE": [5], "value_1": [7]})
+    table = client.create_table(table_name, rows.schema, ["id"])
+    table.insert(rows)
+    message = "cannot tell the columns 'value' and 'VALUE'"
+    for column in ('"VALUE"', "value_1", "*"):
+        with (
+            pytest.raises(nyala.InvalidArgument, match=message),
+            run_query(client, f"SELECT {column} FROM {table_name}"),
+        ):
+            pass
+    with pytest.raises(nyala.InvalidArgument, match=message):
+        table.to_dataset()
+    assert table.scan().to_arrow().to_pylist() == rows.to_pylist()
 
 
 def test_functions_that_use_the_native_dataset_raise_an_error(small_table):
