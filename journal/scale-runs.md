@@ -98,3 +98,20 @@ A round now makes at most 1,000 transfers for balance. Restarting only the maste
 collapsed cluster, gave 2 unhealthy tablets after 30 s, and one machine's suspicions fell from about 50 a
 second to none. At this size a round takes 5 s, so the leaders of a returned machine take about 11 minutes
 to move back. Transfers off a server in maintenance are not limited.
+
+## 400,000 repairs at once never finished
+
+With that limit, 200 of 3,000 servers were stopped again. The master ordered all 400,000 repairs within
+seconds. Two minutes later, 337,000 tablets were still under-replicated by its view, and it had sent 4.3
+million commands, of which 3.9 million were refused. Every server counted as live, so its view must have been
+stale. The likely cause, from reading only, is that reports timed out, and that the full reports which then
+follow timed out too. An earlier run had repaired the same loss in 54 s, with no probe traffic.
+
+The master now keeps at most 10,000 repairs in progress. In a new cluster, the same loss was repaired at a
+steady 3,500 replicas a second, in 153 s, with one more full report and a tenth of the commands refused. No
+request failed. No other limit was tried.
+
+It is still a poor result. The probe took 5.8 s at the median before the fault and up to 130 s in the repair, and
+the run counted 34,000 suspicions. Each machine's tunnel is one thread, which was already 80 to 90% busy
+between faults. Untried: a lighter probe, a limit that follows the cluster's delay, and heartbeats that are
+spread over their interval when many servers share a machine.

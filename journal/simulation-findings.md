@@ -188,6 +188,7 @@ At `ca31182`: 6,000 seeds from each of 70000000, 70010000, ... 70160000.
 |---|---|---|
 | `f337ab5` | 3,150 from each of 100300000, 100310000, ... 100610000 | 4 of 100,800 |
 | `a9406f1` | 3,150 from each of 110300000, 110310000, ... 110610000 | None of 100,800 |
+| `d8a5a43` | 3,450 from each of 120620000, 120630000, ... 120900000 | None of 100,050 |
 
 **Found: a client reported that the masters belong to no cluster** (seeds 100352266, 100401929, 100480990
 and 100521158). It counted consecutive answers of that kind, which had meant one from each master until a
