@@ -115,3 +115,18 @@ It is still a poor result. The probe took 5.8 s at the median before the fault a
 the run counted 34,000 suspicions. Each machine's tunnel is one thread, which was already 80 to 90% busy
 between faults. Untried: a lighter probe, a limit that follows the cluster's delay, and heartbeats that are
 spread over their interval when many servers share a machine.
+
+## The leader master ran out of memory
+
+In that run, the final scan of all 2,000,000 tablets saturated the tunnels again, and up to 296,000 tablets had no
+leader. The leader master then grew from 0.5 to 16 GB within five and a half minutes, and the kernel killed it.
+Another master took over at once, and stayed at 430 MiB.
+
+No heap profile was taken. By reading, the cause is the queue of large reports. It had no bound, and got 2 ms
+of each loop iteration, however long the planner's step in that iteration was. A report that times out makes
+its server send a full one, while small heartbeats keep that server live. 2,800 full reports of about 100 KB
+every 5 s are 56 MB/s, which matches the growth. It would also explain the stale view in the stalled repair above.
+
+The queue now drops reports that are past their deadline, and takes 100 ms of each iteration once it has
+had a backlog for 1 s. `OverdueQueueIsNotStarvedByOtherWork` shows the starvation and its end. The run at
+3,000 servers was not repeated with this change.

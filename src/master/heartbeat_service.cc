@@ -8,6 +8,8 @@ namespace nyala::master {
 namespace {
 
 constexpr size_t kMinLargeReportBytes = 1 * kKiB;
+// A report that waits until its timeout causes a full report, which is larger still.
+constexpr Duration kMaxPacedDuration = 1s;
 
 // Defers the parsing of a request, which is half of the cost of a report.
 struct EncodedRequest {
@@ -22,13 +24,14 @@ struct EncodedRequest {
 }  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
-    : context_(context), large_reports_(context.runtime) {
+    : context_(context), large_reports_(context.runtime, kMaxPacedDuration) {
   rpc_server.RegisterMethod<EncodedRequest>(
       proto::METHOD_HEARTBEAT, [this](EncodedRequest request, rpc::ServerCallPtr call) {
         if (request.bytes.size() < kMinLargeReportBytes) {
           return AnswerHeartbeat(request.bytes, *call);
         }
         large_reports_.AddTask([this, request = std::move(request), call = std::move(call)] {
+          if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
           AnswerHeartbeat(request.bytes, *call);
         });
       });

@@ -11,7 +11,10 @@ namespace nyala::master {
 // delay the heartbeats among the masters. It must live as long as the loop runs.
 class PacedTaskQueue {
  public:
-  explicit PacedTaskQueue(const Runtime& runtime) : runtime_(runtime) {}
+  // After `max_paced_duration` without being empty, the queue takes 100 ms of each iteration, so
+  // that other long tasks cannot starve it.
+  explicit PacedTaskQueue(const Runtime& runtime, Duration max_paced_duration = Duration::max())
+      : runtime_(runtime), max_paced_duration_(max_paced_duration) {}
 
   size_t size() const { return tasks_.size(); }
   void AddTask(Task task);
@@ -20,7 +23,9 @@ class PacedTaskQueue {
   void RunTasks();
 
   const Runtime& runtime_;
+  const Duration max_paced_duration_;
   std::deque<Task> tasks_;
+  MonotonicTime backlog_start_time_;
 };
 
 }  // namespace nyala::master

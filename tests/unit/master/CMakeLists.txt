@@ -1,1 +1,1 @@
-nyala_add_test(master nyala_master_model)
+nyala_add_test(master nyala_master_model nyala_simulated_runtime)
