@@ -189,8 +189,15 @@ At `ca31182`: 6,000 seeds from each of 70000000, 70010000, ... 70160000.
 | `f337ab5` | 3,150 from each of 100300000, 100310000, ... 100610000 | 4 of 100,800 |
 | `a9406f1` | 3,150 from each of 110300000, 110310000, ... 110610000 | None of 100,800 |
 | `d8a5a43` | 3,450 from each of 120620000, 120630000, ... 120900000 | None of 100,050 |
+| `5f0cb9a` | 3,150 from each of 130910000, 130920000, ... 131220000 | 1 of 100,800, still open |
 
 **Found: a client reported that the masters belong to no cluster** (seeds 100352266, 100401929, 100480990
 and 100521158). It counted consecutive answers of that kind, which had meant one from each master until a
 call began to skip a silent one. It now counts distinct masters. `SilentMasterMayBelongToACluster` fails
 without that. The 500 seeds that the change was first tested with could not have shown a rate of 1 in 25,000.
+
+**Open: a learner never catches up** (seed 131150248). Two tablets keep a pending change for 180 s without
+faults. Their learner is streaming, but takes about three entries for every four that the clients write.
+That seed's peer window is 289 bytes, against 8 MiB by default, so a catch-up round carries one or two
+entries. Nothing slows the writers for a learner, because the two voters commit without it. The first guess
+was frame pacing, but the seed fails the same way with pacing off after 60 s. No answer was wrong.
