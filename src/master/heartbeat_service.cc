@@ -11,37 +11,25 @@ constexpr size_t kMinLargeReportBytes = 1 * kKiB;
 // A report that waits until its timeout causes a full report, which is larger still.
 constexpr Duration kMaxPacedDuration = 1s;
 
-// Defers the parsing of a request, which is half of the cost of a report.
-struct EncodedRequest {
-  bool ParseFromArray(const char* data, int size) {
-    bytes.assign(data, size);
-    return true;
-  }
-
-  std::string bytes;
-};
-
 }  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
     : context_(context), large_reports_(context.runtime, kMaxPacedDuration) {
-  rpc_server.RegisterMethod<EncodedRequest>(
-      proto::METHOD_HEARTBEAT, [this](EncodedRequest request, rpc::ServerCallPtr call) {
-        if (request.bytes.size() < kMinLargeReportBytes) {
-          return AnswerHeartbeat(request.bytes, *call);
-        }
-        large_reports_.AddTask([this, request = std::move(request), call = std::move(call)] {
+  rpc_server.RegisterRawMethod(
+      proto::METHOD_HEARTBEAT, [this](std::string_view bytes, rpc::ServerCallPtr call) {
+        if (bytes.size() < kMinLargeReportBytes) return AnswerHeartbeat(bytes, *call);
+        // Parsing is half of the cost of a report, so it is deferred too.
+        large_reports_.AddTask([this, bytes = std::string(bytes), call = std::move(call)] {
           if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
-          AnswerHeartbeat(request.bytes, *call);
+          AnswerHeartbeat(bytes, *call);
         });
       });
 }
 
-void HeartbeatService::AnswerHeartbeat(const std::string& encoded_request, rpc::ServerCall& call) {
+void HeartbeatService::AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call) {
   proto::HeartbeatRequest request;
-  const absl::StatusOr<proto::HeartbeatResponse> response =
-      request.ParseFromString(encoded_request) ? HandleHeartbeat(request)
-                                               : absl::InvalidArgumentError("malformed request");
+  if (!rpc::RpcServer::ParseRequest(encoded_request, request, call)) return;
+  const absl::StatusOr<proto::HeartbeatResponse> response = HandleHeartbeat(request);
   if (response.ok()) {
     call.Respond(*response);
   } else {

@@ -20,7 +20,7 @@ class HeartbeatService {
   bool HaveWitnessesAnswered() const;
 
  private:
-  void AnswerHeartbeat(const std::string& encoded_request, rpc::ServerCall& call);
+  void AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddSuspectServers(proto::HeartbeatResponse& response);

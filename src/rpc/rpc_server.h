@@ -99,20 +99,24 @@ class RpcServer {
     RegisterRawMethod(
         method, [handler = std::move(handler)](std::string_view bytes, ServerCallPtr call) mutable {
           Request request;
-          if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-            handler(std::move(request), std::move(call));
-          } else {
-            call->RespondWithError(absl::InvalidArgumentError("malformed request"));
-          }
+          if (ParseRequest(bytes, request, *call)) handler(std::move(request), std::move(call));
         });
+  }
+
+  // For a handler that parses the request later. Its bytes are valid only during the handler.
+  virtual void RegisterRawMethod(proto::Method method, RawHandler handler) = 0;
+
+  // Returns false, and answers `call` with an error, if `bytes` are malformed.
+  template <typename Request>
+  static bool ParseRequest(std::string_view bytes, Request& request, ServerCall& call) {
+    if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return true;
+    call.RespondWithError(absl::InvalidArgumentError("malformed request"));
+    return false;
   }
 
   // Takes over each connection whose first frame is kPeerHello and whose role is kNode. `handler`
   // calls SetCallbacks() on the connection, or destroys it, before it returns.
   virtual void SetPeerHandler(PeerHandler handler) = 0;
-
- private:
-  virtual void RegisterRawMethod(proto::Method method, RawHandler handler) = 0;
 };
 
 }  // namespace nyala::rpc
