@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "raft/group.h"
 #include "replication/command_compression.h"
-#include "replication/message_coding.h"
+#include "replication/transport/message_coding.h"
 
 namespace nyala::replication {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "replication/hosted_replica.h"
+#include "replication/replicas/hosted_replica.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet.h"
 

@@ -14,7 +14,7 @@
 #include "absl/status/status.h"
 #include "raft/group.h"
 #include "replication/host.h"
-#include "replication/message_coding.h"
+#include "replication/transport/message_coding.h"
 #include "tserver/tablet_command.h"
 
 namespace nyala::simulation {

@@ -1,4 +1,4 @@
-#include "replication/frame_pacer.h"
+#include "replication/transport/frame_pacer.h"
 
 #include <gtest/gtest.h>
 

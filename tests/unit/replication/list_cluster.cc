@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
-#include "replication/hosted_replica.h"
 #include "replication/proto_conversion.h"
+#include "replication/replicas/hosted_replica.h"
 
 namespace nyala::replication {
 namespace {

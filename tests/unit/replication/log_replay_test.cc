@@ -1,9 +1,9 @@
-#include "replication/log_replay.h"
+#include "replication/log/log_replay.h"
 
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_cat.h"
-#include "replication/log_record.h"
+#include "replication/log/log_record.h"
 
 namespace nyala::replication {
 namespace {

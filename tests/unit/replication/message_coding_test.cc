@@ -1,4 +1,4 @@
-#include "replication/message_coding.h"
+#include "replication/transport/message_coding.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

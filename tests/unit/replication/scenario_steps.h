@@ -3,7 +3,7 @@
 
 #include <initializer_list>
 
-#include "replication/hosted_replica.h"
+#include "replication/replicas/hosted_replica.h"
 #include "unit/replication/list_cluster.h"
 
 namespace nyala::replication {

@@ -1,0 +1,213 @@
+#include "replication/copy/copy_download.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "replication/log/server_state.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+// A silent source fails much sooner. This bounds a source that answers pings but makes no progress.
+constexpr Duration kCallTimeout = 60s;
+// Chunks that are requested or not yet written.
+constexpr uint64_t kWindowChunkCount = 8;
+
+// Fetches overlap with each other and with one write. Their callbacks keep the download alive.
+class Download : public std::enable_shared_from_this<Download> {
+ public:
+  Download(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
+           DownloadCallback on_done)
+      : context_(context),
+        rate_limiter_(rate_limiter),
+        call_options_{.address = context.server_state->GetAddress(source_id),
+                      .cluster_id = context.server_state->cluster_id(),
+                      .server_id = source_id,
+                      .timeout = kCallTimeout,
+                      .lane = rpc::Lane::kBulk},
+        // At a low rate, a window of full chunks would wait beyond the timeouts.
+        chunk_bytes_(std::clamp<uint64_t>(context.options.copy_bytes_per_second / kWindowChunkCount,
+                                          1, context.options.copy_chunk_bytes)),
+        on_done_(std::move(on_done)) {}
+
+  void Begin(const proto::BeginCopyRequest& request) {
+    context_.rpc_client.Call<proto::BeginCopyResponse>(
+        call_options_, proto::METHOD_BEGIN_COPY, request, {},
+        std::bind_front(&Download::OnBegun, shared_from_this()));
+  }
+
+ private:
+  void OnBegun(absl::StatusOr<rpc::Reply<proto::BeginCopyResponse>> reply) {
+    if (!reply.ok()) {
+      on_done_(absl::IsResourceExhausted(reply.status())
+                   ? absl::AbortedError(reply.status().message())
+                   : reply.status());
+      return;
+    }
+    manifest_ = std::move(reply->message);
+    for (const proto::Checkpoint& checkpoint : manifest_.checkpoints()) {
+      for (const proto::Checkpoint::Extent& extent : checkpoint.extents()) {
+        extent_sizes_.push_back(extent.size());
+        total_bytes_ += extent.size();
+      }
+    }
+    if (extent_sizes_.empty()) {
+      Finish(std::vector<storage::ExtentRef>());
+      return;
+    }
+    writer_ = context_.extent_store->CreateFileWriter();
+    OnChunksWritten(0, WriteChunk({}));
+  }
+
+  // One reservation of the rate is pending at a time, so that the downloads share it evenly.
+  void ScheduleFetch() {
+    if (is_fetch_scheduled_ || requested_bytes_ == total_bytes_ ||
+        requested_bytes_ - written_bytes_ >= kWindowChunkCount * chunk_bytes_) {
+      return;
+    }
+    is_fetch_scheduled_ = true;
+    const uint64_t size = std::min(chunk_bytes_, total_bytes_ - requested_bytes_);
+    context_.runtime.executor.ScheduleTimer(
+        rate_limiter_.Reserve(size, context_.GetTime()),
+        std::bind_front(&Download::FetchChunk, shared_from_this(), size));
+  }
+
+  void FetchChunk(uint64_t size) {
+    if (!on_done_) return;
+    is_fetch_scheduled_ = false;
+    proto::FetchCopyRequest request;
+    request.set_copy_id(manifest_.copy_id());
+    request.set_offset(requested_bytes_);
+    request.set_size(size);
+    context_.rpc_client.Call<proto::FetchCopyResponse>(
+        call_options_, proto::METHOD_FETCH_COPY, request, {},
+        std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size));
+    requested_bytes_ += size;
+    ScheduleFetch();
+  }
+
+  void OnChunkFetched(uint64_t offset, uint64_t size,
+                      absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
+    if (!on_done_) return;
+    if (!reply.ok() || reply->attachment.size() != size) {
+      Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
+      return;
+    }
+    context_.runtime.metrics.GetMetric("copy_bytes_received_total").Add(static_cast<int64_t>(size));
+    fetched_chunks_.emplace(offset, std::move(reply->attachment));
+    if (!is_writing_) WriteFetchedChunks();
+  }
+
+  void WriteFetchedChunks() {
+    std::vector<SharedBuffer> chunks;
+    uint64_t end_offset = written_bytes_;
+    while (auto chunk = fetched_chunks_.extract(end_offset)) {
+      end_offset += chunks.emplace_back(std::move(chunk.mapped())).size();
+    }
+    if (chunks.empty()) return;
+    is_writing_ = true;
+    ComputeOnWorker(
+        context_.runtime.executor, WorkQueue::kBackground,
+        [this, chunks = std::move(chunks)] {
+          for (const SharedBuffer& chunk : chunks) NYALA_RETURN_IF_ERROR(WriteChunk(chunk.view()));
+          return absl::OkStatus();
+        },
+        std::bind_front(&Download::OnChunksWritten, shared_from_this(), end_offset));
+  }
+
+  void OnChunksWritten(uint64_t end_offset, const absl::Status& status) {
+    if (!on_done_) return;
+    is_writing_ = false;
+    written_bytes_ = end_offset;
+    if (!status.ok()) {
+      Finish(status);
+    } else if (written_bytes_ == total_bytes_) {
+      ComputeOnWorker(
+          context_.runtime.executor, WorkQueue::kBackground, [this] { return writer_->Finish(); },
+          std::bind_front(&Download::Finish, shared_from_this()));
+    } else {
+      WriteFetchedChunks();
+      ScheduleFetch();
+    }
+  }
+
+  // Blocks, unless `chunk` is empty.
+  absl::Status WriteChunk(std::string_view chunk) {
+    for (; extent_index_ < extent_sizes_.size(); ++extent_index_) {
+      uint64_t& missing_bytes = extent_sizes_[extent_index_];
+      const std::string_view part = chunk.substr(0, missing_bytes);
+      if (!part.empty()) NYALA_RETURN_IF_ERROR(writer_->Append(part));
+      chunk.remove_prefix(part.size());
+      missing_bytes -= part.size();
+      if (missing_bytes > 0) break;
+      writer_->EndExtent();
+    }
+    return absl::OkStatus();
+  }
+
+  void Finish(const absl::StatusOr<std::vector<storage::ExtentRef>>& extents) {
+    proto::EndCopyRequest end_request;
+    end_request.set_copy_id(manifest_.copy_id());
+    absl::StatusOr<DownloadedCopy> result =
+        extents.ok() ? absl::StatusOr<DownloadedCopy>(VerifyCheckpoints(*extents, end_request))
+                     : extents.status();
+    context_.rpc_client.Call<proto::EndCopyResponse>(call_options_, proto::METHOD_END_COPY,
+                                                     end_request, {}, [](const auto& /*reply*/) {});
+    for (const proto::ServerAddress& address : manifest_.addresses()) {
+      context_.transport->SetAddressIfUnknown(address);
+    }
+    std::exchange(on_done_, nullptr)(std::move(result));
+  }
+
+  // Compares the checksums of what was written here with those from when the source wrote it.
+  DownloadedCopy VerifyCheckpoints(const std::vector<storage::ExtentRef>& extents,
+                                   proto::EndCopyRequest& end_request) {
+    DownloadedCopy copy{.shared_state = std::move(*manifest_.mutable_shared_state())};
+    for (const uint64_t tablet_id : manifest_.postponed_tablet_ids()) {
+      copy.postponed_tablet_ids.emplace_back(tablet_id);
+    }
+    auto extent = extents.begin();
+    for (proto::Checkpoint& record : *manifest_.mutable_checkpoints()) {
+      StoredCheckpoint checkpoint{.record = std::move(record)};
+      bool is_intact = true;
+      for (const proto::Checkpoint::Extent& expected : checkpoint.record.extents()) {
+        is_intact &= (*extent)->location().checksum == expected.checksum();
+        checkpoint.extents.push_back(*extent++);
+      }
+      if (is_intact) {
+        copy.checkpoints.push_back(std::move(checkpoint));
+      } else {
+        context_.runtime.metrics.CountEvent("copy_checksum_failures_total");
+        end_request.add_corrupt_tablet_ids(checkpoint.record.tablet_id());
+      }
+    }
+    return copy;
+  }
+
+  HostContext& context_;
+  ByteRateLimiter& rate_limiter_;
+  const rpc::CallOptions call_options_;
+  const uint64_t chunk_bytes_;
+  DownloadCallback on_done_;  // Null once the download has finished.
+  proto::BeginCopyResponse manifest_;
+  std::unique_ptr<storage::ExtentFileWriter> writer_;
+  std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
+  size_t extent_index_ = 0;
+  uint64_t total_bytes_ = 0;
+  uint64_t requested_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  std::map<uint64_t, SharedBuffer> fetched_chunks_;  // By offset, until they are written.
+  bool is_fetch_scheduled_ = false;
+  bool is_writing_ = false;
+};
+
+}  // namespace
+
+void DownloadCopy(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
+                  const proto::BeginCopyRequest& request, DownloadCallback on_done) {
+  std::make_shared<Download>(context, rate_limiter, source_id, std::move(on_done))->Begin(request);
+}
+
+}  // namespace nyala::replication

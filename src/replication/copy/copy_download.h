@@ -1,0 +1,28 @@
+// Fetches the checkpoints of several tablets from one source into one new extent file.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "proto/replica_storage.pb.h"
+#include "replication/copy/byte_rate_limiter.h"
+#include "replication/host_context.h"
+#include "replication/replicas/checkpointer.h"
+
+namespace nyala::replication {
+
+struct DownloadedCopy {
+  std::vector<StoredCheckpoint> checkpoints;  // Verified, with durable local extents.
+  std::vector<TabletId> postponed_tablet_ids;
+  std::string shared_state;
+};
+
+using DownloadCallback = absl::AnyInvocable<void(absl::StatusOr<DownloadedCopy>)>;
+
+// `on_done` gets Aborted if the source has no free slot.
+void DownloadCopy(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
+                  const proto::BeginCopyRequest& request, DownloadCallback on_done);
+
+}  // namespace nyala::replication

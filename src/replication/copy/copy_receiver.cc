@@ -1,0 +1,276 @@
+#include "replication/copy/copy_receiver.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "replication/log/server_state.h"
+#include "replication/proto_conversion.h"
+#include "replication/replicas/checkpointer.h"
+#include "replication/replicas/replica_set.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+// Lets the orders of one repair round gather, so that their tablets share a stream and a sync.
+constexpr Duration kBatchingDelay = 5ms;
+// However small a tablet is, its copy costs a flush, an installation and two configuration changes.
+// A busy server spreads those over time. See journal/repair-latency.md.
+constexpr Duration kPacedIntervalPerTablet = 4ms;
+constexpr uint32_t kMaxTabletsPerPacedCopy = 16;
+constexpr Duration kMaxRecoveredTimerDelay = 20ms;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr uint32_t kMaxRetryDelayFactor = 25;
+// An order that has not been repeated for this many probe intervals has been withdrawn.
+constexpr int kOrderLifetimeProbeCount = 5;
+
+}  // namespace
+
+CopyReceiver::CopyReceiver(HostContext& context)
+    : context_(context),
+      rate_limiter_(context.options.copy_bytes_per_second),
+      start_timer_(context.runtime.executor) {}
+
+CopyReceiver::Request& CopyReceiver::GetRequest(TabletId tablet_id, LogIndex added_index) {
+  const auto [position, is_new] = requests_.try_emplace(tablet_id);
+  Request& request = position->second;
+  if (is_new || request.added_index < added_index) {
+    request = {.added_index = added_index, .is_running = request.is_running};
+    ScheduleStart(context_.GetTime() + kBatchingDelay);
+  }
+  return request;
+}
+
+void CopyReceiver::OnCopyOrder(const raft::ReplicaId& leader, const MessageHeader& header,
+                               const raft::CopyOrder& order) {
+  Request& request = GetRequest(header.tablet_id, header.recipient_added_index);
+  if (request.added_index == header.recipient_added_index &&
+      (!request.order || request.order->leader.term <= header.term)) {
+    request.order = Order{{leader, header.term}, order, context_.GetTime()};
+    // The order may come from a new leader.
+    if (request.is_running) NotifyLeader(header.tablet_id, request, raft::CopyStartNotice{});
+  }
+}
+
+void CopyReceiver::RequestRestoration(const HostedReplica& replica) {
+  GetRequest(replica.GetTabletId(), replica.group().self().added_index);
+}
+
+HostedReplica* CopyReceiver::FindReplica(TabletId tablet_id, const Request& request) const {
+  HostedReplica* replica = context_.replicas->FindReplica(tablet_id);
+  return replica != nullptr && replica->group().self().added_index == request.added_index ? replica
+                                                                                          : nullptr;
+}
+
+bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
+  const HostedReplica* replica = FindReplica(tablet_id, request);
+  if (replica != nullptr && replica->is_corrupt()) return true;
+  if (!request.order) return false;
+  const raft::CopyOrder& order = request.order->details;
+  if (replica != nullptr) return replica->group().commit_index() < order.minimum_index;
+  return order.boot_id == context_.server_state->boot_id() &&
+         context_.replicas->FindReplica(tablet_id) == nullptr &&
+         !context_.replicas->IsDeleted(tablet_id, request.added_index);
+}
+
+// Returns zero if no source is known.
+ServerId CopyReceiver::ChooseSource(TabletId tablet_id, const Request& request) const {
+  std::vector<ServerId> source_ids;
+  if (request.order) {
+    source_ids = {request.order->details.preferred_source_id, request.order->leader.id.server_id};
+  }
+  if (const HostedReplica* replica = FindReplica(tablet_id, request)) {
+    for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
+      if (member.id != replica->group().self()) source_ids.push_back(member.id.server_id);
+    }
+  }
+  std::erase_if(source_ids, [&](ServerId server_id) {
+    return context_.server_state->GetAddress(server_id).empty();
+  });
+  return source_ids.empty() ? ServerId() : source_ids[request.attempt_count % source_ids.size()];
+}
+
+void CopyReceiver::ScheduleStart(MonotonicTime time) {
+  if (start_timer_.is_pending() && start_timer_.deadline() <= time) return;
+  start_timer_.Start(time, [this] { StartDownloads(); });
+}
+
+void CopyReceiver::StartDownloads() {
+  const HostOptions& options = context_.options;
+  const MonotonicTime now = context_.GetTime();
+  const Duration order_lifetime = kOrderLifetimeProbeCount * options.group.probe_interval;
+  std::map<ServerId, std::vector<TabletId>> tablets_by_source;
+  for (auto position = requests_.begin(); position != requests_.end();) {
+    auto& [tablet_id, request] = *position;
+    if (!request.is_running) {
+      if (request.order && now - request.order->arrival_time > order_lifetime) {
+        request.order.reset();
+      }
+      if (!IsNeeded(tablet_id, request)) {
+        position = requests_.erase(position);
+        continue;
+      }
+      if (request.retry_time > now) {
+        ScheduleStart(request.retry_time);
+      } else if (const ServerId source_id = ChooseSource(tablet_id, request)) {
+        tablets_by_source[source_id].push_back(tablet_id);
+      } else {
+        RetryLater(tablet_id, request, true);
+      }
+    }
+    ++position;
+  }
+
+  const bool is_paced =
+      context_.runtime.executor.GetBusyPercent() >= options.min_busy_percent_for_paced_copies;
+  const uint32_t max_tablet_count =
+      is_paced ? std::min(options.max_tablets_per_copy, kMaxTabletsPerPacedCopy)
+               : options.max_tablets_per_copy;
+  // Sources are drawn at random, so that the receivers of one repair do not all start on the same.
+  while (download_count_ < options.max_concurrent_copies && !tablets_by_source.empty()) {
+    if (next_paced_start_time_ > now) return ScheduleStart(next_paced_start_time_);
+    const auto source = std::next(
+        tablets_by_source.begin(),
+        static_cast<ptrdiff_t>(context_.runtime.random.GenerateBelow(tablets_by_source.size())));
+    std::vector<TabletId>& waiting = source->second;
+    const ptrdiff_t tablet_count = std::min<ptrdiff_t>(std::ssize(waiting), max_tablet_count);
+    const auto batch_end = waiting.begin() + tablet_count;
+    if (is_paced) {
+      next_paced_start_time_ = std::max(next_paced_start_time_, now - kMaxRecoveredTimerDelay) +
+                               tablet_count * kPacedIntervalPerTablet;
+    }
+    StartDownload(source->first, {waiting.begin(), batch_end});
+    waiting.erase(waiting.begin(), batch_end);
+    if (waiting.empty()) tablets_by_source.erase(source);
+  }
+}
+
+void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids) {
+  proto::BeginCopyRequest begin_request;
+  for (const TabletId tablet_id : tablet_ids) {
+    Request& request = requests_.at(tablet_id);
+    request.is_running = true;
+    NotifyLeader(tablet_id, request, raft::CopyStartNotice{});
+    LogIndex minimum_index = request.order ? request.order->details.minimum_index : 0;
+    if (HostedReplica* replica = FindReplica(tablet_id, request)) {
+      replica->SetApplyPaused(replica->is_corrupt() && !replica->group().is_leader());
+      minimum_index = std::max(minimum_index, replica->group().applied_index());
+    }
+    proto::BeginCopyRequest::Tablet& tablet = *begin_request.add_tablets();
+    tablet.set_tablet_id(tablet_id.value());
+    tablet.set_minimum_index(minimum_index);
+  }
+  ++download_count_;
+  context_.runtime.metrics.CountEvent("copies_started_total");
+  DownloadCopy(context_, rate_limiter_, source_id, begin_request,
+               std::bind_front(&CopyReceiver::OnDownloaded, this, std::move(tablet_ids)));
+}
+
+void CopyReceiver::OnDownloaded(const std::vector<TabletId>& tablet_ids,
+                                absl::StatusOr<DownloadedCopy> copy) {
+  --download_count_;
+  ScheduleStart(context_.GetTime());
+  absl::Status status = copy.status();
+  if (status.ok() && !copy->checkpoints.empty()) {
+    status = context_.delegate->MergeSharedState(copy->shared_state);
+    context_.server_state->AppendSharedState();
+  }
+  if (!status.ok() && !absl::IsAborted(status)) {
+    context_.runtime.metrics.CountEvent("copy_failures_total");
+    context_.runtime.logger.LogDebug("A copy of %d tablets failed: %s", tablet_ids.size(),
+                                     status.ToString());
+  }
+
+  for (const TabletId tablet_id : tablet_ids) {
+    Request& request = requests_.at(tablet_id);
+    request.is_running = false;
+    if (HostedReplica* replica = FindReplica(tablet_id, request)) replica->SetApplyPaused(false);
+    if (!status.ok()) {
+      RetryLater(tablet_id, request, !absl::IsAborted(status));
+      continue;
+    }
+    if (!IsNeeded(tablet_id, request) ||
+        std::ranges::count(copy->postponed_tablet_ids, tablet_id) > 0) {
+      continue;
+    }
+    const auto checkpoint =
+        std::ranges::find(copy->checkpoints, tablet_id.value(),
+                          [](const StoredCheckpoint& stored) { return stored.record.tablet_id(); });
+    if (checkpoint != copy->checkpoints.end() &&
+        Install(tablet_id, Request(request), std::move(*checkpoint)).ok()) {
+      requests_.erase(tablet_id);
+    } else {
+      RetryLater(tablet_id, requests_.at(tablet_id), true);
+    }
+  }
+}
+
+// Waiting for a slot is not a failure, however long it takes.
+void CopyReceiver::RetryLater(TabletId tablet_id, Request& request, bool has_failed) {
+  const MonotonicTime now = context_.GetTime();
+  ++request.attempt_count;
+  request.retry_time = now + kMinRetryDelay * std::min(request.attempt_count, kMaxRetryDelayFactor);
+  ScheduleStart(request.retry_time);
+  if (!has_failed) return;
+  request.first_failure_time = request.first_failure_time.value_or(now);
+  if (now - *request.first_failure_time > context_.options.group.learner_timeout) {
+    NotifyLeader(tablet_id, request, raft::CopyFailureNotice{});
+  }
+}
+
+std::optional<CopyReceiver::Leader> CopyReceiver::FindLeader(TabletId tablet_id,
+                                                             const Request& request) const {
+  if (request.order) return request.order->leader;
+  // A corrupt replica is restored without an order.
+  const HostedReplica* replica = FindReplica(tablet_id, request);
+  if (replica == nullptr || replica->group().is_leader()) return std::nullopt;
+  const raft::Member* member = replica->group().FindLeader();
+  if (member == nullptr) return std::nullopt;
+  return Leader{member->id, replica->group().term()};
+}
+
+void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
+                                const raft::Message& message) {
+  if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {
+    context_.transport->Send(leader->id.server_id,
+                             {tablet_id, request.added_index, leader->id.added_index, leader->term},
+                             message);
+  }
+}
+
+absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
+                                   StoredCheckpoint checkpoint) {
+  NYALA_ASSIGN_OR_RETURN(raft::SnapshotPosition position, GetSnapshotPosition(checkpoint.record));
+  HostedReplica* replica = FindReplica(tablet_id, request);
+  const bool is_stale = replica != nullptr
+                            ? position.index < replica->group().applied_index()
+                            : !position.configuration.Contains(
+                                  {context_.server_state->server_id(), request.added_index});
+  if (is_stale) return absl::FailedPreconditionError("the copy is outdated");
+
+  context_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
+  const Term term =
+      std::max(Term(checkpoint.record.term()), request.order ? request.order->leader.term : Term());
+  Snapshot snapshot{std::move(*checkpoint.record.mutable_state()), std::move(checkpoint.extents)};
+  if (replica == nullptr) {
+    NYALA_ASSIGN_OR_RETURN(
+        replica, context_.replicas->AddReplica(
+                     std::make_unique<HostedReplica>(context_, tablet_id, request.added_index,
+                                                     raft::HardState{term}, std::move(position)),
+                     snapshot));
+  } else {
+    context_.runtime.metrics.CountEvent("copies_installed_in_place_total");
+    NYALA_RETURN_IF_ERROR(
+        context_.replicas->ReplaceState(*replica, std::move(position), term, snapshot));
+  }
+  context_.checkpointer->StoreInitialCheckpoint(*replica, std::move(snapshot));
+  context_.runtime.metrics.CountEvent("copies_installed_total");
+
+  raft::Group& group = replica->GetGroupForInput();
+  if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {
+    group.AcknowledgeCopy(leader->id);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,70 @@
+// Queues the copies that this server needs, runs them in batches per source, and installs them.
+// A copy creates a new replica, or replaces the state of one that is too far behind or corrupt.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "replication/copy/byte_rate_limiter.h"
+#include "replication/copy/copy_download.h"
+#include "replication/host_context.h"
+#include "replication/replicas/hosted_replica.h"
+
+namespace nyala::replication {
+
+class CopyReceiver {
+ public:
+  explicit CopyReceiver(HostContext& context);
+
+  // The leader repeats its order for as long as it needs the copy.
+  void OnCopyOrder(const raft::ReplicaId& leader, const MessageHeader& header,
+                   const raft::CopyOrder& order);
+
+  // Replaces the state of a corrupt replica with that of any other member.
+  void RequestRestoration(const HostedReplica& replica);
+
+ private:
+  struct Leader {
+    raft::ReplicaId id;
+    Term term;
+  };
+
+  struct Order {
+    Leader leader;
+    raft::CopyOrder details;
+    MonotonicTime arrival_time;
+  };
+
+  struct Request {
+    LogIndex added_index = 0;
+    std::optional<Order> order;
+    uint32_t attempt_count = 0;  // Rotates through the sources.
+    MonotonicTime retry_time;
+    std::optional<MonotonicTime> first_failure_time;
+    bool is_running = false;
+  };
+
+  Request& GetRequest(TabletId tablet_id, LogIndex added_index);
+  HostedReplica* FindReplica(TabletId tablet_id, const Request& request) const;
+  std::optional<Leader> FindLeader(TabletId tablet_id, const Request& request) const;
+  bool IsNeeded(TabletId tablet_id, const Request& request) const;
+  ServerId ChooseSource(TabletId tablet_id, const Request& request) const;
+  void ScheduleStart(MonotonicTime time);
+  void StartDownloads();
+  void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
+  void OnDownloaded(const std::vector<TabletId>& tablet_ids, absl::StatusOr<DownloadedCopy> copy);
+  void RetryLater(TabletId tablet_id, Request& request, bool has_failed);
+  void NotifyLeader(TabletId tablet_id, const Request& request, const raft::Message& message);
+  absl::Status Install(TabletId tablet_id, const Request& request, StoredCheckpoint checkpoint);
+
+  HostContext& context_;
+  ByteRateLimiter rate_limiter_;
+  absl::btree_map<TabletId, Request> requests_;
+  Timer start_timer_;
+  MonotonicTime next_paced_start_time_;
+  uint32_t download_count_ = 0;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,157 @@
+#include "replication/copy/copy_source.h"
+
+#include <algorithm>
+
+#include "absl/container/btree_set.h"
+#include "base/check.h"
+#include "replication/log/server_state.h"
+#include "replication/replicas/replica_set.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+// A receiver that has died releases its slot and its pinned extents after this long.
+constexpr Duration kIdleCopyTimeout = 10s;
+constexpr uint64_t kMaxFetchBytes = 16 * kMiB;
+
+// Reads [offset, offset + size) of the concatenation of `extents`.
+absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<storage::ExtentRef>& extents,
+                                         uint64_t offset, uint64_t size) {
+  std::string bytes(size, '\0');
+  std::span<char> unread(bytes);
+  for (const storage::ExtentRef& extent : extents) {
+    const uint64_t skipped = std::min(offset, extent->location().size);
+    const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
+    offset -= skipped;
+    if (count > 0)
+      NYALA_RETURN_IF_ERROR(
+          extent->Read(skipped, unread.first(count), storage::GetSinglePassCacheMode(*extent)));
+    unread = unread.subspan(count);
+  }
+  if (!unread.empty()) return absl::OutOfRangeError("the range ends after the copy's last extent");
+  return SharedBuffer(std::move(bytes));
+}
+
+}  // namespace
+
+CopySource::CopySource(HostContext& context)
+    : context_(context), rate_limiter_(context.options.copy_bytes_per_second) {
+  rpc::RpcServer& server = context.rpc_server;
+  server.RegisterMethod<proto::BeginCopyRequest>(proto::METHOD_BEGIN_COPY,
+                                                 std::bind_front(&CopySource::BeginCopy, this));
+  server.RegisterMethod<proto::FetchCopyRequest>(proto::METHOD_FETCH_COPY,
+                                                 std::bind_front(&CopySource::FetchCopy, this));
+  server.RegisterMethod<proto::EndCopyRequest>(proto::METHOD_END_COPY,
+                                               std::bind_front(&CopySource::EndCopy, this));
+}
+
+void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCallPtr call) {
+  if (!context_.transport->is_serving()) {
+    call->RespondWithError(absl::UnavailableError("the server is not serving"));
+    return;
+  }
+  if (copies_.size() >= context_.options.max_concurrent_copies) {
+    call->RespondWithError(absl::ResourceExhaustedError("all copy slots are in use"));
+    return;
+  }
+  const uint64_t copy_id = context_.runtime.random.GenerateUint64();
+  Copy& copy = copies_.try_emplace(copy_id, context_.runtime.executor).first->second;
+  copy.response.set_copy_id(copy_id);
+  ExtendExpiry(copy_id, call->deadline());
+  copy.begin_call = std::move(call);
+
+  uint64_t stored_bytes = 0;
+  for (const proto::BeginCopyRequest::Tablet& tablet : request.tablets()) {
+    HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet.tablet_id()));
+    if (replica == nullptr || replica->is_corrupt() ||
+        replica->group().applied_index() < tablet.minimum_index()) {
+      continue;
+    }
+    if (stored_bytes >= context_.options.max_bytes_per_copy) {
+      copy.response.add_postponed_tablet_ids(tablet.tablet_id());
+      continue;
+    }
+    for (const storage::ExtentRef& extent : replica->recovery().extents) {
+      stored_bytes += extent->location().size;
+    }
+    ++copy.awaited_checkpoint_count;
+    context_.checkpointer->RequestCheckpoint(
+        replica->GetTabletId(), std::bind_front(&CopySource::OnCheckpoint, this, copy_id));
+  }
+  if (copy.awaited_checkpoint_count == 0) RespondToBegin(copy);
+}
+
+void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoint) {
+  const auto found = copies_.find(copy_id);
+  if (found == copies_.end()) return;
+  Copy& copy = found->second;
+  if (checkpoint != nullptr) {
+    *copy.response.add_checkpoints() = checkpoint->record;
+    copy.extents.insert(copy.extents.end(), checkpoint->extents.begin(), checkpoint->extents.end());
+  }
+  if (--copy.awaited_checkpoint_count == 0) RespondToBegin(copy);
+}
+
+void CopySource::RespondToBegin(Copy& copy) {
+  proto::BeginCopyResponse response = std::exchange(copy.response, {});
+  response.set_shared_state(context_.delegate->EncodeSharedState());
+  absl::btree_set<ServerId> member_ids;
+  for (const proto::Checkpoint& checkpoint : response.checkpoints()) {
+    for (const proto::Member& member : checkpoint.configuration().members()) {
+      member_ids.insert(ServerId(member.server_id()));
+    }
+  }
+  for (const ServerId server_id : member_ids) {
+    *response.add_addresses() = context_.server_state->EncodeAddress(server_id);
+  }
+  std::exchange(copy.begin_call, nullptr)->Respond(response);
+  ExtendExpiry(response.copy_id(), context_.GetTime());
+}
+
+void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCallPtr call) {
+  const auto found = copies_.find(request.copy_id());
+  if (found == copies_.end() || request.size() > kMaxFetchBytes) {
+    call->RespondWithError(absl::NotFoundError("the copy has expired, or the range is too large"));
+    return;
+  }
+  const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), context_.GetTime());
+  ExtendExpiry(request.copy_id(), start_time);
+  Executor& executor = context_.runtime.executor;
+  executor.ScheduleTimer(start_time, [&executor, request, extents = found->second.extents,
+                                      call = std::move(call)]() mutable {
+    auto read_chunk = [request, extents = std::move(extents),
+                       &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
+      NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes,
+                             ReadExtents(extents, request.offset(), request.size()));
+      return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
+    };
+    ComputeOnWorker(executor, WorkQueue::kBackground, std::move(read_chunk),
+                    [call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+                      if (!response.ok()) return call->RespondWithError(response.status());
+                      call->SendResponse(*std::move(response), /*is_last=*/true);
+                    });
+  });
+}
+
+void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call) {
+  if (const auto ended = copies_.extract(request.copy_id())) {
+    const std::vector<storage::ExtentRef>& copied = ended.mapped().extents;
+    for (const uint64_t tablet_id : request.corrupt_tablet_ids()) {
+      // A replica that was restored during the copy has none of its extents, and is intact.
+      HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet_id));
+      if (replica != nullptr &&
+          std::ranges::find_first_of(copied, replica->recovery().extents) != copied.end()) {
+        replica->ReportCorruption(absl::DataLossError("a copied extent failed its checksum"));
+      }
+    }
+  }
+  call->Respond(proto::EndCopyResponse());
+}
+
+void CopySource::ExtendExpiry(uint64_t copy_id, MonotonicTime active_until) {
+  copies_.at(copy_id).expiry_timer.Start(active_until + kIdleCopyTimeout,
+                                         [this, copy_id] { copies_.erase(copy_id); });
+}
+
+}  // namespace nyala::replication

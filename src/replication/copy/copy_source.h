@@ -1,0 +1,42 @@
+// Serves copies of local replicas: pins their checkpoints, and streams their extents.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "proto/replica_storage.pb.h"
+#include "replication/copy/byte_rate_limiter.h"
+#include "replication/host_context.h"
+#include "replication/replicas/checkpointer.h"
+
+namespace nyala::replication {
+
+class CopySource {
+ public:
+  explicit CopySource(HostContext& context);
+
+ private:
+  struct Copy {
+    explicit Copy(Executor& executor) : expiry_timer(executor) {}
+
+    rpc::ServerCallPtr begin_call;
+    proto::BeginCopyResponse response;
+    size_t awaited_checkpoint_count = 0;
+    std::vector<storage::ExtentRef> extents;
+    Timer expiry_timer;
+  };
+
+  void BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCallPtr call);
+  void OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoint);
+  void RespondToBegin(Copy& copy);
+  void FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCallPtr call);
+  void EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call);
+  void ExtendExpiry(uint64_t copy_id, MonotonicTime active_until);
+
+  HostContext& context_;
+  ByteRateLimiter rate_limiter_;
+  std::map<uint64_t, Copy> copies_;
+};
+
+}  // namespace nyala::replication

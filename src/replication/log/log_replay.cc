@@ -1,0 +1,136 @@
+#include "replication/log/log_replay.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "replication/log/log_record.h"
+#include "replication/transport/message_coding.h"
+
+namespace nyala::replication {
+namespace {
+
+void ReadMessage(ByteReader& reader, google::protobuf::MessageLite& message) {
+  const std::string_view bytes = reader.remaining();
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) reader.MarkFailed();
+}
+
+// Keeps only the entries in [first_index, last_index].
+void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_index) {
+  std::vector<raft::Entry>& entries = replica.entries;
+  const auto get_position = [&](LogIndex index) {
+    return static_cast<ptrdiff_t>(
+        std::clamp(index, replica.first_index, replica.first_index + entries.size()) -
+        replica.first_index);
+  };
+  entries.erase(entries.begin() + get_position(last_index + 1), entries.end());
+  const ptrdiff_t dropped_count = get_position(first_index);
+  entries.erase(entries.begin(), entries.begin() + dropped_count);
+  replica.first_index += dropped_count;
+}
+
+}  // namespace
+
+absl::Status LogReplay::AddRecord(wal::RecordLocation location, std::string_view record) {
+  ByteReader reader(record);
+  switch (reader.ReadFixed<RecordType>()) {
+    case RecordType::kServer:
+      NYALA_RETURN_IF_ERROR(AddServerRecord(reader));
+      break;
+    case RecordType::kCheckpoint:
+      AddCheckpoint(location, reader);
+      break;
+    case RecordType::kHardState: {
+      raft::HardState& hard_state = replicas_[TabletId(reader.ReadVarint())].hard_state;
+      hard_state.term = Term(reader.ReadVarint());
+      hard_state.has_voted = reader.ReadVarint() != 0;
+      break;
+    }
+    case RecordType::kEntry:
+      AddEntry(location, reader);
+      break;
+    case RecordType::kDeletion:
+      replicas_.erase(TabletId(reader.ReadVarint()));
+      break;
+    default:
+      reader.MarkFailed();
+  }
+  if (reader.ok()) return absl::OkStatus();
+  // The record passed its checksum, so the disk is not at fault.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the log record at offset %d has an unknown format; was it written by a newer version?",
+      location.offset));
+}
+
+absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
+  proto::HostRecord record;
+  ReadMessage(reader, record);
+  if (record.has_identity()) {
+    if (record.identity().format_version() != kFormatVersion) {
+      return absl::FailedPreconditionError(
+          absl::StrFormat("the data has format version %d, but this program reads version %d",
+                          record.identity().format_version(), kFormatVersion));
+    }
+    server_.identity = record.identity();
+  }
+  server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());
+  server_.clock = std::max(server_.clock, record.clock_bound());
+  for (const proto::ServerAddress& address : record.addresses()) {
+    server_.addresses[ServerId(address.server_id())] = address.address();
+  }
+  for (const proto::HostRecord::Witness& witness : record.witnesses()) {
+    server_.witnessed_positions[ServerId(witness.server_id())] = witness.position();
+  }
+  if (record.has_shared_state()) server_.shared_state = std::move(*record.mutable_shared_state());
+  return absl::OkStatus();
+}
+
+void LogReplay::AddCheckpoint(wal::RecordLocation location, ByteReader& reader) {
+  proto::Checkpoint checkpoint;
+  ReadMessage(reader, checkpoint);
+  RecoveredReplica& replica = replicas_[TabletId(checkpoint.tablet_id())];
+  KeepEntries(replica, checkpoint.index() + 1, checkpoint.last_index());
+  replica.hard_state = {Term(checkpoint.term()), checkpoint.has_voted()};
+  replica.checkpoint_location = location;
+  server_.clock = std::max(server_.clock, checkpoint.clock());
+  replica.checkpoint = std::move(checkpoint);
+}
+
+void LogReplay::AddEntry(wal::RecordLocation location, ByteReader& reader) {
+  const EntryRecord record = EntryRecord::Decode(reader);
+  raft::Entry entry{.term = record.term,
+                    .timestamp = record.timestamp,
+                    .payload = SharedBuffer::CopyFrom(record.payload),
+                    .stored_offset = location.offset,
+                    .stored_size = location.size};
+  DecodeEntryKind(record.kind, entry);
+  if (!IsValidEntry(record.index, entry)) reader.MarkFailed();
+  server_.clock = std::max(server_.clock, record.timestamp);
+
+  RecoveredReplica& replica = replicas_[record.tablet_id];
+  replica.commit_index = std::max(replica.commit_index, record.commit_index);
+  std::vector<raft::Entry>& entries = replica.entries;
+  if (record.index < replica.first_index || record.index > replica.first_index + entries.size() ||
+      entries.empty()) {
+    entries.clear();
+    replica.first_index = record.index;
+  }
+  const size_t position = record.index - replica.first_index;
+  // An entry that was rewritten forward removes no later one: a crash may have ended the rewrite.
+  if (position < entries.size() && entries[position].term == entry.term) return;
+  entries.resize(position);
+  entries.push_back(std::move(entry));
+}
+
+absl::Status LogReplay::CheckComplete() const {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (!server_.identity || !replica.checkpoint ||
+        (!replica.entries.empty() && replica.first_index != replica.checkpoint->index() + 1)) {
+      return absl::DataLossError(
+          absl::StrFormat("the log lacks earlier records of tablet %d", tablet_id.value()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::replication

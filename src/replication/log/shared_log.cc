@@ -1,0 +1,132 @@
+#include "replication/log/shared_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "replication/log/server_state.h"
+#include "replication/replicas/checkpointer.h"
+#include "replication/replicas/replica_set.h"
+#include "replication/transport/message_coding.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr Duration kPeakLifetime = 5s;
+
+// A release frees an eighth of the log's limit at once, and those files are the next to be written.
+wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& directory) {
+  constexpr uint64_t kMaxSpareFileCount = 48;  // Each start reads the beginning of every spare.
+  return {.directory = directory,
+          .file_bytes = options.log_file_bytes,
+          .max_spare_file_count = std::clamp<uint64_t>(
+              options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount)};
+}
+
+std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
+
+}  // namespace
+
+absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
+  NYALA_ASSIGN_OR_RETURN(log_, wal::WriteAheadLog::Open(
+                                   context_.runtime, GetLogOptions(context_.options, directory),
+                                   [&](wal::RecordLocation location, std::string_view record) {
+                                     return replay.AddRecord(location, record);
+                                   },
+                                   [this] { OnSynced(); }));
+  return replay.CheckComplete();
+}
+
+wal::RecordLocation SharedLog::Append(std::string_view prefix, std::string_view body) {
+  const wal::RecordLocation location = log_->Append({prefix, body});
+  last_record_offset_ = location.offset;
+  context_.replicas->ScheduleFlush();
+  return location;
+}
+
+wal::RecordLocation SharedLog::AppendMessage(RecordType type,
+                                             const google::protobuf::MessageLite& message) {
+  return Append(EncodeType(type), message.SerializeAsString());
+}
+
+void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_index,
+                            raft::Entry& entry) {
+  const EntryRecord record{tablet_id,  index,           commit_index,
+                           entry.term, entry.timestamp, EncodeEntryKind(entry)};
+  char buffer[EntryRecord::kMaxPrefixBytes];
+  const wal::RecordLocation location = Append(record.EncodePrefix(buffer), entry.payload.view());
+  entry.stored_offset = location.offset;
+  entry.stored_size = location.size;
+}
+
+void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state) {
+  std::string body;
+  AppendVarint(body, tablet_id.value(), hard_state.term.value(), hard_state.has_voted);
+  Append(EncodeType(RecordType::kHardState), body);
+}
+
+wal::RecordLocation SharedLog::AppendCheckpoint(const proto::Checkpoint& checkpoint) {
+  return AppendMessage(RecordType::kCheckpoint, checkpoint);
+}
+
+void SharedLog::AppendDeletion(TabletId tablet_id) {
+  std::string body;
+  AppendVarint(body, tablet_id.value());
+  Append(EncodeType(RecordType::kDeletion), body);
+}
+
+void SharedLog::AppendServerRecord(const proto::HostRecord& record) {
+  AppendMessage(RecordType::kServer, record);
+}
+
+void SharedLog::AppendWitnessRecord(const proto::HostRecord& record) {
+  log_->Append({EncodeType(RecordType::kServer), record.SerializeAsString()});
+}
+
+void SharedLog::RunAfterSync(Task task) {
+  waiting_tasks_.emplace_back(GetSyncTicket(), std::move(task));
+  context_.replicas->ScheduleFlush();
+}
+
+void SharedLog::RunDueTasks() {
+  while (!waiting_tasks_.empty() && IsSynced(waiting_tasks_.front().first)) {
+    Task task = std::move(waiting_tasks_.front().second);
+    waiting_tasks_.pop_front();
+    task();
+  }
+}
+
+void SharedLog::StartSync() {
+  if (requested_ticket_ == GetSyncTicket()) return;
+  if (IsSynced(requested_ticket_)) sync_start_time_ = context_.GetTime();
+  requested_ticket_ = GetSyncTicket();
+  context_.server_state->AppendWitnessedPositions();
+  log_->RequestSync();
+}
+
+void SharedLog::OnSynced() {
+  if (last_record_offset_ >= position_) {
+    position_ = log_->GetSyncedOffset();
+    context_.transport->OnPositionAdvanced();
+    const MonotonicTime now = context_.GetTime();
+    last_sync_duration_ = now - std::exchange(sync_start_time_, now);
+    if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {
+      peak_sync_duration_ = last_sync_duration_;
+      peak_expiry_time_ = now + kPeakLifetime;
+    }
+  }
+  context_.checkpointer->OnLogSynced();
+  context_.replicas->Flush();
+}
+
+Duration SharedLog::GetSyncLatency() const {
+  return std::max(last_sync_duration_, log_->GetSyncDuration());
+}
+
+// A pause of the process lengthens one sync arbitrarily, so the figure is capped.
+Duration SharedLog::GetPeakSyncLatency() const {
+  const Duration peak = context_.GetTime() < peak_expiry_time_ ? peak_sync_duration_ : Duration();
+  return std::min(std::max(peak, GetSyncLatency()), context_.options.max_suspicion_timeout / 2);
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,75 @@
+// Writes typed records to the write-ahead log, and tracks which of them are durable.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <utility>
+
+#include "absl/status/statusor.h"
+#include "proto/replica_storage.pb.h"
+#include "raft/environment.h"
+#include "replication/host_context.h"
+#include "replication/log/log_record.h"
+#include "replication/log/log_replay.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+// Every append schedules a flush of the host, which starts one sync for all of them.
+class SharedLog {
+ public:
+  explicit SharedLog(HostContext& context) : context_(context) {}
+
+  // Blocks, and passes every record to `replay`.
+  absl::Status Open(const std::string& directory, LogReplay& replay);
+
+  void AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_index, raft::Entry& entry);
+  void AppendHardState(TabletId tablet_id, raft::HardState hard_state);
+  wal::RecordLocation AppendCheckpoint(const proto::Checkpoint& checkpoint);
+  void AppendDeletion(TabletId tablet_id);
+  void AppendServerRecord(const proto::HostRecord& record);
+
+  // Does not advance GetPosition(), or two idle peers would witness each other forever. It is
+  // written with the next sync.
+  void AppendWitnessRecord(const proto::HostRecord& record);
+
+  // Identifies the records appended so far, apart from witness records.
+  wal::LogOffset GetSyncTicket() const { return last_record_offset_; }
+  bool IsSynced(wal::LogOffset ticket) const { return ticket < log_->GetSyncedOffset(); }
+
+  // Tasks run in order, and never inside this call.
+  void RunAfterSync(Task task);
+
+  // Called by the host's flush.
+  void RunDueTasks();
+  void StartSync();
+
+  // The synced position that other servers witness. Zero until this boot's first sync.
+  wal::LogOffset GetPosition() const { return position_; }
+
+  // The duration of the last sync, or of the running one if that is longer.
+  Duration GetSyncLatency() const;
+
+  // The same for the slowest sync of the last few seconds.
+  Duration GetPeakSyncLatency() const;
+
+  wal::WriteAheadLog& file_log() { return *log_; }
+
+ private:
+  wal::RecordLocation Append(std::string_view prefix, std::string_view body);
+  wal::RecordLocation AppendMessage(RecordType type, const google::protobuf::MessageLite& message);
+  void OnSynced();
+
+  HostContext& context_;
+  std::unique_ptr<wal::WriteAheadLog> log_;
+  wal::LogOffset last_record_offset_ = 0;
+  wal::LogOffset requested_ticket_ = 0;
+  wal::LogOffset position_ = 0;
+  MonotonicTime sync_start_time_;
+  Duration last_sync_duration_{};
+  Duration peak_sync_duration_{};
+  MonotonicTime peak_expiry_time_;
+  std::deque<std::pair<wal::LogOffset, Task>> waiting_tasks_;
+};
+
+}  // namespace nyala::replication

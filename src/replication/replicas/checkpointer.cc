@@ -1,0 +1,231 @@
+#include "replication/replicas/checkpointer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/log/server_state.h"
+#include "replication/log/shared_log.h"
+#include "replication/proto_conversion.h"
+#include "replication/replicas/replica_set.h"
+
+namespace nyala::replication {
+namespace {
+
+// The offset of the oldest entry that is held in memory, or `end_offset`.
+wal::LogOffset GetFirstEntryOffset(const raft::Log& log, wal::LogOffset end_offset) {
+  return log.size() == 0 ? end_offset : log.GetEntry(log.base_index() + 1).stored_offset;
+}
+
+}  // namespace
+
+void Checkpointer::RequestCheckpoint(TabletId tablet_id, Callback on_done) {
+  std::vector<Callback>& callbacks = requested_[tablet_id];
+  if (on_done) callbacks.push_back(std::move(on_done));
+  ScheduleRound();
+}
+
+void Checkpointer::CancelCheckpoints(TabletId tablet_id) {
+  if (auto running = running_.extract(tablet_id)) {
+    for (Callback& callback : running.mapped().callbacks) callback(nullptr);
+  }
+  if (auto requested = requested_.extract(tablet_id)) {
+    for (Callback& callback : requested.mapped()) callback(nullptr);
+  }
+}
+
+void Checkpointer::OnReplicaDeleted(uint64_t rewrite_bytes) {
+  planned_offset_ -= std::min(planned_offset_, rewrite_bytes);
+}
+
+void Checkpointer::ScheduleRound() {
+  if (std::exchange(is_round_scheduled_, true)) return;
+  context_.runtime.executor.RunAfterIo([this] { RunRound(); });
+}
+
+void Checkpointer::RunRound() {
+  is_round_scheduled_ = false;
+  const bool has_finished_snapshots = !finished_.empty();
+  StoreFinishedSnapshots();
+  const bool is_plan_due = IsPlanDue();
+  if (is_plan_due) PlanRelease();
+  if (is_plan_due || (has_finished_snapshots && released_offset_ < release_target_)) ReleaseLog();
+  StartRequestedSnapshots();
+}
+
+void Checkpointer::StartRequestedSnapshots() {
+  for (auto& [tablet_id, callbacks] : std::exchange(requested_, {})) {
+    HostedReplica* replica = context_.replicas->FindReplica(tablet_id);
+    if (replica == nullptr) {
+      for (Callback& callback : callbacks) callback(nullptr);
+    } else if (running_.contains(tablet_id)) {
+      // Started by the round that stores the running one.
+      std::ranges::move(callbacks, std::back_inserter(requested_[tablet_id]));
+    } else {
+      RunningSnapshot& running = running_[tablet_id] = CapturePosition(*replica);
+      running.callbacks = std::move(callbacks);
+      replica->GetStateMachine().CreateSnapshot(
+          [this, tablet_id = tablet_id, id = running.id](Snapshot snapshot) {
+            finished_.push_back({tablet_id, id, std::move(snapshot)});
+            ScheduleRound();
+          });
+    }
+  }
+}
+
+Checkpointer::RunningSnapshot Checkpointer::CapturePosition(HostedReplica& replica) {
+  const raft::Group& group = replica.group();
+  const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
+  RunningSnapshot running{++last_snapshot_id_, group.GetAppliedPosition(), end_offset};
+  const std::span<const raft::Entry> unapplied =
+      group.log().GetEntriesFrom(group.applied_index() + 1);
+  if (unapplied.empty()) return running;
+  running.start_offset = std::ranges::min(unapplied, {}, &raft::Entry::stored_offset).stored_offset;
+  if (running.start_offset < release_target_) {
+    // Entries that cannot commit, for lack of a majority, must not pin the log.
+    context_.runtime.metrics.CountEvent("log_tails_rewritten_total");
+    replica.GetGroupForInput().RewriteUnappliedEntries();
+    running.start_offset = end_offset;
+    running.rewritten_bytes = context_.log->file_log().GetAppendedOffset() - end_offset;
+  }
+  return running;
+}
+
+void Checkpointer::StoreFinishedSnapshots() {
+  if (finished_.empty()) return;
+  context_.server_state->AppendSharedState();
+  for (FinishedSnapshot& finished : std::exchange(finished_, {})) {
+    const auto found = running_.find(finished.tablet_id);
+    if (found == running_.end() || found->second.id != finished.id) continue;
+    StoreCheckpoint(*context_.replicas->FindReplica(finished.tablet_id),
+                    std::move(running_.extract(found).mapped()), std::move(finished.snapshot));
+  }
+}
+
+void Checkpointer::StoreInitialCheckpoint(HostedReplica& replica, Snapshot snapshot) {
+  StoreCheckpoint(replica, CapturePosition(replica), std::move(snapshot));
+}
+
+void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot running,
+                                   Snapshot snapshot) {
+  const raft::Group& group = replica.group();
+  StoredCheckpoint stored{.extents = std::move(snapshot.extents)};
+  proto::Checkpoint& record = stored.record;
+  record.set_tablet_id(replica.GetTabletId().value());
+  record.set_added_index(group.self().added_index);
+  record.set_term(group.term().value());
+  record.set_has_voted(group.hard_state().has_voted);
+  record.set_index(running.position.index);
+  record.set_index_term(running.position.term.value());
+  record.set_index_timestamp(running.position.timestamp);
+  record.set_last_index(group.log().last_index());
+  record.set_clock(context_.hybrid_clock.GetLatestTimestamp());
+  *record.mutable_configuration() = ToProto(running.position.configuration);
+  record.set_state(std::move(snapshot.state));
+  for (const storage::ExtentRef& extent : stored.extents) {
+    *record.add_extents() = ToProto(extent->location());
+  }
+  const wal::RecordLocation location = context_.log->AppendCheckpoint(record);
+
+  RecoveryState& recovery = replica.recovery();
+  recovery.start_offset = running.start_offset;
+  recovery.first_command_offset =
+      recovery.last_command_index > running.position.index ? running.start_offset : 0;
+  recovery.rewrite_bytes = location.size + running.rewritten_bytes;
+  if (recovery.extents != stored.extents) {
+    // Until the record is durable, a restart needs the previous checkpoint's extents.
+    context_.log->RunAfterSync([previous = std::exchange(recovery.extents, stored.extents)] {});
+  }
+  if (recovery.start_offset < release_target_) RequestCheckpoint(replica.GetTabletId());
+  for (Callback& callback : running.callbacks) callback(&stored);
+}
+
+void Checkpointer::OnLogSynced() {
+  if (IsPlanDue()) ScheduleRound();
+}
+
+bool Checkpointer::IsPlanDue() const {
+  const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
+  return end_offset - planned_offset_ >= context_.options.log_file_bytes ||
+         (release_target_ == 0 && HasTooManyFiles());
+}
+
+// Each restart leaves a partly filled file, whose unused space the offsets do not show.
+bool Checkpointer::HasTooManyFiles() const {
+  const wal::WriteAheadLog& log = context_.log->file_log();
+  const uint64_t used_bytes = log.GetAppendedOffset() - log.GetStartOffset();
+  return (log.GetFileCount() - 1) * context_.options.log_file_bytes >
+         used_bytes + context_.options.max_log_bytes;
+}
+
+// Chooses how much of the log to release. Records that are merely old are written again once that
+// frees several times their size. Only a log over its limit forces flushes, and gives up entries
+// that a lagging follower needs.
+void Checkpointer::PlanRelease() {
+  const HostOptions& options = context_.options;
+  const wal::LogOffset start_offset = context_.log->file_log().GetStartOffset();
+  const wal::LogOffset end_offset = planned_offset_ = context_.log->file_log().GetAppendedOffset();
+  wal::LogOffset first_entry_offset = end_offset;
+  wal::LogOffset first_command_offset = end_offset;
+  uint64_t entry_count = 0;
+  uint64_t rewrite_bytes = 0;
+  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+    const raft::Log& log = replica->group().log();
+    first_entry_offset = std::min(first_entry_offset, GetFirstEntryOffset(log, end_offset));
+    if (const wal::LogOffset offset = replica->recovery().first_command_offset; offset != 0) {
+      first_command_offset = std::min(first_command_offset, offset);
+    }
+    entry_count += log.size();
+    rewrite_bytes += replica->recovery().rewrite_bytes;
+  }
+  context_.runtime.metrics.GetMetric("log_bytes")
+      .Set(static_cast<int64_t>(end_offset - start_offset));
+
+  const uint64_t worthwhile_bytes = 2 * options.log_file_bytes + 4 * rewrite_bytes;
+  const uint64_t max_bytes = std::max(options.max_log_bytes, 2 * worthwhile_bytes);
+  const uint64_t max_unflushed_bytes = std::max(
+      std::min(options.max_unflushed_log_bytes, options.max_log_bytes / 2), 2 * worthwhile_bytes);
+  const wal::LogOffset unneeded_offset = std::min(first_entry_offset, first_command_offset);
+  if (unneeded_offset >= std::max(start_offset, release_target_) + worthwhile_bytes) {
+    release_target_ = unneeded_offset;
+  }
+  if (end_offset - std::max(start_offset, release_target_) > max_unflushed_bytes) {
+    release_target_ = end_offset - max_unflushed_bytes * 3 / 4;
+  }
+  if (HasTooManyFiles()) release_target_ = end_offset;
+  wal::LogOffset drop_offset =
+      HasTooManyFiles() ? end_offset : end_offset - std::min(end_offset, max_bytes);
+  if (entry_count > options.max_retained_entry_count) {
+    drop_offset = std::max(drop_offset, first_entry_offset + (end_offset - first_entry_offset) / 4);
+  }
+
+  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+    const wal::LogOffset offset = GetFirstEntryOffset(replica->group().log(), end_offset);
+    // Without the entries after it, a copy would be followed by another one, and so on forever.
+    const bool is_pinned =
+        replica->group().HasCopyInProgress() && end_offset - offset < 2 * max_bytes;
+    if (offset < drop_offset && !is_pinned) {
+      replica->GetGroupForInput().DropEntriesStoredBefore(drop_offset);
+    }
+    if (replica->recovery().start_offset < release_target_ && !running_.contains(tablet_id)) {
+      RequestCheckpoint(tablet_id);
+    }
+  }
+}
+
+void Checkpointer::ReleaseLog() {
+  wal::LogOffset offset = context_.log->file_log().GetAppendedOffset();
+  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+    offset = std::min({offset, replica->recovery().start_offset,
+                       GetFirstEntryOffset(replica->group().log(), offset)});
+  }
+  const wal::LogOffset previous_offset =
+      std::max(released_offset_, context_.log->file_log().GetStartOffset());
+  const uint64_t min_released_bytes = HasTooManyFiles() ? 1 : context_.options.log_file_bytes;
+  if (offset < previous_offset + min_released_bytes) return;
+  released_offset_ = offset;
+  context_.runtime.metrics.CountEvent("log_releases_total");
+  context_.server_state->AppendFullRecord();
+  context_.log->RunAfterSync([this, offset] { context_.log->file_log().ReleaseBefore(offset); });
+}
+
+}  // namespace nyala::replication

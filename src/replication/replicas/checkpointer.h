@@ -1,0 +1,79 @@
+// Records snapshots of replicas in the shared log, and releases the log files that no replica
+// needs.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "proto/replica_storage.pb.h"
+#include "replication/host_context.h"
+#include "replication/replicas/hosted_replica.h"
+
+namespace nyala::replication {
+
+struct StoredCheckpoint {
+  proto::Checkpoint record;
+  std::vector<storage::ExtentRef> extents;
+};
+
+class Checkpointer {
+ public:
+  // Gets null if the replica was deleted or replaced first.
+  using Callback = absl::AnyInvocable<void(const StoredCheckpoint*)>;
+
+  explicit Checkpointer(HostContext& context) : context_(context) {}
+
+  // Takes a snapshot after this call. `on_done` may be null, and never runs inside this call.
+  void RequestCheckpoint(TabletId tablet_id, Callback on_done = nullptr);
+
+  // The replica's state machine is about to be destroyed.
+  void CancelCheckpoints(TabletId tablet_id);
+
+  // Brings the next release forward. The log's limit follows the size of the checkpoints, and an
+  // idle server would otherwise keep what the old limit allowed.
+  void OnReplicaDeleted(uint64_t rewrite_bytes);
+
+  // Records `snapshot` as the replica's state at its applied index, for a new or copied replica.
+  void StoreInitialCheckpoint(HostedReplica& replica, Snapshot snapshot);
+
+  void OnLogSynced();
+
+ private:
+  struct RunningSnapshot {
+    uint64_t id = 0;
+    raft::SnapshotPosition position;
+    wal::LogOffset start_offset = 0;
+    uint64_t rewritten_bytes = 0;
+    std::vector<Callback> callbacks;
+  };
+
+  struct FinishedSnapshot {
+    TabletId tablet_id;
+    uint64_t id = 0;
+    Snapshot snapshot;
+  };
+
+  void ScheduleRound();
+  void RunRound();
+  void StartRequestedSnapshots();
+  void StoreFinishedSnapshots();
+  RunningSnapshot CapturePosition(HostedReplica& replica);
+  void StoreCheckpoint(HostedReplica& replica, RunningSnapshot running, Snapshot snapshot);
+  bool IsPlanDue() const;
+  bool HasTooManyFiles() const;
+  void PlanRelease();
+  void ReleaseLog();
+
+  HostContext& context_;
+  absl::btree_map<TabletId, std::vector<Callback>> requested_;
+  absl::btree_map<TabletId, RunningSnapshot> running_;
+  std::vector<FinishedSnapshot> finished_;
+  uint64_t last_snapshot_id_ = 0;
+  bool is_round_scheduled_ = false;
+  wal::LogOffset planned_offset_ = 0;  // The end of the log at the last PlanRelease().
+  wal::LogOffset release_target_ = 0;  // Replicas are moving their records past this offset.
+  wal::LogOffset released_offset_ = 0;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,399 @@
+#include "replication/replicas/hosted_replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "replication/command_compression.h"
+#include "replication/copy/catch_up_sender.h"
+#include "replication/copy/copy_receiver.h"
+#include "replication/log/server_state.h"
+#include "replication/log/shared_log.h"
+#include "replication/proto_conversion.h"
+#include "replication/replicas/checkpointer.h"
+#include "replication/replicas/outbox.h"
+#include "replication/replicas/replica_set.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+// The cache misses of applying an entry take about as long as this many bytes of its payload.
+constexpr uint64_t kOverheadBytesPerEntry = 1 * kKiB;
+
+absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
+
+}  // namespace
+
+HostedReplica::HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+                             raft::HardState hard_state, raft::SnapshotPosition position,
+                             std::vector<raft::Entry> entries, LogIndex commit_index)
+    : context_(context),
+      tablet_id_(tablet_id),
+      group_(*this, {context.server_state->server_id(), added_index}, hard_state,
+             std::move(position), std::move(entries), commit_index) {}
+
+absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
+  if (state_machine_ != nullptr) {
+    ReportLeadership();
+    FailWaiters();
+    state_machine_.reset();
+  }
+  is_corrupt_ = false;
+  GetGroupForInput().SetAvoidsLeadership(context_.replicas->is_stopping());
+  NYALA_ASSIGN_OR_RETURN(state_machine_,
+                         context_.delegate->CreateStateMachine(*this, std::move(snapshot)));
+  SetPeers(ListPeers());
+  return absl::OkStatus();
+}
+
+void HostedReplica::Close() {
+  if (std::exchange(reported_ready_term_, Term())) state_machine_->OnLeadershipChanged();
+  FailWaiters();
+  SetPeers({});
+}
+
+raft::Group& HostedReplica::GetGroupForInput() {
+  if (!std::exchange(is_scheduled_, true)) context_.replicas->ScheduleProcessing(*this);
+  return group_;
+}
+
+void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
+                                   const raft::Message& message) {
+  const auto* vote_request = std::get_if<raft::VoteRequest>(&message);
+  if ((vote_request != nullptr && vote_request->is_pre_vote) ||
+      std::holds_alternative<raft::ElectionPrompt>(message)) {
+    context_.transport->OnServerReportedDown(group_.leader_id());
+  }
+  // Confirming the known leader changes nothing in the group, so it leaves nothing to process.
+  const bool is_plain_confirmation = std::holds_alternative<raft::ConfirmRequest>(message) &&
+                                     term == group_.term() &&
+                                     sender.server_id == group_.leader_id();
+  (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
+  // The candidate may have found the leader's port blocked, and a client tells only one follower.
+  const Peer* candidate = vote_request ? context_.transport->FindPeer(sender.server_id) : nullptr;
+  if (candidate != nullptr && candidate->has_blocked_peer()) ProbeLeader();
+}
+
+void HostedReplica::Process() {
+  ReportLeadership();
+  ApplyCommittedEntries();
+  ReportLeadership();
+  // Inputs from the callbacks above are covered by this flush.
+  is_scheduled_ = false;
+  group_.Flush();
+  group_.DropReplicatedEntries();
+  SetPeers(ListPeers());
+  ReportLeadership();
+  ReportFailedVoter();
+  CompleteWaiters();
+}
+
+void HostedReplica::PrefetchForApply(int depth) const {
+  const raft::Entry& entry = group_.log().GetEntry(group_.applied_index() + 1);
+  if (depth == 0) {
+    storage::PrefetchBytes(&entry, sizeof(entry));
+    storage::PrefetchBytes(state_machine_.get(), StateMachine::kPrefetchedBytes);
+    return;
+  }
+  if (depth == 1) storage::PrefetchBytes(entry.payload.data(), entry.payload.size());
+  const bool is_plain_command = entry.type == raft::EntryType::kCommand && !entry.is_compressed;
+  state_machine_->PrefetchForApply(depth - 1, is_plain_command ? entry.payload.view() : "");
+}
+
+void HostedReplica::ApplyCommittedEntries() {
+  while (HasUnappliedEntries() && !is_apply_paused_) {
+    raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (entry.is_compressed) {
+      std::optional<SharedBuffer> command = DecompressCommand(entry.payload.view());
+      if (!command) {
+        is_apply_paused_ = true;
+        context_.runtime.process.Terminate(
+            absl::DataLossError(absl::StrCat("entry ", group_.applied_index(), " of tablet ",
+                                             tablet_id_.value(), " cannot be decompressed")));
+        return;
+      }
+      entry.payload = *std::move(command);
+    }
+    RecordAppliedEntry(entry);
+    if (entry.type == raft::EntryType::kCommand) {
+      state_machine_->Apply(
+          {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
+    } else if (entry.type == raft::EntryType::kConfiguration) {
+      LearnAddressOfLearner(entry.payload.view());
+      context_.delegate->OnReplicaChanged(tablet_id_);
+    }
+  }
+}
+
+void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
+  context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
+  applied_timestamp_ = entry.timestamp;
+  if (HostObserver* observer = context_.options.observer) {
+    observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
+  }
+}
+
+uint64_t HostedReplica::EstimateStagingBytes() const {
+  if (!HasUnappliedEntries() || is_apply_paused_ || HasUnreportedLeadership()) {
+    return 0;
+  }
+  uint64_t byte_count = 0;
+  for (LogIndex index = group_.applied_index() + 1; index <= group_.commit_index(); ++index) {
+    const raft::Entry& entry = group_.log().GetEntry(index);
+    if (entry.type != raft::EntryType::kCommand) break;
+    byte_count += kOverheadBytesPerEntry + entry.payload.size();
+  }
+  return byte_count;
+}
+
+HostedReplica::StagedCommands HostedReplica::StageCommands() {
+  StagedCommands commands;
+  for (LogIndex index = group_.applied_index() + 1; index <= group_.commit_index(); ++index) {
+    const raft::Entry& entry = group_.log().GetEntry(index);
+    if (entry.type != raft::EntryType::kCommand) break;
+    // Threads would contend for the reference count of a frame, and the entry outlives this use.
+    std::optional<SharedBuffer> payload = entry.is_compressed
+                                              ? DecompressCommand(entry.payload.view())
+                                              : SharedBuffer(nullptr, entry.payload.view());
+    if (!payload) break;
+    Task finish =
+        state_machine_->StageCommand({index, entry.term, entry.timestamp, *std::move(payload)});
+    if (!finish) break;
+    commands.push_back(std::move(finish));
+  }
+  return commands;
+}
+
+void HostedReplica::FinishStagedCommands(StagedCommands& commands) {
+  for (Task& finish : commands) {
+    raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (entry.is_compressed && context_.options.observer != nullptr) {
+      entry.payload = DecompressCommand(entry.payload.view()).value_or(SharedBuffer());
+    }
+    RecordAppliedEntry(entry);
+    finish();
+  }
+}
+
+// A later leader may never have heard from the learner, and no master may be there to ask.
+void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) {
+  ByteReader reader(configuration_entry);
+  const raft::Configuration configuration = raft::DecodeConfiguration(reader);
+  if (const raft::Member* learner = configuration.FindLearner()) {
+    context_.transport->SetAddressIfUnknown(
+        MakeServerAddress(learner->id.server_id, std::string(reader.remaining())));
+  }
+}
+
+bool HostedReplica::HasUnreportedLeadership() const {
+  return (group_.IsReadyLeader() ? group_.term() : Term()) != reported_ready_term_ ||
+         group_.leader_id() != reported_leader_id_;
+}
+
+void HostedReplica::ReportLeadership() {
+  if (!HasUnreportedLeadership()) return;
+  const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
+  if (context_.options.observer != nullptr && group_.is_leader() &&
+      reported_leader_id_ != group_.leader_id()) {
+    context_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
+  }
+  reported_leader_id_ = group_.leader_id();
+  if (std::exchange(reported_ready_term_, ready_term) != ready_term) {
+    if (ready_term) CountEvent("elections_won_total");
+    context_.delegate->OnReplicaChanged(tablet_id_);
+  }
+  state_machine_->OnLeadershipChanged();
+}
+
+void HostedReplica::ReportFailedVoter() {
+  const ServerId server_id = group_.FindFailedVoter();
+  if (std::exchange(reported_failed_voter_id_, server_id) == server_id) return;
+  if (server_id) CountEvent("failed_voters_total");
+  context_.delegate->OnReplicaChanged(tablet_id_);
+}
+
+HostedReplica::ServerIdList HostedReplica::ListPeers() const {
+  ServerIdList peer_ids;
+  for (const raft::Configuration* configuration :
+       {&group_.GetActiveConfiguration(), &group_.applied_configuration()}) {
+    for (const raft::Member& member : configuration->members) {
+      const ServerId server_id = member.id.server_id;
+      if (server_id != group_.self().server_id && std::ranges::count(peer_ids, server_id) == 0) {
+        peer_ids.push_back(server_id);
+      }
+    }
+  }
+  return peer_ids;
+}
+
+void HostedReplica::SetPeers(ServerIdList peer_ids) {
+  if (peer_ids == peer_ids_) return;
+  for (const ServerId server_id : peer_ids) context_.transport->AddReference(server_id);
+  for (const ServerId server_id : peer_ids_) context_.transport->RemoveReference(server_id);
+  peer_ids_ = std::move(peer_ids);
+}
+
+void HostedReplica::SetApplyPaused(bool is_paused) {
+  is_apply_paused_ = is_paused;
+  GetGroupForInput();
+}
+
+bool HostedReplica::IsReadyLeader() const {
+  return group_.is_leader() && group_.term() == reported_ready_term_;
+}
+
+absl::StatusOr<Proposal> HostedReplica::ProposePrepared(PreparedCommand command) {
+  if (!IsReadyLeader()) return MakeNotLeaderStatus();
+  const Timestamp timestamp =
+      GetGroupForInput().Propose(std::move(command.bytes), command.is_compressed).timestamp;
+  return Proposal{group_.log().last_index(), timestamp};
+}
+
+void HostedReplica::ConfirmRead(IndexCallback on_done) {
+  WaitForConfirmation(0, group_.commit_index(), std::move(on_done));
+}
+
+void HostedReplica::FenceTimestamp(Timestamp timestamp, IndexCallback on_done) {
+  context_.hybrid_clock.ObserveTimestamp(timestamp);
+  WaitForConfirmation(timestamp, group_.log().last_index(), std::move(on_done));
+}
+
+void HostedReplica::WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done) {
+  raft::Group& group = GetGroupForInput();
+  const uint64_t round = IsReadyLeader() ? group.RequestConfirmation(fence) : 1;
+  waiters_.push_back(
+      {index, round, IsReadyLeader() ? group.term() : Term(), fence, std::move(on_done)});
+}
+
+void HostedReplica::WaitUntilApplied(LogIndex index, IndexCallback on_done) {
+  GetGroupForInput();
+  waiters_.push_back({.index = index, .on_done = std::move(on_done)});
+}
+
+void HostedReplica::CompleteWaiters() {
+  if (waiters_.empty()) return;
+  // A callback may add waiters.
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const bool needs_leadership = waiter.round != 0;
+    if (needs_leadership && (!IsReadyLeader() || waiter.term != group_.term())) {
+      waiter.on_done(MakeNotLeaderStatus());
+    } else if (waiter.index <= group_.applied_index() &&
+               (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
+      context_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
+      fenced_timestamp_ = std::max(fenced_timestamp_, waiter.fence);
+      waiter.on_done(waiter.index);
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
+}
+
+void HostedReplica::FailWaiters() {
+  while (!waiters_.empty()) {
+    for (Waiter& waiter : std::exchange(waiters_, {})) waiter.on_done(MakeNotLeaderStatus());
+  }
+}
+
+void HostedReplica::RequestCheckpoint() { context_.checkpointer->RequestCheckpoint(tablet_id_); }
+
+void HostedReplica::ReportCorruption(const absl::Status& cause) {
+  if (std::exchange(is_corrupt_, true)) return;
+  CountEvent("corrupt_replicas_total");
+  context_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
+                                   tablet_id_.value(), cause.ToString());
+  GetGroupForInput().SetAvoidsLeadership(true);
+  context_.copy_receiver->RequestRestoration(*this);
+}
+
+absl::Status HostedReplica::ReplaceReplica(
+    const proto::ReplaceReplicaRequest::Replacement& replacement) {
+  if (!IsReadyLeader()) return MakeNotLeaderStatus();
+  context_.transport->SetAddressIfUnknown(replacement.new_server());
+  return GetGroupForInput().ReplaceReplica(
+      replacement.expected_configuration_index(), ServerId(replacement.old_server_id()),
+      ServerId(replacement.new_server().server_id()), replacement.is_repair(),
+      replacement.new_server().address());
+}
+
+proto::ReplicaStatus HostedReplica::GetStatus() const {
+  proto::ReplicaStatus status;
+  status.set_tablet_id(tablet_id_.value());
+  status.set_added_index(group_.self().added_index);
+  status.set_term(group_.term().value());
+  status.set_is_leader(IsReadyLeader());
+  status.set_failed_voter_id(group_.FindFailedVoter().value());
+  if (!is_configuration_unsynced_) {
+    *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
+  }
+  return status;
+}
+
+void HostedReplica::ProbeLeader() { context_.transport->ProbeServer(group_.leader_id()); }
+
+proto::TabletError HostedReplica::MakeNotLeaderError() const {
+  proto::TabletError error;
+  const bool is_deleted = context_.replicas->FindReplica(tablet_id_) == nullptr;
+  error.set_code(is_deleted ? proto::TabletError::REPLICA_NOT_FOUND
+                            : proto::TabletError::NOT_LEADER);
+  proto::LocationHint& hint = *error.mutable_hint();
+  hint.set_term(group_.term().value());
+  hint.set_leader_id(group_.leader_id().value());
+  hint.set_configuration_index(group_.applied_configuration().index);
+  for (const raft::Member& member : group_.applied_configuration().members) {
+    const ServerId server_id = member.id.server_id;
+    if (member.can_vote() || server_id == group_.leader_id()) {
+      *hint.add_voters() = context_.server_state->EncodeAddress(server_id);
+    }
+  }
+  return error;
+}
+
+// An election takes three syncs in a row: the candidate's, the voter's and the first entry's.
+Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
+  return context_.runtime.random.AddJitter(mean) + 4 * context_.log->GetPeakSyncLatency();
+}
+
+bool HostedReplica::IsReachable(ServerId server_id) const {
+  return context_.transport->IsReachable(server_id);
+}
+
+bool HostedReplica::IsRunning(ServerId server_id) const {
+  return context_.transport->IsRunning(server_id);
+}
+
+void HostedReplica::StoreHardState(raft::HardState hard_state) {
+  context_.log->AppendHardState(tablet_id_, hard_state);
+}
+
+void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {
+  context_.hybrid_clock.ObserveTimestamp(entry.timestamp);
+  context_.log->AppendEntry(tablet_id_, index, group_.commit_index(), entry);
+  if (entry.type != raft::EntryType::kCommand) return;
+  recovery_.last_command_index = std::max(recovery_.last_command_index, index);
+  if (recovery_.first_command_offset == 0) recovery_.first_command_offset = entry.stored_offset;
+}
+
+bool HostedReplica::StoreFence(Timestamp fence) { return context_.server_state->StoreFence(fence); }
+
+MessageHeader HostedReplica::MakeHeader(const raft::ReplicaId& recipient) const {
+  return {tablet_id_, group_.self().added_index, recipient.added_index, group_.term()};
+}
+
+void HostedReplica::Send(const raft::ReplicaId& recipient, const raft::Message& message) {
+  context_.transport->Send(recipient.server_id, MakeHeader(recipient), message);
+}
+
+void HostedReplica::SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) {
+  context_.outbox->SendAfterSync(recipient.server_id, MakeHeader(recipient), message);
+}
+
+uint64_t HostedReplica::GetSendWindow(ServerId server_id) const {
+  return context_.transport->GetSendWindow(server_id);
+}
+
+void HostedReplica::DeferSending(ServerId server_id) {
+  context_.catch_up_sender->AddTablet(server_id, tablet_id_);
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,165 @@
+// Joins one Raft group to its state machine and to the host's shared log and connections.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "raft/group.h"
+#include "replication/host_context.h"
+#include "replication/replica.h"
+#include "replication/transport/message_coding.h"
+#include "storage/pod_buffer.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+// What a replica needs on disk in order to restart. The Checkpointer maintains it.
+struct RecoveryState {
+  std::vector<storage::ExtentRef> extents;  // Of the latest checkpoint.
+  wal::LogOffset start_offset = 0;          // No earlier record is needed.
+  // At or before the first command that no checkpoint covers. Zero if there is none.
+  wal::LogOffset first_command_offset = 0;
+  LogIndex last_command_index = 0;
+  uint64_t rewrite_bytes = 0;  // What moving start_offset forward cost last time.
+};
+
+class HostedReplica final : public Replica, private raft::Environment {
+ public:
+  HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+                raft::HardState hard_state, raft::SnapshotPosition position,
+                std::vector<raft::Entry> entries = {}, LogIndex commit_index = 0);
+
+  // Creates the state machine, after destroying the previous one.
+  absl::Status RestoreStateMachine(Snapshot snapshot);
+
+  // Fails all waiting callbacks, and releases the replica's peers.
+  void Close();
+
+  const raft::Group& group() const { return group_; }
+
+  // Schedules Process(), since the caller is about to give the group an input.
+  raft::Group& GetGroupForInput();
+
+  void ReceiveMessage(const raft::ReplicaId& sender, Term term, const raft::Message& message);
+
+  // Applies committed entries, sends what is due, and calls the state machine and the callbacks.
+  void Process();
+
+  // Continues PrefetchState() with what applying the next entry accesses. Called with each `depth`
+  // below kPrefetchDepthCount in turn.
+  static constexpr int kPrefetchDepthCount = 1 + StateMachine::kPrefetchDepthCount;
+  void PrefetchForApply(int depth) const;
+  bool HasUnappliedEntries() const { return group_.applied_index() < group_.commit_index(); }
+
+  // See StateMachine::StageCommand(). The three steps cover the commands that Process() would apply
+  // first. The estimate, of work in payload bytes, is zero if nothing may be staged.
+  using StagedCommands = absl::InlinedVector<Task, 2>;
+  uint64_t EstimateStagingBytes() const;
+  StagedCommands StageCommands();  // On any thread.
+  void FinishStagedCommands(StagedCommands& commands);
+
+  RecoveryState& recovery() { return recovery_; }
+
+  bool is_corrupt() const { return is_corrupt_; }
+
+  // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
+  void SetApplyPaused(bool is_paused);
+
+  // The deadline under which the ReplicaSet has queued this replica.
+  MonotonicTime& queued_deadline() { return queued_deadline_; }
+
+  // Replica:
+  TabletId GetTabletId() const override { return tablet_id_; }
+  StateMachine& GetStateMachine() override { return *state_machine_; }
+  void PrefetchState() const override { storage::PrefetchBytes(this, sizeof(*this)); }
+  bool IsReadyLeader() const override;
+  ServerId GetLeaderId() const override { return group_.leader_id(); }
+  Term GetTerm() const override { return group_.term(); }
+  absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) override;
+  void ConfirmRead(IndexCallback on_done) override;
+  void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
+  Timestamp GetAppliedTimestamp() const override { return applied_timestamp_; }
+  AppliedEntry GetAppliedEntry() const override {
+    return {group_.applied_index(), group_.applied_timestamp()};
+  }
+  void BroadcastCommitIndex() override {
+    if (IsReadyLeader()) group_.BroadcastCommitIndex();
+  }
+  Timestamp GetCompleteTimestamp() const override {
+    return std::max(applied_timestamp_, fenced_timestamp_);
+  }
+  void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
+  void RequestCheckpoint() override;
+  void ReportCorruption(const absl::Status& cause) override;
+  absl::Status ReplaceReplica(
+      const proto::ReplaceReplicaRequest::Replacement& replacement) override;
+  proto::ReplicaStatus GetStatus() const override;
+  void ProbeLeader() override;
+  proto::TabletError MakeNotLeaderError() const override;
+
+  // While set, GetStatus() omits the configuration, which a power loss could still undo.
+  void SetConfigurationUnsynced(bool is_unsynced) { is_configuration_unsynced_ = is_unsynced; }
+
+ private:
+  using ServerIdList = absl::InlinedVector<ServerId, 2>;
+
+  struct Waiter {
+    LogIndex index = 0;
+    uint64_t round = 0;  // Zero if the waiter needs no leadership.
+    Term term;           // In which the round was requested.
+    Timestamp fence = 0;
+    IndexCallback on_done;
+  };
+
+  void WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done);
+  void CompleteWaiters();
+  void FailWaiters();
+  void ApplyCommittedEntries();
+  void RecordAppliedEntry(const raft::Entry& entry);
+  bool HasUnreportedLeadership() const;
+  void LearnAddressOfLearner(std::string_view configuration_entry);
+  void ReportLeadership();
+  void ReportFailedVoter();
+  void SetPeers(ServerIdList peer_ids);
+  ServerIdList ListPeers() const;
+  MessageHeader MakeHeader(const raft::ReplicaId& recipient) const;
+
+  // raft::Environment:
+  const raft::GroupOptions& GetOptions() const override { return context_.options.group; }
+  MonotonicTime GetTime() const override { return context_.GetTime(); }
+  Duration ScaleElectionTimeout(Duration mean) override;
+  Timestamp IssueTimestamp() override { return context_.hybrid_clock.IssueTimestamp(); }
+  bool IsReachable(ServerId server_id) const override;
+  bool IsRunning(ServerId server_id) const override;
+  void StoreHardState(raft::HardState hard_state) override;
+  void StoreEntry(LogIndex index, raft::Entry& entry) override;
+  bool StoreFence(Timestamp fence) override;
+  void Send(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  void SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  uint64_t GetSendWindow(ServerId server_id) const override;
+  void DeferSending(ServerId server_id) override;
+  void CountEvent(std::string_view name) override { context_.runtime.metrics.CountEvent(name); }
+
+  HostContext& context_;
+  const TabletId tablet_id_;
+  raft::Group group_;
+  RecoveryState recovery_;
+  ServerIdList peer_ids_;
+  std::vector<Waiter> waiters_;
+  Timestamp applied_timestamp_ = 0;
+  Timestamp fenced_timestamp_ = 0;  // The highest of any completed waiter.
+  MonotonicTime queued_deadline_ = raft::kNoDeadline;
+  // What the state machine was last told. The term is zero unless this replica is a ready leader.
+  ServerId reported_leader_id_;
+  ServerId reported_failed_voter_id_;
+  Term reported_ready_term_;
+  bool is_scheduled_ = false;
+  bool is_corrupt_ = false;
+  bool is_configuration_unsynced_ = false;
+  bool is_apply_paused_ = false;
+  std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
+};
+
+}  // namespace nyala::replication

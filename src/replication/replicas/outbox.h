@@ -1,0 +1,34 @@
+// Holds votes and acknowledgements until the records that they vouch for are durable.
+#pragma once
+
+#include <deque>
+
+#include "replication/host_context.h"
+#include "replication/transport/message_coding.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+class Outbox {
+ public:
+  explicit Outbox(HostContext& context) : context_(context) {}
+
+  // `server_id` may be this server. `message` must not have entries.
+  void SendAfterSync(ServerId server_id, const MessageHeader& header, const raft::Message& message);
+
+  // Passes on the messages whose records are synced.
+  void ReleaseDueMessages();
+
+ private:
+  struct HeldMessage {
+    wal::LogOffset ticket = 0;
+    ServerId server_id;
+    MessageHeader header;
+    raft::Message message;
+  };
+
+  HostContext& context_;
+  std::deque<HeldMessage> messages_;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,300 @@
+#include "replication/replicas/replica_set.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "base/check.h"
+#include "replication/copy/copy_receiver.h"
+#include "replication/log/server_state.h"
+#include "replication/log/shared_log.h"
+#include "replication/replicas/checkpointer.h"
+#include "replication/replicas/outbox.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr Duration kLeaderCheckInterval = 30s;
+constexpr size_t kReadAheadMessageCount = 16;
+constexpr size_t kPrefetchedReplicaCount = 16;
+
+bool Involves(const raft::Group& group, ServerId server_id) {
+  return server_id == group.self().server_id || server_id == group.leader_id() ||
+         group.GetActiveConfiguration().FindMember(server_id) != nullptr;
+}
+
+bool NeedsReplica(const raft::Message& message) {
+  return std::holds_alternative<raft::AppendRequest>(message) ||
+         std::holds_alternative<raft::LeaderCheck>(message);
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(HostContext& context)
+    : context_(context),
+      deadline_timer_(context.runtime.executor),
+      leader_check_timer_(context.runtime.executor) {}
+
+void ReplicaSet::Start() {
+  leader_check_timer_.Start(
+      context_.GetTime() + context_.runtime.random.AddJitter(kLeaderCheckInterval),
+      [this] { CheckLeaders(); });
+}
+
+void ReplicaSet::CheckLeaders() {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (!replica->group().is_leader()) replica->GetGroupForInput().CheckLeader();
+  }
+  Start();
+}
+
+HostedReplica* ReplicaSet::FindReplica(TabletId tablet_id) const {
+  const auto found = replica_index_.find(tablet_id);
+  return found == replica_index_.end() ? nullptr : found->second;
+}
+
+absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedReplica> replica,
+                                                      Snapshot snapshot) {
+  NYALA_RETURN_IF_ERROR(replica->RestoreStateMachine(std::move(snapshot)));
+  const TabletId tablet_id = replica->GetTabletId();
+  HostedReplica* added = replica.get();
+  NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
+  replica_index_.emplace(tablet_id, added);
+  if (context_.transport->is_serving()) {
+    added->GetGroupForInput().OnServerUp(context_.server_state->server_id());
+  }
+  context_.delegate->OnReplicaChanged(tablet_id);
+  return added;
+}
+
+absl::Status ReplicaSet::ReplaceState(HostedReplica& replica, raft::SnapshotPosition position,
+                                      Term term, Snapshot snapshot) {
+  context_.checkpointer->CancelCheckpoints(replica.GetTabletId());
+  replica.GetGroupForInput().InstallSnapshot(std::move(position), term);
+  if (absl::Status status = replica.RestoreStateMachine(std::move(snapshot)); !status.ok()) {
+    // The previous state machine is gone. A restart recovers it from the previous checkpoint.
+    context_.runtime.process.Terminate(status);
+    return status;
+  }
+  context_.delegate->OnReplicaChanged(replica.GetTabletId());
+  return absl::OkStatus();
+}
+
+void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
+  LogIndex& tombstone = tombstones_[tablet_id];
+  tombstone = std::max(tombstone, added_index);
+  HostedReplica* replica = FindReplica(tablet_id);
+  if (replica == nullptr || replica->group().self().added_index > added_index) return;
+
+  context_.runtime.metrics.CountEvent("replicas_deleted_total");
+  // The requests that Close() fails must not be directed back to this replica.
+  replica_index_.erase(tablet_id);
+  replica->Close();
+  context_.checkpointer->CancelCheckpoints(tablet_id);
+  context_.checkpointer->OnReplicaDeleted(replica->recovery().rewrite_bytes);
+  context_.log->AppendDeletion(tablet_id);
+  // A crash before the sync brings the replica back, so its extents must outlive the sync.
+  context_.log->RunAfterSync([extents = std::move(replica->recovery().extents)] {});
+  replicas_.extract(tablet_id);
+  context_.delegate->OnReplicaChanged(tablet_id);
+}
+
+bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
+  const auto found = tombstones_.find(tablet_id);
+  return found != tombstones_.end() && added_index <= found->second;
+}
+
+bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
+  MessageReader reader(std::move(messages));
+  // Small messages are read ahead, so that the cache misses of their replicas overlap.
+  struct PendingMessage {
+    MessageHeader header;
+    raft::Message message;
+  };
+  std::array<PendingMessage, kReadAheadMessageCount> pending;
+  for (bool has_more = true; has_more;) {
+    size_t count = 0;
+    while (count < pending.size() &&
+           (has_more = reader.ReadNext(pending[count].header, pending[count].message))) {
+      replica_index_.prefetch(pending[count].header.tablet_id);
+      // The next read would invalidate the entries.
+      if (std::holds_alternative<raft::AppendRequest>(pending[count++].message)) break;
+    }
+    for (const auto& [header, message] : std::span(pending).first(count)) {
+      if (const HostedReplica* replica = FindReplica(header.tablet_id)) replica->PrefetchState();
+    }
+    for (const auto& [header, message] : std::span(pending).first(count)) {
+      ReceiveMessage(sender_id, header, message);
+    }
+  }
+  return reader.ok();
+}
+
+void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
+                                const raft::Message& message) {
+  if (HostObserver* observer = context_.options.observer) {
+    observer->OnMessageReceived(sender_id, header, message);
+  }
+  const raft::ReplicaId sender{sender_id, header.sender_added_index};
+  HostedReplica* replica = FindReplica(header.tablet_id);
+  if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {
+    // An order names a committed replica, so an earlier one on this server has been removed. Other
+    // messages prove nothing: a deposed leader may address a replica that never commits.
+    if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
+      DeleteReplica(header.tablet_id, replica->group().self().added_index);
+    }
+    context_.copy_receiver->OnCopyOrder(sender, header, *order);
+  } else if (replica != nullptr &&
+             replica->group().self().added_index == header.recipient_added_index) {
+    replica->ReceiveMessage(sender, header.term, message);
+  } else if (NeedsReplica(message)) {
+    context_.transport->Send(
+        sender_id,
+        {header.tablet_id, header.recipient_added_index, sender.added_index, header.term},
+        raft::MissingReplicaNotice{context_.server_state->boot_id()});
+  }
+}
+
+void ReplicaSet::OnServerUp(ServerId server_id) {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (Involves(replica->group(), server_id)) replica->GetGroupForInput().OnServerUp(server_id);
+  }
+  ScheduleFlush();
+}
+
+void ReplicaSet::OnServerDown(ServerId server_id) {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (Involves(replica->group(), server_id)) replica->GetGroupForInput().OnServerDown(server_id);
+  }
+}
+
+void ReplicaSet::AvoidLeaderships() {
+  is_stopping_ = true;
+  for (const auto& [tablet_id, replica] : replicas_) {
+    replica->GetGroupForInput().SetAvoidsLeadership(true);
+  }
+}
+
+void ReplicaSet::ScheduleProcessing(HostedReplica& replica) {
+  scheduled_tablet_ids_.push_back(replica.GetTabletId());
+  ScheduleFlush();
+}
+
+void ReplicaSet::PostFlush() {
+  is_flush_scheduled_ = true;
+  context_.runtime.executor.RunAfterIo([this] {
+    is_flush_scheduled_ = false;
+    Flush();
+  });
+}
+
+void ReplicaSet::Flush() {
+  // Work that this flush causes is part of it.
+  const bool was_flush_scheduled = std::exchange(is_flush_scheduled_, true);
+  do {
+    ApplyCommandsInParallel();
+    // Processing a replica may schedule more.
+    // NOLINTNEXTLINE(modernize-loop-convert)
+    for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
+      if (position % kPrefetchedReplicaCount == 0) PrefetchScheduledReplicas(position);
+      if (HostedReplica* replica = FindReplica(scheduled_tablet_ids_[position])) {
+        ProcessReplica(*replica);
+      }
+    }
+    scheduled_tablet_ids_.clear();
+    context_.log->RunDueTasks();
+    context_.outbox->ReleaseDueMessages();
+  } while (!scheduled_tablet_ids_.empty());
+  context_.log->StartSync();
+  context_.transport->Flush();
+  ScheduleDeadlineTimer();
+  is_flush_scheduled_ = was_flush_scheduled;
+}
+
+// Applying an entry follows a chain of pointers, each of which misses the cache on a server with
+// thousands of replicas. The chains of several replicas advance together, so that the misses
+// overlap. See journal/repair-latency.md.
+void ReplicaSet::PrefetchScheduledReplicas(size_t first_position) const {
+  const std::span<const TabletId> remaining =
+      std::span(scheduled_tablet_ids_).subspan(first_position);
+  if (remaining.size() < 2) return;
+  absl::InlinedVector<const HostedReplica*, kPrefetchedReplicaCount> replicas;
+  for (const TabletId id : remaining.first(std::min(remaining.size(), kPrefetchedReplicaCount))) {
+    if (const HostedReplica* replica = FindReplica(id)) {
+      replicas.emplace_back(replica)->PrefetchState();
+    }
+  }
+  const auto applying_end =
+      std::remove_if(replicas.begin(), replicas.end(),
+                     [](const auto* replica) { return !replica->HasUnappliedEntries(); });
+  for (int depth = 0; depth < HostedReplica::kPrefetchDepthCount; ++depth) {
+    for (const HostedReplica* replica : std::span(replicas.begin(), applying_end)) {
+      replica->PrefetchForApply(depth);
+    }
+  }
+}
+
+void ReplicaSet::ApplyCommandsInParallel() {
+  const HostOptions& options = context_.options;
+  if (options.max_parallel_thread_count < 2 || scheduled_tablet_ids_.size() < 2 ||
+      !context_.runtime.executor.IsSaturated()) {
+    return;
+  }
+  std::vector<HostedReplica*> replicas;
+  uint64_t total_bytes = 0;
+  for (const TabletId tablet_id : scheduled_tablet_ids_) {
+    HostedReplica* replica = FindReplica(tablet_id);
+    const uint64_t byte_count = replica != nullptr ? replica->EstimateStagingBytes() : 0;
+    if (byte_count > 0) replicas.push_back(replica);
+    total_bytes += byte_count;
+  }
+  const uint32_t thread_count = options.GetParallelThreadCount(total_bytes);
+  if (thread_count < 2 || replicas.size() < 2) return;
+
+  // A tablet is listed twice if its replica was deleted and created again.
+  std::ranges::sort(replicas, {}, &HostedReplica::GetTabletId);
+  replicas.erase(std::unique(replicas.begin(), replicas.end()), replicas.end());
+  context_.runtime.metrics.CountEvent("parallel_applies_total");
+  std::vector<HostedReplica::StagedCommands> commands(replicas.size());
+  context_.runtime.executor.RunInParallel(replicas.size(), thread_count, [&](size_t index) {
+    commands[index] = replicas[index]->StageCommands();
+  });
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index]->FinishStagedCommands(commands[index]);
+  }
+}
+
+void ReplicaSet::ProcessReplica(HostedReplica& replica) {
+  replica.Process();
+  const raft::Group& group = replica.group();
+  if (group.is_removed()) {
+    DeleteReplica(replica.GetTabletId(), group.self().added_index);
+  } else if (group.deadline() < replica.queued_deadline()) {
+    replica.queued_deadline() = group.deadline();
+    deadlines_.emplace(group.deadline(), replica.GetTabletId());
+  }
+}
+
+void ReplicaSet::ScheduleDeadlineTimer() {
+  if (deadlines_.empty()) return;
+  const MonotonicTime deadline = deadlines_.top().first;
+  if (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline) return;
+  // Replies that have already arrived come before the timeouts that they would cancel.
+  deadline_timer_.Start(
+      deadline, [this] { context_.runtime.executor.RunAfterIo([this] { OnDeadlineTimer(); }); });
+}
+
+void ReplicaSet::OnDeadlineTimer() {
+  const MonotonicTime now = context_.GetTime();
+  for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop()) {
+    HostedReplica* replica = FindReplica(deadlines_.top().second);
+    if (replica == nullptr || replica->queued_deadline() != deadlines_.top().first) continue;
+    replica->queued_deadline() = raft::kNoDeadline;
+    raft::Group& group = replica->GetGroupForInput();
+    if (group.deadline() <= now) group.OnDeadline();
+  }
+  Flush();
+}
+
+}  // namespace nyala::replication

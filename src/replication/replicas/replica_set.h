@@ -1,0 +1,87 @@
+// The replicas of a server: their creation and deletion, message routing, deadlines, and the flush
+// that batches all of their work into one sync and one frame per peer.
+#pragma once
+
+#include <memory>
+#include <queue>
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "replication/host_context.h"
+#include "replication/replicas/hosted_replica.h"
+#include "replication/transport/message_coding.h"
+
+namespace nyala::replication {
+
+class ReplicaSet {
+ public:
+  using ReplicaMap = absl::btree_map<TabletId, std::unique_ptr<HostedReplica>>;
+
+  explicit ReplicaSet(HostContext& context);
+
+  void Start();
+
+  HostedReplica* FindReplica(TabletId tablet_id) const;
+  const ReplicaMap& replicas() const { return replicas_; }
+
+  // Requires that the tablet has no replica here. The caller stores its checkpoint.
+  absl::StatusOr<HostedReplica*> AddReplica(std::unique_ptr<HostedReplica> replica,
+                                            Snapshot snapshot);
+
+  // Replaces the replica's state, keeping its identity and votes. See
+  // raft::Group::InstallSnapshot(). The caller stores its checkpoint.
+  absl::Status ReplaceState(HostedReplica& replica, raft::SnapshotPosition position, Term term,
+                            Snapshot snapshot);
+
+  // Deletes the tablet's replica if it was added at or before `added_index`, and refuses to create
+  // such a replica for the rest of this boot.
+  void DeleteReplica(TabletId tablet_id, LogIndex added_index);
+  bool IsDeleted(TabletId tablet_id, LogIndex added_index) const;
+
+  // Returns false if the frame is malformed.
+  bool ReceiveMessages(ServerId sender_id, SharedBuffer messages);
+  void ReceiveMessage(ServerId sender_id, const MessageHeader& header,
+                      const raft::Message& message);
+
+  // See raft::Group. Only the groups that involve the server do anything.
+  void OnServerUp(ServerId server_id);
+  void OnServerDown(ServerId server_id);
+
+  // The server is stopping. Also covers the replicas that are added later.
+  void AvoidLeaderships();
+  bool is_stopping() const { return is_stopping_; }
+
+  void ScheduleProcessing(HostedReplica& replica);
+
+  void ScheduleFlush() {
+    if (!is_flush_scheduled_) PostFlush();
+  }
+  void Flush();
+
+ private:
+  using Deadline = std::pair<MonotonicTime, TabletId>;
+
+  void PostFlush();
+  void PrefetchScheduledReplicas(size_t first_position) const;
+  void ApplyCommandsInParallel();
+  void ProcessReplica(HostedReplica& replica);
+  void ScheduleDeadlineTimer();
+  void OnDeadlineTimer();
+  void CheckLeaders();
+
+  HostContext& context_;
+  ReplicaMap replicas_;
+  absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;  // For lookups only.
+  absl::flat_hash_map<TabletId, LogIndex> tombstones_;
+  std::vector<TabletId> scheduled_tablet_ids_;
+  // May hold outdated entries, which HostedReplica::queued_deadline() tells apart.
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+  Timer deadline_timer_;
+  Timer leader_check_timer_;
+  bool is_flush_scheduled_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace nyala::replication
