@@ -156,7 +156,8 @@ uint64_t ScanAllPages(const storage::TabletView& view, const schema::ScanSpec& s
   schema::ColumnBatchBuilder builder(spec.GetProjectedTypes(*view.schema()));
   uint64_t row_count = 0;
   for (std::optional<std::string> start_key = ""; start_key;) {
-    start_key = view.ScanPage({*view.schema(), spec, *start_key, kScanPageBytes}, builder).value();
+    start_key =
+        view.ScanPage({{*view.schema(), spec}, *start_key, kScanPageBytes}, builder).value();
     row_count += builder.Finish().row_count;
   }
   return row_count;

@@ -10,13 +10,12 @@
 namespace nyala::schema {
 namespace {
 
-bool IsComparison(PredicateKind kind) {
-  return kind >= PredicateKind::kEqual && kind <= PredicateKind::kGreaterOrEqual;
-}
-
 absl::Status CheckOperandCount(const Column& column, PredicateKind kind, size_t count) {
-  if (kind < PredicateKind::kEqual || kind > PredicateKind::kIsNotNull) {
+  if (kind < PredicateKind::kEqual || kind > PredicateKind::kNotLessOrEqual) {
     return MakeColumnError(column, absl::StrCat("unknown predicate ", static_cast<int>(kind)));
+  }
+  if (IsNegatedBound(kind) && !IsFloatingPoint(column.type.kind)) {
+    return MakeColumnError(column, "kNotLess and kNotLessOrEqual require a floating-point column");
   }
   const size_t expected_count = IsComparison(kind) ? 1 : 0;
   if (kind == PredicateKind::kIn || count == expected_count) return absl::OkStatus();
@@ -41,6 +40,7 @@ bool MatchesOrder(PredicateKind kind, int order) {
     case PredicateKind::kLessOrEqual:
       return order <= 0;
     case PredicateKind::kGreater:
+    case PredicateKind::kNotLessOrEqual:
       return order > 0;
     default:
       return order >= 0;
@@ -162,7 +162,9 @@ bool MatchesCell(const Predicate& predicate, TypeKind type, Cell cell) {
   }
   if (!IsComparison(kind)) return kind == PredicateKind::kIsNotNull;
   const std::string& operand = predicate.operands[0];
-  if (IsNan(type, cell.bytes) || IsNan(type, operand)) return kind == PredicateKind::kNotEqual;
+  if (IsNan(type, cell.bytes) || IsNan(type, operand)) {
+    return kind == PredicateKind::kNotEqual || IsNegatedBound(kind);
+  }
   return MatchesOrder(kind, CompareCells(type, cell.bytes, operand));
 }
 

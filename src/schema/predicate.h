@@ -24,7 +24,19 @@ enum class PredicateKind : uint8_t {
   kIn = 7,
   kIsNull = 8,
   kIsNotNull = 9,
+  // For floating-point columns. NaN satisfies these too, so they are the >= and > of SQL engines.
+  kNotLess = 10,
+  kNotLessOrEqual = 11,
 };
+
+constexpr bool IsNegatedBound(PredicateKind kind) {
+  return kind == PredicateKind::kNotLess || kind == PredicateKind::kNotLessOrEqual;
+}
+
+constexpr bool IsComparison(PredicateKind kind) {
+  return (kind >= PredicateKind::kEqual && kind <= PredicateKind::kGreaterOrEqual) ||
+         IsNegatedBound(kind);
+}
 
 struct Predicate {
   ColumnId column_id = 0;

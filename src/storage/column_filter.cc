@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "storage/cpu_dispatch.h"
+#include "base/cpu_dispatch.h"
 
 namespace nyala::storage {
 namespace {
@@ -76,19 +76,34 @@ ColumnFilter::ColumnFilter(const schema::Column& column, const schema::Predicate
       is_negated_ = true;
       break;
     case PredicateKind::kIn:
-      matches_null_ = predicate.list_has_null;
-      for (const std::string& operand : predicate.operands) {
-        list_.push_back(GetCellOrdinal(column.type.kind, operand));
-      }
-      if (list_.empty()) break;
-      std::ranges::sort(list_);
-      lower_ = list_.front();
-      upper_ = list_.back();
-      is_exact_ = list_.size() == 1 && IsStoredAsInteger(column.type);
+      CompileList();
       break;
     default:
       CompileComparison();
   }
+}
+
+void ColumnFilter::CompileList() {
+  matches_null_ = predicate_.list_has_null;
+  list_.reserve(predicate_.operands.size());
+  for (const std::string& operand : predicate_.operands) {
+    list_.push_back(GetCellOrdinal(column_.type.kind, operand));
+  }
+  if (list_.empty()) return;
+  std::ranges::sort(list_);
+  lower_ = list_.front();
+  upper_ = list_.back();
+  is_exact_ = list_.size() == 1 && IsStoredAsInteger(column_.type);
+  if (!IsStoredAsInteger(column_.type)) {
+    listed_strings_.insert(predicate_.operands.begin(), predicate_.operands.end());
+    return;
+  }
+  std::vector<int64_t> integers;
+  for (const Ordinal ordinal : list_) {
+    if (const auto integer = static_cast<int64_t>(ordinal); integer == ordinal)
+      integers.push_back(integer);
+  }
+  listed_integers_ = schema::IntegerSet(integers);
 }
 
 void ColumnFilter::CompileComparison() {
@@ -100,7 +115,8 @@ void ColumnFilter::CompileComparison() {
   Ordinal last_equal = first_equal;
   Ordinal lowest = kMinOrdinal;
   Ordinal highest = kMaxOrdinal;
-  is_negated_ = predicate_.kind == PredicateKind::kNotEqual;
+  is_negated_ =
+      predicate_.kind == PredicateKind::kNotEqual || schema::IsNegatedBound(predicate_.kind);
   if (schema::IsFloatingPoint(type)) {
     highest = GetInfinityOrdinal(type);
     lowest = ~highest;
@@ -118,8 +134,10 @@ void ColumnFilter::CompileComparison() {
   };
   switch (predicate_.kind) {
     case PredicateKind::kLess:
+    case PredicateKind::kNotLess:
       return set_bounds(lowest, first_equal - step);
     case PredicateKind::kLessOrEqual:
+    case PredicateKind::kNotLessOrEqual:
       return set_bounds(lowest, last_equal);
     case PredicateKind::kGreater:
       return set_bounds(last_equal + step, highest);
@@ -187,7 +205,7 @@ void ColumnFilter::FilterIntegers(const ColumnVector& vector, std::span<uint8_t>
   }
   for (size_t index = 0; index < mask.size(); ++index) {
     if (mask[index] == 0) continue;
-    mask[index] = std::ranges::binary_search(list_, Ordinal{vector.GetInteger(index)});
+    mask[index] = listed_integers_.Contains(vector.GetInteger(index));
   }
 }
 
@@ -201,6 +219,8 @@ void ColumnFilter::FilterStrings(const ColumnVector& vector, std::span<uint8_t> 
       const Ordinal ordinal = GetPaddedStringOrdinal(cell);
       if (ordinal < lower_ || ordinal > upper_) return false;
     }
+    if (!list_.empty())
+      return listed_strings_.contains(absl::string_view(cell.data(), cell.size()));
     return schema::MatchesCell(predicate_, column_.type.kind, schema::Cell::FromBytes(cell));
   };
   if (!vector.has_dictionary) {

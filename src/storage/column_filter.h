@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
+#include "schema/integer_set.h"
 #include "schema/predicate.h"
 #include "storage/column_vector.h"
 #include "storage/value_range.h"
@@ -30,6 +32,7 @@ class ColumnFilter {
   void FilterRows(const ColumnVector& vector, std::span<uint8_t> mask) const;
 
  private:
+  void CompileList();
   void CompileComparison();
   void FilterIntegers(const ColumnVector& vector, std::span<uint8_t> mask) const;
   void FilterStrings(const ColumnVector& vector, std::span<uint8_t> mask) const;
@@ -44,6 +47,8 @@ class ColumnFilter {
   bool is_negated_ = false;
   bool is_exact_ = true;
   std::vector<Ordinal> list_;  // The sorted ordinals of a kIn list.
+  schema::IntegerSet listed_integers_;
+  absl::flat_hash_set<absl::string_view> listed_strings_;
 };
 
 }  // namespace nyala::storage

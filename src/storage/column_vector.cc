@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/coding.h"
-#include "storage/cpu_dispatch.h"
+#include "base/cpu_dispatch.h"
 
 namespace nyala::storage {
 namespace {
@@ -327,6 +327,12 @@ size_t ColumnVector::GetAllocatedBytes() const {
          bytes.allocated_bytes() + nulls.allocated_bytes();
 }
 
+void GatherFixedCells(const ColumnVector& source, RowSelection selection, TypeKind kind,
+                      char* target) {
+  if (source.is_integer) return GatherIntegers(source, selection, kind, target);
+  GatherWideDecimals(source, selection, target);
+}
+
 void GatherRows(const ColumnVector& source, RowSelection selection, schema::ColumnBuilder& output) {
   const size_t count = selection.rows.size();
   if (count == 0) return;
@@ -334,10 +340,8 @@ void GatherRows(const ColumnVector& source, RowSelection selection, schema::Colu
   char* cells = width == 0 ? nullptr : output.values().Extend(count * width);
   if (width == 0) {
     GatherStrings(source, selection, output);
-  } else if (source.is_integer) {
-    GatherIntegers(source, selection, output.kind(), cells);
   } else {
-    GatherWideDecimals(source, selection, cells);
+    GatherFixedCells(source, selection, output.kind(), cells);
   }
   if (source.nulls.empty()) return;
   const size_t first_output_row = output.GetRowCount() - count;

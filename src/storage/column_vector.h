@@ -155,6 +155,11 @@ struct ColumnVector {
   PodBuffer<uint8_t> nulls;  // 0 or 1 for each row; empty if none is null. A null string is empty.
 };
 
+// Writes the selected rows of `source` as cells of `kind`, which has a fixed width and may be a
+// wider integer than the vector's type. The cells of null rows are arbitrary.
+void GatherFixedCells(const ColumnVector& source, RowSelection selection, schema::TypeKind kind,
+                      char* target);
+
 // Appends the selected rows of `source`, a vector of the builder's type, to `output`.
 void GatherRows(const ColumnVector& source, RowSelection selection, schema::ColumnBuilder& output);
 

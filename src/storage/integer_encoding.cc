@@ -5,7 +5,7 @@
 #include <bit>
 #include <utility>
 
-#include "storage/cpu_dispatch.h"
+#include "base/cpu_dispatch.h"
 #include "storage/dictionary_builder.h"
 
 namespace nyala::storage {

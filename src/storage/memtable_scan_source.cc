@@ -104,8 +104,9 @@ void MemtableScanSource::RemoveSupersededRows(const Memtable::SortedIndex& newer
 
 void MemtableScanSource::ProjectRows() {
   const size_t column_count = context_.projection.size();
-  const RowSelection selection = context_.SelectLeadingRows(rows_.size());
   for (size_t output_column = 0; output_column < column_count; ++output_column) {
+    if (!context_.ApplySinkFilter(output_column, rows_)) return;
+    const RowSelection selection = context_.SelectLeadingRows(rows_.size());
     if (const auto column_index = schema_.FindColumnById(context_.projection[output_column]->id)) {
       context_.sink.AppendCells(output_column, TransposeSelectedRows(*column_index), selection);
     } else {
@@ -116,7 +117,8 @@ void MemtableScanSource::ProjectRows() {
     context_.vector.Clear();
     context_.vector.is_integer = false;
     TransposeKeys(rows_, context_.vector);
-    context_.sink.AppendCells(column_count, context_.vector, selection);
+    context_.sink.AppendCells(column_count, context_.vector,
+                              context_.SelectLeadingRows(rows_.size()));
   }
   context_.sink.AddRows(rows_.size());
 }

@@ -26,6 +26,12 @@ class RowSink {
   // The builder of a string column, if the sink takes pages that are still compressed.
   virtual schema::ColumnBuilder* FindStringBuilder(size_t /*column*/) { return nullptr; }
 
+  // After appending exactly GetFilterColumnCount() columns of `row_count` rows, a scan may call
+  // SelectRows(), and then continues with only the rows at the returned indexes, which ascend. If
+  // there are none, it does not call AddRows().
+  virtual size_t GetFilterColumnCount() const { return 0; }
+  virtual std::span<const uint32_t> SelectRows(size_t /*row_count*/) { return {}; }
+
   // A hint that the sink will grow to about `factor` times its size.
   virtual void ExpectGrowth(double /*factor*/) {}
 };

@@ -32,6 +32,17 @@ struct ScanContext {
                      SelectLeadingRows(row_count));
   }
 
+  // Called before each column is projected. `rows` has an element for each selected row, and loses
+  // those that the sink rejects. Returns whether any remain.
+  template <typename Row>
+  bool ApplySinkFilter(size_t output_column, PodBuffer<Row>& rows) {
+    if (output_column == 0 || output_column != sink.GetFilterColumnCount()) return true;
+    size_t count = 0;
+    for (const uint32_t index : sink.SelectRows(rows.size())) rows[count++] = rows[index];
+    rows.Resize(count);
+    return count != 0;
+  }
+
   Timestamp timestamp;
   std::span<const schema::Column* const> projection;
   std::span<const ColumnFilter> filters;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "storage/cpu_dispatch.h"
+#include "base/cpu_dispatch.h"
 #include "storage/page_encoding.h"
 
 namespace nyala::storage {
@@ -103,19 +103,20 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
 
   ListSelectedRows(context_.mask, 0, context_.selected_rows);
-  const size_t row_count = context_.selected_rows.size();
-  if (row_count == 0) return absl::OkStatus();
+  PodBuffer<uint32_t>& rows = context_.selected_rows;
+  if (rows.empty()) return absl::OkStatus();
   for (size_t output_column = 0; output_column < projected_columns_.size(); ++output_column) {
+    if (!context_.ApplySinkFilter(output_column, rows)) return absl::OkStatus();
     if (const std::optional<uint32_t> column = projected_columns_[output_column]) {
       NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, *column, output_column));
     } else {
-      context_.AppendDefaultCells(output_column, row_count);
+      context_.AppendDefaultCells(output_column, rows.size());
     }
   }
   if (context_.sink.NeedsKeys()) {
     NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, kKeyColumn, projected_columns_.size()));
   }
-  context_.sink.AddRows(row_count);
+  context_.sink.AddRows(rows.size());
   return absl::OkStatus();
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "storage/compiled_scan.h"
 #include "storage/row_lookup.h"
 #include "storage/scanner.h"
 #include "storage/tablet_contents.h"
@@ -63,39 +64,24 @@ absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
 
 absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
     const ScanPageRequest& request, schema::ColumnBatchBuilder& output) const {
-  const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
-    const std::optional<size_t> column_index = request.schema.FindColumnById(id);
-    NYALA_CHECK(column_index.has_value(), "scan of column ID ", id, ", which is not in its schema");
-    return request.schema.column(*column_index);
-  };
-  std::vector<const schema::Column*> projection;
-  projection.reserve(request.spec.projection.size());
-  for (const schema::ColumnId id : request.spec.projection) projection.push_back(&get_column(id));
-  std::vector<ColumnFilter> filters;
-  filters.reserve(request.spec.predicates.size());
-  // Integer predicates are the cheaper ones, so they run first.
-  for (const bool is_integer : {true, false}) {
-    for (const schema::Predicate& predicate : request.spec.predicates) {
-      const schema::Column& column = get_column(predicate.column_id);
-      if (IsStoredAsInteger(column.type) == is_integer) filters.emplace_back(column, predicate);
-    }
-  }
-  const schema::KeyRange range = request.spec.DerivePrimaryKeyRange(request.schema);
-
-  const auto scan_into = [&](RowSink& sink) {
-    ScanContext context{timestamp_, projection, filters,
-                        std::max<std::string_view>(request.start_key, range.lower), sink};
-    const uint64_t max_bytes = std::clamp<uint64_t>(request.max_bytes, 1, kMaxScanPageBytes);
-    return ReportIfDataLoss(*contents_, ScanKeyRange(*contents_, context, range.upper, max_bytes));
-  };
   if (!request.is_ordered) {
     BatchSink sink(output);
-    return scan_into(sink);
+    return ScanIntoSink(request, sink);
   }
-  VectorSink sink(projection, true);
-  absl::StatusOr<std::optional<std::string>> resume_key = scan_into(sink);
+  VectorSink sink(request.scan.projection, true);
+  absl::StatusOr<std::optional<std::string>> resume_key = ScanIntoSink(request, sink);
   if (resume_key.ok()) GatherInKeyOrder(sink, output);
   return resume_key;
+}
+
+absl::StatusOr<std::optional<std::string>> TabletView::ScanIntoSink(const ScanPageRequest& request,
+                                                                    RowSink& sink) const {
+  const CompiledScan& scan = request.scan;
+  ScanContext context{timestamp_, scan.projection, scan.filters,
+                      std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
+  const uint64_t max_bytes = std::clamp<uint64_t>(request.max_bytes, 1, kMaxScanPageBytes);
+  return ReportIfDataLoss(*contents_,
+                          ScanKeyRange(*contents_, context, scan.key_range.upper, max_bytes));
 }
 
 void TabletView::PrefetchIndexes() const { storage::PrefetchIndexes(contents_->segments->live); }

@@ -18,14 +18,15 @@
 
 namespace nyala::storage {
 
+struct CompiledScan;
+class RowSink;
 struct TabletContents;
 
 struct ScanPageRequest {
-  const schema::Schema& schema;  // Usually TabletView::schema(). Columns are matched by ID.
-  const schema::ScanSpec& spec;  // Valid in `schema`.
-  std::string_view start_key;    // Inclusive. Empty is unbounded.
-  uint64_t max_bytes = 0;        // Soft. A page always makes progress.
-  bool is_ordered = false;       // Whether rows are returned in key order.
+  const CompiledScan& scan;
+  std::string_view start_key;  // Inclusive. Empty is unbounded.
+  uint64_t max_bytes = 0;      // Soft. A page always makes progress.
+  bool is_ordered = false;     // Whether rows are returned in key order.
 };
 
 // Which values a lookup reads. For any other row that exists, it returns an empty string.
@@ -63,6 +64,10 @@ class TabletView {
   // has the projected types. Returns the resume key, or nullopt if the scan is complete.
   absl::StatusOr<std::optional<std::string>> ScanPage(const ScanPageRequest& request,
                                                       schema::ColumnBatchBuilder& output) const;
+
+  // Like ScanPage(), but ignores `request.is_ordered`.
+  absl::StatusOr<std::optional<std::string>> ScanIntoSink(const ScanPageRequest& request,
+                                                          RowSink& sink) const;
 
   // Prepares for a read. The cache misses of consecutive calls for several tablets overlap.
   void PrefetchIndexes() const;

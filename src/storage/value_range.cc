@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "storage/cpu_dispatch.h"
+#include "base/cpu_dispatch.h"
 
 namespace nyala::storage {
 namespace {

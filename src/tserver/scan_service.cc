@@ -9,6 +9,7 @@
 #include "absl/container/inlined_vector.h"
 #include "proto/tserver.pb.h"
 #include "schema/scan_spec.h"
+#include "storage/compiled_scan.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
@@ -227,7 +228,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   // This method and the next two run on a worker thread.
   void ReadPages(ScanTask& task) {
     const bool is_abandoned = context_.runtime.clock.GetMonotonicTime() > deadline();
-    const std::vector<schema::TypeKind> types = spec_.GetProjectedTypes(*schema_);
+    const storage::CompiledScan scan(*schema_, spec_);
+    const std::vector<schema::TypeKind>& types = scan.projected_types;
     schema::ColumnBatchBuilder builder(types);
     schema::ColumnBatchBuilder merged_builder(types);
     PageResult merged;
@@ -248,8 +250,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
         continue;
       }
       absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
-          {*schema_, spec_, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()},
-          builder);
+          {scan, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()}, builder);
       if (!resume_key.ok()) {
         builder = schema::ColumnBatchBuilder(types);
         AddPageResult(task, {{page.scan_index}, std::move(resume_key)});

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/checksum.h"
+#include "storage/compiled_scan.h"
 #include "storage/segment_index.h"
 #include "storage/tablet_contents.h"
 #include "storage/tablet_view.h"
@@ -86,7 +87,7 @@ void ReadSegment(ByteReader& input, uint8_t flags) {
     spec.predicates[0].operands.emplace_back(kSchema->slot(column_index).width, '\0');
   }
   schema::ColumnBatchBuilder output(spec.GetProjectedTypes(*kSchema));
-  view.ScanPage({*kSchema, spec, "b", 1, (flags & 2) != 0}, output).status().IgnoreError();
+  view.ScanPage({{*kSchema, spec}, "b", 1, (flags & 2) != 0}, output).status().IgnoreError();
   view.ComputeRowChecksum(*kSchema).status().IgnoreError();
   const std::string key = "k";
   view.LookUpRows({&key, 1}).status().IgnoreError();

@@ -91,6 +91,8 @@ TEST(PredicateTest, TreatsNanNegativeZeroAndNullAsArrowDoes) {
   EXPECT_EQ(evaluate(PredicateKind::kIn, {kNan, Value()}), "FFTT");
   EXPECT_EQ(evaluate(PredicateKind::kIsNull, {}), "FFFT");
   EXPECT_EQ(evaluate(PredicateKind::kIsNotNull, {}), "TTTF");
+  EXPECT_EQ(evaluate(PredicateKind::kNotLess, {0.0}), "TTTF");
+  EXPECT_EQ(evaluate(PredicateKind::kNotLessOrEqual, {0.0}), "FFTF");
 }
 
 RC_GTEST_PROP(ScanSpecTest, KeyRangeHoldsEveryMatchingRow, ()) {

@@ -44,7 +44,7 @@ class ConcurrencyTest : public testing::Test {
     ComputeOnWorker(
         runtime_->GetRuntime().executor, WorkQueue::kScan,
         [this, view = tablet_.store->CreateScanView(timestamp).value()] {
-          return ReadPage(view, {*schema_, spec_, "", 1 * kGiB, true}).value().rows;
+          return ReadPage(view, {{*schema_, spec_}, "", 1 * kGiB, true}).value().rows;
         },
         [this, timestamp](const std::vector<ResultRow>& rows) {
           std::vector<ResultRow> expected;

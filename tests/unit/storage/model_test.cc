@@ -180,8 +180,10 @@ class ModelRun {
     OpenScan scan = std::move(scans_.front());
     scans_.pop_front();
     const bool is_ordered = random_.GenerateBool(30);
-    auto page = ReadPage(scan.view, {*scan.view.schema(), scan.spec, scan.start_key,
-                                     random_.GenerateLogUniform(1, 4 * kMiB) - 1, is_ordered});
+    auto page = ReadPage(scan.view, {{*scan.view.schema(), scan.spec},
+                                     scan.start_key,
+                                     random_.GenerateLogUniform(1, 4 * kMiB) - 1,
+                                     is_ordered});
     if (!CheckReadStatus(page.status())) return;
     std::vector<ResultRow> expected_rows;
     for (const auto& [key, row] : scan.expected_rows) {

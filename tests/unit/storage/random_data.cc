@@ -127,9 +127,10 @@ CellBytes GenerateCell(SeededRandom& random, const schema::Column& column,
 }
 
 schema::Predicate GeneratePredicate(SeededRandom& random, const schema::Column& column) {
-  schema::Predicate predicate{column.id,
-                              static_cast<schema::PredicateKind>(random.GenerateInRange(1, 9))};
-  size_t operand_count = predicate.kind < schema::PredicateKind::kIn ? 1 : 0;
+  const int kind_count = schema::IsFloatingPoint(column.type.kind) ? 11 : 9;
+  schema::Predicate predicate{
+      column.id, static_cast<schema::PredicateKind>(random.GenerateInRange(1, kind_count))};
+  size_t operand_count = schema::IsComparison(predicate.kind) ? 1 : 0;
   if (predicate.kind == schema::PredicateKind::kIn) {
     operand_count = random.GenerateLogUniform(1, 64) - 1;
     predicate.list_has_null = random.GenerateBool(25);

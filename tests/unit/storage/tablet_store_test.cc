@@ -256,7 +256,7 @@ TEST(TabletStoreTest, LargeDefaultsDoNotMakeAScanPageUnbounded) {
   const schema::ScanSpec spec = ProjectAllColumns(*view.schema());
   size_t row_count = 0;
   for (ResultPage page{.resume_key = ""}; page.resume_key; row_count += page.rows.size()) {
-    page = ReadPage(view, {*view.schema(), spec, *page.resume_key, 1 * kMiB}).value();
+    page = ReadPage(view, {{*view.schema(), spec}, *page.resume_key, 1 * kMiB}).value();
     ASSERT_LE(page.rows.size(), 32);
   }
   EXPECT_EQ(row_count, 300);

@@ -121,7 +121,7 @@ uint64_t TestServer::GetDiskBytes() {
 }
 
 absl::StatusOr<ResultPage> ReadPage(const TabletView& view, const ScanPageRequest& request) {
-  const std::vector<schema::TypeKind> types = request.spec.GetProjectedTypes(request.schema);
+  const std::vector<schema::TypeKind>& types = request.scan.projected_types;
   schema::ColumnBatchBuilder builder(types);
   ResultPage page;
   NYALA_ASSIGN_OR_RETURN(page.resume_key, view.ScanPage(request, builder));
