@@ -75,3 +75,19 @@ Seconds for the whole command, including its start, in three alternating runs; t
 
 In the third run JSON Lines (48%) and `--create` (40%) were below half. Files whose dates or numbers
 need the Python parser are slower, and were not timed.
+
+## Silent differences between a file and its table
+
+Printing the created columns was not enough: three imports exited with 0 and gave wrong answers.
+
+| Input | Was | Options | Chosen |
+|---|---|---|---|
+| `region=north/part-0.parquet` | No `region` column | Read directories with `pyarrow.dataset`; or parse the path in the base class | The path, because CSV and JSON Lines are partitioned the same way and their values then get the same exact conversion |
+| A `Total` row | Stored, so every sum doubled | Skip it if its numbers equal the column sums; or reject it by its shape | Reject. Sums do not match for subtotals, averages, rounded or filtered sheets, and a silent skip would lose a customer named Total. |
+| A UUID column | 16 bytes, which equal no SQL literal | A UUID column type; or text | Text, at 20 more bytes a value before compression |
+
+A search for the same kind found three more. INT96 timestamps outside the years 1677 to 2262 wrapped
+around, as with the common end date 9999-12-31; reading them as microseconds truncates silently
+instead, so they are read in both units and compared. pandas keeps a named range index only in its
+metadata, and an unnamed index of labels or times was dropped with the unnamed row numbers. The first
+file's type decided a column, so an all-null first file made it text.

@@ -28,6 +28,7 @@ from nyala.files.definitions import format_type
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import create_table_for_files, import_file, open_source
+from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
 from nyala.writing import Operation
@@ -66,10 +67,10 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @click.argument("name", metavar="TABLE")
 @click.argument(
     "paths",
-    metavar="FILE...",
+    metavar="PATH...",
     nargs=-1,
     required=True,
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=click.Path(exists=True, path_type=Path),
 )
 @click.option("--create", "should_create", is_flag=True, help="Create the table from the files.")
 @click.option("--primary-key", metavar="COLUMN,...", callback=split_names, help="With --create.")
@@ -99,6 +100,13 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
     type=click.Choice(["null", "text"]),
     help='What the CSV cell "" means. Default: text, unless the file quotes every cell.',
 )
+@click.option(
+    "--total-rows",
+    type=click.Choice(["reject", "skip", "keep"]),
+    default="reject",
+    show_default=True,
+    help="What to do with a CSV row that looks like a spreadsheet's total.",
+)
 @click.option("--ignore-unknown-columns", is_flag=True)
 @click.option(
     "--unescape-formulas/--no-unescape-formulas",
@@ -127,16 +135,14 @@ def import_files(
     as_json: bool,
     **read_options: Any,
 ) -> None:
-    """Load CSV, Parquet or JSON Lines files.
+    """Load CSV, Parquet or JSON Lines files, or directories of them.
 
     Rows that cannot be stored are reported by position, and make the command fail after all other
     rows are imported.
     """
     if not should_create and (primary_key or column_texts or hash_buckets):
         raise click.UsageError("--primary-key, --column and --hash-buckets need --create.")
-    for path in paths:
-        if not path.is_file():
-            raise Error(f"{path} is not a regular file; an import can read a file more than once")
+    paths = [file for path in paths for file in list_data_files(path)]
     options = ReadOptions(format=file_format, **read_options)
     column_types = {field.name: field.type for field in map(parse_field, column_texts)}
     operation = Operation.UPSERT if upsert else Operation.INSERT

@@ -29,7 +29,8 @@ from nyala.files.source import (
     map_in_parallel,
     normalize_name,
 )
-from nyala.files.text_columns import list_possible_types
+from nyala.files.text_columns import is_blank, list_possible_types
+from nyala.files.total_rows import find_total_rows
 
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_BYTES = 512 << 10
@@ -57,11 +58,12 @@ class CsvSource(Source):
         self._header = self._find_header(primary_key)
         self._names = [name for name in self._header.names if name]
         self.may_group_with_point = self._header.delimiter == ";"
-        if len(set(self._names)) < len(self._names):
-            duplicate = next(name for name in self._names if self._names.count(name) > 1)
-            raise InvalidArgument(f"{path} has the column {duplicate!r} twice")
+        self.check_unique_names(self._names)
 
-    def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
+    def list_stored_names(self) -> list[str]:
+        return self._names
+
+    def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         fields = self.match_columns(self._names, schema)
         # Only a row of text columns can consist of nothing but empty strings.
         needs_visible_text = any(
@@ -86,7 +88,7 @@ class CsvSource(Source):
 
         return self._number_chunks(self._map_chunks(convert_chunk))
 
-    def list_column_types(self) -> Iterator[dict[str, Any]]:
+    def list_stored_types(self) -> Iterator[dict[str, Any]]:
         text_names: set[str] = set()
 
         def list_chunk_types(chunk: Chunk) -> dict[str, Any]:
@@ -127,11 +129,28 @@ class CsvSource(Source):
     def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
         """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
 
-        def process_block(block: tuple[bytes, float]) -> tuple[Result, int]:
+        def process_block(blocks: tuple[Any, Any]) -> tuple[Result, int]:
+            block, next_block = blocks
             chunk, row_count = self._parse_block(*block)
+            if self.options.total_rows != "keep":
+                self._remove_total_rows(chunk, ends_file=next_block is None)
             return function(chunk), row_count
 
-        return map_in_parallel(process_block, self.read_blocks(_find_end, self._header.byte_count))
+        blocks = itertools.chain(self.read_blocks(_find_end, self._header.byte_count), [None])
+        return map_in_parallel(process_block, itertools.pairwise(blocks))
+
+    def _remove_total_rows(self, chunk: Chunk, ends_file: bool) -> None:
+        labels_by_index = find_total_rows(chunk.batch.select(self._names), ends_file)
+        if self.options.total_rows == "skip":
+            chunk.remove_rows(labels_by_index)
+            return
+        advice = "pass --total-rows skip to leave such rows out, or --total-rows keep if it is data"
+        chunk.reject_rows(
+            {
+                index: f"it looks like a total row ({label!r}); {advice}"
+                for index, label in labels_by_index.items()
+            }
+        )
 
     def _parse_block(self, data: bytes, progress: float) -> tuple[Chunk, int]:
         """The positions of the chunk count from the start of `data`."""
@@ -204,7 +223,7 @@ class CsvSource(Source):
         if self.options.ignore_unknown_columns:
             return
         for index, name in enumerate(self._header.names):
-            if not name and not pc.all(_is_blank(chunk.batch.column(index)), min_count=0).as_py():
+            if not name and not pc.all(is_blank(chunk.batch.column(index)), min_count=0).as_py():
                 raise InvalidArgument(
                     f"column {index + 1} of {self.path} has values but no name; "
                     "pass --ignore-unknown-columns to leave it out"
@@ -263,15 +282,11 @@ def _list_leading_rows(text: str, delimiter: str) -> Iterator[Header]:
         return
 
 
-def _is_blank(texts: pa.Array) -> pa.Array:
-    return pc.or_(pc.utf8_is_space(texts), pc.equal(texts, "")).fill_null(True)
-
-
 def _list_blank_rows(batch: pa.RecordBatch, needs_visible_text: bool) -> list[int]:
     is_blank_row = pa.scalar(True)
     for texts in batch.columns:
         is_blank_row = pc.and_(
-            is_blank_row, _is_blank(texts) if needs_visible_text else texts.is_null()
+            is_blank_row, is_blank(texts) if needs_visible_text else texts.is_null()
         )
         if is_blank_row.true_count == 0:
             break

@@ -19,15 +19,6 @@ from nyala.files.text_columns import choose_type
 from nyala.table import Table
 from nyala.writing import Operation, WriteFuture
 
-# The smallest types that hold every value of types that no column has.
-WIDENED_TYPES = {
-    pa.uint8(): pa.int16(),
-    pa.uint16(): pa.int32(),
-    pa.uint32(): pa.int64(),
-    pa.uint64(): pa.decimal128(20, 0),
-    pa.null(): pa.string(),
-}
-
 
 class ChunkResult(NamedTuple):
     imported_count: int
@@ -83,14 +74,25 @@ def infer_schema(
     def select_type(name: str) -> pa.DataType:
         if name in column_types:
             return column_types[name]
-        stored_type = next((each for each in findings[name] if isinstance(each, pa.DataType)), None)
-        if stored_type is not None:
-            return WIDENED_TYPES.get(stored_type, stored_type)
+        if stored_types := {each for each in findings[name] if isinstance(each, pa.DataType)}:
+            return _unify_types(name, stored_types)
         return choose_type(findings[name], is_key=name in primary_key)
 
     return pa.schema(
         pa.field(name, select_type(name), name not in primary_key) for name in findings
     )
+
+
+def _unify_types(name: str, data_types: set[pa.DataType]) -> pa.DataType:
+    try:
+        schemas = [pa.schema([(name, each)]) for each in data_types]
+        unified_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
+    except pa.ArrowException:
+        raise InvalidArgument(
+            f"column {name!r} has the types {' and '.join(sorted(map(str, data_types)))} in "
+            f"different files; pass --column {name}:TYPE"
+        ) from None
+    return pa.string() if unified_type == pa.null() else unified_type
 
 
 def create_table_for_files(

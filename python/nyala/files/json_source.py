@@ -37,7 +37,10 @@ class NumberText(str):
 class JsonSource(Source):
     position_name = "line"
 
-    def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
+    def list_stored_names(self) -> list[str]:
+        return list(dict.fromkeys(name for part in self.list_stored_types() for name in part))
+
+    def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         default_texts = {
             name: format_as_text(pa.array([value], schema.field(name).type))[0].as_py()
             for name, value in defaults.items()
@@ -51,7 +54,7 @@ class JsonSource(Source):
 
         return map_in_parallel(convert_lines, self._read_lines())
 
-    def list_column_types(self) -> Iterator[dict[str, Any]]:
+    def list_stored_types(self) -> Iterator[dict[str, Any]]:
         def list_types(lines: Lines) -> dict[str, Any]:
             if (types_by_name := _list_regular_types(lines.data)) is not None:
                 return types_by_name

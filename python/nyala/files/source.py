@@ -15,8 +15,9 @@ import pyarrow.compute as pc
 
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import is_text_type
+from nyala.files.partitions import parse_partition_texts
 from nyala.files.spellings import AmbiguousText, Conventions
-from nyala.files.text_columns import match_texts, parse_column
+from nyala.files.text_columns import list_possible_types, match_texts, parse_column
 
 CHUNK_BYTES = 4 << 20
 MAX_ROW_BYTES = 128 << 20
@@ -35,6 +36,7 @@ class ReadOptions:
     decimal_separator: str | None = None
     date_format: str | None = None
     quoted_empty: str | None = None  # What the CSV cell "" means: "null" or "text".
+    total_rows: str = "reject"  # What happens to a CSV file's total rows; or "skip" or "keep".
     ignore_unknown_columns: bool = False
     unescape_formulas: bool = True
 
@@ -59,6 +61,12 @@ class Chunk:
             self.batch = self.batch.filter(pa.array(mask))
             self.positions = [each for each, keep in zip(self.positions, mask, strict=True) if keep]
 
+    def reject_rows(self, messages_by_index: dict[int, str]) -> None:
+        self.rejections += [
+            Rejection(self.positions[index], text) for index, text in messages_by_index.items()
+        ]
+        self.remove_rows(messages_by_index)
+
 
 class Source(ABC):
     """One file. It can be read any number of times."""
@@ -72,13 +80,40 @@ class Source(ABC):
         self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
         self._pattern_lock = threading.Lock()
 
-    @abstractmethod
     def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         """Yields rows whose columns have names of `schema`, and types that convert to its types."""
+        texts = self._get_partition_texts()
+        conventions = Conventions(date_format=self.options.date_format)
+        partition_values = {}
+        for name, target in self.match_columns(list(texts), schema).items():
+            values, errors = parse_column(texts[name], target, conventions)
+            if errors:
+                raise InvalidArgument(f"the directory of {self.path}: {errors[0]}")
+            partition_values[target.name] = values[0]
+        stored_schema = pa.schema(each for each in schema if each.name not in partition_values)
+        stored_defaults = {name: defaults[name] for name in defaults.keys() - partition_values}
+        for chunk in self.read_stored_chunks(stored_schema, stored_defaults):
+            for name, value in partition_values.items():
+                chunk.batch = chunk.batch.append_column(name, pa.repeat(value, len(chunk.batch)))
+            yield chunk
+
+    def list_column_types(self) -> Iterator[dict[str, Any]]:
+        """Yields, for each part of the file, each column's type or `list_possible_types()`."""
+        yield from self.list_stored_types()
+        texts = self._get_partition_texts()
+        yield {name: list_possible_types(texts[name]) for name in texts}
 
     @abstractmethod
-    def list_column_types(self) -> Iterator[dict[str, pa.DataType | set[pa.DataType] | None]]:
-        """Yields, for each part of the file, each column's type or `list_possible_types()`."""
+    def list_stored_names(self) -> list[str]:
+        """Returns the names of the columns that are in the file itself."""
+
+    @abstractmethod
+    def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
+        """`read_chunks()` for those columns."""
+
+    @abstractmethod
+    def list_stored_types(self) -> Iterator[dict[str, Any]]:
+        """`list_column_types()` for those columns."""
 
     @abstractmethod
     def read_texts(self, name: str) -> Iterator[pa.Array]:
@@ -118,6 +153,11 @@ class Source(ABC):
             "pass its --encoding, such as cp1252 or utf-16"
         )
 
+    def check_unique_names(self, names: Sequence[str]) -> None:
+        if len(set(names)) < len(names):
+            duplicate = next(name for name in names if names.count(name) > 1)
+            raise InvalidArgument(f"{self.path} has the column {duplicate!r} twice")
+
     def match_columns(self, names: Sequence[str], schema: pa.Schema) -> dict[str, pa.Field]:
         """Maps the file's column names to the fields of `schema`."""
         fields: dict[str, pa.Field] = {}
@@ -152,9 +192,18 @@ class Source(ABC):
                 errors = column_errors | errors
             columns[target.name] = values
         chunk.batch = pa.record_batch(columns) if columns else chunk.batch.select([])
-        chunk.rejections += [Rejection(chunk.positions[index], errors[index]) for index in errors]
-        chunk.remove_rows(errors)
+        chunk.reject_rows(errors)
         return chunk
+
+    def _get_partition_texts(self) -> dict[str, pa.Array]:
+        """Returns the one value of each column that only the file's directories name."""
+        texts = parse_partition_texts(self.path)
+        stored_names = self.list_stored_names() if texts else []
+        return {
+            name: pa.array([text], pa.string())
+            for name, text in texts.items()
+            if find_matching_name(name, stored_names) is None
+        }
 
     def _get_conventions(self, name: str) -> Conventions:
         def choose_pattern(patterns: dict[str, str]) -> str | None:

@@ -64,6 +64,10 @@ def match_texts(texts: pa.Array, pattern: str) -> pa.Array:
     return pc.match_substring_regex(texts, rf"(?i)^\s*(?:{pattern})\s*$")
 
 
+def is_blank(texts: pa.Array) -> pa.Array:
+    return pc.or_(pc.utf8_is_space(texts), pc.equal(texts, "")).fill_null(True)
+
+
 def parse_column(
     texts: pa.Array, field: pa.Field, conventions: Conventions
 ) -> tuple[pa.Array, dict[int, str]]:

@@ -1,0 +1,68 @@
+"""Maps the types of Parquet files to column types, without loss."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala.files.formatting import format_as_text, is_text_type
+
+MAX_DECIMAL_PRECISION = 38
+UUID_GROUP_BOUNDS = ((0, 8), (8, 12), (12, 16), (16, 20), (20, 32))
+
+# The smallest types that hold every value of types that no column has.
+WIDENED_TYPES = {
+    pa.uint8(): pa.int16(),
+    pa.uint16(): pa.int32(),
+    pa.uint32(): pa.int64(),
+    pa.uint64(): pa.decimal128(20, 0),
+    pa.float16(): pa.float32(),
+}
+TEXT_ONLY_TYPE_TESTS = (
+    pa.types.is_nested,
+    pa.types.is_time,
+    pa.types.is_duration,
+    pa.types.is_interval,
+)
+
+
+def select_column_type(stored_type: pa.DataType) -> pa.DataType:
+    if stored_type == pa.uuid():
+        return pa.string()
+    if isinstance(stored_type, pa.BaseExtensionType):
+        return select_column_type(stored_type.storage_type)
+    if pa.types.is_dictionary(stored_type):
+        return select_column_type(stored_type.value_type)
+    if pa.types.is_decimal(stored_type):
+        is_too_wide = stored_type.precision > MAX_DECIMAL_PRECISION
+        return (
+            pa.string() if is_too_wide else pa.decimal128(stored_type.precision, stored_type.scale)
+        )
+    if is_text_type(stored_type) or any(test(stored_type) for test in TEXT_ONLY_TYPE_TESTS):
+        return pa.string()
+    return WIDENED_TYPES.get(stored_type, stored_type)
+
+
+def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Array:
+    """Returns `values` in a type that the client converts to `column_type`, if there is one."""
+    if values.type == pa.uuid() and column_type != pa.binary():
+        return _format_uuids(values.storage)
+    if isinstance(values.type, pa.BaseExtensionType):
+        return convert_stored_values(values.storage, column_type)
+    if pa.types.is_dictionary(values.type):
+        return convert_stored_values(values.dictionary_decode(), column_type)
+    if column_type == pa.binary():  # Text in Parquet is not Base64.
+        return values if values.type == pa.binary() else values.cast(pa.large_binary())
+    if is_text_type(values.type):
+        return values
+    if pa.types.is_duration(values.type):
+        return pc.binary_join_element_wise(values.cast(pa.string()), values.type.unit, " ")
+    lossless_type = select_column_type(values.type)
+    return format_as_text(values) if lossless_type == pa.string() else values.cast(lossless_type)
+
+
+def _format_uuids(values: pa.Array) -> pa.Array:
+    validity, data = values.buffers()
+    buffers = [validity, pa.py_buffer(data.hex().lower())]
+    digits = pa.Array.from_buffers(pa.binary(32), len(values), buffers, offset=values.offset)
+    digits = digits.cast(pa.binary())
+    groups = [pc.binary_slice(digits, start, end) for start, end in UUID_GROUP_BOUNDS]
+    return pc.binary_join_element_wise(*groups, b"-").cast(pa.string())

@@ -1,0 +1,48 @@
+"""Directories of files, and the columns that Hive-style directory names (region=north) hold."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from urllib.parse import unquote
+
+from nyala.errors import InvalidArgument
+
+NULL_PARTITION_TEXT = "__HIVE_DEFAULT_PARTITION__"
+TRANSACTION_LOG_NAMES = ("_delta_log", ".hoodie")
+
+
+def parse_partition_texts(path: Path) -> dict[str, str | None]:
+    """Returns the value of each column that a directory of `path` names."""
+    pairs = (part.partition("=") for part in path.parent.parts)
+    return {
+        unquote(name): None if text == NULL_PARTITION_TEXT else unquote(text)
+        for name, separator, text in pairs
+        if name and separator
+    }
+
+
+def list_data_files(path: Path) -> list[Path]:
+    """Returns `path` if it is a file, and otherwise the data files below it."""
+    if path.is_file():
+        return [path]
+    if not path.is_dir():
+        raise InvalidArgument(
+            f"{path} is not a regular file; an import can read a file more than once"
+        )
+    if paths := list(_walk_directory(path)):
+        return paths
+    raise InvalidArgument(f"the directory {path} has no data files")
+
+
+def _walk_directory(directory: Path) -> Iterator[Path]:
+    for path in sorted(directory.iterdir()):
+        if path.name in TRANSACTION_LOG_NAMES:
+            raise InvalidArgument(
+                f"{directory} has the transaction log {path.name}, so its files may hold deleted "
+                "rows; export that table as plain Parquet first"
+            )
+        if path.name.startswith(("_", ".")) and "=" not in path.name:  # _SUCCESS, .part-0.crc
+            continue
+        if path.is_dir():
+            yield from _walk_directory(path)
+        elif path.stat().st_size > 0:
+            yield path

@@ -1,0 +1,159 @@
+"""An import keeps every column and value of other programs' files, and adds no row."""
+
+import json
+import uuid
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+
+import duckdb
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import nyala
+from nyala.files.importing import infer_schema, open_source
+from nyala.files.partitions import list_data_files
+from nyala.files.source import ReadOptions
+from support.tables import list_rows
+
+UUID = uuid.UUID("0f8fad5b-d9cb-469f-a165-70867728950e")
+
+
+def read_path(path, schema=None, **options):
+    """Returns the rows, in the inferred schema by default, and the rejections by position."""
+    sources = [open_source(each, ReadOptions(**options), ["id"]) for each in list_data_files(path)]
+    schema = schema or infer_schema(sources, ["id"], {})
+    chunks = [chunk for source in sources for chunk in source.read_chunks(schema, {})]
+    rows = [row for chunk in chunks for row in chunk.batch.to_pylist()]
+    return rows, dict(each for chunk in chunks for each in chunk.rejections)
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+@pytest.mark.parametrize("is_stored_too", [False, True])
+def test_partition_columns(tmp_path, file_format, is_stored_too):
+    duckdb.sql(
+        "COPY (FROM (VALUES (1, 'a/b c=é', DATE '2027-01-02'), (2, NULL, DATE '2027-01-03')) "
+        f"rows(id, region, day)) TO '{tmp_path}/rows' (FORMAT {file_format}, "
+        f"PARTITION_BY (region, day), WRITE_PARTITION_COLUMNS {is_stored_too})"
+    )
+    (tmp_path / "rows" / "_SUCCESS").write_text("done")
+    (tmp_path / "rows" / ".part-0.crc").write_text("checksum")
+    assert sorted(read_path(tmp_path / "rows")[0], key=lambda row: row["id"]) == [
+        {"id": 1, "region": "a/b c=é", "day": date(2027, 1, 2)},
+        {"id": 2, "region": None, "day": date(2027, 1, 3)},
+    ]
+
+
+def test_partition_column_must_fit_the_table(tmp_path):
+    (tmp_path / "year=soon").mkdir()
+    (tmp_path / "year=soon" / "rows.jsonl").write_text('{"id": 1}\n')
+    schema = pa.schema([("id", pa.int64())])
+    assert read_path(tmp_path)[0] == [{"id": 1, "year": "soon"}]
+    assert read_path(tmp_path, schema, ignore_unknown_columns=True)[0] == [{"id": 1}]
+    with pytest.raises(nyala.InvalidArgument, match=r"'year'.*--ignore-unknown-columns"):
+        read_path(tmp_path, schema)
+    with pytest.raises(nyala.InvalidArgument, match=r"directory.*'soon'"):
+        read_path(tmp_path, schema.append(pa.field("year", pa.int32())))
+
+
+def test_directory_without_plain_files_is_refused(tmp_path):
+    with pytest.raises(nyala.InvalidArgument, match="no data files"):
+        list_data_files(tmp_path)
+    (tmp_path / "_delta_log").mkdir()
+    with pytest.raises(nyala.InvalidArgument, match="deleted rows"):
+        list_data_files(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("value", "stored_type", "expected"),
+    [
+        (UUID.bytes, pa.uuid(), str(UUID)),
+        ('{"a": 1}', pa.json_(), '{"a": 1}'),
+        (["é", None], None, '["é", null]'),
+        ({"a": [1.5]}, None, '{"a": [1.5]}'),
+        (time(1, 2, 3, 4), None, "01:02:03.000004"),
+        (timedelta(seconds=2), pa.duration("ms"), "2000 ms"),
+        (Decimal(10**40), pa.decimal256(41, 0), str(10**40)),
+        (Decimal("1.5"), pa.decimal256(5, 1), Decimal("1.5")),
+        (2**64 - 1, pa.uint64(), 2**64 - 1),
+        (1.5, pa.float16(), 1.5),
+        ("a", pa.dictionary(pa.int8(), pa.string()), "a"),
+    ],
+)
+def test_parquet_type_that_no_column_has(tmp_path, value, stored_type, expected):
+    path = tmp_path / "rows.parquet"
+    pq.write_table(pa.table({"id": [1, 2], "value": pa.array([None, value], stored_type)}), path)
+    assert read_path(path) == ([{"id": 1, "value": None}, {"id": 2, "value": expected}], {})
+
+
+def test_int96_timestamps_are_exact_or_rejected(tmp_path):
+    path = tmp_path / "rows.parquet"
+    rows = [{"id": 1, "at": datetime(9999, 12, 31)}, {"id": 2, "at": datetime(1, 1, 1)}]
+    pq.write_table(pa.Table.from_pylist(rows), path, flavor="spark", store_schema=False)
+    assert read_path(path) == (rows, {})
+    values = pa.array([1000, 1001], pa.timestamp("ns"))
+    pq.write_table(pa.table({"id": [1, 2], "at": values}), path, flavor="spark")
+    rows, rejections = read_path(path)
+    assert rows == [{"id": 1, "at": datetime(1970, 1, 1, microsecond=1)}]
+    assert "microsecond" in rejections[2]
+
+
+def test_files_with_different_types_get_the_wider_one(tmp_path):
+    for index, value in enumerate([pa.scalar(None), pa.scalar(1, pa.int8()), pa.scalar(2**40)]):
+        pq.write_table(pa.table({"id": [index], "value": [value]}), tmp_path / f"{index}.parquet")
+    sources = [open_source(path, ReadOptions(), ["id"]) for path in list_data_files(tmp_path)]
+    assert infer_schema(sources, ["id"], {}).field("value").type == pa.int64()
+
+
+def test_pandas_index_is_kept_unless_it_only_numbers_the_rows(tmp_path):
+    path = tmp_path / "rows.parquet"
+    pd.DataFrame({"value": [7, 8]}, pd.RangeIndex(10, 14, 2, name="id")).to_parquet(path)
+    assert read_path(path)[0] == [{"id": 10, "value": 7}, {"id": 12, "value": 8}]
+    pd.DataFrame({"id": [1]}, ["label"]).to_parquet(path)
+    assert read_path(path)[0] == [{"id": 1, "__index_level_0__": "label"}]
+    pd.DataFrame({"id": [1]}, [5]).to_parquet(path, index=True)
+    assert read_path(path)[0] == [{"id": 1}]
+
+
+@pytest.mark.parametrize(
+    "total_row",
+    ["Total,,7", ",TOTAL:,7", '"","Grand Total","$7.00"', "Summe,2,7", ",Oslo Subtotal,3"],
+)
+@pytest.mark.parametrize("position", [3, 4])
+def test_total_row_is_not_data(tmp_path, total_row, position):
+    lines = ["id,city,pieces", "1,Oslo,3", "2,Lyon,4"]
+    lines.insert(position - 1, total_row)
+    path = tmp_path / "rows.csv"
+    path.write_text("\n".join(lines))
+    expected = [{"id": 1, "city": "Oslo", "pieces": 3}, {"id": 2, "city": "Lyon", "pieces": 4}]
+    rows, rejections = read_path(path)
+    assert rows == expected
+    assert list(rejections) == [position] and "--total-rows" in rejections[position]
+    assert read_path(path, total_rows="skip") == (expected, {})
+    assert len(read_path(path, total_rows="keep")[0]) == 3
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_positions"),
+    [
+        ("id,count\nthe,9\ntotal,4\nsum,3\nzoo,1\n", []),
+        ("id,city,count\nShell,,1\nTotal,Paris,\n", []),
+        ("id,count\nOslo,3\nLyon,4\nTotal,7\n\n", [4]),
+    ],
+)
+def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
+    (tmp_path / "rows.csv").write_text(text)
+    assert list(read_path(tmp_path)[1]) == expected_positions
+
+
+def test_sql_finds_rows_of_a_partitioned_directory(run_nyala, client, table_name, tmp_path):
+    duckdb.sql(
+        f"COPY (SELECT '{UUID}'::UUID AS id, [1] AS tags, 7 AS depot) TO '{tmp_path}/rows' "
+        "(FORMAT parquet, PARTITION_BY depot)"
+    )
+    run_nyala("table", "import", table_name, tmp_path / "rows", "--create", "--primary-key", "id")
+    expected = [{"id": str(UUID), "tags": "[1]", "depot": 7}]
+    assert list_rows(client.open_table(table_name)) == expected
+    result = run_nyala("sql", f"FROM {table_name} WHERE id = '{UUID}'", "--json")
+    assert json.loads(result.stdout) == expected
