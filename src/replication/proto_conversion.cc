@@ -59,4 +59,11 @@ proto::ServerAddress MakeServerAddress(ServerId server_id, const std::string& ad
   return result;
 }
 
+proto::LogPosition MakeLogPosition(uint64_t boot_id, uint64_t offset) {
+  proto::LogPosition position;
+  position.set_boot_id(boot_id);
+  position.set_offset(offset);
+  return position;
+}
+
 }  // namespace nyala::replication

@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "base/check.h"
+#include "replication/entry_coding.h"
 #include "replication/log/log_record.h"
 #include "replication/log/log_replay.h"
 #include "replication/proto_conversion.h"
-#include "replication/transport/message_coding.h"
 
 namespace nyala::replication {
 namespace {

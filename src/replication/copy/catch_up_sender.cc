@@ -2,10 +2,8 @@
 
 #include <algorithm>
 
-#include "replication/host.h"
 #include "replication/log/log_record.h"
 #include "replication/log/shared_log.h"
-#include "replication/replicas/replica_set.h"
 #include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
@@ -15,6 +13,13 @@ constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
 constexpr Duration kMaxPause = 50ms;
 
 }  // namespace
+
+CatchUpSender::CatchUpSender(ReplicaSet& replicas, DamageCallback on_log_damaged)
+    : environment_(replicas.dependencies().environment),
+      log_(replicas.dependencies().log),
+      transport_(replicas.dependencies().transport),
+      replicas_(replicas),
+      on_log_damaged_(std::move(on_log_damaged)) {}
 
 void CatchUpSender::AddTablet(ServerId server_id, TabletId tablet_id) {
   queues_[server_id].tablet_ids.push_back(tablet_id);
@@ -26,9 +31,9 @@ void CatchUpSender::Resume(ServerId server_id) {
   if (found == queues_.end() || found->second.is_busy) return;
   if (found->second.tablet_ids.empty()) {
     queues_.erase(found);
-  } else if (context_.transport->GetSendWindow(server_id) > 0) {
+  } else if (transport_.GetSendWindow(server_id) > 0) {
     found->second.is_busy = true;
-    context_.runtime.executor.Post([this, server_id] { StartRound(server_id); });
+    environment_.runtime.executor.Post([this, server_id] { StartRound(server_id); });
   }
 }
 
@@ -39,12 +44,12 @@ void CatchUpSender::Cancel(ServerId server_id) {
 }
 
 void CatchUpSender::StartRound(ServerId server_id) {
-  const uint64_t budget = std::min(context_.transport->GetSendWindow(server_id), kMaxRoundBytes);
+  const uint64_t budget = std::min(transport_.GetSendWindow(server_id), kMaxRoundBytes);
   std::deque<TabletId>& tablet_ids = queues_.at(server_id).tablet_ids;
   std::vector<Batch> batches;
   std::vector<wal::RecordLocation> locations;
   for (uint64_t bytes = 0; bytes < budget && !tablet_ids.empty(); tablet_ids.pop_front()) {
-    const HostedReplica* replica = context_.replicas->FindReplica(tablet_ids.front());
+    const HostedReplica* replica = replicas_.FindReplica(tablet_ids.front());
     if (replica == nullptr || !replica->group().is_leader()) continue;
     const raft::Group& group = replica->group();
     Batch& batch = batches.emplace_back(Batch{tablet_ids.front(), group.term()});
@@ -63,18 +68,18 @@ void CatchUpSender::StartRound(ServerId server_id) {
     return;
   }
 
-  context_.runtime.metrics.GetMetric("entries_read_from_log_total")
+  environment_.runtime.metrics.GetMetric("entries_read_from_log_total")
       .Add(static_cast<int64_t>(locations.size()));
-  context_.log->file_log().ReadRecords(
+  log_.file_log().ReadRecords(
       std::move(locations), [this, server_id, batches = std::move(batches)](
                                 const absl::StatusOr<std::vector<SharedBuffer>>& records) mutable {
         if (records.ok()) {
           FinishRound(server_id, std::move(batches), *records);
         } else if (absl::IsDataLoss(records.status())) {
           // The log could not be replayed after a restart either.
-          context_.host->RejoinAsNewServer(records.status().ToString());
+          on_log_damaged_(records.status());
         } else {
-          context_.runtime.process.Terminate(records.status());
+          environment_.runtime.process.Terminate(records.status());
         }
       });
 }
@@ -89,18 +94,18 @@ void CatchUpSender::FinishRound(ServerId server_id, std::vector<Batch> batches,
       entry.payload = record->Slice(EntryRecord::Decode(reader).payload);
       ++record;
     }
-    HostedReplica* replica = context_.replicas->FindReplica(batch.tablet_id);
+    HostedReplica* replica = replicas_.FindReplica(batch.tablet_id);
     if (replica != nullptr && replica->group().is_leader() && replica->GetTerm() == batch.term) {
       replica->GetGroupForInput().ResumeSending(server_id, batch.first_index, batch.entries);
     }
   }
   // Reading the log back yields to client traffic, by pausing longer the slower the disk is.
-  const Duration pause = records.empty() ? Duration() : context_.log->GetSyncLatency();
-  context_.runtime.executor.ScheduleTimer(context_.GetTime() + std::min(pause, kMaxPause),
-                                          [this, server_id] {
-                                            queues_.at(server_id).is_busy = false;
-                                            Resume(server_id);
-                                          });
+  const Duration pause = records.empty() ? Duration() : log_.GetSyncLatency();
+  environment_.runtime.executor.ScheduleTimer(environment_.GetTime() + std::min(pause, kMaxPause),
+                                              [this, server_id] {
+                                                queues_.at(server_id).is_busy = false;
+                                                Resume(server_id);
+                                              });
 }
 
 }  // namespace nyala::replication

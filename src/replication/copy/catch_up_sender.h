@@ -7,14 +7,17 @@
 
 #include "absl/container/btree_map.h"
 #include "raft/log.h"
-#include "replication/host_context.h"
+#include "replication/replicas/replica_set.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
 
 class CatchUpSender {
  public:
-  explicit CatchUpSender(HostContext& context) : context_(context) {}
+  using DamageCallback = absl::AnyInvocable<void(const absl::Status&)>;
+
+  // `on_log_damaged` gets the DataLoss status of a record that cannot be read back.
+  CatchUpSender(ReplicaSet& replicas, DamageCallback on_log_damaged);
 
   // See raft::Environment::DeferSending().
   void AddTablet(ServerId server_id, TabletId tablet_id);
@@ -44,7 +47,11 @@ class CatchUpSender {
   void FinishRound(ServerId server_id, std::vector<Batch> batches,
                    const std::vector<SharedBuffer>& records);
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  SharedLog& log_;
+  PeerTransport& transport_;
+  ReplicaSet& replicas_;
+  DamageCallback on_log_damaged_;
   absl::btree_map<ServerId, PeerQueue> queues_;
 };
 

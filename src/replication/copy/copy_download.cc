@@ -18,22 +18,25 @@ constexpr uint64_t kWindowChunkCount = 8;
 // Fetches overlap with each other and with one write. Their callbacks keep the download alive.
 class Download : public std::enable_shared_from_this<Download> {
  public:
-  Download(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
-           DownloadCallback on_done)
-      : context_(context),
+  Download(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
+           ByteRateLimiter& rate_limiter, ServerId source_id, DownloadCallback on_done)
+      : environment_(dependencies.environment),
+        transport_(dependencies.transport),
+        extent_store_(extent_store),
         rate_limiter_(rate_limiter),
-        call_options_{.address = context.server_state->GetAddress(source_id),
-                      .cluster_id = context.server_state->cluster_id(),
+        call_options_{.address = dependencies.server_state.GetAddress(source_id),
+                      .cluster_id = dependencies.server_state.cluster_id(),
                       .server_id = source_id,
                       .timeout = kCallTimeout,
                       .lane = rpc::Lane::kBulk},
         // At a low rate, a window of full chunks would wait beyond the timeouts.
-        chunk_bytes_(std::clamp<uint64_t>(context.options.copy_bytes_per_second / kWindowChunkCount,
-                                          1, context.options.copy_chunk_bytes)),
+        chunk_bytes_(
+            std::clamp<uint64_t>(environment_.options.copy_bytes_per_second / kWindowChunkCount, 1,
+                                 environment_.options.copy_chunk_bytes)),
         on_done_(std::move(on_done)) {}
 
   void Begin(const proto::BeginCopyRequest& request) {
-    context_.rpc_client.Call<proto::BeginCopyResponse>(
+    environment_.rpc_client.Call<proto::BeginCopyResponse>(
         call_options_, proto::METHOD_BEGIN_COPY, request, {},
         std::bind_front(&Download::OnBegun, shared_from_this()));
   }
@@ -57,7 +60,7 @@ class Download : public std::enable_shared_from_this<Download> {
       Finish(std::vector<storage::ExtentRef>());
       return;
     }
-    writer_ = context_.extent_store->CreateFileWriter();
+    writer_ = extent_store_.CreateFileWriter();
     OnChunksWritten(0, WriteChunk({}));
   }
 
@@ -69,8 +72,8 @@ class Download : public std::enable_shared_from_this<Download> {
     }
     is_fetch_scheduled_ = true;
     const uint64_t size = std::min(chunk_bytes_, total_bytes_ - requested_bytes_);
-    context_.runtime.executor.ScheduleTimer(
-        rate_limiter_.Reserve(size, context_.GetTime()),
+    environment_.runtime.executor.ScheduleTimer(
+        rate_limiter_.Reserve(size, environment_.GetTime()),
         std::bind_front(&Download::FetchChunk, shared_from_this(), size));
   }
 
@@ -81,7 +84,7 @@ class Download : public std::enable_shared_from_this<Download> {
     request.set_copy_id(manifest_.copy_id());
     request.set_offset(requested_bytes_);
     request.set_size(size);
-    context_.rpc_client.Call<proto::FetchCopyResponse>(
+    environment_.rpc_client.Call<proto::FetchCopyResponse>(
         call_options_, proto::METHOD_FETCH_COPY, request, {},
         std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size));
     requested_bytes_ += size;
@@ -95,7 +98,8 @@ class Download : public std::enable_shared_from_this<Download> {
       Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
       return;
     }
-    context_.runtime.metrics.GetMetric("copy_bytes_received_total").Add(static_cast<int64_t>(size));
+    environment_.runtime.metrics.GetMetric("copy_bytes_received_total")
+        .Add(static_cast<int64_t>(size));
     fetched_chunks_.emplace(offset, std::move(reply->attachment));
     if (!is_writing_) WriteFetchedChunks();
   }
@@ -109,7 +113,7 @@ class Download : public std::enable_shared_from_this<Download> {
     if (chunks.empty()) return;
     is_writing_ = true;
     ComputeOnWorker(
-        context_.runtime.executor, WorkQueue::kBackground,
+        environment_.runtime.executor, WorkQueue::kBackground,
         [this, chunks = std::move(chunks)] {
           for (const SharedBuffer& chunk : chunks) NYALA_RETURN_IF_ERROR(WriteChunk(chunk.view()));
           return absl::OkStatus();
@@ -125,7 +129,8 @@ class Download : public std::enable_shared_from_this<Download> {
       Finish(status);
     } else if (written_bytes_ == total_bytes_) {
       ComputeOnWorker(
-          context_.runtime.executor, WorkQueue::kBackground, [this] { return writer_->Finish(); },
+          environment_.runtime.executor, WorkQueue::kBackground,
+          [this] { return writer_->Finish(); },
           std::bind_front(&Download::Finish, shared_from_this()));
     } else {
       WriteFetchedChunks();
@@ -153,10 +158,10 @@ class Download : public std::enable_shared_from_this<Download> {
     absl::StatusOr<DownloadedCopy> result =
         extents.ok() ? absl::StatusOr<DownloadedCopy>(VerifyCheckpoints(*extents, end_request))
                      : extents.status();
-    context_.rpc_client.Call<proto::EndCopyResponse>(call_options_, proto::METHOD_END_COPY,
-                                                     end_request, {}, [](const auto& /*reply*/) {});
+    environment_.rpc_client.Call<proto::EndCopyResponse>(
+        call_options_, proto::METHOD_END_COPY, end_request, {}, [](const auto& /*reply*/) {});
     for (const proto::ServerAddress& address : manifest_.addresses()) {
-      context_.transport->SetAddressIfUnknown(address);
+      transport_.SetAddressIfUnknown(address);
     }
     std::exchange(on_done_, nullptr)(std::move(result));
   }
@@ -179,14 +184,16 @@ class Download : public std::enable_shared_from_this<Download> {
       if (is_intact) {
         copy.checkpoints.push_back(std::move(checkpoint));
       } else {
-        context_.runtime.metrics.CountEvent("copy_checksum_failures_total");
+        environment_.runtime.metrics.CountEvent("copy_checksum_failures_total");
         end_request.add_corrupt_tablet_ids(checkpoint.record.tablet_id());
       }
     }
     return copy;
   }
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  PeerTransport& transport_;
+  storage::ExtentStore& extent_store_;
   ByteRateLimiter& rate_limiter_;
   const rpc::CallOptions call_options_;
   const uint64_t chunk_bytes_;
@@ -205,9 +212,12 @@ class Download : public std::enable_shared_from_this<Download> {
 
 }  // namespace
 
-void DownloadCopy(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
+void DownloadCopy(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
+                  ByteRateLimiter& rate_limiter, ServerId source_id,
                   const proto::BeginCopyRequest& request, DownloadCallback on_done) {
-  std::make_shared<Download>(context, rate_limiter, source_id, std::move(on_done))->Begin(request);
+  std::make_shared<Download>(dependencies, extent_store, rate_limiter, source_id,
+                             std::move(on_done))
+      ->Begin(request);
 }
 
 }  // namespace nyala::replication

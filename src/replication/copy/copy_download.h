@@ -8,8 +8,8 @@
 #include "absl/status/statusor.h"
 #include "proto/replica_storage.pb.h"
 #include "replication/copy/byte_rate_limiter.h"
-#include "replication/host_context.h"
 #include "replication/replicas/checkpointer.h"
+#include "replication/replicas/replica_dependencies.h"
 
 namespace nyala::replication {
 
@@ -22,7 +22,8 @@ struct DownloadedCopy {
 using DownloadCallback = absl::AnyInvocable<void(absl::StatusOr<DownloadedCopy>)>;
 
 // `on_done` gets Aborted if the source has no free slot.
-void DownloadCopy(HostContext& context, ByteRateLimiter& rate_limiter, ServerId source_id,
+void DownloadCopy(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
+                  ByteRateLimiter& rate_limiter, ServerId source_id,
                   const proto::BeginCopyRequest& request, DownloadCallback on_done);
 
 }  // namespace nyala::replication

@@ -6,8 +6,6 @@
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
-#include "replication/replicas/replica_set.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -26,17 +24,20 @@ constexpr int kOrderLifetimeProbeCount = 5;
 
 }  // namespace
 
-CopyReceiver::CopyReceiver(HostContext& context)
-    : context_(context),
-      rate_limiter_(context.options.copy_bytes_per_second),
-      start_timer_(context.runtime.executor) {}
+CopyReceiver::CopyReceiver(ReplicaSet& replicas, storage::ExtentStore& extent_store)
+    : environment_(replicas.dependencies().environment),
+      server_state_(replicas.dependencies().server_state),
+      replicas_(replicas),
+      extent_store_(extent_store),
+      rate_limiter_(environment_.options.copy_bytes_per_second),
+      start_timer_(environment_.runtime.executor) {}
 
 CopyReceiver::Request& CopyReceiver::GetRequest(TabletId tablet_id, LogIndex added_index) {
   const auto [position, is_new] = requests_.try_emplace(tablet_id);
   Request& request = position->second;
   if (is_new || request.added_index < added_index) {
     request = {.added_index = added_index, .is_running = request.is_running};
-    ScheduleStart(context_.GetTime() + kBatchingDelay);
+    ScheduleStart(environment_.GetTime() + kBatchingDelay);
   }
   return request;
 }
@@ -46,7 +47,7 @@ void CopyReceiver::OnCopyOrder(const raft::ReplicaId& leader, const MessageHeade
   Request& request = GetRequest(header.tablet_id, header.recipient_added_index);
   if (request.added_index == header.recipient_added_index &&
       (!request.order || request.order->leader.term <= header.term)) {
-    request.order = Order{{leader, header.term}, order, context_.GetTime()};
+    request.order = Order{{leader, header.term}, order, environment_.GetTime()};
     // The order may come from a new leader.
     if (request.is_running) NotifyLeader(header.tablet_id, request, raft::CopyStartNotice{});
   }
@@ -57,7 +58,7 @@ void CopyReceiver::RequestRestoration(const HostedReplica& replica) {
 }
 
 HostedReplica* CopyReceiver::FindReplica(TabletId tablet_id, const Request& request) const {
-  HostedReplica* replica = context_.replicas->FindReplica(tablet_id);
+  HostedReplica* replica = replicas_.FindReplica(tablet_id);
   return replica != nullptr && replica->group().self().added_index == request.added_index ? replica
                                                                                           : nullptr;
 }
@@ -68,9 +69,8 @@ bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
   if (!request.order) return false;
   const raft::CopyOrder& order = request.order->details;
   if (replica != nullptr) return replica->group().commit_index() < order.minimum_index;
-  return order.boot_id == context_.server_state->boot_id() &&
-         context_.replicas->FindReplica(tablet_id) == nullptr &&
-         !context_.replicas->IsDeleted(tablet_id, request.added_index);
+  return order.boot_id == server_state_.boot_id() && replicas_.FindReplica(tablet_id) == nullptr &&
+         !replicas_.IsDeleted(tablet_id, request.added_index);
 }
 
 // Returns zero if no source is known.
@@ -84,9 +84,8 @@ ServerId CopyReceiver::ChooseSource(TabletId tablet_id, const Request& request) 
       if (member.id != replica->group().self()) source_ids.push_back(member.id.server_id);
     }
   }
-  std::erase_if(source_ids, [&](ServerId server_id) {
-    return context_.server_state->GetAddress(server_id).empty();
-  });
+  std::erase_if(source_ids,
+                [&](ServerId server_id) { return server_state_.GetAddress(server_id).empty(); });
   return source_ids.empty() ? ServerId() : source_ids[request.attempt_count % source_ids.size()];
 }
 
@@ -96,8 +95,8 @@ void CopyReceiver::ScheduleStart(MonotonicTime time) {
 }
 
 void CopyReceiver::StartDownloads() {
-  const HostOptions& options = context_.options;
-  const MonotonicTime now = context_.GetTime();
+  const HostOptions& options = environment_.options;
+  const MonotonicTime now = environment_.GetTime();
   const Duration order_lifetime = kOrderLifetimeProbeCount * options.group.probe_interval;
   std::map<ServerId, std::vector<TabletId>> tablets_by_source;
   for (auto position = requests_.begin(); position != requests_.end();) {
@@ -122,16 +121,16 @@ void CopyReceiver::StartDownloads() {
   }
 
   const bool is_paced =
-      context_.runtime.executor.GetBusyPercent() >= options.min_busy_percent_for_paced_copies;
+      environment_.runtime.executor.GetBusyPercent() >= options.min_busy_percent_for_paced_copies;
   const uint32_t max_tablet_count =
       is_paced ? std::min(options.max_tablets_per_copy, kMaxTabletsPerPacedCopy)
                : options.max_tablets_per_copy;
   // Sources are drawn at random, so that the receivers of one repair do not all start on the same.
   while (download_count_ < options.max_concurrent_copies && !tablets_by_source.empty()) {
     if (next_paced_start_time_ > now) return ScheduleStart(next_paced_start_time_);
-    const auto source = std::next(
-        tablets_by_source.begin(),
-        static_cast<ptrdiff_t>(context_.runtime.random.GenerateBelow(tablets_by_source.size())));
+    const auto source = std::next(tablets_by_source.begin(),
+                                  static_cast<ptrdiff_t>(environment_.runtime.random.GenerateBelow(
+                                      tablets_by_source.size())));
     std::vector<TabletId>& waiting = source->second;
     const ptrdiff_t tablet_count = std::min<ptrdiff_t>(std::ssize(waiting), max_tablet_count);
     const auto batch_end = waiting.begin() + tablet_count;
@@ -161,24 +160,24 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
     tablet.set_minimum_index(minimum_index);
   }
   ++download_count_;
-  context_.runtime.metrics.CountEvent("copies_started_total");
-  DownloadCopy(context_, rate_limiter_, source_id, begin_request,
+  environment_.runtime.metrics.CountEvent("copies_started_total");
+  DownloadCopy(replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
                std::bind_front(&CopyReceiver::OnDownloaded, this, std::move(tablet_ids)));
 }
 
 void CopyReceiver::OnDownloaded(const std::vector<TabletId>& tablet_ids,
                                 absl::StatusOr<DownloadedCopy> copy) {
   --download_count_;
-  ScheduleStart(context_.GetTime());
+  ScheduleStart(environment_.GetTime());
   absl::Status status = copy.status();
   if (status.ok() && !copy->checkpoints.empty()) {
-    status = context_.delegate->MergeSharedState(copy->shared_state);
-    context_.server_state->AppendSharedState();
+    status = environment_.delegate->MergeSharedState(copy->shared_state);
+    server_state_.AppendSharedState();
   }
   if (!status.ok() && !absl::IsAborted(status)) {
-    context_.runtime.metrics.CountEvent("copy_failures_total");
-    context_.runtime.logger.LogDebug("A copy of %d tablets failed: %s", tablet_ids.size(),
-                                     status.ToString());
+    environment_.runtime.metrics.CountEvent("copy_failures_total");
+    environment_.runtime.logger.LogDebug("A copy of %d tablets failed: %s", tablet_ids.size(),
+                                         status.ToString());
   }
 
   for (const TabletId tablet_id : tablet_ids) {
@@ -207,13 +206,13 @@ void CopyReceiver::OnDownloaded(const std::vector<TabletId>& tablet_ids,
 
 // Waiting for a slot is not a failure, however long it takes.
 void CopyReceiver::RetryLater(TabletId tablet_id, Request& request, bool has_failed) {
-  const MonotonicTime now = context_.GetTime();
+  const MonotonicTime now = environment_.GetTime();
   ++request.attempt_count;
   request.retry_time = now + kMinRetryDelay * std::min(request.attempt_count, kMaxRetryDelayFactor);
   ScheduleStart(request.retry_time);
   if (!has_failed) return;
   request.first_failure_time = request.first_failure_time.value_or(now);
-  if (now - *request.first_failure_time > context_.options.group.learner_timeout) {
+  if (now - *request.first_failure_time > environment_.options.group.learner_timeout) {
     NotifyLeader(tablet_id, request, raft::CopyFailureNotice{});
   }
 }
@@ -232,9 +231,9 @@ std::optional<CopyReceiver::Leader> CopyReceiver::FindLeader(TabletId tablet_id,
 void CopyReceiver::NotifyLeader(TabletId tablet_id, const Request& request,
                                 const raft::Message& message) {
   if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {
-    context_.transport->Send(leader->id.server_id,
-                             {tablet_id, request.added_index, leader->id.added_index, leader->term},
-                             message);
+    replicas_.SendMessage(leader->id.server_id,
+                          {tablet_id, request.added_index, leader->id.added_index, leader->term},
+                          message);
   }
 }
 
@@ -242,29 +241,28 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
                                    StoredCheckpoint checkpoint) {
   NYALA_ASSIGN_OR_RETURN(raft::SnapshotPosition position, GetSnapshotPosition(checkpoint.record));
   HostedReplica* replica = FindReplica(tablet_id, request);
-  const bool is_stale = replica != nullptr
-                            ? position.index < replica->group().applied_index()
-                            : !position.configuration.Contains(
-                                  {context_.server_state->server_id(), request.added_index});
+  const bool is_stale =
+      replica != nullptr
+          ? position.index < replica->group().applied_index()
+          : !position.configuration.Contains({server_state_.server_id(), request.added_index});
   if (is_stale) return absl::FailedPreconditionError("the copy is outdated");
 
-  context_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
+  environment_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
   const Term term =
       std::max(Term(checkpoint.record.term()), request.order ? request.order->leader.term : Term());
   Snapshot snapshot{std::move(*checkpoint.record.mutable_state()), std::move(checkpoint.extents)};
   if (replica == nullptr) {
     NYALA_ASSIGN_OR_RETURN(
-        replica, context_.replicas->AddReplica(
-                     std::make_unique<HostedReplica>(context_, tablet_id, request.added_index,
+        replica, replicas_.AddReplica(
+                     std::make_unique<HostedReplica>(replicas_, tablet_id, request.added_index,
                                                      raft::HardState{term}, std::move(position)),
                      snapshot));
   } else {
-    context_.runtime.metrics.CountEvent("copies_installed_in_place_total");
-    NYALA_RETURN_IF_ERROR(
-        context_.replicas->ReplaceState(*replica, std::move(position), term, snapshot));
+    environment_.runtime.metrics.CountEvent("copies_installed_in_place_total");
+    NYALA_RETURN_IF_ERROR(replicas_.ReplaceState(*replica, std::move(position), term, snapshot));
   }
-  context_.checkpointer->StoreInitialCheckpoint(*replica, std::move(snapshot));
-  context_.runtime.metrics.CountEvent("copies_installed_total");
+  replicas_.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
+  environment_.runtime.metrics.CountEvent("copies_installed_total");
 
   raft::Group& group = replica->GetGroupForInput();
   if (const std::optional<Leader> leader = FindLeader(tablet_id, request)) {

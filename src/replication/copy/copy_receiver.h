@@ -9,14 +9,13 @@
 #include "absl/container/btree_map.h"
 #include "replication/copy/byte_rate_limiter.h"
 #include "replication/copy/copy_download.h"
-#include "replication/host_context.h"
-#include "replication/replicas/hosted_replica.h"
+#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
 class CopyReceiver {
  public:
-  explicit CopyReceiver(HostContext& context);
+  CopyReceiver(ReplicaSet& replicas, storage::ExtentStore& extent_store);
 
   // The leader repeats its order for as long as it needs the copy.
   void OnCopyOrder(const raft::ReplicaId& leader, const MessageHeader& header,
@@ -59,7 +58,10 @@ class CopyReceiver {
   void NotifyLeader(TabletId tablet_id, const Request& request, const raft::Message& message);
   absl::Status Install(TabletId tablet_id, const Request& request, StoredCheckpoint checkpoint);
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  ServerState& server_state_;
+  ReplicaSet& replicas_;
+  storage::ExtentStore& extent_store_;
   ByteRateLimiter rate_limiter_;
   absl::btree_map<TabletId, Request> requests_;
   Timer start_timer_;

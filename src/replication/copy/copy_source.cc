@@ -5,8 +5,6 @@
 #include "absl/container/btree_set.h"
 #include "base/check.h"
 #include "replication/log/server_state.h"
-#include "replication/replicas/replica_set.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -35,9 +33,13 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<storage::ExtentRef>& 
 
 }  // namespace
 
-CopySource::CopySource(HostContext& context)
-    : context_(context), rate_limiter_(context.options.copy_bytes_per_second) {
-  rpc::RpcServer& server = context.rpc_server;
+CopySource::CopySource(ReplicaSet& replicas)
+    : environment_(replicas.dependencies().environment),
+      server_state_(replicas.dependencies().server_state),
+      liveness_(replicas.dependencies().liveness),
+      replicas_(replicas),
+      rate_limiter_(environment_.options.copy_bytes_per_second) {
+  rpc::RpcServer& server = environment_.rpc_server;
   server.RegisterMethod<proto::BeginCopyRequest>(proto::METHOD_BEGIN_COPY,
                                                  std::bind_front(&CopySource::BeginCopy, this));
   server.RegisterMethod<proto::FetchCopyRequest>(proto::METHOD_FETCH_COPY,
@@ -47,28 +49,28 @@ CopySource::CopySource(HostContext& context)
 }
 
 void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCallPtr call) {
-  if (!context_.transport->is_serving()) {
+  if (!liveness_.is_serving()) {
     call->RespondWithError(absl::UnavailableError("the server is not serving"));
     return;
   }
-  if (copies_.size() >= context_.options.max_concurrent_copies) {
+  if (copies_.size() >= environment_.options.max_concurrent_copies) {
     call->RespondWithError(absl::ResourceExhaustedError("all copy slots are in use"));
     return;
   }
-  const uint64_t copy_id = context_.runtime.random.GenerateUint64();
-  Copy& copy = copies_.try_emplace(copy_id, context_.runtime.executor).first->second;
+  const uint64_t copy_id = environment_.runtime.random.GenerateUint64();
+  Copy& copy = copies_.try_emplace(copy_id, environment_.runtime.executor).first->second;
   copy.response.set_copy_id(copy_id);
   ExtendExpiry(copy_id, call->deadline());
   copy.begin_call = std::move(call);
 
   uint64_t stored_bytes = 0;
   for (const proto::BeginCopyRequest::Tablet& tablet : request.tablets()) {
-    HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet.tablet_id()));
+    HostedReplica* replica = replicas_.FindReplica(TabletId(tablet.tablet_id()));
     if (replica == nullptr || replica->is_corrupt() ||
         replica->group().applied_index() < tablet.minimum_index()) {
       continue;
     }
-    if (stored_bytes >= context_.options.max_bytes_per_copy) {
+    if (stored_bytes >= environment_.options.max_bytes_per_copy) {
       copy.response.add_postponed_tablet_ids(tablet.tablet_id());
       continue;
     }
@@ -76,7 +78,7 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
       stored_bytes += extent->location().size;
     }
     ++copy.awaited_checkpoint_count;
-    context_.checkpointer->RequestCheckpoint(
+    replicas_.checkpointer().RequestCheckpoint(
         replica->GetTabletId(), std::bind_front(&CopySource::OnCheckpoint, this, copy_id));
   }
   if (copy.awaited_checkpoint_count == 0) RespondToBegin(copy);
@@ -95,7 +97,7 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
 
 void CopySource::RespondToBegin(Copy& copy) {
   proto::BeginCopyResponse response = std::exchange(copy.response, {});
-  response.set_shared_state(context_.delegate->EncodeSharedState());
+  response.set_shared_state(environment_.delegate->EncodeSharedState());
   absl::btree_set<ServerId> member_ids;
   for (const proto::Checkpoint& checkpoint : response.checkpoints()) {
     for (const proto::Member& member : checkpoint.configuration().members()) {
@@ -103,10 +105,10 @@ void CopySource::RespondToBegin(Copy& copy) {
     }
   }
   for (const ServerId server_id : member_ids) {
-    *response.add_addresses() = context_.server_state->EncodeAddress(server_id);
+    *response.add_addresses() = server_state_.EncodeAddress(server_id);
   }
   std::exchange(copy.begin_call, nullptr)->Respond(response);
-  ExtendExpiry(response.copy_id(), context_.GetTime());
+  ExtendExpiry(response.copy_id(), environment_.GetTime());
 }
 
 void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCallPtr call) {
@@ -115,9 +117,9 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
     call->RespondWithError(absl::NotFoundError("the copy has expired, or the range is too large"));
     return;
   }
-  const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), context_.GetTime());
+  const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
-  Executor& executor = context_.runtime.executor;
+  Executor& executor = environment_.runtime.executor;
   executor.ScheduleTimer(start_time, [&executor, request, extents = found->second.extents,
                                       call = std::move(call)]() mutable {
     auto read_chunk = [request, extents = std::move(extents),
@@ -139,7 +141,7 @@ void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPt
     const std::vector<storage::ExtentRef>& copied = ended.mapped().extents;
     for (const uint64_t tablet_id : request.corrupt_tablet_ids()) {
       // A replica that was restored during the copy has none of its extents, and is intact.
-      HostedReplica* replica = context_.replicas->FindReplica(TabletId(tablet_id));
+      HostedReplica* replica = replicas_.FindReplica(TabletId(tablet_id));
       if (replica != nullptr &&
           std::ranges::find_first_of(copied, replica->recovery().extents) != copied.end()) {
         replica->ReportCorruption(absl::DataLossError("a copied extent failed its checksum"));

@@ -7,14 +7,14 @@
 
 #include "proto/replica_storage.pb.h"
 #include "replication/copy/byte_rate_limiter.h"
-#include "replication/host_context.h"
 #include "replication/replicas/checkpointer.h"
+#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
 class CopySource {
  public:
-  explicit CopySource(HostContext& context);
+  explicit CopySource(ReplicaSet& replicas);
 
  private:
   struct Copy {
@@ -34,7 +34,10 @@ class CopySource {
   void EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call);
   void ExtendExpiry(uint64_t copy_id, MonotonicTime active_until);
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  ServerState& server_state_;
+  const Liveness& liveness_;
+  ReplicaSet& replicas_;
   ByteRateLimiter rate_limiter_;
   std::map<uint64_t, Copy> copies_;
 };

@@ -3,12 +3,8 @@
 #include <functional>
 
 #include "proto/replication.pb.h"
-#include "replication/copy/catch_up_sender.h"
-#include "replication/host.h"
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
-#include "replication/replicas/replica_set.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -31,18 +27,18 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   return status;
 }
 
-void GetServerStatus(HostContext& context, const proto::GetServerStatusRequest& request,
+void GetServerStatus(ReplicaSet& replicas, const proto::GetServerStatusRequest& request,
                      rpc::ServerCallPtr call) {
-  const ServerState& state = *context.server_state;
+  const ServerState& state = replicas.dependencies().server_state;
   proto::GetServerStatusResponse response;
   response.set_server_id(state.server_id().value());
   response.set_boot_id(state.boot_id().value());
   response.set_cluster_id(state.cluster_id().value());
   response.set_is_master(state.is_master());
-  response.set_is_active(context.transport->is_serving());
+  response.set_is_active(replicas.dependencies().liveness.is_serving());
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   if (request.include_replicas()) {
-    for (const auto& [tablet_id, replica] : context.replicas->replicas()) {
+    for (const auto& [tablet_id, replica] : replicas.replicas()) {
       proto::ReplicaStatus& status = *response.add_replicas() = GetDetailedStatus(*replica);
       if (!request.is_for_health_check()) continue;
       if (!status.is_leader()) status.clear_committed_configuration();
@@ -53,11 +49,11 @@ void GetServerStatus(HostContext& context, const proto::GetServerStatusRequest& 
   call->Respond(response);
 }
 
-void ReplaceReplicas(HostContext& context, const proto::ReplaceReplicaRequest& request,
+void ReplaceReplicas(ReplicaSet& replicas, const proto::ReplaceReplicaRequest& request,
                      rpc::ServerCallPtr call) {
   proto::ReplaceReplicaResponse response;
   for (const auto& replacement : request.replacements()) {
-    HostedReplica* replica = context.replicas->FindReplica(TabletId(replacement.tablet_id()));
+    HostedReplica* replica = replicas.FindReplica(TabletId(replacement.tablet_id()));
     const absl::Status status = replica != nullptr ? replica->ReplaceReplica(replacement)
                                                    : absl::NotFoundError("no such replica");
     if (status.ok()) continue;
@@ -76,45 +72,46 @@ void ReplaceReplicas(HostContext& context, const proto::ReplaceReplicaRequest& r
   call->Respond(response);
 }
 
-void TransferLeaderships(HostContext& context, const proto::TransferLeadershipRequest& request,
-                         rpc::ServerCallPtr call) {
+void TransferLeaderships(ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
+                         const proto::TransferLeadershipRequest& request, rpc::ServerCallPtr call) {
   for (const auto& transfer : request.transfers()) {
-    HostedReplica* replica = context.replicas->FindReplica(TabletId(transfer.tablet_id()));
+    HostedReplica* replica = replicas.FindReplica(TabletId(transfer.tablet_id()));
     const ServerId target_id(transfer.new_leader_id());
     // A server that is still catching up on other tablets would be slow to lead this one.
-    if (replica != nullptr && replica->IsReadyLeader() &&
-        !context.catch_up_sender->HasBacklog(target_id)) {
+    if (replica != nullptr && replica->IsReadyLeader() && !catch_up_sender.HasBacklog(target_id)) {
       replica->GetGroupForInput().TransferLeadership(target_id);
     }
   }
   call->Respond(proto::TransferLeadershipResponse());
 }
 
-void RenewIdentity(HostContext& context, const proto::RenewIdentityRequest& request,
+void RenewIdentity(Host& host, ReplicaSet& replicas, const proto::RenewIdentityRequest& request,
                    rpc::ServerCallPtr call) {
   const absl::StatusOr<raft::Configuration> proof = FromProto(request.configuration());
-  const HostedReplica* replica = context.replicas->FindReplica(kCatalogTabletId);
-  if (!context.server_state->is_master() || !proof.ok() ||
+  const HostedReplica* replica = replicas.FindReplica(kCatalogTabletId);
+  if (!replicas.dependencies().server_state.is_master() || !proof.ok() ||
       (replica != nullptr && !proof->Excludes(replica->group().self()))) {
     call->RespondWithError(absl::FailedPreconditionError("the server may hold a current replica"));
     return;
   }
   call->Respond(proto::RenewIdentityResponse());
-  context.host->RejoinAsNewServer("this disk's identity is not a member of the master group");
+  host.RejoinAsNewServer("this disk's identity is not a member of the master group");
 }
 
 }  // namespace
 
-void RegisterAdminService(HostContext& context) {
-  rpc::RpcServer& server = context.rpc_server;
+void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender) {
+  rpc::RpcServer& server = replicas.dependencies().environment.rpc_server;
   server.RegisterMethod<proto::GetServerStatusRequest>(
-      proto::METHOD_GET_SERVER_STATUS, std::bind_front(&GetServerStatus, std::ref(context)));
+      proto::METHOD_GET_SERVER_STATUS, std::bind_front(&GetServerStatus, std::ref(replicas)));
   server.RegisterMethod<proto::ReplaceReplicaRequest>(
-      proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(context)));
+      proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(replicas)));
   server.RegisterMethod<proto::TransferLeadershipRequest>(
-      proto::METHOD_TRANSFER_LEADERSHIP, std::bind_front(&TransferLeaderships, std::ref(context)));
+      proto::METHOD_TRANSFER_LEADERSHIP,
+      std::bind_front(&TransferLeaderships, std::ref(replicas), std::cref(catch_up_sender)));
   server.RegisterMethod<proto::RenewIdentityRequest>(
-      proto::METHOD_RENEW_IDENTITY, std::bind_front(&RenewIdentity, std::ref(context)));
+      proto::METHOD_RENEW_IDENTITY,
+      std::bind_front(&RenewIdentity, std::ref(host), std::ref(replicas)));
 }
 
 }  // namespace nyala::replication

@@ -1,8 +1,7 @@
-// Opens a data directory, and assembles the parts of a host.
+// Assembles the parts of a host, and connects their events.
 #include "replication/host.h"
 
 #include <limits>
-#include <map>
 #include <optional>
 
 #include "absl/strings/str_format.h"
@@ -11,134 +10,73 @@
 #include "replication/copy/copy_receiver.h"
 #include "replication/copy/copy_source.h"
 #include "replication/host/admin_service.h"
+#include "replication/host/data_directory.h"
 #include "replication/host/leadership_handover.h"
 #include "replication/host/recovery_service.h"
 #include "replication/host/scrubber.h"
+#include "replication/liveness/liveness.h"
 #include "replication/log/server_state.h"
 #include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
-#include "replication/replicas/checkpointer.h"
-#include "replication/replicas/outbox.h"
 #include "replication/replicas/replica_set.h"
 #include "replication/transport/peer_transport.h"
-#include "wal/directory_stamp.h"
+#include "replication/witness/activation.h"
+#include "replication/witness/witness.h"
 
 namespace nyala::replication {
 namespace {
 
-constexpr const char* kDiscardedPrefix = "discarded-";
-
-// All state is in one subdirectory, so that one rename discards it.
-std::string GetStateDirectory(const HostOptions& options) {
-  return options.data_directory + "/current";
-}
-
-absl::Status MoveStateAside(const Runtime& runtime, const HostOptions& options,
-                            std::string_view reason) {
-  const std::string target = absl::StrFormat("%s/%s%016x", options.data_directory, kDiscardedPrefix,
-                                             runtime.random.GenerateUint64());
-  runtime.metrics.CountEvent("data_directories_discarded_total");
-  runtime.logger.LogError(
-      "Rejoining as a new server: %s. The old data is kept in %s until all tablets are healthy",
-      reason, target);
-  NYALA_RETURN_IF_ERROR(runtime.file_system.Rename(GetStateDirectory(options), target));
-  return runtime.file_system.SyncDirectory(options.data_directory);
-}
-
 class AssembledHost final : public Host {
  public:
-  AssembledHost(const Runtime& runtime, HostOptions options, rpc::RpcServer& rpc_server,
-                rpc::RpcClient& rpc_client)
-      : context_{runtime, std::move(options), rpc_server, rpc_client, HybridClock(runtime.clock)} {
-    context_.host = this;
-    context_.log = &log_;
-    context_.transport = &transport_;
-    context_.outbox = &outbox_;
-    context_.replicas = &replicas_;
-    context_.checkpointer = &checkpointer_;
-    context_.catch_up_sender = &catch_up_sender_;
-    context_.copy_receiver = &copy_receiver_;
-  }
-
-  absl::Status ReadDataDirectory() {
-    const std::string directory = GetStateDirectory(context_.options);
-    NYALA_RETURN_IF_ERROR(context_.runtime.file_system.CreateDirectories(directory));
-    const std::string log_directory = directory + "/log";
-    NYALA_ASSIGN_OR_RETURN(const uint64_t directory_stamp,
-                           wal::RecoverDirectoryStamp(context_.runtime.file_system, log_directory));
-    NYALA_RETURN_IF_ERROR(log_.Open(log_directory, replay_));
-    RecoveredServer& server = replay_.server();
-    if (server.identity && server.identity->is_master() != context_.options.is_master) {
-      return absl::FailedPreconditionError(
-          absl::StrFormat("data directory %s belongs to a %s", context_.options.data_directory,
-                          server.identity->is_master() ? "master" : "tablet server"));
-    }
-    NYALA_ASSIGN_OR_RETURN(extent_store_,
-                           storage::ExtentStore::Open(context_.runtime, directory + "/extents"));
-    context_.extent_store = extent_store_.get();
-    for (const auto& [tablet_id, replica] : replay_.replicas()) {
-      for (const proto::Checkpoint::Extent& extent : replica.checkpoint->extents()) {
-        NYALA_ASSIGN_OR_RETURN(storage::ExtentRef recovered,
-                               extent_store_->RecoverExtent(FromProto(extent)));
-        recovered_extents_[tablet_id].push_back(std::move(recovered));
-      }
-    }
-    NYALA_ASSIGN_OR_RETURN(
-        const std::vector<std::string> names,
-        context_.runtime.file_system.ListDirectory(context_.options.data_directory));
-    for (const std::string& name : names) {
-      if (name.starts_with(kDiscardedPrefix)) {
-        discarded_paths_.push_back(context_.options.data_directory + "/" + name);
-      }
-    }
-    recovered_shared_state_ = std::move(server.shared_state);
-    context_.server_state = &server_state_.emplace(context_, std::move(server), directory_stamp);
-    return absl::OkStatus();
+  AssembledHost(std::unique_ptr<HostEnvironment> environment, DataDirectory data)
+      : owned_environment_(std::move(environment)), data_(std::move(data)) {
+    log_.SetCallbacks(MakeLogCallbacks());
   }
 
   absl::Status Start(HostDelegate& delegate) override {
-    context_.delegate = &delegate;
-    if (recovered_shared_state_) {
-      NYALA_RETURN_IF_ERROR(delegate.MergeSharedState(*std::exchange(recovered_shared_state_, {})));
+    environment_.delegate = &delegate;
+    if (const auto shared_state = std::exchange(data_.replay.server().shared_state, {})) {
+      NYALA_RETURN_IF_ERROR(delegate.MergeSharedState(*shared_state));
     }
     // The record of this boot comes first, so that no position is witnessed without it.
-    server_state_->AppendFullRecord();
-    for (auto& recovered = replay_.replicas(); !recovered.empty();) {
+    server_state_.AppendFullRecord();
+    for (auto& recovered = data_.replay.replicas(); !recovered.empty();) {
       auto node = recovered.extract(recovered.begin());
       NYALA_RETURN_IF_ERROR(RestoreReplica(node.key(), std::move(node.mapped())));
     }
-    recovered_extents_.clear();
-    extent_store_->FinishRecovery();
+    data_.recovered_extents.clear();
+    data_.extent_store->FinishRecovery();
 
-    context_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
-    RegisterAdminService(context_);
-    RegisterRecoveryService(context_);
-    copy_source_.emplace(context_);
+    environment_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
+    RegisterAdminService(*this, replicas_, catch_up_sender_);
+    RegisterRecoveryService(replicas_);
+    copy_source_.emplace(replicas_);
     transport_.Start();
+    liveness_.Start();
     replicas_.Start();
     scrubber_.ScheduleRound();
-    context_.runtime.logger.LogInfo("Server %016x has %d replicas", GetServerId().value(),
-                                    replicas_.replicas().size());
+    environment_.runtime.logger.LogInfo("Server %016x has %d replicas", GetServerId().value(),
+                                        replicas_.replicas().size());
     return absl::OkStatus();
   }
 
-  ServerId GetServerId() const override { return server_state_->server_id(); }
-  BootId GetBootId() const override { return server_state_->boot_id(); }
-  ClusterId GetClusterId() const override { return server_state_->cluster_id(); }
-  HybridClock& GetHybridClock() override { return context_.hybrid_clock; }
-  storage::ExtentStore& GetExtentStore() override { return *extent_store_; }
+  ServerId GetServerId() const override { return server_state_.server_id(); }
+  BootId GetBootId() const override { return server_state_.boot_id(); }
+  ClusterId GetClusterId() const override { return server_state_.cluster_id(); }
+  HybridClock& GetHybridClock() override { return environment_.hybrid_clock; }
+  storage::ExtentStore& GetExtentStore() override { return *data_.extent_store; }
 
   void JoinCluster(ClusterId cluster_id) override {
     if (GetClusterId() == cluster_id) return;
     NYALA_CHECK(!GetClusterId(), "the server already belongs to another cluster");
-    server_state_->SetClusterId(cluster_id);
-    context_.rpc_server.SetIdentity(cluster_id, GetServerId());
+    server_state_.SetClusterId(cluster_id);
+    environment_.rpc_server.SetIdentity(cluster_id, GetServerId());
   }
 
   void RunAfterSync(Task task) override { log_.RunAfterSync(std::move(task)); }
 
   void HandOverLeaderships(Task on_done) override {
-    StartLeadershipHandover(context_, std::move(on_done));
+    StartLeadershipHandover(environment_, replicas_, std::move(on_done));
   }
 
   Replica* FindReplica(TabletId tablet_id) override { return replicas_.FindReplica(tablet_id); }
@@ -165,9 +103,9 @@ class AssembledHost final : public Host {
     NYALA_ASSIGN_OR_RETURN(
         HostedReplica * replica,
         replicas_.AddReplica(std::make_unique<HostedReplica>(
-                                 context_, tablet_id, 0, raft::HardState(), std::move(position)),
+                                 replicas_, tablet_id, 0, raft::HardState(), std::move(position)),
                              snapshot));
-    checkpointer_.StoreInitialCheckpoint(*replica, std::move(snapshot));
+    replicas_.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
     return absl::OkStatus();
   }
 
@@ -189,32 +127,32 @@ class AssembledHost final : public Host {
   }
 
   std::string GetServerAddress(ServerId server_id) const override {
-    return server_state_->GetAddress(server_id);
+    return server_state_.GetAddress(server_id);
   }
 
-  void AllowActivation() override { transport_.AllowActivation(ActivationRule::kReachablePeers); }
+  void AllowActivation() override { activation_.AllowActivation(ActivationRule::kReachablePeers); }
   void AllowActivationByAllPeers() override {
-    transport_.AllowActivation(ActivationRule::kAllPeers);
+    activation_.AllowActivation(ActivationRule::kAllPeers);
   }
-  std::vector<ServerId> ListSuspectPeers() const override { return transport_.ListSuspectPeers(); }
+  std::vector<ServerId> ListSuspectPeers() const override { return liveness_.ListSuspectPeers(); }
   Duration GetFrameInterval() const override { return transport_.frame_pacer().GetInterval(); }
-  bool IsActive() const override { return transport_.is_serving(); }
-  std::string DescribeInactivity() const override { return transport_.DescribeInactivity(); }
-  proto::BootHistory GetBootHistory() const override { return server_state_->GetBootHistory(); }
+  bool IsActive() const override { return liveness_.is_serving(); }
+  std::string DescribeInactivity() const override { return activation_.DescribeInactivity(); }
+  proto::BootHistory GetBootHistory() const override { return server_state_.GetBootHistory(); }
 
   bool WitnessServer(ServerId server_id, const proto::BootHistory& history) override {
-    return server_state_->WitnessHistory(server_id, history);
+    return witness_.WitnessHistory(server_id, history);
   }
 
-  void BanServer(ServerId server_id) override { transport_.BanServer(server_id); }
+  void BanServer(ServerId server_id) override { witness_.BanServer(server_id); }
 
-  bool HasDiscardedData() const override { return !discarded_paths_.empty(); }
+  bool HasDiscardedData() const override { return !data_.discarded_paths.empty(); }
 
   void RemoveDiscardedData() override {
-    for (std::string& path : std::exchange(discarded_paths_, {})) {
-      context_.runtime.executor.RunOnWorker(
+    for (std::string& path : std::exchange(data_.discarded_paths, {})) {
+      environment_.runtime.executor.RunOnWorker(
           WorkQueue::kBackground,
-          [&runtime = context_.runtime, path = std::move(path)] {
+          [&runtime = environment_.runtime, path = std::move(path)] {
             runtime.logger.LogInfo("Removing %s: %s", path,
                                    runtime.file_system.Remove(path).ToString());
           },
@@ -224,11 +162,10 @@ class AssembledHost final : public Host {
 
   void RejoinAsNewServer(const std::string& reason) override {
     if (std::exchange(is_rejoining_, true)) return;
-    if (absl::Status status = MoveStateAside(context_.runtime, context_.options, reason);
-        status.ok()) {
-      context_.runtime.process.Restart();
+    if (absl::Status status = MoveStateAside(environment_, reason); status.ok()) {
+      environment_.runtime.process.Restart();
     } else {
-      context_.runtime.process.Terminate(std::move(status));
+      environment_.runtime.process.Terminate(std::move(status));
     }
   }
 
@@ -237,7 +174,7 @@ class AssembledHost final : public Host {
   absl::Status RestoreReplica(TabletId tablet_id, RecoveredReplica recovered) {
     proto::Checkpoint& checkpoint = *recovered.checkpoint;
     NYALA_ASSIGN_OR_RETURN(raft::SnapshotPosition position, GetSnapshotPosition(checkpoint));
-    RecoveryState recovery{.extents = std::move(recovered_extents_[tablet_id]),
+    RecoveryState recovery{.extents = std::move(data_.recovered_extents[tablet_id]),
                            .start_offset = recovered.checkpoint_location.offset,
                            .rewrite_bytes = recovered.checkpoint_location.size};
     LogIndex index = position.index;
@@ -249,7 +186,7 @@ class AssembledHost final : public Host {
       if (recovery.first_command_offset == 0) recovery.first_command_offset = entry.stored_offset;
     }
     auto restored = std::make_unique<HostedReplica>(
-        context_, tablet_id, checkpoint.added_index(), recovered.hard_state, std::move(position),
+        replicas_, tablet_id, checkpoint.added_index(), recovered.hard_state, std::move(position),
         std::move(recovered.entries), recovered.commit_index);
     Snapshot snapshot{std::move(*checkpoint.mutable_state()), recovery.extents};
     restored->recovery() = std::move(recovery);
@@ -259,25 +196,94 @@ class AssembledHost final : public Host {
     return absl::OkStatus();
   }
 
-  HostContext context_;
-  std::unique_ptr<storage::ExtentStore> extent_store_;
-  SharedLog log_{context_};
-  std::optional<ServerState> server_state_;
-  PeerTransport transport_{context_};
-  Outbox outbox_{context_};
-  Checkpointer checkpointer_{context_};
-  CatchUpSender catch_up_sender_{context_};
-  CopyReceiver copy_receiver_{context_};
-  std::optional<CopySource> copy_source_;
-  Scrubber scrubber_{context_};
-  ReplicaSet replicas_{context_};
-  std::vector<std::string> discarded_paths_;
-  bool is_rejoining_ = false;
+  SharedLog::Callbacks MakeLogCallbacks() {
+    return {.schedule_flush = [this] { replicas_.ScheduleFlush(); },
+            .on_sync_starting = [this] { witness_.AppendWitnessedPositions(); },
+            .on_position_advanced = [this] { witness_.OnPositionAdvanced(); },
+            .on_synced =
+                [this] {
+                  replicas_.checkpointer().OnLogSynced();
+                  replicas_.Flush();
+                }};
+  }
 
-  // From ReadDataDirectory() until Start().
-  LogReplay replay_;
-  std::map<TabletId, std::vector<storage::ExtentRef>> recovered_extents_;
-  std::optional<std::string> recovered_shared_state_;
+  TransportCallbacks MakeTransportCallbacks() {
+    return {
+        .check_hello = [this](const proto::PeerHello& hello) { return witness_.CheckHello(hello); },
+        .on_history_refused =
+            [this](const proto::PeerHello& hello) {
+              RejoinAsNewServer(
+                  absl::StrFormat("%s has witnessed a log position that this disk lacks",
+                                  hello.sender().address()));
+            },
+        .on_peer_added = [this](ServerId server_id) { liveness_.OnPeerAdded(server_id); },
+        .on_session_started =
+            [this](ServerId server_id, bool is_new_boot) {
+              liveness_.OnSessionStarted(server_id, is_new_boot);
+            },
+        .on_connection_refused =
+            [this](ServerId server_id) { liveness_.OnConnectionRefused(server_id); },
+        .on_frame_received =
+            [this](ServerId server_id, const ReceivedFrame& frame) {
+              witness_.OnFrameReceived(server_id, frame);
+              liveness_.OnFrameReceived(server_id, frame);
+              activation_.OnFrameReceived(server_id);
+            },
+        .on_raft_messages =
+            [this](ServerId server_id, SharedBuffer messages) {
+              return replicas_.ReceiveMessages(server_id, std::move(messages));
+            },
+        .on_raft_messages_dropped = [this](ServerId server_id) { replicas_.OnServerUp(server_id); },
+        .on_send_window_opened =
+            [this](ServerId server_id) { catch_up_sender_.Resume(server_id); }};
+  }
+
+  Liveness::Callbacks MakeLivenessCallbacks() {
+    return {.on_server_up = [this](ServerId server_id) { replicas_.OnServerUp(server_id); },
+            .on_server_down =
+                [this](ServerId server_id) {
+                  catch_up_sender_.Cancel(server_id);
+                  replicas_.OnServerDown(server_id);
+                },
+            .on_peer_suspected =
+                [this](ServerId server_id) {
+                  replicas_.OnServerSuspected(server_id);
+                  activation_.UpdateActivation();
+                }};
+  }
+
+  ReplicaSet::Callbacks MakeReplicaCallbacks() {
+    return {
+        .on_copy_order =
+            [this](const auto&... arguments) { copy_receiver_.OnCopyOrder(arguments...); },
+        .on_replica_corrupt =
+            [this](const HostedReplica& replica) { copy_receiver_.RequestRestoration(replica); },
+        .on_sending_deferred =
+            [this](ServerId server_id, TabletId tablet_id) {
+              catch_up_sender_.AddTablet(server_id, tablet_id);
+            }};
+  }
+
+  // Each part refers only to those before it.
+  const std::unique_ptr<HostEnvironment> owned_environment_;
+  HostEnvironment& environment_ = *owned_environment_;
+  DataDirectory data_;
+  SharedLog& log_ = *data_.log;
+  ServerState server_state_{environment_, log_, data_.replay.server(), data_.directory_stamp};
+  PeerTransport transport_{environment_, log_, server_state_, MakeTransportCallbacks()};
+  Liveness liveness_{environment_, log_, server_state_, transport_, MakeLivenessCallbacks()};
+  Witness witness_{environment_, log_,      server_state_,
+                   transport_,   liveness_, std::move(data_.replay.server().witnessed_positions)};
+  Activation activation_{environment_, server_state_, transport_, liveness_,
+                         [this] { return replicas_.ListVoters(); }};
+  ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, witness_},
+                       MakeReplicaCallbacks()};
+  CatchUpSender catch_up_sender_{
+      replicas_, [this](const absl::Status& status) { RejoinAsNewServer(status.ToString()); }};
+  CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
+  std::optional<CopySource> copy_source_;
+  Scrubber scrubber_{environment_, replicas_};
+  bool is_rejoining_ = false;
 };
 
 }  // namespace
@@ -286,16 +292,10 @@ absl::StatusOr<std::unique_ptr<Host>> Host::Open(const Runtime& runtime, HostOpt
                                                  rpc::RpcServer& rpc_server,
                                                  rpc::RpcClient& rpc_client) {
   if (options.advertised_address.empty()) options.advertised_address = rpc_server.GetAddress();
-  auto host = std::make_unique<AssembledHost>(runtime, options, rpc_server, rpc_client);
-  absl::Status status = host->ReadDataDirectory();
-  if (absl::IsDataLoss(status)) {
-    host.reset();
-    NYALA_RETURN_IF_ERROR(MoveStateAside(runtime, options, status.ToString()));
-    host = std::make_unique<AssembledHost>(runtime, options, rpc_server, rpc_client);
-    status = host->ReadDataDirectory();
-  }
-  if (!status.ok()) return status;
-  return host;
+  auto environment = std::make_unique<HostEnvironment>(HostEnvironment{
+      runtime, std::move(options), rpc_server, rpc_client, HybridClock(runtime.clock)});
+  NYALA_ASSIGN_OR_RETURN(DataDirectory data, OpenDataDirectory(*environment));
+  return std::make_unique<AssembledHost>(std::move(environment), std::move(data));
 }
 
 }  // namespace nyala::replication

@@ -1,11 +1,11 @@
 // Moves a stopping server's leaderships to other replicas.
 #pragma once
 
-#include "replication/host_context.h"
+#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
 // See Host::HandOverLeaderships().
-void StartLeadershipHandover(HostContext& context, Task on_done);
+void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done);
 
 }  // namespace nyala::replication

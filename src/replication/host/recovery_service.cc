@@ -7,8 +7,6 @@
 #include "proto/replication.pb.h"
 #include "replication/log/shared_log.h"
 #include "replication/replicas/checkpointer.h"
-#include "replication/replicas/replica_set.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -25,20 +23,21 @@ struct RecoveryCall {
   size_t pending_count = 1;
 };
 
-void FinishStep(HostContext& context, const std::shared_ptr<RecoveryCall>& recovery) {
+void FinishStep(ReplicaSet& replicas, const std::shared_ptr<RecoveryCall>& recovery) {
   if (--recovery->pending_count > 0) return;
-  context.log->RunAfterSync([recovery] { recovery->call->Respond(recovery->response); });
+  replicas.dependencies().log.RunAfterSync(
+      [recovery] { recovery->call->Respond(recovery->response); });
 }
 
 // Returns an empty string if the replica may be recovered.
-std::string CheckRecovery(const HostContext& context, const HostedReplica* replica,
+std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* replica,
                           const proto::RecoverReplicasRequest& request) {
   if (replica == nullptr) return "the server has no replica of the tablet";
-  if (!context.transport->is_serving()) return "the server is not serving";
+  if (!replicas.dependencies().liveness.is_serving()) return "the server is not serving";
   if (replica->is_corrupt()) return "the replica is corrupt";
   if (replica->GetLeaderId()) return "the tablet has a leader";
   if (std::ranges::any_of(request.lost_server_ids(), [&](uint64_t server_id) {
-        return context.transport->IsReachable(ServerId(server_id));
+        return replicas.dependencies().liveness.IsReachable(ServerId(server_id));
       })) {
     return "a server that was declared lost is reachable";
   }
@@ -50,9 +49,9 @@ std::string CheckRecovery(const HostContext& context, const HostedReplica* repli
   return has_majority ? "a majority of the tablet was not declared lost" : "";
 }
 
-absl::Status FoundGroup(HostContext& context, TabletId tablet_id, LogIndex index,
+absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index,
                         const StoredCheckpoint& checkpoint) {
-  HostedReplica* replica = context.replicas->FindReplica(tablet_id);
+  HostedReplica* replica = replicas.FindReplica(tablet_id);
   if (replica == nullptr || replica->group().log().last_index() != index ||
       checkpoint.record.index() != index) {
     return absl::AbortedError("the replica changed during the recovery");
@@ -64,25 +63,24 @@ absl::Status FoundGroup(HostContext& context, TabletId tablet_id, LogIndex index
       .configuration = {.index = index + kRecoveryGap, .members = {{replica->group().self()}}},
       .timestamp = checkpoint.record.index_timestamp()};
   const Snapshot snapshot{checkpoint.record.state(), checkpoint.extents};
-  absl::Status status =
-      context.replicas->ReplaceState(*replica, std::move(position), term, snapshot);
+  absl::Status status = replicas.ReplaceState(*replica, std::move(position), term, snapshot);
   if (status.ok()) {
-    context.checkpointer->StoreInitialCheckpoint(*replica, snapshot);
+    replicas.checkpointer().StoreInitialCheckpoint(*replica, snapshot);
     // No majority holds this configuration. If the catalog had it and this disk lost it, the
     // masters would consider the tablet recovered.
     replica->SetConfigurationUnsynced(true);
-    context.log->RunAfterSync([&context, tablet_id] {
-      if (HostedReplica* synced = context.replicas->FindReplica(tablet_id)) {
+    replicas.dependencies().log.RunAfterSync([&replicas, tablet_id] {
+      if (HostedReplica* synced = replicas.FindReplica(tablet_id)) {
         synced->SetConfigurationUnsynced(false);
-        context.delegate->OnReplicaChanged(tablet_id);
+        replicas.dependencies().environment.delegate->OnReplicaChanged(tablet_id);
       }
     });
-    context.runtime.metrics.CountEvent("forced_recoveries_total");
+    replicas.dependencies().environment.runtime.metrics.CountEvent("forced_recoveries_total");
   }
   return status;
 }
 
-void RecoverReplica(HostContext& context, HostedReplica& replica,
+void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
                     const std::shared_ptr<RecoveryCall>& recovery, TabletResult& result) {
   raft::Group& group = replica.GetGroupForInput();
   const LogIndex index = group.log().last_index();
@@ -92,39 +90,39 @@ void RecoverReplica(HostContext& context, HostedReplica& replica,
   result.set_last_timestamp(group.GetAppliedPosition().timestamp);
   ++recovery->pending_count;
   const TabletId tablet_id = replica.GetTabletId();
-  context.checkpointer->RequestCheckpoint(tablet_id, [&context, &result, recovery, tablet_id,
-                                                      index](const StoredCheckpoint* stored) {
-    const absl::Status status = stored != nullptr ? FoundGroup(context, tablet_id, index, *stored)
+  replicas.checkpointer().RequestCheckpoint(tablet_id, [&replicas, &result, recovery, tablet_id,
+                                                        index](const StoredCheckpoint* stored) {
+    const absl::Status status = stored != nullptr ? FoundGroup(replicas, tablet_id, index, *stored)
                                                   : absl::AbortedError("the replica was deleted");
     result.set_refusal(std::string(status.message()));
-    FinishStep(context, recovery);
+    FinishStep(replicas, recovery);
   });
 }
 
-void RecoverReplicas(HostContext& context, const proto::RecoverReplicasRequest& request,
+void RecoverReplicas(ReplicaSet& replicas, const proto::RecoverReplicasRequest& request,
                      rpc::ServerCallPtr call) {
   const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
   for (const uint64_t tablet_id : request.tablet_ids()) {
     TabletResult& result = *recovery->response.add_results();
     result.set_tablet_id(tablet_id);
-    HostedReplica* replica = context.replicas->FindReplica(TabletId(tablet_id));
-    result.set_refusal(CheckRecovery(context, replica, request));
+    HostedReplica* replica = replicas.FindReplica(TabletId(tablet_id));
+    result.set_refusal(CheckRecovery(replicas, replica, request));
     if (!result.refusal().empty()) continue;
     if (recovery->pending_count == 1) {
       for (const uint64_t server_id : request.lost_server_ids()) {
-        context.transport->BanServer(ServerId(server_id));
+        replicas.dependencies().witness.BanServer(ServerId(server_id));
       }
     }
-    RecoverReplica(context, *replica, recovery, result);
+    RecoverReplica(replicas, *replica, recovery, result);
   }
-  FinishStep(context, recovery);
+  FinishStep(replicas, recovery);
 }
 
 }  // namespace
 
-void RegisterRecoveryService(HostContext& context) {
-  context.rpc_server.RegisterMethod<proto::RecoverReplicasRequest>(
-      proto::METHOD_RECOVER_REPLICAS, std::bind_front(&RecoverReplicas, std::ref(context)));
+void RegisterRecoveryService(ReplicaSet& replicas) {
+  replicas.dependencies().environment.rpc_server.RegisterMethod<proto::RecoverReplicasRequest>(
+      proto::METHOD_RECOVER_REPLICAS, std::bind_front(&RecoverReplicas, std::ref(replicas)));
 }
 
 }  // namespace nyala::replication

@@ -1,10 +1,10 @@
 // Rebuilds tablets that have lost their majority for good. See RecoverReplicasRequest.
 #pragma once
 
-#include "replication/host_context.h"
+#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
-void RegisterRecoveryService(HostContext& context);
+void RegisterRecoveryService(ReplicaSet& replicas);
 
 }  // namespace nyala::replication

@@ -6,7 +6,6 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "base/checksum.h"
-#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 namespace {
@@ -37,20 +36,21 @@ absl::Status VerifyExtent(const storage::Extent& extent) {
 
 }  // namespace
 
-Scrubber::Scrubber(HostContext& context) : context_(context), timer_(context.runtime.executor) {}
+Scrubber::Scrubber(HostEnvironment& environment, ReplicaSet& replicas)
+    : environment_(environment), replicas_(replicas), timer_(environment.runtime.executor) {}
 
 void Scrubber::ScheduleRound(uint64_t verified_bytes) {
   const auto interval_count =
-      std::max<uint64_t>(verified_bytes / context_.options.scrub_bytes_per_second, 1);
-  timer_.Start(context_.GetTime() + kRoundInterval * interval_count, [this] { RunRound(); });
+      std::max<uint64_t>(verified_bytes / environment_.options.scrub_bytes_per_second, 1);
+  timer_.Start(environment_.GetTime() + kRoundInterval * interval_count, [this] { RunRound(); });
 }
 
 void Scrubber::RunRound() {
-  const ReplicaSet::ReplicaMap& replicas = context_.replicas->replicas();
+  const ReplicaSet::ReplicaMap& replicas = replicas_.replicas();
   std::vector<ScrubItem> items;
   uint64_t bytes = 0;
   auto position = replicas.lower_bound(tablet_id_);
-  while (position != replicas.end() && bytes < context_.options.scrub_bytes_per_second) {
+  while (position != replicas.end() && bytes < environment_.options.scrub_bytes_per_second) {
     const std::vector<storage::ExtentRef>& extents = position->second->recovery().extents;
     if (extent_index_ < extents.size() && !position->second->is_corrupt()) {
       items.push_back({position->first, extents[extent_index_++]});
@@ -67,14 +67,14 @@ void Scrubber::RunRound() {
   }
 
   ComputeOnWorker(
-      context_.runtime.executor, WorkQueue::kBackground,
+      environment_.runtime.executor, WorkQueue::kBackground,
       [items = std::move(items)]() mutable {
         for (ScrubItem& item : items) item.status = VerifyExtent(*item.extent);
         return std::move(items);
       },
       [this, bytes](const std::vector<ScrubItem>& items) {
         for (const ScrubItem& item : items) {
-          HostedReplica* replica = context_.replicas->FindReplica(item.tablet_id);
+          HostedReplica* replica = replicas_.FindReplica(item.tablet_id);
           if (item.status.ok() || replica == nullptr ||
               std::ranges::count(replica->recovery().extents, item.extent) == 0) {
             continue;
@@ -84,7 +84,7 @@ void Scrubber::RunRound() {
           } else {
             // Such as a lack of file descriptors, which may affect all replicas of a tablet at
             // once.
-            context_.runtime.metrics.CountEvent("scrub_read_failures_total");
+            environment_.runtime.metrics.CountEvent("scrub_read_failures_total");
           }
         }
         ScheduleRound(bytes);

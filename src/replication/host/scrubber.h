@@ -1,20 +1,21 @@
 // Reads every replica's extents back at a slow rate, in order to find damage in cold data.
 #pragma once
 
-#include "replication/host_context.h"
+#include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
 class Scrubber {
  public:
-  explicit Scrubber(HostContext& context);
+  Scrubber(HostEnvironment& environment, ReplicaSet& replicas);
 
   void ScheduleRound(uint64_t verified_bytes = 0);
 
  private:
   void RunRound();
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  ReplicaSet& replicas_;
   Timer timer_;
   // The next extent to verify.
   TabletId tablet_id_;

@@ -5,10 +5,11 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
-#include "replication/host_context.h"
-#include "replication/transport/peer.h"
+#include "replication/host_environment.h"
 
 namespace nyala::replication {
+
+class Liveness;
 
 // A port is blocked if a call to it fails. It is blocked sooner if it stays silent for a heartbeat
 // interval, and for more round trips on the peer connection than a call needs: neither a slow link
@@ -16,15 +17,16 @@ namespace nyala::replication {
 // failed calls in a row count for a while. See journal/failure-detection.md.
 class PortProber {
  public:
-  explicit PortProber(HostContext& context);
+  explicit PortProber(Liveness& liveness);
 
-  // Reports to Peer::SetPortBlocked(). Does nothing during a probe of `server_id`, or within a
+  // Reports to Liveness::SetPortBlocked(). Does nothing during a probe of `server_id`, or within a
   // heartbeat interval after one.
-  void ProbePort(ServerId server_id, Peer& peer);
+  void ProbePort(ServerId server_id, bool is_blocked);
 
-  bool has_blocked_port() const { return !block_times_.empty(); }
+  // A silence that ends in a new session may be that of a blocked port.
+  void OnSessionStarted(ServerId server_id, bool is_silent);
+  void OnSilenceEnded(ServerId server_id);
 
-  // Must precede the destruction of the server's Peer.
   void RemoveServer(ServerId server_id) { block_times_.erase(server_id); }
 
  private:
@@ -35,10 +37,13 @@ class PortProber {
   };
 
   void StartCall(ServerId server_id, const std::shared_ptr<Probe>& probe, int retry_count);
-  void StartEarlyCheck(ServerId server_id, Peer& peer, const std::shared_ptr<Probe>& probe);
+  void StartEarlyCheck(ServerId server_id, const std::shared_ptr<Probe>& probe);
   void SetPortBlocked(ServerId server_id, bool is_blocked);
 
-  HostContext& context_;
+  Liveness& liveness_;
+  HostEnvironment& environment_;
+  absl::btree_map<ServerId, std::pair<uint64_t, Task>> echo_callbacks_;  // With the echo's ID.
+  absl::btree_set<ServerId> reconnected_server_ids_;
   const std::unique_ptr<rpc::RpcClient> client_;
   const std::unique_ptr<rpc::RpcClient> short_timeout_client_;
   absl::btree_set<ServerId> probed_server_ids_;

@@ -4,8 +4,8 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "replication/entry_coding.h"
 #include "replication/log/log_record.h"
-#include "replication/transport/message_coding.h"
 
 namespace nyala::replication {
 namespace {

@@ -1,12 +1,9 @@
 #include "replication/log/server_state.h"
 
-#include <algorithm>
-#include <limits>
+#include <utility>
 
 #include "replication/log/log_record.h"
-#include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -15,44 +12,33 @@ namespace {
 // so that a steady series of fences never waits for a sync.
 constexpr Timestamp kClockBoundLead = Duration(1s).count();
 
-// The longest that a witnessed position waits for another sync to carry it.
-constexpr Duration kWitnessSyncDelay = 500ms;
-constexpr Duration kUrgentWitnessSyncDelay = 20ms;
-
-proto::LogPosition MakePosition(uint64_t boot_id, uint64_t offset) {
-  proto::LogPosition position;
-  position.set_boot_id(boot_id);
-  position.set_offset(offset);
-  return position;
-}
-
 }  // namespace
 
-ServerState::ServerState(HostContext& context, RecoveredServer recovered, uint64_t directory_stamp)
-    : context_(context),
+ServerState::ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered,
+                         uint64_t directory_stamp)
+    : environment_(environment),
+      log_(log),
       directory_stamp_(directory_stamp),
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
-      addresses_(std::move(recovered.addresses)),
-      witnessed_positions_(std::move(recovered.witnessed_positions)),
-      witness_timer_(context.runtime.executor) {
-  Random& random = context.runtime.random;
+      addresses_(std::move(recovered.addresses)) {
+  Random& random = environment.runtime.random;
   if (recovered.identity) {
     identity_ = *std::move(recovered.identity);
     *identity_.add_earlier_boots() =
-        MakePosition(identity_.boot_id(), context.log->file_log().GetSyncedOffset());
+        MakeLogPosition(identity_.boot_id(), log_.file_log().GetSyncedOffset());
   } else {
     identity_.set_format_version(kFormatVersion);
-    identity_.set_is_master(context.options.is_master);
+    identity_.set_is_master(environment.options.is_master);
     identity_.set_server_id(random.GenerateId<ServerId>().value());
   }
-  if (identity_.directory_stamp() == 0 || context.options.trusts_copied_data) {
+  if (identity_.directory_stamp() == 0 || environment.options.trusts_copied_data) {
     identity_.set_directory_stamp(directory_stamp_);
   }
-  if (is_data_copied()) context.runtime.metrics.CountEvent("copied_data_starts_total");
+  if (is_data_copied()) environment.runtime.metrics.CountEvent("copied_data_starts_total");
   identity_.set_boot_id(random.GenerateId<BootId>().value());
-  addresses_[server_id()] = context.options.advertised_address;
-  context.hybrid_clock.ObserveTimestamp(recovered.clock);
+  addresses_[server_id()] = environment.options.advertised_address;
+  environment.hybrid_clock.ObserveTimestamp(recovered.clock);
 }
 
 void ServerState::SetClusterId(ClusterId cluster_id) {
@@ -70,31 +56,29 @@ void ServerState::AppendFullRecord() {
   *record.mutable_identity() = identity_;
   record.set_clock_bound(appended_clock_bound_);
   for (const auto& [server_id, address] : addresses_) {
-    if (context_.transport->IsPeer(server_id)) {
+    if (peer_ids_.contains(server_id)) {
       *record.add_addresses() = MakeServerAddress(server_id, address);
     }
   }
-  for (const auto& [server_id, position] : witnessed_positions_) AddWitness(server_id, record);
-  record.set_shared_state(context_.delegate->EncodeSharedState());
-  context_.log->AppendServerRecord(record);
+  record.set_shared_state(environment_.delegate->EncodeSharedState());
+  log_.AppendServerRecord(record);
 }
 
 void ServerState::AppendSharedState() {
   proto::HostRecord record;
-  record.set_shared_state(context_.delegate->EncodeSharedState());
-  context_.log->AppendServerRecord(record);
+  record.set_shared_state(environment_.delegate->EncodeSharedState());
+  log_.AppendServerRecord(record);
 }
 
 bool ServerState::StoreFence(Timestamp fence) {
   if (fence == 0) return true;
-  context_.hybrid_clock.ObserveTimestamp(fence);
+  environment_.hybrid_clock.ObserveTimestamp(fence);
   if (fence + kClockBoundLead / 2 > appended_clock_bound_) {
-    appended_clock_bound_ = context_.hybrid_clock.GetLatestTimestamp() + kClockBoundLead;
+    appended_clock_bound_ = environment_.hybrid_clock.GetLatestTimestamp() + kClockBoundLead;
     proto::HostRecord record;
     record.set_clock_bound(appended_clock_bound_);
-    context_.log->AppendServerRecord(record);
-    context_.log->RunAfterSync(
-        [this, bound = appended_clock_bound_] { synced_clock_bound_ = bound; });
+    log_.AppendServerRecord(record);
+    log_.RunAfterSync([this, bound = appended_clock_bound_] { synced_clock_bound_ = bound; });
   }
   return fence <= synced_clock_bound_;
 }
@@ -114,88 +98,27 @@ bool ServerState::SetAddress(ServerId server_id, const std::string& address) {
     return false;
   }
   addresses_[server_id] = address;
-  if (context_.transport->IsPeer(server_id)) AppendAddress(server_id);
+  if (peer_ids_.contains(server_id)) AppendAddress(server_id);
   return true;
+}
+
+void ServerState::AddPeer(ServerId server_id) {
+  peer_ids_.insert(server_id);
+  AppendAddress(server_id);
 }
 
 void ServerState::AppendAddress(ServerId server_id) {
   if (GetAddress(server_id).empty()) return;
   proto::HostRecord record;
   *record.add_addresses() = EncodeAddress(server_id);
-  context_.log->AppendServerRecord(record);
+  log_.AppendServerRecord(record);
 }
 
 proto::BootHistory ServerState::GetBootHistory() const {
   proto::BootHistory history;
   *history.mutable_positions() = identity_.earlier_boots();
-  *history.add_positions() = MakePosition(identity_.boot_id(), context_.log->GetPosition());
+  *history.add_positions() = MakeLogPosition(identity_.boot_id(), log_.GetPosition());
   return history;
-}
-
-bool ServerState::WitnessHistory(ServerId server_id, const proto::BootHistory& history) {
-  if (history.positions().empty() || history.positions().rbegin()->boot_id() == 0) return false;
-  const proto::LogPosition& current = *history.positions().rbegin();
-  const auto witnessed = witnessed_positions_.find(server_id);
-  // A running boot cannot have been rolled back, though its messages may arrive out of order.
-  if (witnessed != witnessed_positions_.end() && witnessed->second.boot_id() != current.boot_id() &&
-      std::ranges::none_of(history.positions(), [&](const proto::LogPosition& position) {
-        return position.boot_id() == witnessed->second.boot_id() &&
-               position.offset() >= witnessed->second.offset();
-      })) {
-    context_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
-    return false;
-  }
-  WitnessPosition(server_id, BootId(current.boot_id()), current.offset(), /*is_urgent=*/false);
-  if (history.is_urgent()) {
-    AppendWitnessedPositions();
-    context_.log->file_log().RequestSync();
-  }
-  return true;
-}
-
-// No boot history contains this position.
-void ServerState::BanServer(ServerId server_id) {
-  witnessed_positions_[server_id] = MakePosition(0, std::numeric_limits<uint64_t>::max());
-  proto::HostRecord record;
-  AddWitness(server_id, record);
-  context_.log->AppendServerRecord(record);
-}
-
-void ServerState::WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset,
-                                  bool is_urgent) {
-  // At offset zero the boot's first record is not durable, so a crash may still erase that boot.
-  if (offset == 0) return;
-  proto::LogPosition& position = witnessed_positions_[server_id];
-  // Offsets rise across boots, so a late message from an earlier boot changes nothing.
-  if (offset > position.offset()) {
-    position.set_boot_id(boot_id.value());
-    position.set_offset(offset);
-    unlogged_witness_ids_.insert(server_id);
-  } else if (!is_urgent || !unlogged_witness_ids_.contains(server_id)) {
-    return;
-  }
-  const MonotonicTime deadline =
-      context_.GetTime() + (is_urgent ? kUrgentWitnessSyncDelay : kWitnessSyncDelay);
-  if (witness_timer_.is_pending() && witness_timer_.deadline() <= deadline) return;
-  witness_timer_.Start(deadline, [this] {
-    AppendWitnessedPositions();
-    context_.log->file_log().RequestSync();
-  });
-}
-
-void ServerState::AppendWitnessedPositions() {
-  if (unlogged_witness_ids_.empty()) return;
-  proto::HostRecord record;
-  for (const ServerId server_id : unlogged_witness_ids_) AddWitness(server_id, record);
-  unlogged_witness_ids_.clear();
-  witness_timer_.Cancel();
-  context_.log->AppendWitnessRecord(record);
-}
-
-void ServerState::AddWitness(ServerId server_id, proto::HostRecord& record) const {
-  proto::HostRecord::Witness& witness = *record.add_witnesses();
-  witness.set_server_id(server_id.value());
-  *witness.mutable_position() = witnessed_positions_.at(server_id);
 }
 
 }  // namespace nyala::replication

@@ -1,5 +1,5 @@
 // The durable facts about a server that belong to no replica: its identity and boot history, the
-// bound of its clock, its peers' addresses and the log positions that it has witnessed.
+// bound of its clock and its peers' addresses.
 #pragma once
 
 #include <string>
@@ -7,15 +7,17 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "proto/replica_storage.pb.h"
-#include "replication/host_context.h"
+#include "replication/host_environment.h"
 #include "replication/log/log_replay.h"
+#include "replication/log/shared_log.h"
 
 namespace nyala::replication {
 
 class ServerState {
  public:
   // Begins a new boot, as a new server if `recovered` has no identity. Stores nothing yet.
-  ServerState(HostContext& context, RecoveredServer recovered, uint64_t directory_stamp);
+  ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered,
+              uint64_t directory_stamp);
 
   ServerId server_id() const { return ServerId(identity_.server_id()); }
   BootId boot_id() const { return BootId(identity_.boot_id()); }
@@ -45,36 +47,23 @@ class ServerState {
   // Returns whether the address changed.
   bool SetAddress(ServerId server_id, const std::string& address);
 
-  // Makes the server's address durable, if it is known.
-  void AppendAddress(ServerId server_id);
+  // Only the addresses of peers are durable.
+  void AddPeer(ServerId server_id);
+  void RemovePeer(ServerId server_id) { peer_ids_.erase(server_id); }
 
   proto::BootHistory GetBootHistory() const;
 
-  // See Host::WitnessServer().
-  bool WitnessHistory(ServerId server_id, const proto::BootHistory& history);
-
-  // See Host::BanServer().
-  void BanServer(ServerId server_id);
-
-  // Requires that the history of this boot of the server has passed WitnessHistory(). A position
-  // `is_urgent` if a vote or an acknowledgement may depend on it.
-  void WitnessPosition(ServerId server_id, BootId boot_id, uint64_t offset, bool is_urgent);
-
-  // Logs the positions witnessed since the last call, without starting a sync.
-  void AppendWitnessedPositions();
-
  private:
-  void AddWitness(ServerId server_id, proto::HostRecord& record) const;
+  void AppendAddress(ServerId server_id);
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  SharedLog& log_;
   proto::HostRecord::Identity identity_;
   const uint64_t directory_stamp_;
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;
-  absl::btree_map<ServerId, proto::LogPosition> witnessed_positions_;
-  absl::btree_set<ServerId> unlogged_witness_ids_;
-  Timer witness_timer_;
+  absl::btree_set<ServerId> peer_ids_;
 };
 
 }  // namespace nyala::replication

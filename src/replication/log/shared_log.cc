@@ -3,11 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "replication/log/server_state.h"
-#include "replication/replicas/checkpointer.h"
-#include "replication/replicas/replica_set.h"
-#include "replication/transport/message_coding.h"
-#include "replication/transport/peer_transport.h"
+#include "replication/entry_coding.h"
 
 namespace nyala::replication {
 namespace {
@@ -28,19 +24,20 @@ std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
 }  // namespace
 
 absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
-  NYALA_ASSIGN_OR_RETURN(log_, wal::WriteAheadLog::Open(
-                                   context_.runtime, GetLogOptions(context_.options, directory),
-                                   [&](wal::RecordLocation location, std::string_view record) {
-                                     return replay.AddRecord(location, record);
-                                   },
-                                   [this] { OnSynced(); }));
+  NYALA_ASSIGN_OR_RETURN(log_,
+                         wal::WriteAheadLog::Open(
+                             environment_.runtime, GetLogOptions(environment_.options, directory),
+                             [&](wal::RecordLocation location, std::string_view record) {
+                               return replay.AddRecord(location, record);
+                             },
+                             [this] { OnSynced(); }));
   return replay.CheckComplete();
 }
 
 wal::RecordLocation SharedLog::Append(std::string_view prefix, std::string_view body) {
   const wal::RecordLocation location = log_->Append({prefix, body});
   last_record_offset_ = location.offset;
-  context_.replicas->ScheduleFlush();
+  callbacks_.schedule_flush();
   return location;
 }
 
@@ -85,7 +82,7 @@ void SharedLog::AppendWitnessRecord(const proto::HostRecord& record) {
 
 void SharedLog::RunAfterSync(Task task) {
   waiting_tasks_.emplace_back(GetSyncTicket(), std::move(task));
-  context_.replicas->ScheduleFlush();
+  callbacks_.schedule_flush();
 }
 
 void SharedLog::RunDueTasks() {
@@ -98,25 +95,24 @@ void SharedLog::RunDueTasks() {
 
 void SharedLog::StartSync() {
   if (requested_ticket_ == GetSyncTicket()) return;
-  if (IsSynced(requested_ticket_)) sync_start_time_ = context_.GetTime();
+  if (IsSynced(requested_ticket_)) sync_start_time_ = environment_.GetTime();
   requested_ticket_ = GetSyncTicket();
-  context_.server_state->AppendWitnessedPositions();
+  callbacks_.on_sync_starting();
   log_->RequestSync();
 }
 
 void SharedLog::OnSynced() {
   if (last_record_offset_ >= position_) {
     position_ = log_->GetSyncedOffset();
-    context_.transport->OnPositionAdvanced();
-    const MonotonicTime now = context_.GetTime();
+    callbacks_.on_position_advanced();
+    const MonotonicTime now = environment_.GetTime();
     last_sync_duration_ = now - std::exchange(sync_start_time_, now);
     if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {
       peak_sync_duration_ = last_sync_duration_;
       peak_expiry_time_ = now + kPeakLifetime;
     }
   }
-  context_.checkpointer->OnLogSynced();
-  context_.replicas->Flush();
+  callbacks_.on_synced();
 }
 
 Duration SharedLog::GetSyncLatency() const {
@@ -125,8 +121,9 @@ Duration SharedLog::GetSyncLatency() const {
 
 // A pause of the process lengthens one sync arbitrarily, so the figure is capped.
 Duration SharedLog::GetPeakSyncLatency() const {
-  const Duration peak = context_.GetTime() < peak_expiry_time_ ? peak_sync_duration_ : Duration();
-  return std::min(std::max(peak, GetSyncLatency()), context_.options.max_suspicion_timeout / 2);
+  const Duration peak =
+      environment_.GetTime() < peak_expiry_time_ ? peak_sync_duration_ : Duration();
+  return std::min(std::max(peak, GetSyncLatency()), environment_.options.max_suspicion_timeout / 2);
 }
 
 }  // namespace nyala::replication

@@ -8,7 +8,7 @@
 #include "absl/status/statusor.h"
 #include "proto/replica_storage.pb.h"
 #include "raft/environment.h"
-#include "replication/host_context.h"
+#include "replication/host_environment.h"
 #include "replication/log/log_record.h"
 #include "replication/log/log_replay.h"
 #include "wal/write_ahead_log.h"
@@ -18,7 +18,17 @@ namespace nyala::replication {
 // Every append schedules a flush of the host, which starts one sync for all of them.
 class SharedLog {
  public:
-  explicit SharedLog(HostContext& context) : context_(context) {}
+  struct Callbacks {
+    Task schedule_flush;    // The host's flush must follow.
+    Task on_sync_starting;  // Records that it appends are part of that sync.
+    Task on_position_advanced;
+    Task on_synced;
+  };
+
+  explicit SharedLog(const HostEnvironment& environment) : environment_(environment) {}
+
+  // Must precede the first append.
+  void SetCallbacks(Callbacks callbacks) { callbacks_ = std::move(callbacks); }
 
   // Blocks, and passes every record to `replay`.
   absl::Status Open(const std::string& directory, LogReplay& replay);
@@ -60,7 +70,8 @@ class SharedLog {
   wal::RecordLocation AppendMessage(RecordType type, const google::protobuf::MessageLite& message);
   void OnSynced();
 
-  HostContext& context_;
+  const HostEnvironment& environment_;
+  Callbacks callbacks_;
   std::unique_ptr<wal::WriteAheadLog> log_;
   wal::LogOffset last_record_offset_ = 0;
   wal::LogOffset requested_ticket_ = 0;

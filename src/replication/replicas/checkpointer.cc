@@ -39,7 +39,7 @@ void Checkpointer::OnReplicaDeleted(uint64_t rewrite_bytes) {
 
 void Checkpointer::ScheduleRound() {
   if (std::exchange(is_round_scheduled_, true)) return;
-  context_.runtime.executor.RunAfterIo([this] { RunRound(); });
+  environment_.runtime.executor.RunAfterIo([this] { RunRound(); });
 }
 
 void Checkpointer::RunRound() {
@@ -54,7 +54,7 @@ void Checkpointer::RunRound() {
 
 void Checkpointer::StartRequestedSnapshots() {
   for (auto& [tablet_id, callbacks] : std::exchange(requested_, {})) {
-    HostedReplica* replica = context_.replicas->FindReplica(tablet_id);
+    HostedReplica* replica = replicas_.FindReplica(tablet_id);
     if (replica == nullptr) {
       for (Callback& callback : callbacks) callback(nullptr);
     } else if (running_.contains(tablet_id)) {
@@ -74,7 +74,7 @@ void Checkpointer::StartRequestedSnapshots() {
 
 Checkpointer::RunningSnapshot Checkpointer::CapturePosition(HostedReplica& replica) {
   const raft::Group& group = replica.group();
-  const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
+  const wal::LogOffset end_offset = log_.file_log().GetAppendedOffset();
   RunningSnapshot running{++last_snapshot_id_, group.GetAppliedPosition(), end_offset};
   const std::span<const raft::Entry> unapplied =
       group.log().GetEntriesFrom(group.applied_index() + 1);
@@ -82,21 +82,21 @@ Checkpointer::RunningSnapshot Checkpointer::CapturePosition(HostedReplica& repli
   running.start_offset = std::ranges::min(unapplied, {}, &raft::Entry::stored_offset).stored_offset;
   if (running.start_offset < release_target_) {
     // Entries that cannot commit, for lack of a majority, must not pin the log.
-    context_.runtime.metrics.CountEvent("log_tails_rewritten_total");
+    environment_.runtime.metrics.CountEvent("log_tails_rewritten_total");
     replica.GetGroupForInput().RewriteUnappliedEntries();
     running.start_offset = end_offset;
-    running.rewritten_bytes = context_.log->file_log().GetAppendedOffset() - end_offset;
+    running.rewritten_bytes = log_.file_log().GetAppendedOffset() - end_offset;
   }
   return running;
 }
 
 void Checkpointer::StoreFinishedSnapshots() {
   if (finished_.empty()) return;
-  context_.server_state->AppendSharedState();
+  server_state_.AppendSharedState();
   for (FinishedSnapshot& finished : std::exchange(finished_, {})) {
     const auto found = running_.find(finished.tablet_id);
     if (found == running_.end() || found->second.id != finished.id) continue;
-    StoreCheckpoint(*context_.replicas->FindReplica(finished.tablet_id),
+    StoreCheckpoint(*replicas_.FindReplica(finished.tablet_id),
                     std::move(running_.extract(found).mapped()), std::move(finished.snapshot));
   }
 }
@@ -118,13 +118,13 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   record.set_index_term(running.position.term.value());
   record.set_index_timestamp(running.position.timestamp);
   record.set_last_index(group.log().last_index());
-  record.set_clock(context_.hybrid_clock.GetLatestTimestamp());
+  record.set_clock(environment_.hybrid_clock.GetLatestTimestamp());
   *record.mutable_configuration() = ToProto(running.position.configuration);
   record.set_state(std::move(snapshot.state));
   for (const storage::ExtentRef& extent : stored.extents) {
     *record.add_extents() = ToProto(extent->location());
   }
-  const wal::RecordLocation location = context_.log->AppendCheckpoint(record);
+  const wal::RecordLocation location = log_.AppendCheckpoint(record);
 
   RecoveryState& recovery = replica.recovery();
   recovery.start_offset = running.start_offset;
@@ -133,7 +133,7 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   recovery.rewrite_bytes = location.size + running.rewritten_bytes;
   if (recovery.extents != stored.extents) {
     // Until the record is durable, a restart needs the previous checkpoint's extents.
-    context_.log->RunAfterSync([previous = std::exchange(recovery.extents, stored.extents)] {});
+    log_.RunAfterSync([previous = std::exchange(recovery.extents, stored.extents)] {});
   }
   if (recovery.start_offset < release_target_) RequestCheckpoint(replica.GetTabletId());
   for (Callback& callback : running.callbacks) callback(&stored);
@@ -144,31 +144,31 @@ void Checkpointer::OnLogSynced() {
 }
 
 bool Checkpointer::IsPlanDue() const {
-  const wal::LogOffset end_offset = context_.log->file_log().GetAppendedOffset();
-  return end_offset - planned_offset_ >= context_.options.log_file_bytes ||
+  const wal::LogOffset end_offset = log_.file_log().GetAppendedOffset();
+  return end_offset - planned_offset_ >= environment_.options.log_file_bytes ||
          (release_target_ == 0 && HasTooManyFiles());
 }
 
 // Each restart leaves a partly filled file, whose unused space the offsets do not show.
 bool Checkpointer::HasTooManyFiles() const {
-  const wal::WriteAheadLog& log = context_.log->file_log();
+  const wal::WriteAheadLog& log = log_.file_log();
   const uint64_t used_bytes = log.GetAppendedOffset() - log.GetStartOffset();
-  return (log.GetFileCount() - 1) * context_.options.log_file_bytes >
-         used_bytes + context_.options.max_log_bytes;
+  return (log.GetFileCount() - 1) * environment_.options.log_file_bytes >
+         used_bytes + environment_.options.max_log_bytes;
 }
 
 // Chooses how much of the log to release. Records that are merely old are written again once that
 // frees several times their size. Only a log over its limit forces flushes, and gives up entries
 // that a lagging follower needs.
 void Checkpointer::PlanRelease() {
-  const HostOptions& options = context_.options;
-  const wal::LogOffset start_offset = context_.log->file_log().GetStartOffset();
-  const wal::LogOffset end_offset = planned_offset_ = context_.log->file_log().GetAppendedOffset();
+  const HostOptions& options = environment_.options;
+  const wal::LogOffset start_offset = log_.file_log().GetStartOffset();
+  const wal::LogOffset end_offset = planned_offset_ = log_.file_log().GetAppendedOffset();
   wal::LogOffset first_entry_offset = end_offset;
   wal::LogOffset first_command_offset = end_offset;
   uint64_t entry_count = 0;
   uint64_t rewrite_bytes = 0;
-  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     const raft::Log& log = replica->group().log();
     first_entry_offset = std::min(first_entry_offset, GetFirstEntryOffset(log, end_offset));
     if (const wal::LogOffset offset = replica->recovery().first_command_offset; offset != 0) {
@@ -177,7 +177,7 @@ void Checkpointer::PlanRelease() {
     entry_count += log.size();
     rewrite_bytes += replica->recovery().rewrite_bytes;
   }
-  context_.runtime.metrics.GetMetric("log_bytes")
+  environment_.runtime.metrics.GetMetric("log_bytes")
       .Set(static_cast<int64_t>(end_offset - start_offset));
 
   const uint64_t worthwhile_bytes = 2 * options.log_file_bytes + 4 * rewrite_bytes;
@@ -198,7 +198,7 @@ void Checkpointer::PlanRelease() {
     drop_offset = std::max(drop_offset, first_entry_offset + (end_offset - first_entry_offset) / 4);
   }
 
-  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     const wal::LogOffset offset = GetFirstEntryOffset(replica->group().log(), end_offset);
     // Without the entries after it, a copy would be followed by another one, and so on forever.
     const bool is_pinned =
@@ -213,19 +213,20 @@ void Checkpointer::PlanRelease() {
 }
 
 void Checkpointer::ReleaseLog() {
-  wal::LogOffset offset = context_.log->file_log().GetAppendedOffset();
-  for (const auto& [tablet_id, replica] : context_.replicas->replicas()) {
+  wal::LogOffset offset = log_.file_log().GetAppendedOffset();
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     offset = std::min({offset, replica->recovery().start_offset,
                        GetFirstEntryOffset(replica->group().log(), offset)});
   }
   const wal::LogOffset previous_offset =
-      std::max(released_offset_, context_.log->file_log().GetStartOffset());
-  const uint64_t min_released_bytes = HasTooManyFiles() ? 1 : context_.options.log_file_bytes;
+      std::max(released_offset_, log_.file_log().GetStartOffset());
+  const uint64_t min_released_bytes = HasTooManyFiles() ? 1 : environment_.options.log_file_bytes;
   if (offset < previous_offset + min_released_bytes) return;
   released_offset_ = offset;
-  context_.runtime.metrics.CountEvent("log_releases_total");
-  context_.server_state->AppendFullRecord();
-  context_.log->RunAfterSync([this, offset] { context_.log->file_log().ReleaseBefore(offset); });
+  environment_.runtime.metrics.CountEvent("log_releases_total");
+  server_state_.AppendFullRecord();
+  witness_.AppendFullRecord();
+  log_.RunAfterSync([this, offset] { log_.file_log().ReleaseBefore(offset); });
 }
 
 }  // namespace nyala::replication

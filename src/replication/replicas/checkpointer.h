@@ -7,7 +7,6 @@
 
 #include "absl/container/btree_map.h"
 #include "proto/replica_storage.pb.h"
-#include "replication/host_context.h"
 #include "replication/replicas/hosted_replica.h"
 
 namespace nyala::replication {
@@ -22,7 +21,12 @@ class Checkpointer {
   // Gets null if the replica was deleted or replaced first.
   using Callback = absl::AnyInvocable<void(const StoredCheckpoint*)>;
 
-  explicit Checkpointer(HostContext& context) : context_(context) {}
+  Checkpointer(const ReplicaDependencies& dependencies, ReplicaSet& replicas)
+      : environment_(dependencies.environment),
+        log_(dependencies.log),
+        server_state_(dependencies.server_state),
+        witness_(dependencies.witness),
+        replicas_(replicas) {}
 
   // Takes a snapshot after this call. `on_done` may be null, and never runs inside this call.
   void RequestCheckpoint(TabletId tablet_id, Callback on_done = nullptr);
@@ -65,7 +69,11 @@ class Checkpointer {
   void PlanRelease();
   void ReleaseLog();
 
-  HostContext& context_;
+  HostEnvironment& environment_;
+  SharedLog& log_;
+  ServerState& server_state_;
+  Witness& witness_;
+  ReplicaSet& replicas_;
   absl::btree_map<TabletId, std::vector<Callback>> requested_;
   absl::btree_map<TabletId, RunningSnapshot> running_;
   std::vector<FinishedSnapshot> finished_;

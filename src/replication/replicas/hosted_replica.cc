@@ -5,15 +5,8 @@
 
 #include "base/check.h"
 #include "replication/command_compression.h"
-#include "replication/copy/catch_up_sender.h"
-#include "replication/copy/copy_receiver.h"
-#include "replication/log/server_state.h"
-#include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
-#include "replication/replicas/checkpointer.h"
-#include "replication/replicas/outbox.h"
 #include "replication/replicas/replica_set.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -25,12 +18,14 @@ absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tabl
 
 }  // namespace
 
-HostedReplica::HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+HostedReplica::HostedReplica(ReplicaSet& replicas, TabletId tablet_id, LogIndex added_index,
                              raft::HardState hard_state, raft::SnapshotPosition position,
                              std::vector<raft::Entry> entries, LogIndex commit_index)
-    : context_(context),
+    : replicas_(replicas),
+      dependencies_(replicas.dependencies()),
+      environment_(dependencies_.environment),
       tablet_id_(tablet_id),
-      group_(*this, {context.server_state->server_id(), added_index}, hard_state,
+      group_(*this, {dependencies_.server_state.server_id(), added_index}, hard_state,
              std::move(position), std::move(entries), commit_index) {}
 
 absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
@@ -40,9 +35,9 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   is_corrupt_ = false;
-  GetGroupForInput().SetAvoidsLeadership(context_.replicas->is_stopping());
+  GetGroupForInput().SetAvoidsLeadership(replicas_.is_stopping());
   NYALA_ASSIGN_OR_RETURN(state_machine_,
-                         context_.delegate->CreateStateMachine(*this, std::move(snapshot)));
+                         environment_.delegate->CreateStateMachine(*this, std::move(snapshot)));
   SetPeers(ListPeers());
   return absl::OkStatus();
 }
@@ -54,7 +49,7 @@ void HostedReplica::Close() {
 }
 
 raft::Group& HostedReplica::GetGroupForInput() {
-  if (!std::exchange(is_scheduled_, true)) context_.replicas->ScheduleProcessing(*this);
+  if (!std::exchange(is_scheduled_, true)) replicas_.ScheduleProcessing(*this);
   return group_;
 }
 
@@ -63,7 +58,7 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
   const auto* vote_request = std::get_if<raft::VoteRequest>(&message);
   if ((vote_request != nullptr && vote_request->is_pre_vote) ||
       std::holds_alternative<raft::ElectionPrompt>(message)) {
-    context_.transport->OnServerReportedDown(group_.leader_id());
+    dependencies_.liveness.OnServerReportedDown(group_.leader_id());
   }
   // Confirming the known leader changes nothing in the group, so it leaves nothing to process.
   const bool is_plain_confirmation = std::holds_alternative<raft::ConfirmRequest>(message) &&
@@ -71,8 +66,9 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                      sender.server_id == group_.leader_id();
   (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
   // The candidate may have found the leader's port blocked, and a client tells only one follower.
-  const Peer* candidate = vote_request ? context_.transport->FindPeer(sender.server_id) : nullptr;
-  if (candidate != nullptr && candidate->has_blocked_peer()) ProbeLeader();
+  if (vote_request != nullptr && dependencies_.liveness.HasBlockedPeer(sender.server_id)) {
+    ProbeLeader();
+  }
 }
 
 void HostedReplica::Process() {
@@ -108,7 +104,7 @@ void HostedReplica::ApplyCommittedEntries() {
       std::optional<SharedBuffer> command = DecompressCommand(entry.payload.view());
       if (!command) {
         is_apply_paused_ = true;
-        context_.runtime.process.Terminate(
+        environment_.runtime.process.Terminate(
             absl::DataLossError(absl::StrCat("entry ", group_.applied_index(), " of tablet ",
                                              tablet_id_.value(), " cannot be decompressed")));
         return;
@@ -121,15 +117,15 @@ void HostedReplica::ApplyCommittedEntries() {
           {group_.applied_index(), entry.term, entry.timestamp, std::move(entry.payload)});
     } else if (entry.type == raft::EntryType::kConfiguration) {
       LearnAddressOfLearner(entry.payload.view());
-      context_.delegate->OnReplicaChanged(tablet_id_);
+      environment_.delegate->OnReplicaChanged(tablet_id_);
     }
   }
 }
 
 void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
-  context_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
+  environment_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
   applied_timestamp_ = entry.timestamp;
-  if (HostObserver* observer = context_.options.observer) {
+  if (HostObserver* observer = environment_.options.observer) {
     observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
   }
 }
@@ -168,7 +164,7 @@ HostedReplica::StagedCommands HostedReplica::StageCommands() {
 void HostedReplica::FinishStagedCommands(StagedCommands& commands) {
   for (Task& finish : commands) {
     raft::Entry entry = group_.TakeNextCommittedEntry();
-    if (entry.is_compressed && context_.options.observer != nullptr) {
+    if (entry.is_compressed && environment_.options.observer != nullptr) {
       entry.payload = DecompressCommand(entry.payload.view()).value_or(SharedBuffer());
     }
     RecordAppliedEntry(entry);
@@ -181,7 +177,7 @@ void HostedReplica::LearnAddressOfLearner(std::string_view configuration_entry) 
   ByteReader reader(configuration_entry);
   const raft::Configuration configuration = raft::DecodeConfiguration(reader);
   if (const raft::Member* learner = configuration.FindLearner()) {
-    context_.transport->SetAddressIfUnknown(
+    dependencies_.transport.SetAddressIfUnknown(
         MakeServerAddress(learner->id.server_id, std::string(reader.remaining())));
   }
 }
@@ -194,14 +190,14 @@ bool HostedReplica::HasUnreportedLeadership() const {
 void HostedReplica::ReportLeadership() {
   if (!HasUnreportedLeadership()) return;
   const Term ready_term = group_.IsReadyLeader() ? group_.term() : Term();
-  if (context_.options.observer != nullptr && group_.is_leader() &&
+  if (environment_.options.observer != nullptr && group_.is_leader() &&
       reported_leader_id_ != group_.leader_id()) {
-    context_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
+    environment_.options.observer->OnLeaderElected(group_.leader_id(), tablet_id_, group_.term());
   }
   reported_leader_id_ = group_.leader_id();
   if (std::exchange(reported_ready_term_, ready_term) != ready_term) {
     if (ready_term) CountEvent("elections_won_total");
-    context_.delegate->OnReplicaChanged(tablet_id_);
+    environment_.delegate->OnReplicaChanged(tablet_id_);
   }
   state_machine_->OnLeadershipChanged();
 }
@@ -210,7 +206,7 @@ void HostedReplica::ReportFailedVoter() {
   const ServerId server_id = group_.FindFailedVoter();
   if (std::exchange(reported_failed_voter_id_, server_id) == server_id) return;
   if (server_id) CountEvent("failed_voters_total");
-  context_.delegate->OnReplicaChanged(tablet_id_);
+  environment_.delegate->OnReplicaChanged(tablet_id_);
 }
 
 HostedReplica::ServerIdList HostedReplica::ListPeers() const {
@@ -229,8 +225,8 @@ HostedReplica::ServerIdList HostedReplica::ListPeers() const {
 
 void HostedReplica::SetPeers(ServerIdList peer_ids) {
   if (peer_ids == peer_ids_) return;
-  for (const ServerId server_id : peer_ids) context_.transport->AddReference(server_id);
-  for (const ServerId server_id : peer_ids_) context_.transport->RemoveReference(server_id);
+  for (const ServerId server_id : peer_ids) dependencies_.transport.AddReference(server_id);
+  for (const ServerId server_id : peer_ids_) dependencies_.transport.RemoveReference(server_id);
   peer_ids_ = std::move(peer_ids);
 }
 
@@ -255,7 +251,7 @@ void HostedReplica::ConfirmRead(IndexCallback on_done) {
 }
 
 void HostedReplica::FenceTimestamp(Timestamp timestamp, IndexCallback on_done) {
-  context_.hybrid_clock.ObserveTimestamp(timestamp);
+  environment_.hybrid_clock.ObserveTimestamp(timestamp);
   WaitForConfirmation(timestamp, group_.log().last_index(), std::move(on_done));
 }
 
@@ -280,7 +276,7 @@ void HostedReplica::CompleteWaiters() {
       waiter.on_done(MakeNotLeaderStatus());
     } else if (waiter.index <= group_.applied_index() &&
                (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
-      context_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
+      environment_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
       fenced_timestamp_ = std::max(fenced_timestamp_, waiter.fence);
       waiter.on_done(waiter.index);
     } else {
@@ -295,21 +291,21 @@ void HostedReplica::FailWaiters() {
   }
 }
 
-void HostedReplica::RequestCheckpoint() { context_.checkpointer->RequestCheckpoint(tablet_id_); }
+void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckpoint(tablet_id_); }
 
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (std::exchange(is_corrupt_, true)) return;
   CountEvent("corrupt_replicas_total");
-  context_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
-                                   tablet_id_.value(), cause.ToString());
+  environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
+                                       tablet_id_.value(), cause.ToString());
   GetGroupForInput().SetAvoidsLeadership(true);
-  context_.copy_receiver->RequestRestoration(*this);
+  replicas_.callbacks().on_replica_corrupt(*this);
 }
 
 absl::Status HostedReplica::ReplaceReplica(
     const proto::ReplaceReplicaRequest::Replacement& replacement) {
   if (!IsReadyLeader()) return MakeNotLeaderStatus();
-  context_.transport->SetAddressIfUnknown(replacement.new_server());
+  dependencies_.transport.SetAddressIfUnknown(replacement.new_server());
   return GetGroupForInput().ReplaceReplica(
       replacement.expected_configuration_index(), ServerId(replacement.old_server_id()),
       ServerId(replacement.new_server().server_id()), replacement.is_repair(),
@@ -329,11 +325,11 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
   return status;
 }
 
-void HostedReplica::ProbeLeader() { context_.transport->ProbeServer(group_.leader_id()); }
+void HostedReplica::ProbeLeader() { dependencies_.liveness.ProbeServer(group_.leader_id()); }
 
 proto::TabletError HostedReplica::MakeNotLeaderError() const {
   proto::TabletError error;
-  const bool is_deleted = context_.replicas->FindReplica(tablet_id_) == nullptr;
+  const bool is_deleted = replicas_.FindReplica(tablet_id_) == nullptr;
   error.set_code(is_deleted ? proto::TabletError::REPLICA_NOT_FOUND
                             : proto::TabletError::NOT_LEADER);
   proto::LocationHint& hint = *error.mutable_hint();
@@ -343,7 +339,7 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
   for (const raft::Member& member : group_.applied_configuration().members) {
     const ServerId server_id = member.id.server_id;
     if (member.can_vote() || server_id == group_.leader_id()) {
-      *hint.add_voters() = context_.server_state->EncodeAddress(server_id);
+      *hint.add_voters() = dependencies_.server_state.EncodeAddress(server_id);
     }
   }
   return error;
@@ -351,49 +347,51 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
 
 // An election takes three syncs in a row: the candidate's, the voter's and the first entry's.
 Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
-  return context_.runtime.random.AddJitter(mean) + 4 * context_.log->GetPeakSyncLatency();
+  return environment_.runtime.random.AddJitter(mean) + 4 * dependencies_.log.GetPeakSyncLatency();
 }
 
 bool HostedReplica::IsReachable(ServerId server_id) const {
-  return context_.transport->IsReachable(server_id);
+  return dependencies_.liveness.IsReachable(server_id);
 }
 
 bool HostedReplica::IsRunning(ServerId server_id) const {
-  return context_.transport->IsRunning(server_id);
+  return dependencies_.liveness.IsRunning(server_id);
 }
 
 void HostedReplica::StoreHardState(raft::HardState hard_state) {
-  context_.log->AppendHardState(tablet_id_, hard_state);
+  dependencies_.log.AppendHardState(tablet_id_, hard_state);
 }
 
 void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {
-  context_.hybrid_clock.ObserveTimestamp(entry.timestamp);
-  context_.log->AppendEntry(tablet_id_, index, group_.commit_index(), entry);
+  environment_.hybrid_clock.ObserveTimestamp(entry.timestamp);
+  dependencies_.log.AppendEntry(tablet_id_, index, group_.commit_index(), entry);
   if (entry.type != raft::EntryType::kCommand) return;
   recovery_.last_command_index = std::max(recovery_.last_command_index, index);
   if (recovery_.first_command_offset == 0) recovery_.first_command_offset = entry.stored_offset;
 }
 
-bool HostedReplica::StoreFence(Timestamp fence) { return context_.server_state->StoreFence(fence); }
+bool HostedReplica::StoreFence(Timestamp fence) {
+  return dependencies_.server_state.StoreFence(fence);
+}
 
 MessageHeader HostedReplica::MakeHeader(const raft::ReplicaId& recipient) const {
   return {tablet_id_, group_.self().added_index, recipient.added_index, group_.term()};
 }
 
 void HostedReplica::Send(const raft::ReplicaId& recipient, const raft::Message& message) {
-  context_.transport->Send(recipient.server_id, MakeHeader(recipient), message);
+  replicas_.SendMessage(recipient.server_id, MakeHeader(recipient), message);
 }
 
 void HostedReplica::SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) {
-  context_.outbox->SendAfterSync(recipient.server_id, MakeHeader(recipient), message);
+  replicas_.outbox().SendAfterSync(recipient.server_id, MakeHeader(recipient), message);
 }
 
 uint64_t HostedReplica::GetSendWindow(ServerId server_id) const {
-  return context_.transport->GetSendWindow(server_id);
+  return dependencies_.transport.GetSendWindow(server_id);
 }
 
 void HostedReplica::DeferSending(ServerId server_id) {
-  context_.catch_up_sender->AddTablet(server_id, tablet_id_);
+  replicas_.callbacks().on_sending_deferred(server_id, tablet_id_);
 }
 
 }  // namespace nyala::replication

@@ -7,13 +7,15 @@
 
 #include "absl/container/inlined_vector.h"
 #include "raft/group.h"
-#include "replication/host_context.h"
 #include "replication/replica.h"
+#include "replication/replicas/replica_dependencies.h"
 #include "replication/transport/message_coding.h"
 #include "storage/pod_buffer.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
+
+class ReplicaSet;
 
 // What a replica needs on disk in order to restart. The Checkpointer maintains it.
 struct RecoveryState {
@@ -27,7 +29,7 @@ struct RecoveryState {
 
 class HostedReplica final : public Replica, private raft::Environment {
  public:
-  HostedReplica(HostContext& context, TabletId tablet_id, LogIndex added_index,
+  HostedReplica(ReplicaSet& replicas, TabletId tablet_id, LogIndex added_index,
                 raft::HardState hard_state, raft::SnapshotPosition position,
                 std::vector<raft::Entry> entries = {}, LogIndex commit_index = 0);
 
@@ -127,10 +129,10 @@ class HostedReplica final : public Replica, private raft::Environment {
   MessageHeader MakeHeader(const raft::ReplicaId& recipient) const;
 
   // raft::Environment:
-  const raft::GroupOptions& GetOptions() const override { return context_.options.group; }
-  MonotonicTime GetTime() const override { return context_.GetTime(); }
+  const raft::GroupOptions& GetOptions() const override { return environment_.options.group; }
+  MonotonicTime GetTime() const override { return environment_.GetTime(); }
   Duration ScaleElectionTimeout(Duration mean) override;
-  Timestamp IssueTimestamp() override { return context_.hybrid_clock.IssueTimestamp(); }
+  Timestamp IssueTimestamp() override { return environment_.hybrid_clock.IssueTimestamp(); }
   bool IsReachable(ServerId server_id) const override;
   bool IsRunning(ServerId server_id) const override;
   void StoreHardState(raft::HardState hard_state) override;
@@ -140,9 +142,11 @@ class HostedReplica final : public Replica, private raft::Environment {
   void SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) override;
   uint64_t GetSendWindow(ServerId server_id) const override;
   void DeferSending(ServerId server_id) override;
-  void CountEvent(std::string_view name) override { context_.runtime.metrics.CountEvent(name); }
+  void CountEvent(std::string_view name) override { environment_.runtime.metrics.CountEvent(name); }
 
-  HostContext& context_;
+  ReplicaSet& replicas_;
+  const ReplicaDependencies& dependencies_;
+  HostEnvironment& environment_;
   const TabletId tablet_id_;
   raft::Group group_;
   RecoveryState recovery_;

@@ -3,15 +3,18 @@
 
 #include <deque>
 
-#include "replication/host_context.h"
+#include "replication/log/shared_log.h"
 #include "replication/transport/message_coding.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
 
+class ReplicaSet;
+
 class Outbox {
  public:
-  explicit Outbox(HostContext& context) : context_(context) {}
+  Outbox(ServerId self_id, const SharedLog& log, ReplicaSet& replicas)
+      : self_id_(self_id), log_(log), replicas_(replicas) {}
 
   // `server_id` may be this server. `message` must not have entries.
   void SendAfterSync(ServerId server_id, const MessageHeader& header, const raft::Message& message);
@@ -27,7 +30,9 @@ class Outbox {
     raft::Message message;
   };
 
-  HostContext& context_;
+  const ServerId self_id_;
+  const SharedLog& log_;
+  ReplicaSet& replicas_;
   std::deque<HeldMessage> messages_;
 };
 

@@ -5,12 +5,6 @@
 #include <span>
 
 #include "base/check.h"
-#include "replication/copy/copy_receiver.h"
-#include "replication/log/server_state.h"
-#include "replication/log/shared_log.h"
-#include "replication/replicas/checkpointer.h"
-#include "replication/replicas/outbox.h"
-#include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
 namespace {
@@ -31,14 +25,18 @@ bool NeedsReplica(const raft::Message& message) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(HostContext& context)
-    : context_(context),
-      deadline_timer_(context.runtime.executor),
-      leader_check_timer_(context.runtime.executor) {}
+ReplicaSet::ReplicaSet(const ReplicaDependencies& dependencies, Callbacks callbacks)
+    : dependencies_(dependencies),
+      environment_(dependencies.environment),
+      callbacks_(std::move(callbacks)),
+      outbox_(dependencies.server_state.server_id(), dependencies.log, *this),
+      checkpointer_(dependencies, *this),
+      deadline_timer_(environment_.runtime.executor),
+      leader_check_timer_(environment_.runtime.executor) {}
 
 void ReplicaSet::Start() {
   leader_check_timer_.Start(
-      context_.GetTime() + context_.runtime.random.AddJitter(kLeaderCheckInterval),
+      environment_.GetTime() + environment_.runtime.random.AddJitter(kLeaderCheckInterval),
       [this] { CheckLeaders(); });
 }
 
@@ -61,23 +59,23 @@ absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedRepl
   HostedReplica* added = replica.get();
   NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
   replica_index_.emplace(tablet_id, added);
-  if (context_.transport->is_serving()) {
-    added->GetGroupForInput().OnServerUp(context_.server_state->server_id());
+  if (dependencies_.liveness.is_serving()) {
+    added->GetGroupForInput().OnServerUp(dependencies_.server_state.server_id());
   }
-  context_.delegate->OnReplicaChanged(tablet_id);
+  environment_.delegate->OnReplicaChanged(tablet_id);
   return added;
 }
 
 absl::Status ReplicaSet::ReplaceState(HostedReplica& replica, raft::SnapshotPosition position,
                                       Term term, Snapshot snapshot) {
-  context_.checkpointer->CancelCheckpoints(replica.GetTabletId());
+  checkpointer_.CancelCheckpoints(replica.GetTabletId());
   replica.GetGroupForInput().InstallSnapshot(std::move(position), term);
   if (absl::Status status = replica.RestoreStateMachine(std::move(snapshot)); !status.ok()) {
     // The previous state machine is gone. A restart recovers it from the previous checkpoint.
-    context_.runtime.process.Terminate(status);
+    environment_.runtime.process.Terminate(status);
     return status;
   }
-  context_.delegate->OnReplicaChanged(replica.GetTabletId());
+  environment_.delegate->OnReplicaChanged(replica.GetTabletId());
   return absl::OkStatus();
 }
 
@@ -87,22 +85,38 @@ void ReplicaSet::DeleteReplica(TabletId tablet_id, LogIndex added_index) {
   HostedReplica* replica = FindReplica(tablet_id);
   if (replica == nullptr || replica->group().self().added_index > added_index) return;
 
-  context_.runtime.metrics.CountEvent("replicas_deleted_total");
+  environment_.runtime.metrics.CountEvent("replicas_deleted_total");
   // The requests that Close() fails must not be directed back to this replica.
   replica_index_.erase(tablet_id);
   replica->Close();
-  context_.checkpointer->CancelCheckpoints(tablet_id);
-  context_.checkpointer->OnReplicaDeleted(replica->recovery().rewrite_bytes);
-  context_.log->AppendDeletion(tablet_id);
+  checkpointer_.CancelCheckpoints(tablet_id);
+  checkpointer_.OnReplicaDeleted(replica->recovery().rewrite_bytes);
+  dependencies_.log.AppendDeletion(tablet_id);
   // A crash before the sync brings the replica back, so its extents must outlive the sync.
-  context_.log->RunAfterSync([extents = std::move(replica->recovery().extents)] {});
+  dependencies_.log.RunAfterSync([extents = std::move(replica->recovery().extents)] {});
   replicas_.extract(tablet_id);
-  context_.delegate->OnReplicaChanged(tablet_id);
+  environment_.delegate->OnReplicaChanged(tablet_id);
 }
 
 bool ReplicaSet::IsDeleted(TabletId tablet_id, LogIndex added_index) const {
   const auto found = tombstones_.find(tablet_id);
   return found != tombstones_.end() && added_index <= found->second;
+}
+
+absl::btree_set<ServerId> ReplicaSet::ListVoters() const {
+  absl::btree_set<ServerId> server_ids;
+  for (const auto& [tablet_id, replica] : replicas_) {
+    for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
+      if (member.can_vote()) server_ids.insert(member.id.server_id);
+    }
+  }
+  return server_ids;
+}
+
+void ReplicaSet::SendMessage(ServerId server_id, const MessageHeader& header,
+                             const raft::Message& message) {
+  dependencies_.transport.Send(server_id, header, message);
+  ScheduleFlush();
 }
 
 bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
@@ -133,7 +147,7 @@ bool ReplicaSet::ReceiveMessages(ServerId sender_id, SharedBuffer messages) {
 
 void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
                                 const raft::Message& message) {
-  if (HostObserver* observer = context_.options.observer) {
+  if (HostObserver* observer = environment_.options.observer) {
     observer->OnMessageReceived(sender_id, header, message);
   }
   const raft::ReplicaId sender{sender_id, header.sender_added_index};
@@ -144,15 +158,14 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
     if (replica != nullptr && replica->group().self().added_index < header.recipient_added_index) {
       DeleteReplica(header.tablet_id, replica->group().self().added_index);
     }
-    context_.copy_receiver->OnCopyOrder(sender, header, *order);
+    callbacks_.on_copy_order(sender, header, *order);
   } else if (replica != nullptr &&
              replica->group().self().added_index == header.recipient_added_index) {
     replica->ReceiveMessage(sender, header.term, message);
   } else if (NeedsReplica(message)) {
-    context_.transport->Send(
-        sender_id,
-        {header.tablet_id, header.recipient_added_index, sender.added_index, header.term},
-        raft::MissingReplicaNotice{context_.server_state->boot_id()});
+    SendMessage(sender_id,
+                {header.tablet_id, header.recipient_added_index, sender.added_index, header.term},
+                raft::MissingReplicaNotice{dependencies_.server_state.boot_id()});
   }
 }
 
@@ -166,6 +179,12 @@ void ReplicaSet::OnServerUp(ServerId server_id) {
 void ReplicaSet::OnServerDown(ServerId server_id) {
   for (const auto& [tablet_id, replica] : replicas_) {
     if (Involves(replica->group(), server_id)) replica->GetGroupForInput().OnServerDown(server_id);
+  }
+}
+
+void ReplicaSet::OnServerSuspected(ServerId server_id) {
+  for (const auto& [tablet_id, replica] : replicas_) {
+    if (replica->GetLeaderId() == server_id) replica->GetGroupForInput().OnServerDown(server_id);
   }
 }
 
@@ -183,7 +202,7 @@ void ReplicaSet::ScheduleProcessing(HostedReplica& replica) {
 
 void ReplicaSet::PostFlush() {
   is_flush_scheduled_ = true;
-  context_.runtime.executor.RunAfterIo([this] {
+  environment_.runtime.executor.RunAfterIo([this] {
     is_flush_scheduled_ = false;
     Flush();
   });
@@ -203,11 +222,11 @@ void ReplicaSet::Flush() {
       }
     }
     scheduled_tablet_ids_.clear();
-    context_.log->RunDueTasks();
-    context_.outbox->ReleaseDueMessages();
+    dependencies_.log.RunDueTasks();
+    outbox_.ReleaseDueMessages();
   } while (!scheduled_tablet_ids_.empty());
-  context_.log->StartSync();
-  context_.transport->Flush();
+  dependencies_.log.StartSync();
+  dependencies_.transport.Flush();
   ScheduleDeadlineTimer();
   is_flush_scheduled_ = was_flush_scheduled;
 }
@@ -236,9 +255,9 @@ void ReplicaSet::PrefetchScheduledReplicas(size_t first_position) const {
 }
 
 void ReplicaSet::ApplyCommandsInParallel() {
-  const HostOptions& options = context_.options;
+  const HostOptions& options = environment_.options;
   if (options.max_parallel_thread_count < 2 || scheduled_tablet_ids_.size() < 2 ||
-      !context_.runtime.executor.IsSaturated()) {
+      !environment_.runtime.executor.IsSaturated()) {
     return;
   }
   std::vector<HostedReplica*> replicas;
@@ -255,9 +274,9 @@ void ReplicaSet::ApplyCommandsInParallel() {
   // A tablet is listed twice if its replica was deleted and created again.
   std::ranges::sort(replicas, {}, &HostedReplica::GetTabletId);
   replicas.erase(std::unique(replicas.begin(), replicas.end()), replicas.end());
-  context_.runtime.metrics.CountEvent("parallel_applies_total");
+  environment_.runtime.metrics.CountEvent("parallel_applies_total");
   std::vector<HostedReplica::StagedCommands> commands(replicas.size());
-  context_.runtime.executor.RunInParallel(replicas.size(), thread_count, [&](size_t index) {
+  environment_.runtime.executor.RunInParallel(replicas.size(), thread_count, [&](size_t index) {
     commands[index] = replicas[index]->StageCommands();
   });
   for (size_t index = 0; index < replicas.size(); ++index) {
@@ -281,12 +300,13 @@ void ReplicaSet::ScheduleDeadlineTimer() {
   const MonotonicTime deadline = deadlines_.top().first;
   if (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline) return;
   // Replies that have already arrived come before the timeouts that they would cancel.
-  deadline_timer_.Start(
-      deadline, [this] { context_.runtime.executor.RunAfterIo([this] { OnDeadlineTimer(); }); });
+  deadline_timer_.Start(deadline, [this] {
+    environment_.runtime.executor.RunAfterIo([this] { OnDeadlineTimer(); });
+  });
 }
 
 void ReplicaSet::OnDeadlineTimer() {
-  const MonotonicTime now = context_.GetTime();
+  const MonotonicTime now = environment_.GetTime();
   for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop()) {
     HostedReplica* replica = FindReplica(deadlines_.top().second);
     if (replica == nullptr || replica->queued_deadline() != deadlines_.top().first) continue;

@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
-#include "replication/host_context.h"
+#include "replication/replicas/checkpointer.h"
 #include "replication/replicas/hosted_replica.h"
+#include "replication/replicas/outbox.h"
 #include "replication/transport/message_coding.h"
 
 namespace nyala::replication {
@@ -19,12 +21,30 @@ class ReplicaSet {
  public:
   using ReplicaMap = absl::btree_map<TabletId, std::unique_ptr<HostedReplica>>;
 
-  explicit ReplicaSet(HostContext& context);
+  // The work that replicas leave to copies and catch-up.
+  struct Callbacks {
+    absl::AnyInvocable<void(const raft::ReplicaId& leader, const MessageHeader&,
+                            const raft::CopyOrder&)>
+        on_copy_order;
+    absl::AnyInvocable<void(const HostedReplica&)> on_replica_corrupt;
+    // See raft::Environment::DeferSending().
+    absl::AnyInvocable<void(ServerId, TabletId)> on_sending_deferred;
+  };
+
+  ReplicaSet(const ReplicaDependencies& dependencies, Callbacks callbacks);
 
   void Start();
 
+  const ReplicaDependencies& dependencies() const { return dependencies_; }
+  Callbacks& callbacks() { return callbacks_; }
+  Checkpointer& checkpointer() { return checkpointer_; }
+  Outbox& outbox() { return outbox_; }
+
   HostedReplica* FindReplica(TabletId tablet_id) const;
   const ReplicaMap& replicas() const { return replicas_; }
+
+  // The servers that vote in the latest configuration of any replica.
+  absl::btree_set<ServerId> ListVoters() const;
 
   // Requires that the tablet has no replica here. The caller stores its checkpoint.
   absl::StatusOr<HostedReplica*> AddReplica(std::unique_ptr<HostedReplica> replica,
@@ -40,6 +60,9 @@ class ReplicaSet {
   void DeleteReplica(TabletId tablet_id, LogIndex added_index);
   bool IsDeleted(TabletId tablet_id, LogIndex added_index) const;
 
+  // Sends the message to another server with the next flush.
+  void SendMessage(ServerId server_id, const MessageHeader& header, const raft::Message& message);
+
   // Returns false if the frame is malformed.
   bool ReceiveMessages(ServerId sender_id, SharedBuffer messages);
   void ReceiveMessage(ServerId sender_id, const MessageHeader& header,
@@ -48,6 +71,7 @@ class ReplicaSet {
   // See raft::Group. Only the groups that involve the server do anything.
   void OnServerUp(ServerId server_id);
   void OnServerDown(ServerId server_id);
+  void OnServerSuspected(ServerId server_id);
 
   // The server is stopping. Also covers the replicas that are added later.
   void AvoidLeaderships();
@@ -71,7 +95,11 @@ class ReplicaSet {
   void OnDeadlineTimer();
   void CheckLeaders();
 
-  HostContext& context_;
+  const ReplicaDependencies dependencies_;
+  HostEnvironment& environment_;
+  Callbacks callbacks_;
+  Outbox outbox_;
+  Checkpointer checkpointer_;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;  // For lookups only.
   absl::flat_hash_map<TabletId, LogIndex> tombstones_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "replication/entry_coding.h"
 
 namespace nyala::replication {
 namespace {
@@ -131,15 +132,6 @@ void MessageReader::ReadEntries(raft::AppendRequest& request) {
     if (!IsValidEntry(request.previous_index + entries_.size(), entry)) reader_.MarkFailed();
   }
   request.entries = entries_;
-}
-
-bool IsValidEntry(LogIndex index, const raft::Entry& entry) {
-  if (entry.is_compressed) return entry.type == raft::EntryType::kCommand;
-  if (entry.type != raft::EntryType::kConfiguration) {
-    return entry.type < raft::EntryType::kConfiguration;
-  }
-  ByteReader reader(entry.payload.view());
-  return raft::DecodeConfiguration(reader).index == index && reader.ok();
 }
 
 }  // namespace nyala::replication

@@ -58,17 +58,4 @@ class MessageReader {
   std::vector<raft::Entry> entries_;
 };
 
-// The type and the compression flag share one integer, on the wire and in the log.
-inline uint64_t EncodeEntryKind(const raft::Entry& entry) {
-  return static_cast<uint64_t>(entry.type) << 1 | (entry.is_compressed ? 1 : 0);
-}
-
-inline void DecodeEntryKind(uint64_t kind, raft::Entry& entry) {
-  entry.type = static_cast<raft::EntryType>(kind >> 1);
-  entry.is_compressed = (kind & 1) != 0;
-}
-
-// Whether the type is known, and the payload fits it at `index`.
-bool IsValidEntry(LogIndex index, const raft::Entry& entry);
-
 }  // namespace nyala::replication

@@ -1,105 +1,97 @@
-// The set of peers: heartbeats, failure detection, and whether this server may vote and answer.
+// The connections to other servers, one for each. It judges nobody's liveness.
 #pragma once
 
+#include <array>
 #include <memory>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "absl/container/btree_map.h"
-#include "replication/host_context.h"
-#include "replication/liveness/port_prober.h"
-#include "replication/transport/peer.h"
+#include "replication/host_environment.h"
+#include "replication/log/server_state.h"
+#include "replication/log/shared_log.h"
+#include "replication/transport/peer_connection.h"
+#include "replication/transport/transport_events.h"
 
 namespace nyala::replication {
 
-// Whose confirmation of its boot history a server waits for, from the strictest rule down.
-enum class ActivationRule : uint8_t { kNotAllowed, kAllPeers, kReachablePeers };
-
 class PeerTransport {
  public:
-  explicit PeerTransport(HostContext& context);
+  using ConnectionMap = absl::btree_map<ServerId, std::unique_ptr<PeerConnection>>;
 
+  PeerTransport(HostEnvironment& environment, SharedLog& log, ServerState& server_state,
+                TransportCallbacks callbacks);
+
+  // Starts to accept connections.
   void Start();
 
-  // See Host::AllowActivation().
-  void AllowActivation(ActivationRule rule);
-  bool is_active() const { return is_active_; }
-  std::string DescribeInactivity() const;
+  // This server stays connected to a server, its peer, while it has a reference to it.
+  void AddReference(ServerId server_id) { GetOrAddConnection(server_id).AddReference(); }
+  void RemoveReference(ServerId server_id) { connections_.at(server_id)->RemoveReference(); }
 
-  // Active, and the disk is not hung. Peers treat a server that is not serving as down.
-  bool is_serving() const { return is_serving_; }
-  void UpdateServing();
+  // Includes the connections to which only the other server has a reference.
+  const ConnectionMap& connections() const { return connections_; }
+  PeerConnection* FindConnection(ServerId server_id) const;
 
-  // A server is a peer while a local replica has a member on it.
-  void AddReference(ServerId server_id) { GetOrAddPeer(server_id).AddReference(); }
-  void RemoveReference(ServerId server_id) { FindPeer(server_id)->RemoveReference(); }
-  Peer* FindPeer(ServerId server_id) const;
-  bool IsPeer(ServerId server_id) const;
-  std::vector<ServerId> ListSuspectPeers() const;
-
-  // See Replica::ProbeLeader().
-  void ProbeServer(ServerId server_id);
-  bool has_blocked_peer() const { return port_prober_.has_blocked_port(); }
-
-  // Adds a heartbeat interval to the peer's current silence, which its next frame undoes.
-  void AdvanceSuspicion(ServerId server_id);
-
-  // See Host::BanServer().
-  void BanServer(ServerId server_id);
+  // Returns the IDs of their servers.
+  std::vector<ServerId> RemoveUnusedConnections();
 
   void SetAddress(ServerId server_id, const std::string& address);
 
   // For an address of unknown age, which must not replace one that is known.
   void SetAddressIfUnknown(const proto::ServerAddress& address);
 
-  bool IsReachable(ServerId server_id) const;
-  bool IsRunning(ServerId server_id) const;
+  // Queues the message until Flush(), which the caller must schedule, or drops it.
+  void Send(ServerId server_id, const MessageHeader& header, const raft::Message& message);
   uint64_t GetSendWindow(ServerId server_id) const;
 
-  // Queues the message until Flush(), or drops it if the server is unreachable.
-  void Send(ServerId server_id, const MessageHeader& header, const raft::Message& message);
+  // Sends `message` in this loop iteration, after the Raft messages that are queued. Without a
+  // session, drops it and returns false.
+  bool SendControlMessage(ServerId server_id, Channel channel,
+                          const google::protobuf::MessageLite& message);
+
+  // `handler` takes the sender's ServerId and a const Message&.
+  template <typename Message, typename Handler>
+  void SetControlHandler(Channel channel, Handler handler) {
+    control_handlers_.at(static_cast<size_t>(channel)) =
+        [handler = std::move(handler)](ServerId sender_id, std::string_view bytes) mutable {
+          Message message;
+          if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+          handler(sender_id, message);
+          return true;
+        };
+  }
+
+  // Every frame carries this flag, and a change is sent at once. `server_id` may be this server.
+  void SetDiskFull(bool is_full);
+  bool IsDiskFull(ServerId server_id) const;
 
   // Writes the queued messages, at once or at the end of the pacer's interval.
   void Flush();
-  FramePacer& frame_pacer() { return frame_pacer_; }
   const FramePacer& frame_pacer() const { return frame_pacer_; }
 
-  // Another server has lost `server_id` as the leader of a group.
-  void OnServerReportedDown(ServerId server_id);
-
-  // A peer that was suspected for its silence has been heard again, after `silence` in all.
-  void OnFalseSuspicion(Duration silence);
-
-  // While a peer is down, one other server may be the only witness of an acknowledgement. A third
-  // then gets each new log position without waiting for a heartbeat. See journal/restored-files.md.
-  void OnPositionAdvanced();
-
  private:
-  void UpdateActivation();
-  void PublishPosition();
-  Peer& GetOrAddPeer(ServerId server_id);
+  friend class PeerConnection;
+  using ControlHandler = absl::AnyInvocable<bool(ServerId, std::string_view)>;
+
+  PeerConnection& GetOrAddConnection(ServerId server_id);
   void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const SharedBuffer& hello_bytes);
-  void Tick();
-  void ScheduleTimer(Timer& timer, MonotonicTime deadline, void (PeerTransport::*method)());
-  void CheckSilence();
-  void UpdateClockBound(MonotonicTime now);
+  // Returns false if the message is malformed.
+  bool DeliverControlMessage(ServerId sender_id, Channel channel, std::string_view bytes);
 
-  HostContext& context_;
-  absl::btree_map<ServerId, std::unique_ptr<Peer>> peers_;
-  Timer heartbeat_timer_;
-  Timer silence_timer_;
+  HostEnvironment& environment_;
+  SharedLog& log_;
+  ServerState& server_state_;
+  TransportCallbacks callbacks_;
+  std::array<ControlHandler, static_cast<size_t>(Channel::kCount)> control_handlers_;
+  ConnectionMap connections_;
+  std::vector<ServerId> unflushed_control_ids_;  // The servers with queued control messages.
   FramePacer frame_pacer_;
   Timer flush_timer_;
   MonotonicTime next_flush_time_;
-  Timer publication_timer_;
-  MonotonicTime next_publication_time_;
-  MonotonicTime last_excuse_time_;
-  Duration suspicion_timeout_;
-  Duration disk_stall_duration_{};
-  PortProber port_prober_{context_};
-  ActivationRule activation_rule_ = ActivationRule::kNotAllowed;
-  bool has_logged_inactivity_ = false;
-  bool is_active_ = false;
-  bool is_serving_ = false;
+  bool is_disk_full_ = false;
 };
 
 }  // namespace nyala::replication

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "replication/proto_conversion.h"
+#include "replication/transport/handshake.h"
 #include "rpc/frame_connection.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
@@ -247,7 +248,7 @@ TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {
   cluster.CreateTablets(1);
   const Host& dialer = cluster.GetHost(1);
   proto::PeerHello hello;
-  hello.set_protocol_version(2);
+  hello.set_protocol_version(kPeerProtocolVersion);
   hello.set_cluster_id(dialer.GetClusterId().value());
   *hello.mutable_sender() = MakeServerAddress(dialer.GetServerId(), "server1:7000");
   hello.set_recipient_id(cluster.GetHost(0).GetServerId().value());

@@ -1,0 +1,1 @@
+nyala_add_library(replication_copy nyala_replication_replicas)

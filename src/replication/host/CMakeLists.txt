@@ -1,0 +1,1 @@
+nyala_add_library(replication nyala_replication_copy)

@@ -1,0 +1,24 @@
+// What every part of a host may use. It gives access to no other part.
+#pragma once
+
+#include "replication/host_options.h"
+#include "replication/hybrid_clock.h"
+#include "replication/state_machine.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "runtime/runtime.h"
+
+namespace nyala::replication {
+
+struct HostEnvironment {
+  Runtime runtime;
+  HostOptions options;
+  rpc::RpcServer& rpc_server;
+  rpc::RpcClient& rpc_client;
+  HybridClock hybrid_clock;
+  HostDelegate* delegate = nullptr;  // Null before Host::Start().
+
+  MonotonicTime GetTime() const { return runtime.clock.GetMonotonicTime(); }
+};
+
+}  // namespace nyala::replication

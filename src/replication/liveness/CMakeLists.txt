@@ -1,0 +1,1 @@
+nyala_add_library(replication_liveness nyala_replication_transport)

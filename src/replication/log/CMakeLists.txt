@@ -1,0 +1,1 @@
+nyala_add_library(replication_log nyala_replication_interface nyala_wal)

@@ -1,0 +1,1 @@
+nyala_add_library(replication_replicas nyala_replication_witness)

@@ -1,0 +1,22 @@
+// The lower parts of a host on which its replicas run.
+#pragma once
+
+#include "replication/host_environment.h"
+#include "replication/liveness/liveness.h"
+#include "replication/log/server_state.h"
+#include "replication/log/shared_log.h"
+#include "replication/transport/peer_transport.h"
+#include "replication/witness/witness.h"
+
+namespace nyala::replication {
+
+struct ReplicaDependencies {
+  HostEnvironment& environment;
+  SharedLog& log;
+  ServerState& server_state;
+  PeerTransport& transport;
+  Liveness& liveness;
+  Witness& witness;
+};
+
+}  // namespace nyala::replication

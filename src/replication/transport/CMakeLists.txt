@@ -1,0 +1,1 @@
+nyala_add_library(replication_transport nyala_replication_log)

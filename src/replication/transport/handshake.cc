@@ -1,0 +1,42 @@
+#include "replication/transport/handshake.h"
+
+namespace nyala::replication {
+
+void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
+               proto::PeerHello::Verdict verdict) {
+  proto::PeerHello hello;
+  hello.set_protocol_version(kPeerProtocolVersion);
+  hello.set_cluster_id(state.cluster_id().value());
+  *hello.mutable_sender() = state.EncodeAddress(state.server_id());
+  hello.set_recipient_id(recipient_id.value());
+  *hello.mutable_boot_history() = state.GetBootHistory();
+  hello.set_verdict(verdict);
+  connection.QueueFrame(rpc::FrameType::kPeerHello, {SharedBuffer(hello.SerializeAsString())});
+  connection.Flush();
+}
+
+bool CheckHello(const ServerState& state, TransportCallbacks& callbacks,
+                const proto::PeerHello& hello, rpc::FrameConnection& connection) {
+  const ServerId sender_id(hello.sender().server_id());
+  if (hello.verdict() == proto::PeerHello::WRONG_RECIPIENT) return false;
+  if (hello.protocol_version() != kPeerProtocolVersion || !state.cluster_id() ||
+      hello.cluster_id() != state.cluster_id().value() || !sender_id ||
+      hello.recipient_id() != state.server_id().value() || sender_id == state.server_id() ||
+      hello.boot_history().positions().empty()) {
+    SendHello(state, connection, sender_id, proto::PeerHello::WRONG_RECIPIENT);
+    return false;
+  }
+  if (hello.verdict() == proto::PeerHello::ROLLED_BACK) {
+    callbacks.on_history_refused(hello);
+    return false;
+  }
+  const proto::PeerHello::Verdict verdict = callbacks.check_hello(hello);
+  if (verdict != proto::PeerHello::ACCEPTED) SendHello(state, connection, sender_id, verdict);
+  return verdict == proto::PeerHello::ACCEPTED;
+}
+
+BootId GetBootId(const proto::PeerHello& hello) {
+  return BootId(hello.boot_history().positions().rbegin()->boot_id());
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,24 @@
+// The hellos that start a peer connection.
+#pragma once
+
+#include "proto/replica_storage.pb.h"
+#include "replication/log/server_state.h"
+#include "replication/transport/transport_events.h"
+#include "rpc/frame_connection.h"
+
+namespace nyala::replication {
+
+inline constexpr uint32_t kPeerProtocolVersion = 3;
+
+void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
+               proto::PeerHello::Verdict verdict = proto::PeerHello::ACCEPTED);
+
+// Checks `hello` against this server's identity, and passes it to `callbacks`. Unless it returns
+// true, it has told the other side why, and `connection` must be closed.
+bool CheckHello(const ServerState& state, TransportCallbacks& callbacks,
+                const proto::PeerHello& hello, rpc::FrameConnection& connection);
+
+// Requires that `hello` has passed CheckHello().
+BootId GetBootId(const proto::PeerHello& hello);
+
+}  // namespace nyala::replication

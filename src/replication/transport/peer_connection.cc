@@ -1,0 +1,305 @@
+#include "replication/transport/peer_connection.h"
+
+#include <algorithm>
+
+#include "replication/transport/handshake.h"
+#include "replication/transport/peer_transport.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr size_t kTargetFrameBytes = 1 * kMiB;
+constexpr Duration kMinDialDelay = 2ms;
+constexpr Duration kMaxDialDelay = 500ms;
+constexpr Duration kUnusedTimeout = 5s;
+
+// Precedes the body of every frame. A heartbeat is a frame of Channel::kRaft without messages.
+struct FrameHeader {
+  static constexpr uint32_t kIsServing = 1;
+  static constexpr uint32_t kHasDroppedMessages = 2;
+  static constexpr uint32_t kNeedsConnection = 4;
+  static constexpr uint32_t kHasBlockedPeer = 8;
+  static constexpr uint32_t kIsDiskFull = 16;
+
+  uint16_t flags = 0;
+  uint16_t channel = 0;
+  uint32_t heartbeat_interval_millis = 0;
+  Timestamp timestamp = 0;
+  uint64_t wall_time_nanos = 0;
+  uint64_t log_position = 0;
+  uint64_t synced_bytes = 0;
+};
+
+}  // namespace
+
+PeerConnection::PeerConnection(PeerTransport& transport, ServerId server_id)
+    : transport_(transport),
+      environment_(transport.environment_),
+      server_id_(server_id),
+      dial_timer_(environment_.runtime.executor),
+      last_used_time_(environment_.GetTime()) {}
+
+void PeerConnection::AddReference() {
+  if (++reference_count_ > 1) return;
+  transport_.server_state_.AddPeer(server_id_);
+  if (connection_ == nullptr && !dial_timer_.is_pending()) {
+    dial_timer_.Start(environment_.GetTime(), [this] { Dial(); });
+  }
+}
+
+void PeerConnection::RemoveReference() {
+  if (--reference_count_ > 0) return;
+  transport_.server_state_.RemovePeer(server_id_);
+  last_used_time_ = environment_.GetTime();
+}
+
+bool PeerConnection::IsUnused(MonotonicTime now) const {
+  return !is_referenced() && now - last_used_time_ > kUnusedTimeout;
+}
+
+void PeerConnection::Dial() {
+  const std::string& address = transport_.server_state_.GetAddress(server_id_);
+  if (!is_referenced() || address.empty()) return;
+  const Runtime& runtime = environment_.runtime;
+  SetConnection(rpc::FrameConnection::Create(runtime, runtime.network.Connect(address)));
+  SendHello(transport_.server_state_, *connection_, server_id_);
+}
+
+void PeerConnection::SetConnection(std::unique_ptr<rpc::FrameConnection> connection) {
+  dial_timer_.Cancel();
+  session_.reset();
+  connection_ = std::move(connection);
+  connection_time_ = environment_.GetTime();
+  connection_->SetCallbacks(
+      {.on_frame =
+           [this](rpc::FrameType type, const SharedBuffer& body) {
+             if (type == rpc::FrameType::kPeerHello) {
+               OnHello(body);
+             } else if (type == rpc::FrameType::kPeerMessages && session_) {
+               OnFrame(body);
+             } else {
+               Disconnect(false);
+             }
+           },
+       .on_closed =
+           [this](const absl::Status& status) { Disconnect(IsConnectionRefused(status)); }});
+}
+
+// A reset alone is no evidence. If the process has died, the redial is refused within moments.
+void PeerConnection::Disconnect(bool is_refused) {
+  connection_.reset();
+  session_.reset();
+  dial_timer_.Start(environment_.GetTime() + environment_.runtime.random.AddJitter(dial_delay_),
+                    [this] { Dial(); });
+  dial_delay_ = std::clamp(dial_delay_ * 2, kMinDialDelay, kMaxDialDelay);
+  if (is_refused) transport_.callbacks_.on_connection_refused(server_id_);
+}
+
+void PeerConnection::RedialIfOpenedBefore(MonotonicTime time) {
+  if (connection_ == nullptr || connection_time_ >= time) return;
+  dial_delay_ = {};
+  Disconnect(false);
+}
+
+void PeerConnection::OnAddressChanged() {
+  if (!session_) Dial();
+}
+
+void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                                      const proto::PeerHello& hello) {
+  ServerState& state = transport_.server_state_;
+  const bool is_new_address = state.SetAddress(server_id_, hello.sender().address());
+  const MonotonicTime recent_time =
+      environment_.GetTime() - environment_.options.heartbeat_interval;
+  // A server that was paused finds the dials that the peer has given up in its accept queue. Had
+  // the peer lost a connection that is still heard, its close would follow, and then another dial.
+  if (session_ && !is_new_address && boot_id_ == GetBootId(hello) &&
+      last_received_time_ > recent_time) {
+    return;
+  }
+  // When both servers dial at once, the connection from the lower ID survives.
+  if (connection_ != nullptr && !session_ && !is_new_address && state.server_id() < server_id_ &&
+      connection_time_ > recent_time) {
+    return;
+  }
+  SetConnection(std::move(connection));
+  SendHello(state, *connection_, server_id_);
+  BeginSession(hello);
+}
+
+void PeerConnection::OnHello(const SharedBuffer& body) {
+  proto::PeerHello hello;
+  if (!hello.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
+      hello.sender().server_id() != server_id_.value() ||
+      !CheckHello(transport_.server_state_, transport_.callbacks_, hello, *connection_) ||
+      session_) {
+    Disconnect(true);
+    return;
+  }
+  BeginSession(hello);
+}
+
+void PeerConnection::BeginSession(const proto::PeerHello& hello) {
+  session_ = Session{};
+  has_dropped_messages_ = true;
+  last_used_time_ = last_received_time_ = environment_.GetTime();
+  observed_byte_count_ = connection_->GetReceivedByteCount();
+  const bool is_new_boot = std::exchange(boot_id_, GetBootId(hello)) != GetBootId(hello);
+  transport_.callbacks_.on_session_started(server_id_, is_new_boot);
+  SendHeartbeat();
+}
+
+void PeerConnection::OnFrame(const SharedBuffer& body) {
+  ByteReader reader(body.view());
+  const auto header = reader.ReadFixed<FrameHeader>();
+  if (!reader.ok() || header.synced_bytes > session_->sent_bytes ||
+      header.channel >= static_cast<uint16_t>(Channel::kCount)) {
+    return Disconnect(false);
+  }
+  const auto channel = static_cast<Channel>(header.channel);
+  const std::string_view payload = reader.remaining();
+  const MonotonicTime now = last_received_time_ = environment_.GetTime();
+  observed_byte_count_ = connection_->GetReceivedByteCount();
+  dial_delay_ = {};
+  if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
+  is_disk_full_ = (header.flags & FrameHeader::kIsDiskFull) != 0;
+  environment_.hybrid_clock.ObserveTimestamp(header.timestamp);
+  clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
+  transport_.frame_pacer_.RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
+                                      body.size());
+
+  TransportCallbacks& callbacks = transport_.callbacks_;
+  const bool were_raft_messages_enabled = are_raft_messages_enabled_;
+  callbacks.on_frame_received(
+      server_id_,
+      {.arrival_time = now,
+       .boot_id = boot_id_,
+       .log_position = header.log_position,
+       .has_raft_messages = channel == Channel::kRaft && !payload.empty(),
+       .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
+                        .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
+                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms}});
+  if (!session_) return;
+  if (were_raft_messages_enabled && are_raft_messages_enabled_ &&
+      (header.flags & FrameHeader::kHasDroppedMessages) != 0) {
+    callbacks.on_raft_messages_dropped(server_id_);
+  }
+
+  const bool is_valid = channel == Channel::kRaft
+                            ? payload.empty() || DeliverRaftMessages(body.Slice(payload))
+                            : transport_.DeliverControlMessage(server_id_, channel, payload);
+  if (!is_valid) return Disconnect(false);
+  if (session_ && header.synced_bytes > session_->credited_bytes) {
+    session_->credited_bytes = header.synced_bytes;
+    callbacks.on_send_window_opened(server_id_);
+  }
+}
+
+bool PeerConnection::DeliverRaftMessages(SharedBuffer messages) {
+  session_->received_bytes += messages.size();
+  if (!are_raft_messages_enabled_) {
+    has_dropped_messages_ = true;
+  } else if (!transport_.callbacks_.on_raft_messages(server_id_, std::move(messages))) {
+    return false;
+  }
+  session_->unsynced_receipts.emplace_back(transport_.log_.GetSyncTicket(),
+                                           session_->received_bytes);
+  return true;
+}
+
+bool PeerConnection::PollPartialFrame() {
+  if (!session_) return false;
+  const uint64_t byte_count = connection_->GetReceivedByteCount();
+  return std::exchange(observed_byte_count_, byte_count) != byte_count;
+}
+
+void PeerConnection::SetRaftMessagesEnabled(bool is_enabled) {
+  are_raft_messages_enabled_ = is_enabled;
+  has_dropped_messages_ |= is_enabled;
+}
+
+void PeerConnection::Send(const MessageHeader& header, const raft::Message& message) {
+  if (!are_raft_messages_enabled_ || !session_) {
+    has_dropped_messages_ = true;
+    return;
+  }
+  session_->outgoing.Write(header, message);
+  if (session_->outgoing.size() >= kTargetFrameBytes) QueueRaftFrame();
+}
+
+void PeerConnection::SendControlMessage(Channel channel,
+                                        const google::protobuf::MessageLite& message) {
+  if (!session_) return;
+  if (session_->outgoing.size() > 0) QueueRaftFrame();
+  QueueFrame(channel, {SharedBuffer(message.SerializeAsString())});
+}
+
+uint64_t PeerConnection::GetSendWindow() const {
+  if (!are_raft_messages_enabled_ || !session_) return 0;
+  const uint64_t used = session_->sent_bytes + session_->outgoing.size() - session_->credited_bytes;
+  const uint64_t limit = environment_.options.peer_window_bytes;
+  return limit - std::min(used, limit);
+}
+
+uint64_t PeerConnection::CountMessageBytes() const {
+  return session_ ? session_->sent_bytes + session_->outgoing.size() + session_->received_bytes : 0;
+}
+
+void PeerConnection::QueueRaftFrame() {
+  std::vector<SharedBuffer> pieces;
+  session_->sent_bytes += session_->outgoing.size();
+  session_->outgoing.MovePiecesTo(pieces);
+  QueueFrame(Channel::kRaft, std::move(pieces));
+}
+
+void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> pieces) {
+  announced_interval_ = announcement_.heartbeat_interval;
+  FrameHeader header{.channel = static_cast<uint16_t>(channel),
+                     .heartbeat_interval_millis = static_cast<uint32_t>(announced_interval_ / 1ms),
+                     .timestamp = environment_.hybrid_clock.GetLatestTimestamp(),
+                     .wall_time_nanos = environment_.runtime.clock.GetWallTimeNanos(),
+                     .log_position = transport_.log_.GetPosition(),
+                     .synced_bytes = session_->synced_bytes};
+  if (announcement_.is_serving) header.flags |= FrameHeader::kIsServing;
+  if (announcement_.has_blocked_peer) header.flags |= FrameHeader::kHasBlockedPeer;
+  if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
+  if (transport_.is_disk_full_) header.flags |= FrameHeader::kIsDiskFull;
+  if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
+  std::string prefix;
+  AppendFixed(prefix, header);
+
+  session_->reported_synced_bytes = session_->synced_bytes;
+  connection_->QueueFrame(rpc::FrameType::kPeerMessages, prefix, std::move(pieces));
+  has_unflushed_frames_ = true;
+}
+
+bool PeerConnection::Flush() {
+  if (!session_) return false;
+  auto& receipts = session_->unsynced_receipts;
+  if (!receipts.empty() && !environment_.delegate->IsOverMemoryLimit()) {
+    for (; !receipts.empty() && transport_.log_.IsSynced(receipts.front().first);
+         receipts.pop_front()) {
+      session_->synced_bytes = receipts.front().second;
+    }
+  }
+  const uint64_t unreported_bytes = session_->synced_bytes - session_->reported_synced_bytes;
+  if (session_->outgoing.size() > 0 ||
+      unreported_bytes > environment_.options.peer_window_bytes / 4 + sizeof(FrameHeader)) {
+    QueueRaftFrame();
+  }
+  if (!std::exchange(has_unflushed_frames_, false)) return false;
+  last_sent_time_ = environment_.GetTime();
+  connection_->Flush();
+  return true;
+}
+
+MonotonicTime PeerConnection::GetHeartbeatDeadline() const {
+  return last_sent_time_ + std::min(announced_interval_, announcement_.heartbeat_interval);
+}
+
+void PeerConnection::SendHeartbeat() {
+  if (session_) QueueRaftFrame();
+  Flush();
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,132 @@
+// The connection to one other server: dialing, framing and flow control.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "proto/replica_storage.pb.h"
+#include "replication/host_environment.h"
+#include "replication/transport/frame_pacer.h"
+#include "replication/transport/message_coding.h"
+#include "replication/transport/transport_events.h"
+#include "rpc/frame_connection.h"
+#include "wal/write_ahead_log.h"
+
+namespace nyala::replication {
+
+class PeerTransport;
+
+// Messages arrive in order, or are dropped. After a drop of Raft messages both servers get
+// `on_raft_messages_dropped` or enable them anew, and their groups resend what is still needed.
+class PeerConnection {
+ public:
+  PeerConnection(PeerTransport& transport, ServerId server_id);
+
+  // Counts the reasons to stay connected, such as local replicas with a member on the peer.
+  void AddReference();
+  void RemoveReference();
+  bool is_referenced() const { return reference_count_ > 0; }
+
+  // Neither server has had a reference to the connection for a while.
+  bool IsUnused(MonotonicTime now) const;
+
+  // Takes a connection that the peer opened, and whose hello has passed CheckHello().
+  void AcceptConnection(std::unique_ptr<rpc::FrameConnection> connection,
+                        const proto::PeerHello& hello);
+  void OnAddressChanged();
+
+  // Closes the connection and dials again soon. If `is_refused`, calls `on_connection_refused`.
+  void Disconnect(bool is_refused);
+
+  // Replaces the connection at once if it was opened before `time`.
+  void RedialIfOpenedBefore(MonotonicTime time);
+
+  bool has_session() const { return session_.has_value(); }
+
+  // While disabled, Raft messages are dropped in both directions.
+  void SetRaftMessagesEnabled(bool is_enabled);
+
+  // Both queue the message until Flush(). Without a session they drop it.
+  void Send(const MessageHeader& header, const raft::Message& message);
+  void SendControlMessage(Channel channel, const google::protobuf::MessageLite& message);
+
+  uint64_t GetSendWindow() const;
+
+  // Writes the queued messages, and returns credit for received bytes that are now synced.
+  // Returns whether it wrote a frame.
+  bool Flush();
+
+  // Applies to the frames from now on.
+  void SetAnnouncement(const LivenessAnnouncement& announcement) { announcement_ = announcement; }
+
+  // When the interval that was last announced ends, or the current one if that is shorter.
+  MonotonicTime GetHeartbeatDeadline() const;
+  void SendHeartbeat();
+
+  // Whether part of a frame has arrived since the last frame or call.
+  bool PollPartialFrame();
+
+  // The bytes of Raft messages in both directions during this session.
+  uint64_t CountMessageBytes() const;
+
+  // The peer's wall clock minus this server's monotonic clock.
+  Duration clock_offset() const { return clock_offset_; }
+
+  // As of the peer's last frame.
+  bool is_disk_full() const { return is_disk_full_; }
+
+ private:
+  // The state of one connection whose hellos have been exchanged.
+  struct Session {
+    MessageWriter outgoing;
+    // Flow control, in cumulative message bytes.
+    uint64_t sent_bytes = 0;
+    uint64_t credited_bytes = 0;
+    uint64_t received_bytes = 0;
+    uint64_t synced_bytes = 0;
+    uint64_t reported_synced_bytes = 0;
+    std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
+  };
+
+  void Dial();
+  void SetConnection(std::unique_ptr<rpc::FrameConnection> connection);
+  void BeginSession(const proto::PeerHello& hello);
+  void OnHello(const SharedBuffer& body);
+  void OnFrame(const SharedBuffer& body);
+  bool DeliverRaftMessages(SharedBuffer messages);
+  void QueueRaftFrame();
+  void QueueFrame(Channel channel, std::vector<SharedBuffer> pieces);
+
+  PeerTransport& transport_;
+  HostEnvironment& environment_;
+  const ServerId server_id_;
+  BootId boot_id_;
+  int reference_count_ = 0;
+
+  std::unique_ptr<rpc::FrameConnection> connection_;  // Without a session, it is being dialed.
+  std::optional<Session> session_;
+  Timer dial_timer_;
+  Duration dial_delay_{};
+  MonotonicTime connection_time_;
+  uint64_t observed_byte_count_ = 0;
+
+  MonotonicTime last_received_time_;
+  MonotonicTime last_sent_time_;
+  MonotonicTime last_used_time_;
+  LivenessAnnouncement announcement_;
+  Duration announced_interval_{};
+  Duration clock_offset_{};
+  QueueingDelayEstimator delay_estimator_;
+
+  bool are_raft_messages_enabled_ = false;
+  bool is_disk_full_ = false;
+  bool has_dropped_messages_ = false;
+  bool has_unflushed_frames_ = false;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,54 @@
+// What the transport reports to the parts above it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "absl/functional/any_invocable.h"
+#include "base/ids.h"
+#include "base/shared_buffer.h"
+#include "base/units.h"
+#include "proto/replica_storage.pb.h"
+
+namespace nyala::replication {
+
+// What a frame's body holds. Each channel but kRaft carries one Protobuf message type between two
+// servers, whether or not they serve or share a tablet. The values are on the wire.
+enum class Channel : uint8_t { kRaft, kLiveness, kWitness, kHealth, kCount };
+
+// What every frame says about its sender's liveness.
+struct LivenessAnnouncement {
+  bool is_serving = false;
+  bool has_blocked_peer = false;
+  Duration heartbeat_interval{};  // The sender's next frame follows within this time.
+};
+
+struct ReceivedFrame {
+  MonotonicTime arrival_time;
+  BootId boot_id;
+  uint64_t log_position = 0;  // The sender's SharedLog::GetPosition().
+  bool has_raft_messages = false;
+  LivenessAnnouncement announcement;
+};
+
+struct TransportCallbacks {
+  // Judges the boot history in a hello from a server of this cluster. Only ACCEPTED starts a
+  // session. ROLLED_BACK is sent back.
+  absl::AnyInvocable<proto::PeerHello::Verdict(const proto::PeerHello&)> check_hello;
+  // The sender of the hello has refused this server's boot history.
+  absl::AnyInvocable<void(const proto::PeerHello&)> on_history_refused;
+
+  absl::AnyInvocable<void(ServerId)> on_peer_added;
+  // Control messages can be sent from now on. Those of an earlier session may have been lost.
+  absl::AnyInvocable<void(ServerId, bool is_new_boot)> on_session_started;
+  absl::AnyInvocable<void(ServerId)> on_connection_refused;
+
+  // Precedes the delivery of the frame's body. Its sender has accepted this server's hello.
+  absl::AnyInvocable<void(ServerId, const ReceivedFrame&)> on_frame_received;
+  // Returns false if the messages are malformed.
+  absl::AnyInvocable<bool(ServerId, SharedBuffer)> on_raft_messages;
+  absl::AnyInvocable<void(ServerId)> on_raft_messages_dropped;
+  absl::AnyInvocable<void(ServerId)> on_send_window_opened;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,48 @@
+// Decides when a started server may vote and answer: once others have confirmed its boot history.
+#pragma once
+
+#include <string>
+
+#include "absl/container/btree_set.h"
+#include "absl/functional/any_invocable.h"
+#include "replication/host_environment.h"
+#include "replication/liveness/liveness.h"
+
+namespace nyala::replication {
+
+// Whose confirmation of its boot history a server waits for, from the strictest rule down.
+enum class ActivationRule : uint8_t { kNotAllowed, kAllPeers, kReachablePeers };
+
+class Activation {
+ public:
+  // Returns the servers that vote in the latest configuration of any local replica.
+  using VoterLister = absl::AnyInvocable<absl::btree_set<ServerId>() const>;
+
+  Activation(HostEnvironment& environment, ServerState& server_state,
+             const PeerTransport& transport, Liveness& liveness, VoterLister list_voters);
+
+  // See Host::AllowActivation().
+  void AllowActivation(ActivationRule rule);
+  std::string DescribeInactivity() const;
+
+  // A peer that finds this server rolled back sends a hello instead of a first frame.
+  void OnFrameReceived(ServerId server_id);
+
+  // Calls Liveness::SetActive() if no further confirmation is needed.
+  void UpdateActivation();
+
+ private:
+  absl::btree_set<ServerId> ListUnconfirmedVoters() const;
+
+  HostEnvironment& environment_;
+  ServerState& server_state_;
+  const PeerTransport& transport_;
+  Liveness& liveness_;
+  const VoterLister list_voters_;
+  absl::btree_set<ServerId> confirming_peer_ids_;
+  Timer retry_timer_;
+  ActivationRule rule_ = ActivationRule::kNotAllowed;
+  bool has_logged_inactivity_ = false;
+};
+
+}  // namespace nyala::replication
