@@ -21,7 +21,8 @@ enum class WorkQueue {
   kLog,         // Log writes and syncs. One thread, in submission order.
   kRead,        // Short reads that a request or a follower waits for.
   kScan,        // Scans, at a lower CPU priority than the loop.
-  kBackground,  // Flushes, compactions, copies and deletions, at a lower CPU priority.
+  kBackground,  // Flushes, compactions and deletions, at a lower CPU priority.
+  kCopy,        // The reads and writes of replica copies, likewise.
 };
 
 // Only Post() is thread-safe; the other methods are called on the loop.
@@ -32,6 +33,9 @@ enum class WorkQueue {
 class Executor {
  public:
   virtual ~Executor() = default;
+
+  // False once the executor was told to stop, which the current task may have done.
+  virtual bool IsRunning() const = 0;
 
   // Runs `task` on the loop, in submission order, and never inside this call.
   virtual void Post(Task task) = 0;
@@ -67,17 +71,18 @@ class Executor {
                              absl::FunctionRef<void(size_t)> task) = 0;
 };
 
-// Runs `work` on a worker thread, and passes its result to `on_done` on the loop.
-template <typename Work, typename OnDone>
-void ComputeOnWorker(Executor& executor, WorkQueue queue, Work work, OnDone on_done) {
+// Runs `work` on a worker thread, and passes its result to `on_done` on the loop. The first two
+// arguments are an Executor and a WorkQueue, or a Scheduler and a SchedulingGroup.
+template <typename Runner, typename Queue, typename Work, typename OnDone>
+void ComputeOnWorker(Runner& runner, Queue queue, Work work, OnDone on_done) {
   auto result = std::make_unique<std::optional<decltype(work())>>();
   Task compute = [work = std::move(work), target = result.get()]() mutable {
     target->emplace(work());
   };
-  executor.RunOnWorker(queue, std::move(compute),
-                       [on_done = std::move(on_done), result = std::move(result)]() mutable {
-                         on_done(std::move(**result));
-                       });
+  runner.RunOnWorker(queue, std::move(compute),
+                     [on_done = std::move(on_done), result = std::move(result)]() mutable {
+                       on_done(std::move(**result));
+                     });
 }
 
 // A restartable timer that is cancelled by its destructor.

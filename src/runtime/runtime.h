@@ -62,6 +62,8 @@ class Process {
   virtual void Restart() = 0;
 };
 
+class Scheduler;
+
 struct Runtime {
   Clock& clock;
   Executor& executor;
@@ -71,6 +73,7 @@ struct Runtime {
   Process& process;
   Logger& logger;
   Metrics& metrics;
+  Scheduler& scheduler;
 };
 
 }  // namespace nyala

@@ -9,6 +9,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "base/coding.h"
+#include "runtime/scheduler.h"
 #include "wal/batch_writer.h"
 #include "wal/log_directory.h"
 #include "wal/log_replay.h"
@@ -187,6 +188,7 @@ void FileLog::StartSync() {
 void FileLog::FinishSync(Batch last_batch) {
   const LogOffset end_offset = last_batch.offset + last_batch.bytes.size();
   sync_count_.Add();
+  runtime_.scheduler.RecordLogSync(GetSyncDuration());
   synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
   sync_microseconds_.Add(GetSyncDuration() / 1us);
   retained_bytes_.Set(static_cast<int64_t>(end_offset - std::min(end_offset, GetStartOffset())));

@@ -32,8 +32,9 @@ namespace client {
 ClientHost::ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options)
     : loop_(std::move(loop)) {
   const Runtime& shared = loop_->runtime();
-  const Runtime runtime{shared.clock,  shared.executor, shared.network, shared.file_system,
-                        shared.random, shared.process,  shared.logger,  slot_->metrics};
+  const Runtime runtime{shared.clock,       shared.executor, shared.network,
+                        shared.file_system, shared.random,   shared.process,
+                        shared.logger,      slot_->metrics,  shared.scheduler};
   shared.executor.Post([slot = slot_, runtime, options = std::move(options)]() mutable {
     slot->core = std::make_unique<ClientCore>(runtime, std::move(options));
   });

@@ -36,6 +36,9 @@ EventLoop::EventLoop(const PosixRuntimeOptions& options)
           {*this,
            {"nyala-backgrnd", options.background_thread_count, kBackgroundNiceIncrement,
             options.worker_idle_timeout}},
+          {*this,
+           {"nyala-copy", options.background_thread_count, kBackgroundNiceIncrement,
+            options.worker_idle_timeout}},
           {*this, {"nyala-offload", options.offload_thread_count, 0, options.worker_idle_timeout}},
       }} {}
 

@@ -27,6 +27,7 @@ class EventLoop final : public Executor {
  public:
   explicit EventLoop(const PosixRuntimeOptions& options);
 
+  bool IsRunning() const override { return !is_stopped_; }
   void Post(Task task) override;
   void RunAfterIo(Task task) override { after_io_tasks_.push_back(std::move(task)); }
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
@@ -105,7 +106,7 @@ class EventLoop final : public Executor {
   bool is_saturated_ = false;
   bool is_mostly_idle_ = true;
 
-  std::array<WorkerPool, 5> worker_pools_;  // By WorkQueue, then the offload threads.
+  std::array<WorkerPool, 6> worker_pools_;  // By WorkQueue, then the offload threads.
 };
 
 }  // namespace nyala::posix

@@ -16,6 +16,7 @@
 #include "runtime/posix/stderr_logger.h"
 #include "runtime/posix/tcp_network.h"
 #include "runtime/posix/tls_network.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::posix {
 namespace {
@@ -50,7 +51,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
   explicit AsioRuntime(const PosixRuntimeOptions& options)
       : logger_(CreateStderrLogger(options.log_level)), loop_(options) {}
 
-  ~AsioRuntime() override { loop_.Shutdown(); }
+  ~AsioRuntime() override { DestroyTasks(); }
 
   absl::Status CreateNetwork(const std::string& certificate_directory) {
     network_ = CreateTcpNetwork(loop_);
@@ -58,8 +59,8 @@ class AsioRuntime final : public PosixRuntime, private Process {
       NYALA_ASSIGN_OR_RETURN(network_, CreateTlsNetwork(std::move(network_), certificate_directory,
                                                         loop_, *logger_, metrics_));
     }
-    runtime_.emplace(
-        Runtime{clock_, loop_, *network_, *file_system_, random_, *this, *logger_, metrics_});
+    runtime_.emplace(Runtime{clock_, loop_, *network_, *file_system_, random_, *this, *logger_,
+                             metrics_, *scheduler_});
     return absl::OkStatus();
   }
 
@@ -67,6 +68,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
 
   RunResult Run() override {
     loop_.Run();
+    DestroyTasks();
     return result_;
   }
 
@@ -88,6 +90,13 @@ class AsioRuntime final : public PosixRuntime, private Process {
   }
 
  private:
+  // The destructor of a task of either may queue a task in the other.
+  void DestroyTasks() {
+    loop_.Shutdown();
+    scheduler_->Reset();
+    loop_.Shutdown();
+  }
+
   void Terminate(absl::Status reason) override {
     result_.status.Update(std::move(reason));
     Stop();
@@ -117,6 +126,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
   const std::unique_ptr<Logger> logger_;
   const std::unique_ptr<FileSystem> file_system_ = CreatePosixFileSystem();
   EventLoop loop_;
+  const std::unique_ptr<Scheduler> scheduler_ = Scheduler::Create(clock_, loop_, metrics_);
   std::unique_ptr<Network> network_;
   std::optional<Runtime> runtime_;
   std::optional<boost::asio::posix::stream_descriptor> signals_;

@@ -23,6 +23,7 @@ class SimulatedExecutor final : public Executor {
   SimulatedExecutor(EventQueue& events, SeededRandom& random, const SimulatedClock& clock)
       : events_(events), random_(random), clock_(clock) {}
 
+  bool IsRunning() const override { return is_running_; }
   void Post(Task task) override;
   void RunAfterIo(Task task) override;
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;

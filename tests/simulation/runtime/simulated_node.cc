@@ -18,7 +18,7 @@ SimulatedNode::SimulatedNode(std::string name, EventQueue& events, SimulatedNetw
       executor_(events, random_, clock_),
       disk_(events, random_),
       host_(network, std::move(name), executor_),
-      runtime_{clock_, executor_, host_, disk_, random_, *this, *this, metrics_} {
+      runtime_{clock_, executor_, host_, disk_, random_, *this, *this, metrics_, *scheduler_} {
   clock_.SetMonotonicTime(MonotonicTime(random_.GenerateDuration(1h, 1000h)));
   Start();
 }
@@ -101,7 +101,9 @@ void SimulatedNode::EndProcess(CrashKind kind) {
 
 void SimulatedNode::DestroyProcess() {
   executor_.DropTasks();
+  scheduler_->Reset();
   while (!components_.empty()) components_.pop_back();
+  scheduler_->Reset();  // A component's destructor may have queued a task.
 }
 
 }  // namespace nyala::simulation

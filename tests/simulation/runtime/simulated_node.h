@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/runtime.h"
+#include "runtime/scheduler.h"
 #include "simulation/runtime/event_queue.h"
 #include "simulation/runtime/seeded_random.h"
 #include "simulation/runtime/simulated_clock.h"
@@ -90,6 +91,7 @@ class SimulatedNode final : private Process, private Logger {
   SimulatedExecutor executor_;
   SimulatedDisk disk_;
   SimulatedHost host_;
+  const std::unique_ptr<Scheduler> scheduler_ = Scheduler::Create(clock_, executor_, metrics_);
   Runtime runtime_;
 
   std::function<void()> program_;

@@ -1,0 +1,76 @@
+// Divides what client traffic leaves of a server among its background work. See
+// journal/scheduler.md.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "runtime/runtime.h"
+
+namespace nyala {
+
+// Liveness, elections, client writes, point reads and flushes are the foreground. They use the
+// Executor directly, and so never wait in these queues.
+enum class SchedulingGroup {
+  kLookup,        // A master's answers to reads of the catalog.
+  kControl,       // Reports, DDL, and the creation and deletion of replicas.
+  kScan,          // Scans and aggregations.
+  kRepair,        // Repair planning, copies and catch-up.
+  kBalancing,     // The planning of replica moves and of leadership transfers.
+  kCompaction,    // Merges and relocations of segments.
+  kVerification,  // Scrubs and checksum checks.
+};
+
+// Each group has a guaranteed share of the loop and of the workers, and so of CPU and disk. It gets
+// more for as long as that does not delay the foreground. Used on the loop only. Like those of the
+// Executor, queued tasks are destroyed before the components that posted them.
+class Scheduler {
+ public:
+  static std::unique_ptr<Scheduler> Create(const Clock& clock, Executor& executor,
+                                           Metrics& metrics);
+
+  virtual ~Scheduler() = default;
+
+  // Runs `task` on the loop, after the group's earlier tasks and never inside this call. All groups
+  // together get a time slice of 1 to 4 ms in each loop iteration.
+  virtual void Post(SchedulingGroup group, Task task) = 0;
+
+  // Whether the time slice has ended. A long task of Post() polls this, and posts its remainder.
+  virtual bool ShouldYield() const = 0;
+
+  // Like Executor::RunOnWorker(), once the group's worker limit allows it. Work starts in order.
+  virtual void RunOnWorker(SchedulingGroup group, Task work, Task on_done) = 0;
+
+  // The number of the group's tasks and pieces of work that have not started.
+  virtual size_t GetQueueLength(SchedulingGroup group) const = 0;
+
+  // Whoever queues work for a remote caller refuses the call while this is true. Other producers
+  // keep a bounded number of tasks queued.
+  bool IsQueueFull(SchedulingGroup group) const { return GetQueueLength(group) >= kMaxQueueLength; }
+
+  // The mean number of workers that the group may keep busy. Below 1, its work alternates with
+  // pauses.
+  virtual double GetWorkerLimit(SchedulingGroup group) = 0;
+
+  // Raises the lower bound of the worker limit above the group's own, for a backlog that will stall
+  // the foreground. Each call replaces the last.
+  virtual void SetMinWorkerLimit(SchedulingGroup group, double worker_limit) = 0;
+
+  // The worker limits follow this latency. Measured on the loop, it includes the queues of the
+  // disk, of the CPUs and of the loop itself.
+  virtual void RecordLogSync(Duration latency) = 0;
+
+  // Background transfers are guaranteed a share of the network: the bytes that the foreground sends
+  // and receives earn permits, with which a transfer may exceed its DelayWindow.
+  virtual void RecordForegroundBytes(uint64_t byte_count) = 0;
+  // Returns the number of bytes granted, which is at most `max_byte_count`.
+  virtual uint64_t TakeBytePermits(uint64_t max_byte_count) = 0;
+
+  // For the owner of the executor, once that has stopped. Destroys the queued tasks.
+  virtual void Reset() = 0;
+
+ private:
+  static constexpr size_t kMaxQueueLength = 1024;
+};
+
+}  // namespace nyala
