@@ -93,7 +93,7 @@ void SimulatedConnection::CompleteHandshake() {
   SimulatedHost& client = *ends_[kClientSide].host;
   SimulatedHost& server = *ends_[kServerSide].host;
   if (ends_[kClientSide].is_closed) return;
-  if (!network_.IsReachable(client, server) || !network_.IsReachable(server, client)) {
+  if (!network_.CanConnect(client, server)) {
     network_.RetryAfterTopologyChange([self = shared_from_this()] { self->CompleteHandshake(); });
     return;
   }

@@ -109,6 +109,17 @@ void SimulatedNetwork::SetLinkDelay(const std::string& source, const std::string
   links_[GetHost(source).index()][GetHost(target).index()].max_extra_delay = max_delay;
 }
 
+void SimulatedNetwork::SetLinkImpairment(const std::string& source, const std::string& target,
+                                         LinkImpairment impairment) {
+  links_[GetHost(source).index()][GetHost(target).index()].impairment = impairment;
+  RetryBlockedTasks();
+}
+
+bool SimulatedNetwork::CanConnect(const SimulatedHost& client, const SimulatedHost& server) const {
+  return IsReachable(client, server) && IsReachable(server, client) &&
+         !links_[client.index()][server.index()].impairment.drops_new_connections;
+}
+
 void SimulatedNetwork::Heal() {
   for (std::vector<Link>& links : links_) std::ranges::fill(links, Link{});
   RetryBlockedTasks();
@@ -158,9 +169,26 @@ std::vector<std::shared_ptr<SimulatedConnection>> SimulatedNetwork::GetConnectio
 
 Duration SimulatedNetwork::GenerateLatency(const SimulatedHost& source,
                                            const SimulatedHost& target) {
-  const Duration max_extra_delay = links_[source.index()][target.index()].max_extra_delay;
-  return Duration(random_.GenerateInRange(options_.min_latency.count(),
-                                          (options_.max_latency + max_extra_delay).count()));
+  const Link& link = links_[source.index()][target.index()];
+  const Duration latency(random_.GenerateInRange(
+      options_.min_latency.count(), (options_.max_latency + link.max_extra_delay).count()));
+  return latency + link.impairment.delay +
+         GenerateRetransmissionDelay(link.impairment.loss_percent);
+}
+
+// As in Linux, duplicate acknowledgements or a tail loss probe repair most first losses. The others
+// wait for the retransmission timeout, which doubles.
+Duration SimulatedNetwork::GenerateRetransmissionDelay(uint64_t loss_percent) {
+  constexpr uint64_t kFastRetransmissionPercent = 75;
+  constexpr Duration kFastRetransmissionDelay = 10ms;
+  constexpr Duration kMaxTimeout = 10s;
+  Duration delay{0};
+  Duration timeout = 200ms;
+  while (loss_percent > 0 && timeout < kMaxTimeout && random_.GenerateBool(loss_percent)) {
+    const bool is_fast = delay == 0s && random_.GenerateBool(kFastRetransmissionPercent);
+    delay += is_fast ? kFastRetransmissionDelay : std::exchange(timeout, 2 * timeout);
+  }
+  return delay;
 }
 
 void SimulatedNetwork::RetryBlockedTasks() {

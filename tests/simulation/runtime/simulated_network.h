@@ -26,6 +26,14 @@ struct NetworkOptions {
   Duration max_retransmission_delay = 200ms;
 };
 
+// What makes a link degraded rather than blocked.
+struct LinkImpairment {
+  Duration delay{0};
+  // A lost segment, and every later one of its connection, waits for the retransmission.
+  uint64_t loss_percent = 0;
+  bool drops_new_connections = false;  // Those that the source opens. Established ones work.
+};
+
 // One node's side of the network. Listen() ignores the host part of its address.
 class SimulatedHost final : public Network {
  public:
@@ -73,7 +81,10 @@ class SimulatedNetwork {
   void Partition(const std::vector<std::string>& names);
   // Adds a random delay of up to `max_delay` to what `source` sends to `target`.
   void SetLinkDelay(const std::string& source, const std::string& target, Duration max_delay);
-  // Removes all blocks and delays.
+  // Applies to what `source` sends to `target`, and replaces the link's previous impairment.
+  void SetLinkImpairment(const std::string& source, const std::string& target,
+                         LinkImpairment impairment);
+  // Removes all blocks, delays and impairments.
   void Heal();
   // Resets each connection of `name` with a probability of `percent` / 100.
   void ResetConnections(const std::string& name, uint64_t percent = 100);
@@ -82,6 +93,8 @@ class SimulatedNetwork {
     return target.is_powered() && !links_[source.index()][target.index()].is_blocked;
   }
 
+  bool CanConnect(const SimulatedHost& client, const SimulatedHost& server) const;
+
  private:
   friend class SimulatedConnection;
   friend class SimulatedHost;
@@ -89,6 +102,7 @@ class SimulatedNetwork {
   struct Link {
     bool is_blocked = false;
     Duration max_extra_delay{0};
+    LinkImpairment impairment;
   };
 
   EventQueue& events() { return events_; }
@@ -101,6 +115,7 @@ class SimulatedNetwork {
   void AddConnection(const std::shared_ptr<SimulatedConnection>& connection);
   std::vector<std::shared_ptr<SimulatedConnection>> GetConnections(const SimulatedHost& host) const;
   Duration GenerateLatency(const SimulatedHost& source, const SimulatedHost& target);
+  Duration GenerateRetransmissionDelay(uint64_t loss_percent);
   void RetryAfterTopologyChange(Task task) { blocked_tasks_.push_back(std::move(task)); }
   void RetryBlockedTasks();
 
