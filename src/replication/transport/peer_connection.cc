@@ -24,11 +24,32 @@ struct FrameHeader {
   uint16_t flags = 0;
   uint16_t channel = 0;
   uint32_t heartbeat_interval_millis = 0;
+  uint32_t min_timeout_millis = 0;
+  uint32_t sync_latency_micros = 0;
+  uint64_t send_time_nanos = 0;  // By the sender's monotonic clock.
+  uint64_t echo_time_nanos = 0;  // `send_time_nanos` plus Session::echo_offset, or zero.
   Timestamp timestamp = 0;
   uint64_t wall_time_nanos = 0;
   uint64_t log_position = 0;
   uint64_t synced_bytes = 0;
 };
+
+uint64_t ToNanos(MonotonicTime time) { return time.time_since_epoch().count(); }
+
+ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
+  ReceivedFrame frame{
+      .arrival_time = now,
+      .log_position = header.log_position,
+      .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
+                       .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
+                       .heartbeat_interval = header.heartbeat_interval_millis * 1ms,
+                       .min_timeout = header.min_timeout_millis * 1ms},
+      .sync_latency = header.sync_latency_micros * 1us};
+  if (header.echo_time_nanos != 0) {
+    frame.round_trip_time = Duration(ToNanos(now) - std::min(header.echo_time_nanos, ToNanos(now)));
+  }
+  return frame;
+}
 
 }  // namespace
 
@@ -163,6 +184,8 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   dial_delay_ = {};
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
   is_disk_full_ = (header.flags & FrameHeader::kIsDiskFull) != 0;
+  const Duration echo_offset(header.send_time_nanos - ToNanos(now));
+  session_->echo_offset = std::min(session_->echo_offset.value_or(echo_offset), echo_offset);
   environment_.hybrid_clock.ObserveTimestamp(header.timestamp);
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
   transport_.frame_pacer_.RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
@@ -170,15 +193,10 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
 
   TransportCallbacks& callbacks = transport_.callbacks_;
   const bool were_raft_messages_enabled = are_raft_messages_enabled_;
-  callbacks.on_frame_received(
-      server_id_,
-      {.arrival_time = now,
-       .boot_id = boot_id_,
-       .log_position = header.log_position,
-       .has_raft_messages = channel == Channel::kRaft && !payload.empty(),
-       .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
-                        .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
-                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms}});
+  ReceivedFrame frame = DecodeFrame(header, now);
+  frame.boot_id = boot_id_;
+  frame.has_raft_messages = channel == Channel::kRaft && !payload.empty();
+  callbacks.on_frame_received(server_id_, frame);
   if (!session_) return;
   if (were_raft_messages_enabled && are_raft_messages_enabled_ &&
       (header.flags & FrameHeader::kHasDroppedMessages) != 0) {
@@ -256,10 +274,17 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   announced_interval_ = announcement_.heartbeat_interval;
   FrameHeader header{.channel = static_cast<uint16_t>(channel),
                      .heartbeat_interval_millis = static_cast<uint32_t>(announced_interval_ / 1ms),
+                     .min_timeout_millis = static_cast<uint32_t>(announcement_.min_timeout / 1ms),
+                     .sync_latency_micros = static_cast<uint32_t>(
+                         std::min<Duration>(transport_.log_.GetSyncLatency(), 1h) / 1us),
+                     .send_time_nanos = ToNanos(environment_.GetTime()),
                      .timestamp = environment_.hybrid_clock.GetLatestTimestamp(),
                      .wall_time_nanos = environment_.runtime.clock.GetWallTimeNanos(),
                      .log_position = transport_.log_.GetPosition(),
                      .synced_bytes = session_->synced_bytes};
+  if (const std::optional<Duration> offset = std::exchange(session_->echo_offset, std::nullopt)) {
+    header.echo_time_nanos = header.send_time_nanos + offset->count();
+  }
   if (announcement_.is_serving) header.flags |= FrameHeader::kIsServing;
   if (announcement_.has_blocked_peer) header.flags |= FrameHeader::kHasBlockedPeer;
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;

@@ -91,6 +91,8 @@ class PeerConnection {
     uint64_t synced_bytes = 0;
     uint64_t reported_synced_bytes = 0;
     std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
+    // The least `send time - arrival time` of the frames received since the last one was sent.
+    std::optional<Duration> echo_offset;
   };
 
   void Dial();

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
+#include <optional>
 
 #include "absl/functional/any_invocable.h"
 #include "base/ids.h"
@@ -21,6 +21,7 @@ struct LivenessAnnouncement {
   bool is_serving = false;
   bool has_blocked_peer = false;
   Duration heartbeat_interval{};  // The sender's next frame follows within this time.
+  Duration min_timeout{};         // Covers the recent delays of the sender's own loop.
 };
 
 struct ReceivedFrame {
@@ -29,6 +30,10 @@ struct ReceivedFrame {
   uint64_t log_position = 0;  // The sender's SharedLog::GetPosition().
   bool has_raft_messages = false;
   LivenessAnnouncement announcement;
+  Duration sync_latency{};  // The sender's SharedLog::GetSyncLatency().
+  // This frame's delay, plus that of the slowest frame that its sender had received since its
+  // previous one, if there was any. Both include the wait for the receiver's loop.
+  std::optional<Duration> round_trip_time;
 };
 
 struct TransportCallbacks {
