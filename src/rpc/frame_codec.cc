@@ -45,7 +45,7 @@ absl::Status ValidateHeader(const FrameHeader& header) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "the peer uses wire version %d; this build uses version %d", header.version, kWireVersion));
   }
-  if (header.type < FrameType::kRequest || header.type > FrameType::kPeerMessages) {
+  if (header.type < FrameType::kRequest || header.type > FrameType::kReceipt) {
     return absl::InvalidArgumentError(
         absl::StrFormat("unknown frame type %d", static_cast<int>(header.type)));
   }

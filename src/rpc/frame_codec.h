@@ -26,6 +26,7 @@ enum class FrameType : uint8_t {
   kPong = 5,
   kPeerHello = 6,  // As a connection's first frame, hands it to the replication layer.
   kPeerMessages = 7,
+  kReceipt = 8,  // See FrameConnection::RequestBackgroundDelivery().
 };
 
 struct Frame {

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
+#include "rpc/background_sender.h"
+#include "runtime/scheduler.h"
+
 namespace nyala::rpc {
 
 std::unique_ptr<FrameConnection> FrameConnection::Create(const Runtime& runtime,
@@ -10,7 +14,11 @@ std::unique_ptr<FrameConnection> FrameConnection::Create(const Runtime& runtime,
 }
 
 FrameConnection::FrameConnection(const Runtime& runtime, std::unique_ptr<Stream> stream)
-    : executor_(runtime.executor), metrics_(runtime.metrics), stream_(std::move(stream)) {}
+    : clock_(runtime.clock),
+      executor_(runtime.executor),
+      scheduler_(runtime.scheduler),
+      metrics_(runtime.metrics),
+      stream_(std::move(stream)) {}
 
 FrameConnection::~FrameConnection() { *self_ = nullptr; }
 
@@ -29,7 +37,47 @@ void FrameConnection::QueueFrame(FrameType type, std::string_view prefix,
 void FrameConnection::Flush() {
   if (encoder_.GetByteCount() == 0) return;
   flushed_byte_count_ += encoder_.GetByteCount();
-  stream_->Write(encoder_.TakeBuffers());
+  if (background_sender_) {
+    background_sender_->QueueBuffers(encoder_.TakeBuffers());
+    WriteBackgroundBytes();
+  } else {
+    scheduler_.RecordForegroundBytes(encoder_.GetByteCount());
+    stream_->Write(encoder_.TakeBuffers());
+  }
+}
+
+// No receipt can open the window while reading is paused.
+void FrameConnection::WriteBackgroundBytes() {
+  std::vector<SharedBuffer> buffers = is_reading_paused_ ? background_sender_->TakeAllBuffers()
+                                                         : background_sender_->TakeDueBuffers();
+  if (!buffers.empty()) stream_->Write(std::move(buffers));
+}
+
+void FrameConnection::SetReadingPaused(bool is_paused) {
+  is_reading_paused_ = is_paused;
+  if (stream_) stream_->SetReadingPaused(is_paused);
+}
+
+void FrameConnection::RequestBackgroundDelivery() { QueueReceipt(); }
+
+void FrameConnection::QueueReceipt() {
+  reported_byte_count_ = received_byte_count_;
+  std::string body;
+  AppendFixed(body, received_byte_count_);
+  QueueFrame(FrameType::kReceipt, body, {});
+}
+
+absl::Status FrameConnection::HandleReceipt(std::string_view body) {
+  ByteReader reader(body);
+  const auto byte_count = reader.ReadFixed<uint64_t>();
+  if (reader.ok() && byte_count == 0 && flushed_byte_count_ == 0) {
+    background_sender_ = std::make_unique<BackgroundSender>(clock_, scheduler_);
+  } else if (reader.ok() && background_sender_ && background_sender_->RecordReceipt(byte_count)) {
+    WriteBackgroundBytes();
+  } else {
+    return absl::DataLossError("a receipt does not match the bytes that were sent");
+  }
+  return absl::OkStatus();
 }
 
 void FrameConnection::FlushAfterIo() {
@@ -43,21 +91,35 @@ void FrameConnection::FlushAfterIo() {
 }
 
 size_t FrameConnection::GetQueuedWriteBytes() const {
-  return stream_ ? encoder_.GetByteCount() + stream_->GetQueuedWriteBytes() : 0;
+  if (!stream_) return 0;
+  return encoder_.GetByteCount() + (background_sender_ ? background_sender_->queued_bytes() : 0) +
+         stream_->GetQueuedWriteBytes();
 }
 
 uint64_t FrameConnection::GetSentByteCount() const {
   // A TLS stream may queue more bytes than it was given.
-  const uint64_t queued_bytes = stream_ ? stream_->GetQueuedWriteBytes() : 0;
+  const uint64_t queued_bytes = GetQueuedWriteBytes() - encoder_.GetByteCount();
   return flushed_byte_count_ - std::min(flushed_byte_count_, queued_bytes);
 }
 
 void FrameConnection::OnBytesRead(size_t byte_count) {
   received_byte_count_ += byte_count;
   decoder_.CommitRead(byte_count);
+  if (!reported_byte_count_) {
+    scheduler_.RecordForegroundBytes(byte_count);
+  } else if (received_byte_count_ - *reported_byte_count_ >=
+             BackgroundSender::kReceiptIntervalBytes) {
+    QueueReceipt();
+    Flush();
+  }
   const std::shared_ptr<FrameConnection*> self = self_;
   while (*self != nullptr) {
     absl::StatusOr<std::optional<Frame>> frame = decoder_.TakeFrame();
+    if (frame.ok() && frame->has_value() && (*frame)->type == FrameType::kReceipt) {
+      const absl::Status status = HandleReceipt((*frame)->body.view());
+      if (status.ok()) continue;
+      frame = status;
+    }
     if (!frame.ok()) {
       metrics_.CountEvent("rpc_malformed_frames_total");
       OnClosed(std::move(frame).status());
@@ -79,6 +141,7 @@ void FrameConnection::OnClosed(absl::Status status) {
   had_connected_ =
       stream_->HasConnected() && !IsConnectionRefused(status) && !absl::IsUnauthenticated(status);
   stream_.reset();
+  background_sender_.reset();
   encoder_ = {};
   decoder_ = {};
   const std::shared_ptr<Callbacks> callbacks = callbacks_;

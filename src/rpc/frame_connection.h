@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -14,6 +15,8 @@
 #include "runtime/runtime.h"
 
 namespace nyala::rpc {
+
+class BackgroundSender;
 
 // Used on the loop only. Callbacks never run inside a call to the connection, and may destroy it or
 // replace the callbacks. A malformed frame closes the connection.
@@ -47,6 +50,10 @@ class FrameConnection final : private StreamHandler {
   // Flushes from Executor::RunAfterIo(), so that the frames queued until then share a write.
   void FlushAfterIo();
 
+  // Asks the other end to send only as fast as causes no queue in the network; see
+  // BackgroundSender. Must precede every frame in both directions.
+  void RequestBackgroundDelivery();
+
   size_t GetQueuedWriteBytes() const;
 
   // Counts partial frames too, so a change is a sign of life while a large frame is in transit.
@@ -56,9 +63,7 @@ class FrameConnection final : private StreamHandler {
   uint64_t GetSentByteCount() const;
 
   // See Stream::SetReadingPaused(): a frame may still arrive after a pause has begun.
-  void SetReadingPaused(bool is_paused) {
-    if (stream_) stream_->SetReadingPaused(is_paused);
-  }
+  void SetReadingPaused(bool is_paused);
   void SetMaxReadBytes(size_t byte_count) { decoder_.SetMaxReadBytes(byte_count); }
 
   size_t GetPartialFrameBytes() const { return decoder_.GetPartialFrameBytes(); }
@@ -74,7 +79,13 @@ class FrameConnection final : private StreamHandler {
   void OnWriteQueueEmpty() override {}
   void OnClosed(absl::Status status) override;
 
+  void QueueReceipt();
+  absl::Status HandleReceipt(std::string_view body);
+  void WriteBackgroundBytes();
+
+  const Clock& clock_;
   Executor& executor_;
+  Scheduler& scheduler_;
   Metrics& metrics_;
   std::unique_ptr<Stream> stream_;  // Null once closed.
   // Shared, so that a running callback outlives its replacement and the connection.
@@ -85,6 +96,9 @@ class FrameConnection final : private StreamHandler {
   FrameDecoder decoder_;
   uint64_t received_byte_count_ = 0;
   uint64_t flushed_byte_count_ = 0;
+  std::unique_ptr<BackgroundSender> background_sender_;  // If the other end has asked for one.
+  std::optional<uint64_t> reported_byte_count_;  // In the last receipt, if this end sends them.
+  bool is_reading_paused_ = false;
   bool is_flush_scheduled_ = false;
   bool had_connected_ = false;
 };

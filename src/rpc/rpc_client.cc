@@ -72,7 +72,7 @@ class FrameRpcClient final : public RpcClient {
   // A callback may destroy the client; whoever runs one checks this afterwards.
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   // By lane, then by address. The only owners, apart from running callbacks.
-  std::array<absl::btree_map<std::string, std::shared_ptr<Connection>>, 2> connections_;
+  std::array<absl::btree_map<std::string, std::shared_ptr<Connection>>, 3> connections_;
   uint64_t next_call_id_ = 1;
 };
 
@@ -127,6 +127,7 @@ FrameRpcClient::Connection& FrameRpcClient::GetConnection(const std::string& add
                 {status.message().data(), status.message().size()});
           },
   });
+  if (lane == Lane::kBackground) connection->frames->RequestBackgroundDelivery();
   return *connection;
 }
 

@@ -17,7 +17,11 @@
 namespace nyala::rpc {
 
 // Each lane to an address has its own connection, so bulk data never delays a small request.
-enum class Lane { kInteractive, kBulk };
+enum class Lane {
+  kInteractive,
+  kBulk,        // For large requests.
+  kBackground,  // For large responses, which yield to all other traffic on their path.
+};
 
 struct CallOptions {
   std::string address;

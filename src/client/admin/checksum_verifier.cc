@@ -130,7 +130,7 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
             .cluster_id = context_.cluster_id(),
             .server_id = server_id,
             .timeout = std::max<Duration>(batch.deadline - context_.scheduler().GetTime(), 1ms),
-            .lane = rpc::Lane::kBulk};
+            .lane = rpc::Lane::kBackground};
   }
 
   // Later rounds repeat each schema, as servers of release 0.1 require.
