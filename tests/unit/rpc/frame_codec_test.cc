@@ -107,7 +107,7 @@ TEST(FrameCodecTest, EveryFlippedBitIsDetected) {
 
 TEST(FrameCodecTest, BadHeaderIsRefusedWithoutItsBody) {
   for (const std::string& header :
-       {EncodeHeader(2, 1, 10), EncodeHeader(1, 0, 10), EncodeHeader(1, 8, 10),
+       {EncodeHeader(2, 1, 10), EncodeHeader(1, 0, 10), EncodeHeader(1, 9, 10),
         EncodeHeader(1, 1, kMaxFrameBytes + 1), std::string("GET / HTTP/1.1\r\n")}) {
     FrameDecoder decoder;
     EXPECT_FALSE(DecodeFrames(decoder, header).ok());
