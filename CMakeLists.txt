@@ -29,7 +29,7 @@ include(cmake/targets.cmake)
 
 # Each directory may depend only on the directories before it.
 foreach(directory IN ITEMS src/base src/runtime src/schema proto src/rpc src/raft src/wal
-        src/storage src/replication src/tserver src/master src/client src/daemon bench python)
+        src/space src/storage src/replication src/tserver src/master src/client src/daemon bench python)
   add_subdirectory(${directory})
 endforeach()
 

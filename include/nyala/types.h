@@ -187,6 +187,9 @@ struct TabletRecoveryResult {
 
 enum class MasterChange : uint8_t { kAdd, kRemove };
 
+// A server whose disk is low takes no new replica. One whose disk is full also stores no new rows.
+enum class DiskLevel : uint8_t { kNormal, kLow, kFull };
+
 struct TabletServerStatus {
   uint64_t server_id = 0;
   std::string address;
@@ -196,6 +199,11 @@ struct TabletServerStatus {
   uint32_t replica_count = 0;
   uint32_t leader_count = 0;
   ServerMode mode = ServerMode::kNormal;
+  // The remaining fields are those of its last heartbeat, if the leader master has received one.
+  std::string version;
+  uint64_t stored_bytes = 0;
+  uint64_t free_bytes = 0;
+  DiskLevel disk_level = DiskLevel::kNormal;
 };
 
 // The leader master's view.

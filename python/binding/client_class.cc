@@ -25,6 +25,8 @@ absl::StatusOr<ServerMode> ParseServerMode(const std::string& name) {
       absl::StrFormat("mode is '%s', but must be 'normal', 'maintenance' or 'draining'", name));
 }
 
+constexpr std::array kDiskLevelNames = {"normal", "low", "full"};
+
 std::string FormatId(uint64_t id) { return absl::StrFormat("%016x", id); }
 
 nb::dict ExportClusterStatus(const ClusterStatus& status) {
@@ -39,6 +41,10 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
     tserver["location"] = server.location;
     tserver["http_address"] = server.http_address;
     tserver["server_id"] = FormatId(server.server_id);
+    tserver["version"] = server.version;
+    tserver["stored_bytes"] = server.stored_bytes;
+    tserver["free_bytes"] = server.free_bytes;
+    tserver["disk"] = kDiskLevelNames.at(static_cast<size_t>(server.disk_level));
     tservers.append(tserver);
   }
   nb::dict result;

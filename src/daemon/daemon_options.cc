@@ -46,7 +46,7 @@ struct Flags {
   std::string heartbeat_interval = "100ms";
   std::string repair_delay = "30s";
   std::string location;
-  std::string memory_limit = "4GiB";
+  std::string memory_limit;
 };
 
 std::map<std::string, LogLevel> GetLogLevelsByName() {
@@ -56,9 +56,20 @@ std::map<std::string, LogLevel> GetLogLevelsByName() {
           {"error", LogLevel::kError}};
 }
 
-int GetAvailableCoreCount() {
+int GetDefaultCoreCount(const CgroupLimits& limits) {
   cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  const uint64_t core_count =
+      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return static_cast<int>(std::min(core_count, limits.core_count.value_or(core_count)));
+}
+
+// The group's limit also covers the page cache and the socket buffers.
+std::string GetDefaultMemoryLimit(const CgroupLimits& limits) {
+  const uint64_t limit_bytes =
+      std::clamp(limits.memory_bytes.value_or(UINT64_MAX) / 4 * 3, kMinMemoryLimitBytes,
+                 tserver::TabletServerOptions().memory_limit_bytes);
+  return limit_bytes % kGiB == 0 ? absl::StrCat(limit_bytes / kGiB, "GiB")
+                                 : absl::StrCat(limit_bytes / kMiB, "MiB");
 }
 
 template <typename T>
@@ -210,6 +221,7 @@ absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flag
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
   options.location = flags.location;
+  options.version = NYALA_VERSION;
   options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
                          AnnotateWithFlag("--memory-limit", ParseByteSize(flags.memory_limit)));
@@ -250,13 +262,14 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
 
 }  // namespace
 
-absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(
-    int argument_count, const char* const* arguments) {
+absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argument_count,
+                                                                       const char* const* arguments,
+                                                                       const CgroupLimits& limits) {
   CLI::App program("The server of Nyala, a replicated table store", "nyalad");
   program.set_version_flag("--version", "nyalad " NYALA_VERSION);
   program.require_subcommand(1);
 
-  Flags master_flags{.listen_address = "127.0.0.1:7051", .core_count = GetAvailableCoreCount()};
+  Flags master_flags{.listen_address = "127.0.0.1:7051", .core_count = GetDefaultCoreCount(limits)};
   CLI::App& master_command = *program.add_subcommand("master", "Run a master");
   AddCommonFlags(master_command, master_flags);
   master_command
@@ -264,7 +277,9 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(
                   "Silence after which a tablet server's replicas are replaced")
       ->type_name("DURATION");
 
-  Flags tserver_flags{.listen_address = "127.0.0.1:7050", .core_count = GetAvailableCoreCount()};
+  Flags tserver_flags{.listen_address = "127.0.0.1:7050",
+                      .core_count = GetDefaultCoreCount(limits),
+                      .memory_limit = GetDefaultMemoryLimit(limits)};
   CLI::App& tserver_command = *program.add_subcommand("tserver", "Run a tablet server");
   AddCommonFlags(tserver_command, tserver_flags);
   tserver_command

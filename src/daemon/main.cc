@@ -148,7 +148,7 @@ int ReportError(const absl::Status& status, int exit_code) {
 }
 
 int RunCommandLine(int argument_count, const char* const* arguments) {
-  const auto command = ParseCommandLine(argument_count, arguments);
+  const auto command = ParseCommandLine(argument_count, arguments, ReadCgroupLimits());
   if (!command.ok()) return ReportError(command.status(), kUsageExitCode);
   if (const auto* help = std::get_if<HelpText>(&*command)) {
     absl::PrintF("%s", help->text);

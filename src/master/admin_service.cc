@@ -41,6 +41,8 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
     output.set_replica_count(load.member_count);
     output.set_leader_count(server.IsLive() ? server.leader_count : 0);
     output.set_mode(server.mode);
+    output.set_version(server.version);
+    if (server.disk) *output.mutable_disk() = *server.disk;
     output.set_peer_count(static_cast<uint32_t>(load.shared_tablet_counts.size()));
   }
   response.set_repair_blocked_reason(repair_planner_.DescribeBlockedRepair());
@@ -105,17 +107,16 @@ absl::StatusOr<const ServerView*> AdminService::ValidateModeChange(
   if (request.mode() != proto::SERVER_MODE_DRAINING || server->mode == request.mode()) {
     return server;
   }
-  const size_t other_count =
-      context_.view.CountServersAcceptingReplicas() - (server->AcceptsReplicas() ? 1 : 0);
+  const size_t other_count = context_.view.CountHostsAcceptingReplicas(server->id);
   for (const auto& [table_id, table] : context_.catalog.tables()) {
     const ReplicaLoad::TableLoad& load = context_.catalog.load().GetTableLoad(table_id);
     const auto counts = load.find(server->id);
     if (counts != load.end() && counts->second.replica_count != 0 &&
         table.GetReplicationFactor() > other_count) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "cannot drain %s: table '%s' has replication factor %d, but only %d other live tablet "
-          "servers accept replicas; start another tablet server first",
-          request.address(), table.info.name(), table.GetReplicationFactor(), other_count));
+      return absl::FailedPreconditionError(
+          absl::StrFormat("cannot drain %s: table '%s' has replication factor %d, but %s",
+                          request.address(), table.info.name(), table.GetReplicationFactor(),
+                          context_.view.DescribeAcceptingServers(server->id)));
     }
   }
   return server;

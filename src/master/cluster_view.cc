@@ -2,6 +2,11 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_cat.h"
+#include "base/host_name.h"
+#include "master/space_ledger.h"
+
 namespace nyala::master {
 
 const char* DescribeServerState(ServerState state) {
@@ -31,6 +36,7 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
   const bool is_same_boot = boot_id == server.boot_id;
   if (is_same_boot && request.sequence_number() <= server.sequence_number) return false;
   UpdateAddress(server, request);
+  if (request.has_disk()) UpdateDisk(server, request.disk());
 
   if (!request.is_full_report() &&
       !(is_same_boot && request.sequence_number() == server.sequence_number + 1)) {
@@ -60,6 +66,7 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
     server.directory_counter = ++directory_counter_;
     directory_[server.directory_counter] = server.id;
     server.address = address;
+    server.host = GetHostName(address);
     changes_.has_server_changed = true;
   }
   if (server.location != request.location()) {
@@ -67,7 +74,36 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
     changes_.has_server_changed = true;
   }
   server.http_address = request.http_address();
+  server.version = request.version();
   address_holders_[address] = server.id;
+}
+
+void ClusterView::UpdateDisk(ServerView& server, const proto::DiskStatus& disk) {
+  if (!server.disk || MayAffectBalance(*server.disk, disk)) changes_.has_space_changed = true;
+  server.disk = disk;
+}
+
+void ClusterView::CountPendingChange(TabletId tablet_id, const Configuration& configuration) {
+  const auto* learner = std::ranges::find_if_not(configuration.members, &Member::IsVoter);
+  if (learner == configuration.members.end()) return;
+  const CountedChange change{configuration.replaced_server_id, learner->server_id,
+                             GetLeader(tablet_id).data_bytes};
+  counted_changes_[tablet_id] = change;
+  FindOrAddServer(change.target_id).incoming_bytes += change.byte_count;
+  if (change.source_id) FindOrAddServer(change.source_id).outgoing_bytes += change.byte_count;
+}
+
+void ClusterView::UncountPendingChange(TabletId tablet_id) {
+  const auto entry = counted_changes_.extract(tablet_id);
+  if (!entry) return;
+  const CountedChange& change = entry.mapped();
+  const auto subtract_bytes = [&](ServerId server_id, uint64_t ServerView::*field) {
+    const auto server = server_index_.find(server_id);
+    if (server == server_index_.end()) return;
+    server->second->*field -= std::min(server->second->*field, change.byte_count);
+  };
+  subtract_bytes(change.target_id, &ServerView::incoming_bytes);
+  subtract_bytes(change.source_id, &ServerView::outgoing_bytes);
 }
 
 ServerState ClusterView::ComputeState(const ServerView& server) const {
@@ -113,6 +149,7 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
   } else if (TabletLeader& leader = leaders_.FindOrInsert(tablet_id);
              Term(status.term()) >= leader.term) {
     leader.term = Term(status.term());
+    leader.data_bytes = status.data_bytes();
     SetLeader(tablet_id, leader, server.id);
     SetFailedVoter(tablet_id, ServerId(status.failed_voter_id()));
   }
@@ -228,6 +265,44 @@ size_t ClusterView::CountServersAcceptingReplicas() const {
                                [](const auto& entry) { return entry.second.AcceptsReplicas(); });
 }
 
+bool ClusterView::HasSeveralHosts() const {
+  const std::string* first_host = nullptr;
+  for (const auto& [server_id, server] : servers_) {
+    if (server.address.empty() || !IsServerListed(server)) continue;
+    if (first_host == nullptr) first_host = &server.host;
+    if (server.host != *first_host) return true;
+  }
+  return false;
+}
+
+size_t ClusterView::CountHostsAcceptingReplicas(ServerId excluded_id) const {
+  const bool has_several_hosts = HasSeveralHosts();
+  absl::flat_hash_set<std::string_view> hosts;
+  return std::ranges::count_if(servers_, [&](const auto& entry) {
+    const ServerView& server = entry.second;
+    return server.AcceptsReplicas() && server.id != excluded_id &&
+           (!has_several_hosts || server.host.empty() || hosts.insert(server.host).second);
+  });
+}
+
+std::string ClusterView::DescribeAcceptingServers(ServerId excluded_id) const {
+  size_t accepting_count = 0;
+  size_t low_count = 0;
+  for (const auto& [server_id, server] : servers_) {
+    if (server_id == excluded_id || !server.IsInService()) continue;
+    ++(server.IsLowOnSpace() ? low_count : accepting_count);
+  }
+  std::string text = absl::StrCat("only ", accepting_count, excluded_id ? " other" : "",
+                                  " live tablet servers accept replicas");
+  const size_t host_count = CountHostsAcceptingReplicas(excluded_id);
+  if (host_count < accepting_count) {
+    absl::StrAppend(&text, ", on ", host_count, " hosts, and servers on one host share no tablet");
+  }
+  if (low_count == 0) return text + "; start more tablet servers";
+  return absl::StrCat(text, ", and ", low_count,
+                      " are low on disk space; free disk space, or start more tablet servers");
+}
+
 TabletLeader ClusterView::GetLeader(TabletId tablet_id) const {
   const TabletLeader* leader = leaders_.Find(tablet_id);
   return leader == nullptr ? TabletLeader() : *leader;
@@ -260,12 +335,14 @@ void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_c
     }
   }
   changes_.tablet_ids.push_back(tablet_id);
+  UncountPendingChange(tablet_id);
   if (new_configuration == nullptr) {
     ForgetTablet(tablet_id);
     return;
   }
   // A member that was never heard from must still be able to count as silent.
   for (const Member& member : new_configuration->members) FindOrAddServer(member.server_id);
+  CountPendingChange(tablet_id, *new_configuration);
   const auto newer = newer_configurations_.find(tablet_id);
   if (newer != newer_configurations_.end() && newer->second.index <= new_configuration->index) {
     newer_configurations_.erase(newer);
@@ -283,13 +360,16 @@ void ClusterView::OnServerRecordChanged(ServerId server_id) {
   server.mode = record->second.mode();
   if (server.directory_counter == 0) {
     server.address = record->second.address();
+    server.host = GetHostName(server.address);
     server.location = record->second.location();
   }
 }
 
 void ClusterView::OnCatalogRestored() {
   for (const auto& [server_id, record] : catalog_.servers()) OnServerRecordChanged(server_id);
-  catalog_.tablets().VisitAll([&](TabletId, const Tablet& tablet) {
+  while (!counted_changes_.empty()) UncountPendingChange(counted_changes_.begin()->first);
+  catalog_.tablets().VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
+    CountPendingChange(tablet_id, tablet.configuration);
     for (const Member& member : tablet.configuration.members) FindOrAddServer(member.server_id);
   });
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,12 +28,16 @@ const char* DescribeServerState(ServerState state);
 
 struct ServerView {
   bool IsLive() const { return state == ServerState::kLive; }
-  bool AcceptsReplicas() const { return IsLive() && mode == proto::SERVER_MODE_NORMAL; }
+  bool IsInService() const { return IsLive() && mode == proto::SERVER_MODE_NORMAL; }
+  bool IsLowOnSpace() const { return disk && disk->level() != proto::DiskStatus::NORMAL; }
+  bool AcceptsReplicas() const { return IsInService() && !IsLowOnSpace(); }
 
   ServerId id;
   std::string address;
+  std::string host;  // GetHostName() of `address`.
   std::string location;
   std::string http_address;
+  std::string version;
   proto::ServerMode mode = proto::SERVER_MODE_NORMAL;
 
   ServerState state = ServerState::kUnknown;
@@ -45,21 +50,29 @@ struct ServerView {
   absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
   uint32_t leader_count = 0;
   uint64_t directory_counter = 0;
+
+  std::optional<proto::DiskStatus> disk;
+  // The sizes of the replicas that the catalog's pending changes add and remove.
+  uint64_t incoming_bytes = 0;
+  uint64_t outgoing_bytes = 0;
 };
 
 struct TabletLeader {
-  Term term;           // The highest in which a leader has reported.
-  ServerId server_id;  // Zero once that server has reported that it no longer leads.
+  Term term;                // The highest in which a leader has reported.
+  ServerId server_id;       // Zero once that server has reported that it no longer leads.
+  uint64_t data_bytes = 0;  // The tablet's size, as last reported.
 };
 
 struct ClusterChanges {
   bool empty() const {
-    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed;
+    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed &&
+           !has_space_changed;
   }
 
   std::vector<TabletId> tablet_ids;  // New, or with a new leader or configuration; may repeat.
   absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
   bool has_server_changed = false;                 // A state, mode, address or location.
+  bool has_space_changed = false;                  // A server's space level or utilization.
 };
 
 // Times are measured in the master's running time, which does not advance while its process is
@@ -85,6 +98,13 @@ class ClusterView final : public CatalogObserver {
   bool IsServerListed(const ServerView& server) const;
   bool HasUnknownServer() const;
   size_t CountServersAcceptingReplicas() const;
+
+  // Servers on one host share no tablet, unless the cluster has no other host.
+  bool HasSeveralHosts() const;
+  // The highest replication factor that can be placed without the server `excluded_id`.
+  size_t CountHostsAcceptingReplicas(ServerId excluded_id = {}) const;
+  // Says what limits that count, and what the operator can do.
+  std::string DescribeAcceptingServers(ServerId excluded_id = {}) const;
 
   void PrefetchLeader(TabletId tablet_id) const { leaders_.Prefetch(tablet_id); }
   TabletLeader GetLeader(TabletId tablet_id) const;
@@ -116,9 +136,19 @@ class ClusterView final : public CatalogObserver {
   void OnCatalogRestored() override;
 
  private:
+  // What a pending change has added to ServerView::incoming_bytes and outgoing_bytes.
+  struct CountedChange {
+    ServerId source_id;
+    ServerId target_id;
+    uint64_t byte_count = 0;
+  };
+
   ServerView& FindOrAddServer(ServerId server_id);
   void RemoveServer(ServerId server_id);
   void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
+  void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
+  void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
+  void UncountPendingChange(TabletId tablet_id);
   ServerState ComputeState(const ServerView& server) const;
   void UpdateState(ServerView& server);
   void ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status);
@@ -138,6 +168,7 @@ class ClusterView final : public CatalogObserver {
   uint64_t directory_counter_ = 0;
   TabletMap<TabletLeader> leaders_;
   absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;
+  absl::btree_map<TabletId, CountedChange> counted_changes_;
   absl::btree_map<TabletId, Configuration> newer_configurations_;
   ClusterChanges changes_;
 };

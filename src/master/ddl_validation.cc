@@ -60,18 +60,17 @@ absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::Table
         "hash buckets or ranges",
         target.name(), new_tablet_count, tablet_count, environment.options.max_tablet_count));
   }
-  const size_t server_count = environment.view.CountServersAcceptingReplicas();
-  const bool has_enough_servers = server_count >= target.replication_factor();
+  const bool has_enough_servers =
+      environment.view.CountHostsAcceptingReplicas() >= target.replication_factor();
   if (environment.view.HasUnknownServer() ||
       (!has_enough_servers &&
        environment.view.running_time() < environment.options.liveness_timeout)) {
     return absl::UnavailableError("some tablet servers have not reported yet");
   }
   if (!has_enough_servers) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "table '%s' has replication factor %d, but only %d live tablet servers accept replicas; "
-        "start more tablet servers",
-        target.name(), target.replication_factor(), server_count));
+    return absl::FailedPreconditionError(
+        absl::StrFormat("table '%s' has replication factor %d, but %s", target.name(),
+                        target.replication_factor(), environment.view.DescribeAcceptingServers()));
   }
   return absl::OkStatus();
 }

@@ -53,11 +53,14 @@ void UpdateGauges(const MasterContext& context, const RepairPlanner* planner) {
   set_gauge("master_live_tservers",
             std::ranges::count_if(context.view.servers(),
                                   [](const auto& entry) { return entry.second.IsLive(); }));
+  set_gauge("master_low_space_tservers",
+            std::ranges::count_if(context.view.servers(), [](const auto& entry) {
+              return entry.second.IsLive() && entry.second.IsLowOnSpace();
+            }));
   set_gauge("master_under_replicated_tablets", is_leader ? planner->under_replicated_count() : 0);
   set_gauge("master_unavailable_tablets", is_leader ? planner->CountUnavailableTablets() : 0);
   set_gauge("master_changing_tablets", is_leader ? planner->CountChangingTablets() : 0);
-  set_gauge("master_blocked_tablets",
-            is_leader ? planner->CountTablets(TabletCondition::kNoTarget) : 0);
+  set_gauge("master_blocked_tablets", is_leader ? planner->CountBlockedTablets() : 0);
 }
 
 }  // namespace nyala::master

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <tuple>
 
 namespace nyala::master {
 namespace {
@@ -14,6 +15,9 @@ constexpr int32_t kMinTableSlack = 2;
 
 // A repair accepts a target with this many more queued copies in order to avoid one excess peer.
 constexpr uint64_t kCopiesPerExcessPeer = 32;
+
+// A shared host outweighs any number of shared locations, which score 1 each.
+constexpr uint64_t kHostConflictScore = kMaxReplicationFactor + 1;
 
 constexpr size_t kMaxVisitsPerStep = 600'000;
 // Every step counts the pending replacements anew, at about this cost each. It may spend as much on
@@ -39,10 +43,14 @@ size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& optio
 Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
                const MasterOptions& options, Random& random)
     : catalog_(catalog),
+      view_(view),
       options_(options),
       random_(random),
-      visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()) {
+      visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()),
+      space_(view) {
   absl::flat_hash_map<std::string_view, uint32_t> location_indexes;
+  absl::flat_hash_map<std::string_view, uint32_t> host_indexes;
+  const bool has_several_hosts = view.HasSeveralHosts();
   nodes_.reserve(view.servers().size());
   for (const auto& [server_id, server] : view.servers()) {
     const auto node_index = static_cast<uint32_t>(nodes_.size());
@@ -53,12 +61,17 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
         server.location.empty()
             ? node_index
             : location_indexes.try_emplace(server.location, node_index).first->second;
-    nodes_.push_back({&server, server.AcceptsReplicas(), location_index, load.counts,
+    const uint32_t host_index =
+        server.host.empty() || !has_several_hosts
+            ? node_index
+            : host_indexes.try_emplace(server.host, node_index).first->second;
+    nodes_.push_back({&server, server.AcceptsReplicas(), location_index, host_index, load.counts,
                       load.incoming_count, load.outgoing_count});
     nodes_.back().live_peer_count = static_cast<uint32_t>(load.shared_tablet_counts.size());
     if (server.AcceptsReplicas()) ++accepting_node_count_;
   }
   kept_counts_by_location_.resize(nodes_.size());
+  kept_counts_by_host_.resize(nodes_.size());
   for (const Node& node : nodes_) {
     if (node.accepts_replicas || node.server->IsLive()) continue;
     const ServerLoad& load = catalog.load().GetServerLoad(node.server->id);
@@ -80,11 +93,13 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
                                              100 / accepting_node_count_);
   const auto get_follower_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
     const Node& node = nodes_[candidate.node_index];
-    if (!node.accepts_replicas) return std::nullopt;
+    if (!node.accepts_replicas || candidate.conflict_score >= kHostConflictScore)
+      return std::nullopt;
     // On a tie, a server that has yet to get its share of the leaders keeps the room for them.
     const ReplicaCounts& counts = table.counts[candidate.node_index];
     return Cost(
-        PackCounts(0, candidate.location_conflict_count,
+        PackCounts(candidate.conflict_score,
+                   space_.StaysBelowCeiling(candidate.node_index, 0) ? 0 : 1,
                    counts.replica_count + candidate.excess_peer_count * slack),
         PackCounts(candidate.excess_peer_count, counts.replica_count - counts.first_member_count,
                    node.counts.replica_count));
@@ -96,7 +111,9 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
 
   NodeIndexes members = {FindCheapestLeader(table)};
   while (members.size() < replication_factor) {
-    members.push_back(FindCheapestNode({}, members, get_follower_cost, get_min_cost)->node_index);
+    const auto follower = FindCheapestNode({}, members, get_follower_cost, get_min_cost);
+    if (!follower) return {};
+    members.push_back(follower->node_index);
   }
   // The second member takes over from a lost leader.
   if (members.size() > 2) {
@@ -115,22 +132,42 @@ ServerIds Placer::PlaceTablet(TableId table_id, uint32_t replication_factor, siz
   return server_ids;
 }
 
-ServerId Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id,
-                                         ServerId avoided_id) {
+ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id,
+                                                  ServerId avoided_id) {
   const Tablet& tablet = *catalog_.tablets().Find(tablet_id);
   const TableCounts& table = GetTableCounts(tablet.table_id);
+  const uint64_t data_bytes = view_.GetLeader(tablet_id).data_bytes;
+  const NodeIndexes kept = ListNodes(tablet.configuration, old_server_id);
+  // A tablet that was placed while the cluster had one host may keep the conflicts that it has.
+  const auto old_node = node_indexes_.find(old_server_id);
+  const uint64_t max_host_conflict_count =
+      old_node == node_indexes_.end()
+          ? 0
+          : GetConflictScore(kept, old_node->second) / kHostConflictScore;
+  bool lacks_space = false;
   const auto get_cost = [&](const Candidate& candidate) -> std::optional<Cost> {
     const Node& node = nodes_[candidate.node_index];
-    if (!node.accepts_replicas || node.server->id == old_server_id) return std::nullopt;
+    if ((!node.accepts_replicas && !node.server->IsInService()) ||
+        node.server->id == old_server_id ||
+        candidate.conflict_score / kHostConflictScore > max_host_conflict_count) {
+      return std::nullopt;
+    }
+    if (!node.accepts_replicas || !space_.HasRoom(candidate.node_index, data_bytes)) {
+      lacks_space = true;
+      return std::nullopt;
+    }
+    const bool is_above_ceiling = !space_.StaysBelowCeiling(candidate.node_index, data_bytes);
     return Cost(
-        PackCounts(node.server->id == avoided_id ? 1 : 0, candidate.location_conflict_count,
+        PackCounts(node.server->id == avoided_id ? 1 : 0,
+                   2 * candidate.conflict_score + (is_above_ceiling ? 1 : 0),
                    node.incoming_count + candidate.excess_peer_count * kCopiesPerExcessPeer),
         PackCounts(0, table.counts[candidate.node_index].replica_count, node.counts.replica_count));
   };
   const std::optional<Candidate> target = FindCheapestNode(
-      tablet_id, ListNodes(tablet.configuration, old_server_id), get_cost,
+      tablet_id, kept, get_cost,
       [](uint64_t excess_peer_count) { return excess_peer_count * kCopiesPerExcessPeer; });
-  return target ? nodes_[target->node_index].server->id : ServerId();
+  if (!target) return {.lacks_space = lacks_space};
+  return {nodes_[target->node_index].server->id};
 }
 
 std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
@@ -139,10 +176,11 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
   const int32_t table_tolerance = GetTolerance(table.mean_replica_count, kMinTableSlack);
   const int32_t total_tolerance = GetTolerance(all_tables_.mean_replica_count, 1);
   const auto move_limit = static_cast<int32_t>(options_.max_moves_per_server);
+  const uint64_t data_bytes = view_.GetLeader(tablet_id).data_bytes;
 
   const NodeIndexes members = ListNodes(tablet.configuration, {});
   std::optional<BalancingMove> best_move;
-  std::pair<bool, int32_t> best_rank;
+  std::tuple<bool, bool, int32_t> best_rank;
   for (const uint32_t source_index : members) {
     const Node& source = nodes_[source_index];
     const auto is_improvement = [&](int32_t target_table_count, int32_t target_total_count) {
@@ -152,11 +190,12 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
              (table_difference > 0 &&
               source.counts.replica_count - target_total_count > total_tolerance);
     };
-    const uint64_t source_conflict_count = std::ranges::count_if(members, [&](uint32_t index) {
-      return index != source_index && nodes_[index].location_index == source.location_index;
-    });
+    const uint64_t source_conflict_score = GetConflictScore(members, source_index);
+    // Empty tablets leave a server that is low on space too, since it cannot store their writes.
+    const bool is_low = source.server->IsLowOnSpace();
+    const bool frees_space = space_.HasExcessBytes(source_index) && (is_low || data_bytes > 0);
     if (source.outgoing_count >= move_limit ||
-        (source_conflict_count == 0 &&
+        (source_conflict_score == 0 && !frees_space &&
          !is_improvement(table.min_replica_count, all_tables_.min_replica_count))) {
       continue;
     }
@@ -165,22 +204,27 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
       const Node& node = nodes_[candidate.node_index];
       const int32_t table_count = table.counts[candidate.node_index].replica_count;
       if (!node.accepts_replicas || candidate.node_index == source_index ||
-          node.incoming_count >= move_limit ||
-          candidate.location_conflict_count > source_conflict_count ||
-          (candidate.location_conflict_count == source_conflict_count &&
-           !is_improvement(table_count, node.counts.replica_count))) {
+          node.incoming_count >= move_limit || candidate.conflict_score > source_conflict_score ||
+          !space_.HasRoom(candidate.node_index, data_bytes)) {
         return std::nullopt;
       }
-      return Cost(
-          PackCounts(candidate.location_conflict_count, candidate.excess_peer_count, table_count),
-          node.counts.replica_count);
+      const bool is_required =
+          candidate.conflict_score < source_conflict_score || (frees_space && is_low);
+      if (!is_required &&
+          !(space_.StaysBelowCeiling(candidate.node_index, data_bytes) &&
+            (frees_space || is_improvement(table_count, node.counts.replica_count)))) {
+        return std::nullopt;
+      }
+      return Cost(PackCounts(candidate.conflict_score, candidate.excess_peer_count, table_count),
+                  node.counts.replica_count);
     };
     const std::optional<Candidate> target = FindCheapestNode(
         tablet_id, ListNodes(tablet.configuration, source.server->id), get_cost,
         [](uint64_t excess_peer_count) { return PackCounts(0, excess_peer_count, 0); });
     if (!target) continue;
-    const bool exceeds_peer_bound = target->excess_peer_count != 0;
-    const std::pair rank(exceeds_peer_bound, -table.counts[source_index].replica_count);
+    const bool exceeds_peer_bound = target->excess_peer_count != 0 && !(frees_space && is_low);
+    const std::tuple rank(!frees_space, exceeds_peer_bound,
+                          -table.counts[source_index].replica_count);
     if (!best_move || rank < best_rank) {
       const Node& node = nodes_[target->node_index];
       best_move = {source.server->id, node.server->id, exceeds_peer_bound, IsSaturated(node)};
@@ -200,11 +244,14 @@ void Placer::CountReplacement(const Replacement& replacement) {
   TableCounts& table = GetTableCounts(tablet->table_id);
   AddReplica(table, ListNodes(tablet->configuration, replacement.old_server_id), target->second);
   ++nodes_[target->second].incoming_count;
+  const uint64_t data_bytes = view_.GetLeader(replacement.tablet_id).data_bytes;
+  space_.AddIncomingBytes(target->second, data_bytes);
   if (const auto source = node_indexes_.find(replacement.old_server_id);
       source != node_indexes_.end()) {
     --table.counts[source->second].replica_count;
     --nodes_[source->second].counts.replica_count;
     ++nodes_[source->second].outgoing_count;
+    space_.AddOutgoingBytes(source->second, data_bytes);
   }
 }
 
@@ -214,7 +261,8 @@ uint32_t Placer::FindCheapestLeader(TableCounts& table) {
   const auto get_cost = [&](uint32_t node_index) {
     const ReplicaCounts& counts = table.counts[node_index];
     const ReplicaCounts& totals = nodes_[node_index].counts;
-    return Cost(PackCounts(0, counts.first_member_count, counts.replica_count),
+    return Cost(PackCounts(space_.StaysBelowCeiling(node_index, 0) ? 0 : 1,
+                           counts.first_member_count, counts.replica_count),
                 PackCounts(0, totals.first_member_count, totals.replica_count));
   };
   auto& queue = table.leader_queue;
@@ -244,6 +292,7 @@ std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
     Node& node = nodes_[kept_index];
     node.is_kept = true;
     ++kept_counts_by_location_[node.location_index];
+    ++kept_counts_by_host_[node.host_index];
     const bool is_saturated = IsSaturated(node);
     if (is_saturated) ++saturated_kept_count;
     for (const uint32_t peer_index : GetLivePeers(kept_index)) {
@@ -262,7 +311,9 @@ std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
       const auto node_index = static_cast<uint32_t>(get_node_index(position));
       const Node& node = nodes_[node_index];
       if (node.is_kept) continue;
-      const Candidate candidate{node_index, kept_counts_by_location_[node.location_index],
+      const Candidate candidate{node_index,
+                                kept_counts_by_location_[node.location_index] +
+                                    kHostConflictScore * kept_counts_by_host_[node.host_index],
                                 IsSaturated(node)
                                     ? kept.size() - node.kept_peer_count
                                     : saturated_kept_count - node.saturated_kept_peer_count};
@@ -284,6 +335,7 @@ std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
   for (const uint32_t kept_index : kept) {
     nodes_[kept_index].is_kept = false;
     kept_counts_by_location_[nodes_[kept_index].location_index] = 0;
+    kept_counts_by_host_[nodes_[kept_index].host_index] = 0;
   }
   for (const uint32_t peer_index : peer_indexes) {
     nodes_[peer_index].kept_peer_count = nodes_[peer_index].saturated_kept_peer_count = 0;
@@ -343,6 +395,16 @@ Placer::NodeIndexes Placer::ListNodes(const Configuration& configuration,
     }
   }
   return indexes;
+}
+
+uint64_t Placer::GetConflictScore(const NodeIndexes& kept, uint32_t node_index) const {
+  uint64_t score = 0;
+  for (const uint32_t kept_index : kept) {
+    if (kept_index == node_index) continue;
+    if (nodes_[kept_index].location_index == nodes_[node_index].location_index) ++score;
+    if (nodes_[kept_index].host_index == nodes_[node_index].host_index) score += kHostConflictScore;
+  }
+  return score;
 }
 
 bool Placer::IsSaturated(const Node& node) const {

@@ -11,6 +11,7 @@
 #include "absl/container/node_hash_map.h"
 #include "master/cluster_view.h"
 #include "master/pending_replacements.h"
+#include "master/space_ledger.h"
 #include "runtime/runtime.h"
 
 namespace nyala::master {
@@ -26,8 +27,14 @@ struct BalancingMove {
   bool is_target_at_peer_bound = false;
 };
 
-// A working copy of the servers' load, for one batch of decisions. In order of precedence, a choice
-// keeps a tablet's replicas in different locations, keeps each server's number of peers near the
+struct ReplacementTarget {
+  ServerId server_id;        // Zero if there is none.
+  bool lacks_space = false;  // A server would qualify if it had more disk space.
+};
+
+// A working copy of the servers' load, for one batch of decisions. A choice needs disk space, and
+// puts no two replicas of a tablet on one host. In order of precedence, it keeps them in different
+// locations, keeps disk utilization below the ceiling, keeps each server's number of peers near the
 // bound, and evens out the replicas of the table and then of all tables. Most choices visit only
 // the peers of the tablet's other members, and the rest all servers.
 class Placer {
@@ -36,15 +43,17 @@ class Placer {
          const MasterOptions& options, Random& random);
 
   // Returns a new tablet's members in election order, and counts them. Returns nothing if too few
-  // servers accept replicas. `tablet_count` is the final size of the table.
+  // hosts accept replicas. `tablet_count` is the final size of the table.
   ServerIds PlaceTablet(TableId table_id, uint32_t replication_factor, size_t tablet_count);
 
-  // Returns the server that should replace `old_server_id` (which may be zero), or zero. It spreads
+  // Chooses the server that should replace `old_server_id`, which may be zero. It spreads
   // concurrent copies over many targets, and returns `avoided_id` only if there is no other choice.
-  ServerId ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id, ServerId avoided_id);
+  ReplacementTarget ChooseReplacementTarget(TabletId tablet_id, ServerId old_server_id,
+                                            ServerId avoided_id);
 
-  // Every move that this returns lowers (location conflicts, sum of squared per-table counts, sum
-  // of squared totals) lexicographically, so a sequence of moves ends.
+  // Every move that this returns lowers (host conflicts, location conflicts, excess bytes, sum of
+  // squared per-table counts, sum of squared totals) lexicographically, so a sequence of moves
+  // ends.
   std::optional<BalancingMove> FindBalancingMove(TabletId tablet_id);
 
   void CountReplacement(const Replacement& replacement);
@@ -64,6 +73,7 @@ class Placer {
     const ServerView* server = nullptr;
     bool accepts_replicas = false;
     uint32_t location_index = 0;
+    uint32_t host_index = 0;
     ReplicaCounts counts;
     int32_t incoming_count = 0;
     int32_t outgoing_count = 0;
@@ -94,7 +104,7 @@ class Placer {
   // What a node would cost as the next member of a tablet.
   struct Candidate {
     uint32_t node_index = 0;
-    uint64_t location_conflict_count = 0;
+    uint64_t conflict_score = 0;     // Of the members on the same host or in the same location.
     uint64_t excess_peer_count = 0;  // New peers of servers that are already at the bound.
   };
 
@@ -110,16 +120,20 @@ class Placer {
   TableCounts& GetTableCounts(TableId table_id);
   void SummarizeCounts(TableCounts& table) const;
   NodeIndexes ListNodes(const Configuration& configuration, ServerId excluded_id) const;
+  uint64_t GetConflictScore(const NodeIndexes& kept, uint32_t node_index) const;
   bool IsSaturated(const Node& node) const;
   void AddReplica(TableCounts& table, const NodeIndexes& kept, uint32_t node_index);
 
   const Catalog& catalog_;
+  const ClusterView& view_;
   const MasterOptions& options_;
   Random& random_;
   const size_t visit_budget_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<ServerId, uint32_t> node_indexes_;
   std::vector<uint8_t> kept_counts_by_location_;
+  std::vector<uint8_t> kept_counts_by_host_;
+  SpaceLedger space_;
   size_t accepting_node_count_ = 0;
   size_t visit_count_ = 0;
   TableCounts all_tables_;

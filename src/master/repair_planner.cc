@@ -18,6 +18,8 @@ const char* DescribeCondition(TabletCondition condition) {
       return "unavailable: no live server reports that it leads";
     case TabletCondition::kNoTarget:
       return "blocked: no other live server can take a replica";
+    case TabletCondition::kNoSpace:
+      return "blocked: no other live server has the disk space for a replica";
     case TabletCondition::kRefused:
       return "waiting: its leader refused the replacement";
     case TabletCondition::kWaitingForDelay:
@@ -103,13 +105,27 @@ size_t RepairPlanner::CountChangingTablets() const {
          CountTablets(TabletCondition::kMoving);
 }
 
+size_t RepairPlanner::CountBlockedTablets() const {
+  return CountTablets(TabletCondition::kNoTarget) + CountTablets(TabletCondition::kNoSpace);
+}
+
 std::string RepairPlanner::DescribeBlockedRepair() const {
+  if (const size_t blocked_count = CountTablets(TabletCondition::kNoSpace); blocked_count != 0) {
+    return absl::StrFormat(
+        "%d tablets need a new replica, but no tablet server that could take one has enough free "
+        "disk space; free disk space, drop tables or ranges, or start another tablet server",
+        blocked_count);
+  }
   const size_t blocked_count = CountTablets(TabletCondition::kNoTarget);
   if (blocked_count == 0) return {};
+  const size_t server_count = view_.CountServersAcceptingReplicas();
   return absl::StrFormat(
       "%d tablets need a new replica, but each of the %d live tablet servers that accept replicas "
-      "already holds one; start another tablet server",
-      blocked_count, view_.CountServersAcceptingReplicas());
+      "already holds one%s",
+      blocked_count, server_count,
+      view_.CountHostsAcceptingReplicas() < server_count
+          ? " or shares its host with one; start a tablet server on another host"
+          : "; start another tablet server");
 }
 
 RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
@@ -225,6 +241,7 @@ void RepairPlanner::QueueRetries() {
   const bool has_queued_repairs = !repair_queue_.empty();
   for (const auto& [tablet_id, problem] : problems_) {
     if (problem.condition == TabletCondition::kNoTarget ||
+        problem.condition == TabletCondition::kNoSpace ||
         problem.condition == TabletCondition::kRefused ||
         (problem.condition == TabletCondition::kRepairRequested && !has_queued_repairs) ||
         problem.condition == TabletCondition::kMoving) {
@@ -244,10 +261,10 @@ bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
   }
   if (!placer) placer.emplace(catalog_, view_, pending_, options_, random_);
   TabletProblem& problem = problems_.at(tablet_id);
-  const ServerId target_id =
+  const auto [target_id, lacks_space] =
       placer->ChooseReplacementTarget(tablet_id, diagnosis.old_server_id, problem.last_target_id);
   if (!target_id) {
-    SetCondition(tablet_id, TabletCondition::kNoTarget);
+    SetCondition(tablet_id, lacks_space ? TabletCondition::kNoSpace : TabletCondition::kNoTarget);
     return true;
   }
   if (!is_repair) {

@@ -21,6 +21,7 @@ enum class TabletCondition : uint8_t {
   kNoMajority,
   kNoLeader,
   kNoTarget,
+  kNoSpace,
   kRefused,
   kWaitingForDelay,
   kInMaintenance,
@@ -73,6 +74,7 @@ class RepairPlanner {
   size_t under_replicated_count() const { return under_replicated_count_; }
   size_t CountUnavailableTablets() const;
   size_t CountChangingTablets() const;
+  size_t CountBlockedTablets() const;
 
   // Empty unless a replacement has no target.
   std::string DescribeBlockedRepair() const;

@@ -135,7 +135,7 @@ void ReplicaManager::RecordProgress() {
     logger.LogInfo("Repair has %s; %d tablets are under-replicated",
                    is_active ? "started" : "stopped", repair_planner_.under_replicated_count());
   }
-  const bool is_blocked = repair_planner_.CountTablets(TabletCondition::kNoTarget) != 0;
+  const bool is_blocked = repair_planner_.CountBlockedTablets() != 0;
   if (!std::exchange(was_repair_blocked_, is_blocked) && is_blocked) {
     logger.LogWarning("%s", repair_planner_.DescribeBlockedRepair());
   }

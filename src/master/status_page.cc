@@ -212,7 +212,8 @@ void AppendServers(const MasterContext& context, std::string& page) {
   page +=
       "<h2>Tablet servers</h2><table id=servers><tr><th>Address</th><th>Location</th><th>State</th>"
       "<th class=number>Replicas</th><th class=number>Leaders</th><th class=number>Incoming</th>"
-      "<th class=number>Peers</th></tr>";
+      "<th class=number>Peers</th><th class=number>Stored MiB</th>"
+      "<th class=number>Free MiB</th></tr>";
   for (const ServerView* server : servers) {
     const ServerLoad& load = context.catalog.load().GetServerLoad(server->id);
     std::string state = DescribeServerState(server->state);
@@ -225,14 +226,18 @@ void AppendServers(const MasterContext& context, std::string& page) {
     if (server->mode == proto::SERVER_MODE_DRAINING) {
       state += load.member_count == 0 ? ", drained" : ", draining";
     }
+    const proto::DiskStatus disk = server->disk.value_or(proto::DiskStatus());
+    if (disk.level() == proto::DiskStatus::LOW) state += ", low on disk space";
+    if (disk.level() == proto::DiskStatus::FULL) state += ", disk full";
     const char* live_style = server->AcceptsReplicas() ? "good" : "warn";
-    absl::StrAppend(&page, "<tr><td>", EscapeHtml(server->address), "</td><td>",
-                    EscapeHtml(server->location),
-                    "</td><td class=", server->IsLive() ? live_style : "bad", ">", state, "</td>",
-                    MakeNumberCell(load.member_count),
-                    MakeNumberCell(server->IsLive() ? server->leader_count : 0),
-                    MakeNumberCell(load.incoming_count),
-                    MakeNumberCell(load.shared_tablet_counts.size()), "</tr>");
+    absl::StrAppend(
+        &page, "<tr><td>", EscapeHtml(server->address), "</td><td>", EscapeHtml(server->location),
+        "</td><td class=", server->IsLive() ? live_style : "bad", ">", state, "</td>",
+        MakeNumberCell(load.member_count),
+        MakeNumberCell(server->IsLive() ? server->leader_count : 0),
+        MakeNumberCell(load.incoming_count), MakeNumberCell(load.shared_tablet_counts.size()),
+        MakeNumberCell(disk.stored_bytes() / kMiB), MakeNumberCell(disk.free_bytes() / kMiB),
+        "</tr>");
   }
   page += "</table>";
 }

@@ -16,7 +16,7 @@ void Group::OrderCopy(const Progress& progress, BootId boot_id) {
       .preferred_source_id = self_.server_id};
   for (const Progress& source : leader_->progress) {
     if (source.id != self_ && source.id != progress.id && !source.avoids_leadership &&
-        IsCaughtUp(source.id.server_id)) {
+        IsCaughtUp(source.id.server_id) && !environment_.IsDiskFull(source.id.server_id)) {
       order.preferred_source_id = source.id.server_id;
     }
   }

@@ -54,6 +54,9 @@ class Environment {
   // Whether the server's process answers, even if it may not vote yet.
   virtual bool IsRunning(ServerId server_id) const = 0;
 
+  // Whether the server, which may be this one, has announced that its disk is full.
+  virtual bool IsDiskFull(ServerId /*server_id*/) const { return false; }
+
   // Writes become durable in call order. Storing an entry with a new term at an existing index also
   // removes the entries after it.
   virtual void StoreHardState(HardState hard_state) = 0;

@@ -143,6 +143,10 @@ class Group {
   // Whether the member is reachable, has been sent every entry and has acknowledged this term.
   bool IsCaughtUp(ServerId server_id) const;
 
+  // The server of a voter whose full disk leaves no quorum for commands that add data. Usually
+  // zero.
+  ServerId FindBlockingFullDisk() const;
+
   // After Environment::DeferSending(): the index of the first entry that the server still needs
   // from the log, if there is one.
   std::optional<LogIndex> GetDeferredIndex(ServerId server_id) const;
@@ -251,6 +255,10 @@ class Group {
   bool ShouldDropLearner(const Member& learner) const;
   bool HasCaughtUpQuorum(const Configuration& configuration) const;
   bool HandOverLeadership();
+
+  // disk_space.cc
+  bool CanAppend(const Progress& progress) const;
+  bool IsWithholdingCommands(const Progress& progress) const;
 
   // copy.cc
   void OrderCopy(const Progress& progress, BootId boot_id);

@@ -129,6 +129,7 @@ void Group::Replicate(Progress& progress) {
     SendAppend(progress, {});
     return;
   }
+  if (IsWithholdingCommands(progress)) return;
 
   const std::span<const Entry> unsent = log_.GetEntriesFrom(progress.next_index);
   const uint64_t window_bytes = environment_.GetSendWindow(progress.id.server_id);
@@ -177,7 +178,8 @@ void Group::BroadcastCommitIndex() {
 std::optional<LogIndex> Group::GetDeferredIndex(ServerId server_id) const {
   const Progress* progress = FindProgress(server_id);
   if (progress == nullptr || progress->state != Progress::State::kStreaming ||
-      progress->next_index <= log_.base_index() || progress->next_index > log_.last_index()) {
+      progress->next_index <= log_.base_index() || progress->next_index > log_.last_index() ||
+      IsWithholdingCommands(*progress)) {
     return std::nullopt;
   }
   return progress->next_index;

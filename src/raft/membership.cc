@@ -114,7 +114,8 @@ void Group::ApplyNextConfiguration() {
 
 void Group::AdvanceMembership() {
   if (!IsReadyLeader() || !unapplied_configurations_.empty()) return;
-  if (avoids_leadership_ && HandOverLeadership()) return;
+  const bool should_hand_over = avoids_leadership_ || environment_.IsDiskFull(self_.server_id);
+  if (should_hand_over && HandOverLeadership()) return;
   const Configuration& configuration = applied_configuration_;
   if (configuration.IsJoint()) {
     environment_.CountEvent("replacements_finished_total");
@@ -158,6 +159,7 @@ bool Group::TransferLeadership(ServerId server_id) {
       !GetActiveConfiguration().IsVoter(progress->id)) {
     return false;
   }
+  if (!avoids_leadership_ && environment_.IsDiskFull(server_id)) return false;
   Replicate(*progress);
   if (!IsCaughtUp(server_id) || progress->next_index <= log_.last_index()) return false;
   environment_.CountEvent("leadership_transfers_total");

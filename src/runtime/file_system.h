@@ -57,6 +57,11 @@ struct FileTimes {
   uint64_t change_nanos = 0;
 };
 
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;  // For an unprivileged process.
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -83,6 +88,14 @@ class FileSystem {
 
   // Sets both times of an existing file to the current time, durably.
   virtual absl::Status TouchFile(const std::string& path) = 0;
+
+  // Of the file system that holds `path`.
+  virtual absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) = 0;
+
+  // Resizes a file that only occupies space, and creates it if it is missing. Returns its new size,
+  // which is below the requested one if the disk is full. The change is not synced.
+  virtual absl::StatusOr<uint64_t> ResizeReserveFile(const std::string& path,
+                                                     int64_t delta_bytes) = 0;
 };
 
 }  // namespace nyala

@@ -108,6 +108,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
   request.set_location(options_.location);
   request.set_http_address(options_.http_address);
+  request.set_version(options_.version);
   request.set_is_active(link->has_reported_active = host_.IsActive());
   request.set_sequence_number(++link->sequence_number);
   *request.mutable_directory_version() = link->directory_version;

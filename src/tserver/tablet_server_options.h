@@ -24,6 +24,7 @@ struct TabletServerOptions {
   std::vector<std::string> master_addresses;
   std::string location;      // The failure domain.
   std::string http_address;  // Only reported to the masters.
+  std::string version;       // Likewise.
 
   // Divided among memtables, caches, writes in flight, scans and retry records.
   uint64_t memory_limit_bytes = 4 * kGiB;

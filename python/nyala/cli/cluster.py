@@ -84,7 +84,10 @@ def _format_tablet_counts(health: dict[str, Any]) -> str:
 def _print_health(health: dict[str, Any]) -> None:
     click.echo(f"Leader master: {health['leader_master'] or 'none'}\n")
     print_table(
-        ["Tablet server", "State", "Mode", "Location", "Replicas", "Leaders"],
+        [
+            *("Tablet server", "State", "Mode", "Location", "Replicas", "Leaders"),
+            *("Stored MiB", "Free MiB", "Disk", "Version"),
+        ],
         (
             [
                 server["address"],
@@ -93,6 +96,10 @@ def _print_health(health: dict[str, Any]) -> None:
                 server["location"],
                 server["replica_count"],
                 server["leader_count"],
+                server["stored_bytes"] >> 20,
+                server["free_bytes"] >> 20,
+                server["disk"],
+                server["version"],
             ]
             for server in health["tservers"]
         ),

@@ -110,6 +110,11 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
         [self = shared_from_this(), server_id, call](const auto& reply) mutable {
           if (reply.ok()) {
             self->survey_.AddReplicas(server_id, reply->message);
+            if (reply->message.disk().level() == proto::DiskStatus::FULL) {
+              self->health_.problems.push_back(absl::StrCat(
+                  "the disk of ", call.tserver != nullptr ? "tablet server " : "master ",
+                  call.server->address(), " is full"));
+            }
           } else if (std::exchange(call.may_retry, false)) {
             self->queue_.push_back(call);
           }
@@ -239,7 +244,11 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                                .is_live = tserver.is_live(),
                                .replica_count = tserver.replica_count(),
                                .leader_count = tserver.leader_count(),
-                               .mode = static_cast<ServerMode>(tserver.mode())});
+                               .mode = static_cast<ServerMode>(tserver.mode()),
+                               .version = tserver.version(),
+                               .stored_bytes = tserver.disk().stored_bytes(),
+                               .free_bytes = tserver.disk().free_bytes(),
+                               .disk_level = static_cast<DiskLevel>(tserver.disk().level())});
   }
   return status;
 }

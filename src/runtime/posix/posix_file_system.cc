@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -250,6 +251,37 @@ class PosixFileSystem final : public FileSystem {
                               : MakeError(errno, "set the times of", path);
     close(descriptor);
     return status;
+  }
+
+  absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override {
+    struct statvfs attributes {};
+    if (statvfs(path.c_str(), &attributes) != 0) {
+      return MakeError(errno, "get the free space of", path);
+    }
+    return DiskSpace{attributes.f_blocks * attributes.f_frsize,
+                     attributes.f_bavail * attributes.f_frsize};
+  }
+
+  absl::StatusOr<uint64_t> ResizeReserveFile(const std::string& path,
+                                             int64_t delta_bytes) override {
+    const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+    if (descriptor < 0) return MakeError(errno, "open", path);
+    PosixFile file(descriptor, path);
+    NYALA_ASSIGN_OR_RETURN(const uint64_t old_size, file.GetSize());
+    const auto end_offset = static_cast<off_t>(old_size);
+    if (delta_bytes < 0 &&
+        ftruncate(descriptor, std::max<off_t>(end_offset + delta_bytes, 0)) != 0) {
+      return MakeError(errno, "truncate", path);
+    }
+    // Some file systems allocate all of a request or nothing.
+    NYALA_ASSIGN_OR_RETURN(const DiskSpace disk, GetDiskSpace(path));
+    if (const off_t added_bytes = std::min(delta_bytes, static_cast<int64_t>(disk.free_bytes));
+        added_bytes > 0) {
+      const absl::Status status =
+          MakeError(posix_fallocate(descriptor, end_offset, added_bytes), "extend", path);
+      if (!absl::IsResourceExhausted(status)) NYALA_RETURN_IF_ERROR(status);
+    }
+    return file.GetSize();
   }
 };
 

@@ -65,6 +65,13 @@ class SimulatedDisk::OpenedFile final : public File {
       inode_->contents.Write(offset, data);
       return MakeDiskFullError(path_);
     }
+    if (disk_.capacity_bytes_ != kDefaultCapacityBytes) {
+      const uint64_t max_size = size + disk_.GetFreeBytes();
+      if (offset + data.size() > max_size) {
+        if (offset < max_size) inode_->contents.Write(offset, data.substr(0, max_size - offset));
+        return MakeDiskFullError(path_);
+      }
+    }
     inode_->contents.Write(offset, data);
     return absl::OkStatus();
   }
@@ -202,6 +209,28 @@ absl::Status SimulatedDisk::TouchFile(const std::string& path) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<DiskSpace> SimulatedDisk::GetDiskSpace(const std::string& /*path*/) {
+  NYALA_RETURN_IF_ERROR(CheckAttached());
+  return DiskSpace{capacity_bytes_, GetFreeBytes()};
+}
+
+absl::StatusOr<uint64_t> SimulatedDisk::ResizeReserveFile(const std::string& /*path*/,
+                                                          int64_t delta_bytes) {
+  NYALA_RETURN_IF_ERROR(CheckAttached());
+  return reserve_bytes_ += std::clamp(delta_bytes, -static_cast<int64_t>(reserve_bytes_),
+                                      static_cast<int64_t>(GetFreeBytes()));
+}
+
+uint64_t SimulatedDisk::GetTreeBytes(const Inode& inode) {
+  uint64_t byte_count = inode.contents.bytes().size();
+  for (const auto& [name, child] : inode.entries) byte_count += GetTreeBytes(*child);
+  return byte_count;
+}
+
+uint64_t SimulatedDisk::GetFreeBytes() const {
+  return is_full_ ? 0 : capacity_bytes_ - std::min(capacity_bytes_, GetUsedBytes());
+}
+
 DiskImage SimulatedDisk::SaveImage() const {
   DiskImage image;
   AddToImage(*root_, "", image);
@@ -210,6 +239,7 @@ DiskImage SimulatedDisk::SaveImage() const {
 
 void SimulatedDisk::RestoreImage(const DiskImage& image) {
   unsynced_changes_.clear();
+  reserve_bytes_ = 0;
   root_ = std::make_shared<Inode>(Inode{.is_directory = true});
   for (const std::string& path : image.directories) CreateDurableDirectories(path);
   for (const auto& [path, bytes] : image.files) {

@@ -43,6 +43,9 @@ class SimulatedDisk final : public FileSystem {
   absl::Status SyncDirectory(const std::string& path) override;
   absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) override;
   absl::Status TouchFile(const std::string& path) override;
+  absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override;
+  // The disk has one reserve file, which is not listed and is not part of an image.
+  absl::StatusOr<uint64_t> ResizeReserveFile(const std::string& path, int64_t delta_bytes) override;
 
   DiskImage SaveImage() const;
   // Replaces the contents, durably, as the rollback of a block device does. The node must be down.
@@ -56,6 +59,10 @@ class SimulatedDisk final : public FileSystem {
 
   // While the disk is full, creating or extending a file gives ResourceExhausted.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // A write that would make the files exceed the capacity gives ResourceExhausted.
+  static constexpr uint64_t kDefaultCapacityBytes = uint64_t{1} << 40;
+  void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  uint64_t GetUsedBytes() const { return GetTreeBytes(*root_) + reserve_bytes_; }
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Unless `status` is OK, File::Read() returns it.
@@ -111,6 +118,8 @@ class SimulatedDisk final : public FileSystem {
   void ApplyChange(DirectoryChange change);
   static void MakeDurable(const DirectoryChange& change);
   void RevertToDurableState(Inode& inode, uint64_t loss_percent);
+  static uint64_t GetTreeBytes(const Inode& inode);
+  uint64_t GetFreeBytes() const;
   static void AddToImage(const Inode& directory, const std::string& path, DiskImage& image);
 
   EventQueue& events_;
@@ -119,6 +128,8 @@ class SimulatedDisk final : public FileSystem {
   std::vector<DirectoryChange> unsynced_changes_;
   bool is_attached_ = true;
   bool is_full_ = false;
+  uint64_t capacity_bytes_ = kDefaultCapacityBytes;
+  uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;
   absl::Status read_status_;
   uint64_t operation_count_ = 0;

@@ -1,2 +1,2 @@
-nyala_add_library(master_model nyala_master)
+nyala_add_library(master_model nyala_master nyala_space)
 target_include_directories(nyala_master_model PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -5,6 +5,7 @@
 
 #include "master/placement.h"
 #include "master/replica_balancer.h"
+#include "space/space_status.h"
 
 namespace nyala::master {
 
@@ -65,7 +66,20 @@ proto::HeartbeatRequest ClusterModel::MakeHeartbeat(ServerId server_id) {
   return heartbeat;
 }
 
+void ClusterModel::MeasureDisk(ServerId server_id, uint64_t capacity_bytes) {
+  space::SpaceUsage usage;
+  for (const auto& [tablet_id, byte_count] : tablet_bytes) {
+    if (view.FindServer(server_id)->inventory.contains(tablet_id)) usage.data_bytes += byte_count;
+  }
+  NYALA_CHECK(usage.data_bytes <= capacity_bytes, "server ", server_id.value(),
+              " exceeds its capacity");
+  proto::DiskStatus& disk = *last_heartbeats_.at(server_id).mutable_disk();
+  disk = space::ToProto(space::ComputeSpaceStatus({}, usage, capacity_bytes - usage.data_bytes,
+                                                  static_cast<space::SpaceLevel>(disk.level())));
+}
+
 void ClusterModel::AdvanceTime(Duration duration) {
+  for (const auto& [server_id, byte_count] : capacities_) MeasureDisk(server_id, byte_count);
   for (Duration elapsed{}; elapsed < duration; elapsed += options.tick_interval) {
     view.AdvanceTime(options.tick_interval);
     for (const auto& [server_id, heartbeat] : last_heartbeats_) {
@@ -146,6 +160,7 @@ void ClusterModel::ReportReplica(ServerId server_id, TabletId tablet_id,
     status.set_added_index(member->added_index);
     status.set_term(leader_term.value());
     status.set_is_leader(static_cast<bool>(leader_term));
+    if (tablet_bytes.contains(tablet_id)) status.set_data_bytes(tablet_bytes.at(tablet_id));
     if (configuration.index != 0) {
       *status.mutable_committed_configuration() = configuration.ToProto();
     }

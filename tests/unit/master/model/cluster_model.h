@@ -31,6 +31,10 @@ class ClusterModel {
   // The next live voter takes over each of the server's leaderships.
   void StopServer(ServerId server_id);
   void ResumeServer(ServerId server_id) { stopped_ids_.erase(server_id); }
+  // From now on, the server reports a disk that holds its replicas' `tablet_bytes`.
+  void SetDiskCapacity(ServerId server_id, uint64_t byte_count) {
+    capacities_[server_id] = byte_count;
+  }
 
   // The server's next incremental heartbeat.
   proto::HeartbeatRequest MakeHeartbeat(ServerId server_id);
@@ -86,15 +90,18 @@ class ClusterModel {
   Catalog catalog;
   ClusterView view{catalog, options};
   PendingReplacements pending;
+  std::map<TabletId, uint64_t> tablet_bytes;  // Reported with each election.
   uint64_t last_request_id = 0;
   Timestamp last_timestamp = 0;
 
  private:
+  void MeasureDisk(ServerId server_id, uint64_t capacity_bytes);
   template <typename GetCount>
   CountRange GetCountRange(GetCount get_count) const;
 
   std::map<ServerId, proto::HeartbeatRequest> last_heartbeats_;
   std::set<ServerId> stopped_ids_;
+  std::map<ServerId, uint64_t> capacities_;
 };
 
 // Runs `planner` until it has no backlog.

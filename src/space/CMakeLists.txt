@@ -1,0 +1,1 @@
+nyala_add_library(space nyala_proto nyala_runtime)
