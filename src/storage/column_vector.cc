@@ -258,15 +258,6 @@ uint32_t ColumnVector::FindLowerBound(std::string_view key, uint32_t from) const
   return from;
 }
 
-void ColumnVector::AppendPlainIntegers(const ColumnVector& source, uint32_t begin, uint32_t end) {
-  const uint32_t first_row = row_count;
-  std::copy_n(source.GetPlainIntegers().data() + begin, end - begin, ExtendIntegers(end - begin));
-  if (source.nulls.empty()) return;
-  for (uint32_t row = begin; row < end; ++row) {
-    if (source.nulls[row] != 0) MarkNull(first_row + row - begin);
-  }
-}
-
 void ColumnVector::AppendString(std::string_view string) {
   ExtendRows(1);
   if (offsets.empty()) offsets.Append(0);

@@ -115,8 +115,6 @@ struct ColumnVector {
       ends[index] = static_cast<uint32_t>(bytes.size());
     }
   }
-  // Appends the rows [begin, end) of the plain vector `source`.
-  void AppendPlainIntegers(const ColumnVector& source, uint32_t begin, uint32_t end);
   void AppendString(std::string_view string);
   void AppendRows(const ColumnVector& source, RowSelection selection);
 

@@ -5,7 +5,6 @@
 #include <new>
 
 #include "base/units.h"
-#include "storage/row_transposer.h"
 #include "storage/version_sort.h"
 
 namespace nyala::storage {
@@ -15,9 +14,8 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 768;
-constexpr size_t kMaxSortedColumnCount = 2;
 constexpr size_t kIndexBytesPerVersion =
-    sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + kMaxSortedColumnCount * sizeof(int64_t);
+    sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + VersionIndex::kTypicalBytesPerVersion;
 
 size_t GetRecordSize(size_t key_size) {
   return (sizeof(Version) + key_size + alignof(Version) - 1) / alignof(Version) * alignof(Version);
@@ -34,11 +32,9 @@ size_t Gallop(std::span<const SortedVersion> versions, size_t from, IsBefore is_
   return from + (std::ranges::partition_point(candidates, is_before) - candidates.begin());
 }
 
-// Every version in `newer` was applied after all in `older`. Appends to `positions`, for each of
-// `newer`, the number of older versions that precede it.
+// Every version in `newer` was applied after all in `older`.
 PodBuffer<SortedVersion> MergeVersions(std::span<const SortedVersion> older,
-                                       std::span<const SortedVersion> newer,
-                                       PodBuffer<uint32_t>& positions) {
+                                       std::span<const SortedVersion> newer) {
   PodBuffer<SortedVersion> merged(older.size() + newer.size());
   SortedVersion* next = merged.data();
   size_t copied_count = 0;
@@ -53,34 +49,8 @@ PodBuffer<SortedVersion> MergeVersions(std::span<const SortedVersion> older,
       copied_count = position;
     }
     *next++ = added;
-    positions.Append(static_cast<uint32_t>(position));
   }
   std::ranges::copy(older.subspan(copied_count), next);
-  return merged;
-}
-
-ColumnVector TransposeVersions(const schema::Schema& schema, size_t column_index,
-                               std::span<const SortedVersion> versions) {
-  PodBuffer<const SortedVersion*> rows(versions.size());
-  for (size_t row = 0; row < rows.size(); ++row) rows[row] = &versions[row];
-  ColumnVector column(true);
-  TransposeColumn(schema, column_index, rows, column);
-  return column;
-}
-
-// Repeats the MergeVersions() that gave `positions`.
-ColumnVector MergeColumns(const ColumnVector& older, const ColumnVector& newer,
-                          std::span<const uint32_t> positions) {
-  ColumnVector merged(true);
-  merged.codes.Resize((size_t{older.row_count} + newer.row_count) * sizeof(int64_t));
-  merged.codes.Clear();  // Keeps the capacity.
-  uint32_t copied_count = 0;
-  for (uint32_t row = 0; row < newer.row_count; ++row) {
-    merged.AppendPlainIntegers(older, copied_count, positions[row]);
-    merged.AppendPlainIntegers(newer, row, row + 1);
-    copied_count = positions[row];
-  }
-  merged.AppendPlainIntegers(older, copied_count, older.row_count);
   return merged;
 }
 
@@ -180,30 +150,24 @@ std::shared_ptr<const Memtable::SortedIndex> Memtable::GetSortedVersions(
   PodBuffer<const Version*> added(version_count - index->cursor.count);
   for (const Version*& version : added) version = ReadNextVersion(index->cursor);
   index->versions = SortVersions(added);
-  if (!sorted_index_) return sorted_index_ = std::move(index);
-
-  const PodBuffer<SortedVersion> newer = std::move(index->versions);
-  PodBuffer<uint32_t> positions;
-  index->versions = MergeVersions(sorted_index_->versions, newer, positions);
-  for (const auto& [column_index, older] : sorted_index_->columns) {
-    index->columns.emplace_back(
-        column_index, std::make_shared<ColumnVector>(MergeColumns(
-                          *older, TransposeVersions(*schema_, column_index, newer), positions)));
-  }
+  if (sorted_index_) index->versions = MergeVersions(sorted_index_->versions, index->versions);
   return sorted_index_ = std::move(index);
 }
 
-std::shared_ptr<const ColumnVector> Memtable::GetSortedColumn(const SortedIndex& index,
-                                                              size_t column_index) const {
-  const std::lock_guard lock(sorted_index_mutex_);
-  for (const auto& [existing_index, column] : index.columns) {
-    if (existing_index == column_index) return column;
+Memtable::LockedVersionIndex Memtable::LockVersionIndex(uint32_t version_count) const {
+  std::call_once(scan_state_flag_, [this] { scan_state_ = std::make_unique<ScanState>(); });
+  ScanState& state = *scan_state_;
+  if (std::shared_lock lock(state.mutex); state.cursor.count >= version_count) {
+    return {std::move(lock), state.index};
   }
-  if (index.columns.size() == kMaxSortedColumnCount) return nullptr;
-  auto column =
-      std::make_shared<ColumnVector>(TransposeVersions(*schema_, column_index, index.versions));
-  index.columns.emplace_back(column_index, column);
-  return column;
+  {
+    const std::lock_guard lock(state.mutex);
+    state.index.Reserve(version_count);
+    while (state.cursor.count < version_count) {
+      state.index.AddVersion(ReadNextVersion(state.cursor));
+    }
+  }
+  return {std::shared_lock(state.mutex), state.index};
 }
 
 void Memtable::ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter) {

@@ -3,50 +3,28 @@
 
 #include <atomic>
 #include <cstdint>
-#include <limits>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
 #include "base/ids.h"
 #include "schema/schema.h"
-#include "storage/column_vector.h"
 #include "storage/pod_buffer.h"
+#include "storage/version.h"
+#include "storage/version_index.h"
 
 namespace nyala::storage {
 
-// The end timestamp of a version that has not been superseded.
-inline constexpr Timestamp kNeverSuperseded = std::numeric_limits<Timestamp>::max();
-
-// The key's bytes follow it. The value is followed by kPaddingBytes that are readable and no longer
-// written.
-struct Version {
-  std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
-
-  Timestamp timestamp;
-  const char* value;  // Null for a tombstone.
-  uint32_t value_size;
-  uint32_t key_size;
-};
-
-// The version is visible at the timestamps in [begin, end), unless it is a tombstone or a later
-// memtable supersedes it.
-struct SortedVersion {
-  const Version* version;
-  const char* value;
-  Timestamp begin;
-  Timestamp end;
-};
-
-// An append-only list of versions in one schema, so a write is a copy. The hash index for lookups
-// and the sorted index for scans and flushes are brought up to date by those who need them; a
-// follower builds no hash index, and sorts once.
+// An append-only list of versions in one schema, so a write is a copy. The hash index for lookups,
+// the version index for scans, and the sorted index for flushes and scans of key ranges are brought
+// up to date by those who need them; a follower only sorts, once.
 //
-// GetSortedVersions(), GetSortedColumn() and schema() are thread-safe. The other methods are called
-// on the loop, or on any thread after the last Append().
+// GetSortedVersions(), LockVersionIndex() and schema() are thread-safe. The other methods are
+// called on the loop, or on any thread after the last Append().
 class Memtable {
   struct Chunk;
 
@@ -66,8 +44,11 @@ class Memtable {
 
     PodBuffer<SortedVersion> versions;
     Cursor cursor;
-    // By column index. Guarded by the memtable's mutex; see GetSortedColumn().
-    mutable std::vector<std::pair<size_t, std::shared_ptr<const ColumnVector>>> columns;
+  };
+
+  struct LockedVersionIndex {
+    std::shared_lock<std::shared_mutex> lock;
+    const VersionIndex& index;
   };
 
   explicit Memtable(schema::SchemaRef schema) : schema_(std::move(schema)) {}
@@ -94,10 +75,8 @@ class Memtable {
   // caller's task was submitted.
   std::shared_ptr<const SortedIndex> GetSortedVersions(uint32_t version_count) const;
 
-  // Returns the plain vector of an integer column, with one row for each of index.versions. Later
-  // indexes extend it. Returns null if other columns have reached the limit on such copies.
-  std::shared_ptr<const ColumnVector> GetSortedColumn(const SortedIndex& index,
-                                                      size_t column_index) const;
+  // Like GetSortedVersions(). The caller holds one such lock at a time, and briefly.
+  LockedVersionIndex LockVersionIndex(uint32_t version_count) const;
 
   // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
   void ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter);
@@ -105,7 +84,7 @@ class Memtable {
   const schema::SchemaRef& schema() const { return schema_; }
   uint32_t version_count() const { return version_count_; }
   Timestamp last_timestamp() const { return last_timestamp_; }
-  // Includes an allowance for both indexes and the sorted columns.
+  // Includes an allowance for the indexes.
   uint64_t memory_bytes() const { return memory_bytes_; }
 
  private:
@@ -117,6 +96,12 @@ class Memtable {
     bool operator()(const auto& left, const auto& right) const {
       return GetKey(left) == GetKey(right);
     }
+  };
+
+  struct ScanState {
+    std::shared_mutex mutex;
+    VersionIndex index;
+    Cursor cursor;
   };
 
   void AddChunk(size_t version_bytes);
@@ -139,6 +124,9 @@ class Memtable {
 
   mutable std::mutex sorted_index_mutex_;
   mutable std::shared_ptr<const SortedIndex> sorted_index_;
+
+  mutable std::once_flag scan_state_flag_;
+  mutable std::unique_ptr<ScanState> scan_state_;
 };
 
 }  // namespace nyala::storage

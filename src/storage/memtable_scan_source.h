@@ -1,13 +1,10 @@
-// Scans a memtable: filters by its sorted columns, then transposes the other predicates' columns of
-// the visible rows, and the projected columns of the rows that match.
+// Scans a memtable in key order, for a scan of a key range or of several pages.
 #pragma once
 
 #include <memory>
-#include <vector>
 
-#include "absl/container/inlined_vector.h"
 #include "storage/scan_source.h"
-#include "storage/tablet_contents.h"
+#include "storage/version_reader.h"
 
 namespace nyala::storage {
 
@@ -27,30 +24,15 @@ class MemtableScanSource final : public ScanSource {
   absl::Status ScanBlock(std::string_view end_key) override;
 
  private:
-  struct SortedFilter {
-    const ColumnFilter* filter;
-    std::shared_ptr<const ColumnVector> column;
-  };
-
   size_t GetBlockEnd() const {
     return std::min(position_ + block_row_count_, index_->versions.size());
   }
 
-  void SelectVisibleRows(size_t begin, size_t end);
-  void RemoveUnmatchedRows(const ColumnFilter& filter);
-  void RemoveSupersededRows(const Memtable::SortedIndex& newer);
-  void ProjectRows();
-  const ColumnVector& TransposeSelectedRows(size_t column_index);
-
   ScanContext& context_;
-  const schema::Schema& schema_;
+  VersionReader reader_;
   const size_t block_row_count_;
   const std::shared_ptr<const Memtable::SortedIndex> index_;
-  std::vector<std::shared_ptr<const Memtable::SortedIndex>> newer_indexes_;
-  absl::InlinedVector<SortedFilter, 2> sorted_filters_;
-  absl::InlinedVector<const ColumnFilter*, 4> row_filters_;  // The others.
   size_t position_;
-  PodBuffer<const SortedVersion*> rows_;  // Those of the current block that are still selected.
 };
 
 }  // namespace nyala::storage

@@ -80,6 +80,17 @@ class PodBuffer {
   size_t capacity_ = 0;
 };
 
+// Removes the other elements without a branch, which would be unpredictable.
+template <typename T, typename Predicate>
+void KeepIf(PodBuffer<T>& elements, Predicate predicate) {
+  T* next = elements.data();
+  for (const T element : elements) {
+    *next = element;
+    next += predicate(element) ? 1 : 0;
+  }
+  elements.Resize(next - elements.data());
+}
+
 inline std::string_view AsStringView(const PodBuffer<char>& buffer) {
   return {buffer.data(), buffer.size()};
 }

@@ -32,6 +32,9 @@ class RowSink {
   virtual size_t GetFilterColumnCount() const { return 0; }
   virtual std::span<const uint32_t> SelectRows(size_t /*row_count*/) { return {}; }
 
+  // False if the sink usually stays much smaller than the cells that it is given.
+  virtual bool RetainsCells() const { return true; }
+
   // A hint that the sink will grow to about `factor` times its size.
   virtual void ExpectGrowth(double /*factor*/) {}
 };

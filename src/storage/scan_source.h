@@ -43,6 +43,8 @@ struct ScanContext {
     return count != 0;
   }
 
+  bool CheckOverflow() { return has_overflowed |= sink.GetByteCount() > max_sink_bytes; }
+
   Timestamp timestamp;
   std::span<const schema::Column* const> projection;
   std::span<const ColumnFilter> filters;

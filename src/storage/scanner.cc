@@ -7,21 +7,21 @@
 #include "base/check.h"
 #include "storage/memtable_scan_source.h"
 #include "storage/segment_scan_source.h"
+#include "storage/unsorted_memtable_scan.h"
 
 namespace nyala::storage {
 namespace {
 
 using Sources = std::vector<std::unique_ptr<ScanSource>>;
 
-// The rows of one block stay in the processor's cache while their columns are transposed.
-constexpr uint64_t kMaxMemtableBlockRows = 512;
 constexpr uint64_t kMinSampleBytes = 32 * kKiB;
 constexpr uint64_t kMaxReservedBytes = 8 * kMiB;
 
 size_t ChooseBlockRowCount(const MemtablePrefix& prefix, const SegmentOptions& options) {
   const uint64_t row_bytes = prefix.memory_bytes / prefix.version_count;
-  return std::clamp<uint64_t>(options.block_bytes / row_bytes, 1,
-                              std::min<uint64_t>(kMaxMemtableBlockRows, options.block_row_count));
+  return std::clamp<uint64_t>(
+      options.block_bytes / row_bytes, 1,
+      std::min<uint64_t>(VersionReader::kMaxBatchRowCount, options.block_row_count));
 }
 
 bool HasBlockBelow(const ScanSource& source, std::string_view end_key) {
@@ -48,10 +48,13 @@ void ReserveOutput(const ScanContext& context, const PageLimits& limits) {
           divide(std::min(limits.max_bytes, kMaxReservedBytes), context.sink.GetByteCount())));
 }
 
+absl::Status CheckOverflow(ScanContext& context) {
+  return context.CheckOverflow() ? absl::AbortedError("scan page overflow") : absl::OkStatus();
+}
+
 absl::Status ScanBlock(ScanSource& source, std::string_view end_key, ScanContext& context) {
   NYALA_RETURN_IF_ERROR(source.ScanBlock(end_key));
-  context.has_overflowed |= context.sink.GetByteCount() > context.max_sink_bytes;
-  return context.has_overflowed ? absl::AbortedError("scan page overflow") : absl::OkStatus();
+  return CheckOverflow(context);
 }
 
 // Scans whole blocks in the order of their last keys. After any block, the rows up to its last key
@@ -126,13 +129,29 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     NYALA_RETURN_IF_ERROR(source->Open());
     sources.push_back(std::move(source));
   }
+  const bool needs_key_order =
+      !context.start_key.empty() || !end_key.empty() || context.sink.NeedsKeys();
+  const uint64_t max_unsorted_bytes = std::max(max_bytes, resources.options.segment.block_bytes);
+  std::vector<UnsortedMemtableScan> unsorted_scans;
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
+    if (UnsortedMemtableScan scan(context, memtables);
+        !needs_key_order &&
+        (!context.sink.RetainsCells() || scan.CheckOutputFits(max_unsorted_bytes))) {
+      unsorted_scans.push_back(std::move(scan));
+      continue;
+    }
     limits.stored_row_count += memtables[0].version_count;
     sources.push_back(std::make_unique<MemtableScanSource>(
         context, memtables, ChooseBlockRowCount(memtables[0], resources.options.segment)));
   }
-  return ScanSources(sources, context, limits);
+  NYALA_ASSIGN_OR_RETURN(std::optional<std::string> resume_key,
+                         ScanSources(sources, context, limits));
+  for (UnsortedMemtableScan& scan : unsorted_scans) {
+    scan.ScanRows(resume_key ? *resume_key : end_key);
+    NYALA_RETURN_IF_ERROR(CheckOverflow(context));
+  }
+  return resume_key;
 }
 
 // Lists the keys of the next matching rows, and scans a shorter prefix of them until it fits.

@@ -4,7 +4,8 @@
 // A mark is a fact about the tablet's history, not about its files, so it stays true through the
 // flushes and compactions of newer data. The first scan that needs a block's marks computes them,
 // later ones add only what was written since, and they live in the cache. Followers, and tables
-// that nobody scans, never compute any. See journal/merge-on-first-read.md.
+// that nobody scans, never compute any. Keys are joined by their fingerprints, and decoded only
+// where those match. See journal/first-scans.md.
 #pragma once
 
 #include <atomic>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "storage/fingerprint_index.h"
 #include "storage/segment_reader.h"
 #include "storage/tablet_contents.h"
 
@@ -40,7 +42,7 @@ struct BlockMarks {
 class MarkFinder {
  public:
   MarkFinder(const TabletContents& contents, std::span<SegmentReader> live_readers)
-      : contents_(contents), live_readers_(live_readers), hashed_keys_(live_readers.size()) {}
+      : contents_(contents), live_readers_(live_readers), newer_blocks_(live_readers.size()) {}
 
   // Returns marks that are complete through `timestamp`, which is at most
   // contents.last_timestamp, or null if nothing is newer than the segment.
@@ -49,24 +51,26 @@ class MarkFinder {
                                                              Timestamp timestamp);
 
  private:
-  class BlockProbe;
+  struct BlockProbe;
 
   // The last block of a newer segment that was probed for.
-  struct HashedKeys {
-    const BlockEntry* block = nullptr;
-    SegmentReader::DirectoryRef directory;
-    SegmentReader::PageRef keys;
-    PodBuffer<uint64_t> hashes;  // Zero until needed.
+  struct NewerBlock {
+    const BlockEntry* entry = nullptr;
+    PodBuffer<Fingerprint> fingerprints;
   };
 
   absl::Status ProbeSegment(size_t newer_index, BlockProbe& probe);
   absl::Status ProbeBlock(size_t newer_index, const BlockEntry& newer_block, BlockProbe& probe);
-  static absl::Status ProbeMemtable(const MemtablePrefix& prefix, Timestamp complete_through,
-                                    BlockProbe& probe);
+  absl::Status ProbeMemtable(const MemtablePrefix& prefix, BlockProbe& probe);
 
   const TabletContents& contents_;
   const std::span<SegmentReader> live_readers_;
-  std::vector<HashedKeys> hashed_keys_;  // By segment.
+  std::vector<NewerBlock> newer_blocks_;  // By segment.
+
+  // Of the block whose marks are being computed.
+  PodBuffer<Fingerprint> fingerprints_;
+  FingerprintIndex fingerprint_index_;
+  PodBuffer<uint32_t> matches_;
 };
 
 }  // namespace nyala::storage

@@ -141,6 +141,22 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
   return caches_->pages.Insert(key, std::move(vector));
 }
 
+absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockEntry& block,
+                                                                    SystemColumn column) {
+  NYALA_ASSIGN_OR_RETURN(const auto directory, GetDirectory(block));
+  return GetSystemPage(*directory, column);
+}
+
+absl::Status SegmentReader::ReadFingerprints(const BlockEntry& block,
+                                             PodBuffer<Fingerprint>& output) {
+  output.Resize(block.row_count);
+  NYALA_ASSIGN_OR_RETURN(const auto keys, GetSystemPage(block, kKeyColumn));
+  for (size_t row = 0; row < block.row_count; ++row) {
+    output[row] = GetFingerprint(HashKey(keys->GetEntry(row)));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPageWithoutCaching(uint32_t column,
                                                                             const PageEntry& page,
                                                                             ColumnVector& scratch) {

@@ -7,6 +7,7 @@
 #include "absl/status/statusor.h"
 #include "storage/cache.h"
 #include "storage/column_vector.h"
+#include "storage/fingerprint_index.h"
 #include "storage/key_filter.h"
 #include "storage/segment.h"
 #include "storage/segment_index.h"
@@ -50,6 +51,10 @@ class SegmentReader {
   absl::StatusOr<PageRef> GetSystemPage(const BlockDirectory& directory, SystemColumn column) {
     return GetPage(column, directory.GetPages(column)[0], directory.FindPageHint(column));
   }
+  absl::StatusOr<PageRef> GetSystemPage(const BlockEntry& block, SystemColumn column);
+
+  // Replaces `output` with the fingerprints of the keys of a live block.
+  absl::Status ReadFingerprints(const BlockEntry& block, PodBuffer<Fingerprint>& output);
 
   // Returns the page if it is cached, and otherwise decodes it into `scratch` only. The result does
   // not own `scratch`.

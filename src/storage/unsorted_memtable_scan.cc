@@ -1,0 +1,48 @@
+#include "storage/unsorted_memtable_scan.h"
+
+#include <algorithm>
+
+namespace nyala::storage {
+
+bool UnsortedMemtableScan::CheckOutputFits(uint64_t max_bytes) {
+  constexpr size_t kSampleRowCount = 16;
+  while (matches_.size() < kSampleRowCount && FilterNextBatch()) {
+  }
+  if (matches_.empty()) return true;
+  reader_.SelectRows({matches_.data(), std::min(matches_.size(), kSampleRowCount)});
+  const size_t row_bytes = reader_.MeasureProjectedBytes() / reader_.rows().size();
+  while ((matches_.size() + prefix_.version_count - next_row_) * row_bytes > max_bytes) {
+    if (matches_.size() * row_bytes > max_bytes) return false;
+    FilterNextBatch();
+  }
+  return true;
+}
+
+void UnsortedMemtableScan::ScanRows(std::string_view end_key) {
+  do {
+    for (size_t begin = 0; begin < matches_.size(); begin += VersionReader::kMaxBatchRowCount) {
+      const size_t count = std::min(matches_.size() - begin, VersionReader::kMaxBatchRowCount);
+      reader_.SelectRows({matches_.data() + begin, count}, end_key);
+      reader_.ProjectRows();
+      if (context_.CheckOverflow()) return;
+    }
+    matches_.Clear();
+  } while (FilterNextBatch());
+}
+
+bool UnsortedMemtableScan::FilterNextBatch() {
+  const size_t end =
+      std::min<size_t>(next_row_ + VersionReader::kMaxBatchRowCount, prefix_.version_count);
+  if (end == next_row_) return false;
+  size_t match_count = matches_.size();
+  prefix_.memtable->LockVersionIndex(prefix_.version_count)
+      .index.AppendVisibleVersions(next_row_, end, context_.timestamp, matches_);
+  next_row_ = end;
+  reader_.SelectRows({matches_.begin() + match_count, matches_.end()});
+  reader_.FilterRows();
+  for (const SortedVersion* row : reader_.rows()) matches_[match_count++] = *row;
+  matches_.Resize(match_count);
+  return true;
+}
+
+}  // namespace nyala::storage
