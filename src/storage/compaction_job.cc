@@ -15,8 +15,8 @@ CompactionJob::CompactionJob(std::shared_ptr<SharedResources> resources, ExtentS
       tasks_(std::move(tasks)),
       live_file_(extent_store),
       history_file_(extent_store),
-      live_writer_(resources_->options.segment, live_file_),
-      history_writer_(resources_->options.segment, history_file_) {}
+      live_writer_(resources_->options.segment, live_file_, resources_->caches),
+      history_writer_(resources_->options.segment, history_file_, resources_->caches) {}
 
 absl::StatusOr<bool> CompactionJob::RunStep() {
   remaining_bytes_ = static_cast<int64_t>(resources_->options.compaction_step_bytes);
@@ -56,7 +56,7 @@ absl::Status CompactionJob::ContinueCopy(CompactionTask& task) {
         .MakeDataLossError("extent checksum mismatch", 0);
   }
   copied_bytes_ = 0;
-  task.copies.push_back(file.EndSegment(segment.summary));
+  task.copies.push_back(file.EndSegment(segment.summary, segment.cache_id));
   return absl::OkStatus();
 }
 

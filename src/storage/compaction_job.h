@@ -41,9 +41,9 @@ class CompactionJob {
   }
 
   // After the last step.
-  SegmentRef GetSegment(const SegmentFile::PendingSegment& pending, uint64_t cache_id) const {
+  SegmentRef GetSegment(const SegmentFile::PendingSegment& pending) const {
     const bool is_live = pending.summary.kind == SegmentKind::kLive;
-    return (is_live ? live_file_ : history_file_).GetSegment(pending, cache_id);
+    return (is_live ? live_file_ : history_file_).GetSegment(pending);
   }
 
  private:

@@ -103,7 +103,7 @@ uint64_t FlushTask::GetMemoryBytes() const {
 }
 
 absl::Status FlushJob::Run() {
-  SegmentWriter writer(options_, file_);
+  SegmentWriter writer(resources_->options.segment, file_, resources_->caches);
   for (FlushTask& task : tasks_) {
     task.outputs.clear();
     for (const auto& memtable : task.memtables) {

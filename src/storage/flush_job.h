@@ -8,8 +8,8 @@
 #include "storage/extent_store.h"
 #include "storage/memtable.h"
 #include "storage/segment_writer.h"
-#include "storage/storage_options.h"
 #include "storage/store_task.h"
+#include "storage/tablet_contents.h"
 
 namespace nyala::storage {
 
@@ -27,8 +27,9 @@ struct FlushTask {
 
 class FlushJob {
  public:
-  FlushJob(const SegmentOptions& options, ExtentStore& extent_store, std::vector<FlushTask> tasks)
-      : options_(options), file_(extent_store), tasks_(std::move(tasks)) {}
+  FlushJob(std::shared_ptr<SharedResources> resources, ExtentStore& extent_store,
+           std::vector<FlushTask> tasks)
+      : resources_(std::move(resources)), file_(extent_store), tasks_(std::move(tasks)) {}
 
   // Blocks. On success, the outputs of the tasks that were not cancelled are durable in file().
   absl::Status Run();
@@ -37,7 +38,7 @@ class FlushJob {
   const SegmentFile& file() const { return file_; }
 
  private:
-  const SegmentOptions options_;
+  const std::shared_ptr<SharedResources> resources_;
   SegmentFile file_;
   std::vector<FlushTask> tasks_;
 };

@@ -6,10 +6,10 @@
 
 namespace nyala::storage {
 
-FlushQueue::FlushQueue(const Runtime& runtime, const StorageOptions& options,
+FlushQueue::FlushQueue(const Runtime& runtime, std::shared_ptr<SharedResources> resources,
                        ExtentStore& extent_store, absl::AnyInvocable<void(FlushJob&)> on_flushed)
     : runtime_(runtime),
-      options_(options),
+      resources_(std::move(resources)),
       extent_store_(extent_store),
       on_flushed_(std::move(on_flushed)),
       retry_timer_(runtime.executor) {}
@@ -43,7 +43,7 @@ void FlushQueue::StartJobs() {
     if (*task.is_cancelled) continue;
     bytes += task.GetMemoryBytes();
     tasks.push_back(std::move(task));
-    if (bytes >= options_.packed_file_bytes || tasks.size() == kMaxTasksPerJob) {
+    if (bytes >= resources_->options.packed_file_bytes || tasks.size() == kMaxTasksPerJob) {
       RunJob(std::exchange(tasks, {}));
       bytes = 0;
     }
@@ -52,7 +52,7 @@ void FlushQueue::StartJobs() {
 }
 
 void FlushQueue::RunJob(std::vector<FlushTask> tasks) {
-  auto job = std::make_unique<FlushJob>(options_.segment, extent_store_, std::move(tasks));
+  auto job = std::make_unique<FlushJob>(resources_, extent_store_, std::move(tasks));
   const auto run = [running = job.get()] { return running->Run(); };
   ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
                   [this, job = std::move(job)](const absl::Status& status) {
@@ -81,9 +81,11 @@ void FlushQueue::RetryJobLater(FlushJob& job, const absl::Status& cause) {
   }
   std::ranges::move(job.tasks(), std::back_inserter(failed_tasks_));
   if (retry_timer_.is_pending()) return;
-  retry_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.flush_retry_interval, [this] {
-    for (FlushTask& task : std::exchange(failed_tasks_, {})) AddTask(std::move(task));
-  });
+  retry_timer_.Start(runtime_.clock.GetMonotonicTime() + resources_->options.flush_retry_interval,
+                     [this] {
+                       for (FlushTask& task : std::exchange(failed_tasks_, {}))
+                         AddTask(std::move(task));
+                     });
 }
 
 }  // namespace nyala::storage

@@ -10,12 +10,12 @@
 
 namespace nyala::storage {
 
-// Used on the loop only. `options` and `extent_store` must outlive it.
+// Used on the loop only. `extent_store` must outlive it.
 class FlushQueue {
  public:
   // `on_flushed` runs on the loop once the outputs of a job are durable.
-  FlushQueue(const Runtime& runtime, const StorageOptions& options, ExtentStore& extent_store,
-             absl::AnyInvocable<void(FlushJob&)> on_flushed);
+  FlushQueue(const Runtime& runtime, std::shared_ptr<SharedResources> resources,
+             ExtentStore& extent_store, absl::AnyInvocable<void(FlushJob&)> on_flushed);
 
   // The tasks of one loop iteration share jobs.
   void AddTask(FlushTask task);
@@ -37,7 +37,7 @@ class FlushQueue {
   void RetryJobLater(FlushJob& job, const absl::Status& cause);
 
   const Runtime runtime_;
-  const StorageOptions& options_;
+  const std::shared_ptr<SharedResources> resources_;
   ExtentStore& extent_store_;
   absl::AnyInvocable<void(FlushJob&)> on_flushed_;
   std::vector<FlushTask> ready_tasks_;

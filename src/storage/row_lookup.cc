@@ -85,7 +85,7 @@ class RowAssembler {
       const PageEntry& page =
           *(std::ranges::upper_bound(pages, location.row, {}, &PageEntry::first_row) - 1);
       stored_cells_.push_back({column_index, *position, &page, location.row - page.first_row});
-      page_keys.push_back(reader.GetCacheKey(page.bytes));
+      page_keys.push_back(reader.cache_keys().GetRangeKey(page.bytes));
     }
     reader.caches().pages.Prefetch(page_keys);
     return absl::OkStatus();

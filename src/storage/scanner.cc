@@ -126,24 +126,23 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     if (summary.min_timestamp > context.timestamp) continue;
     limits.stored_row_count += summary.row_count;
     auto source = std::make_unique<SegmentScanSource>(context, readers[index], mark_finder, index);
-    NYALA_RETURN_IF_ERROR(source->Open());
+    NYALA_RETURN_IF_ERROR(source->Open(end_key));
     sources.push_back(std::move(source));
   }
   const bool needs_key_order =
       !context.start_key.empty() || !end_key.empty() || context.sink.NeedsKeys();
-  const uint64_t max_unsorted_bytes = std::max(max_bytes, resources.options.segment.block_bytes);
   std::vector<UnsortedMemtableScan> unsorted_scans;
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
+    const size_t block_row_count = ChooseBlockRowCount(memtables[0], resources.options.segment);
     if (UnsortedMemtableScan scan(context, memtables);
         !needs_key_order &&
-        (!context.sink.RetainsCells() || scan.CheckOutputFits(max_unsorted_bytes))) {
+        (!context.sink.RetainsCells() || scan.CheckOutputFits(max_bytes, block_row_count))) {
       unsorted_scans.push_back(std::move(scan));
       continue;
     }
     limits.stored_row_count += memtables[0].version_count;
-    sources.push_back(std::make_unique<MemtableScanSource>(
-        context, memtables, ChooseBlockRowCount(memtables[0], resources.options.segment)));
+    sources.push_back(std::make_unique<MemtableScanSource>(context, memtables, block_row_count));
   }
   NYALA_ASSIGN_OR_RETURN(std::optional<std::string> resume_key,
                          ScanSources(sources, context, limits));

@@ -53,7 +53,7 @@ StoreSnapshot EncodeSnapshot(Timestamp last_timestamp, Timestamp history_floor,
 }
 
 absl::StatusOr<DurableState> DecodeSnapshot(const StoreSnapshot& snapshot,
-                                            uint64_t& next_cache_id) {
+                                            std::atomic<uint64_t>& next_cache_id) {
   DurableState state;
   if (snapshot.state.empty() && snapshot.extents.empty()) return state;
   ByteReader reader(snapshot.state);

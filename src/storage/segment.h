@@ -7,6 +7,7 @@
 // a history row, so lookups and recent scans never read history, and it expires without a rewrite.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -67,6 +68,7 @@ StoreSnapshot EncodeSnapshot(Timestamp last_timestamp, Timestamp history_floor,
                              const SegmentSet& segments);
 
 // Takes the cache IDs from `next_cache_id`.
-absl::StatusOr<DurableState> DecodeSnapshot(const StoreSnapshot& snapshot, uint64_t& next_cache_id);
+absl::StatusOr<DurableState> DecodeSnapshot(const StoreSnapshot& snapshot,
+                                            std::atomic<uint64_t>& next_cache_id);
 
 }  // namespace nyala::storage

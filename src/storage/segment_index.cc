@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "storage/fingerprint_index.h"
 #include "storage/integer_encoding.h"
 
 namespace nyala::storage {
 namespace {
-
-constexpr uint8_t kSegmentFormatVersion = 1;
 
 void AppendByteRange(const ByteRange& range, std::string& output) {
   AppendVarint(output, range.size);
@@ -23,7 +22,18 @@ ByteRange ReadByteRange(ByteReader& reader, uint64_t& offset) {
   return range;
 }
 
-BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t& offset) {
+void AppendPositionedRange(const ByteRange& range, std::string& output) {
+  AppendVarint(output, range.offset);
+  AppendByteRange(range, output);
+}
+
+ByteRange ReadPositionedRange(ByteReader& reader) {
+  uint64_t offset = reader.ReadVarint();
+  return ReadByteRange(reader, offset);
+}
+
+// In format version 1 the block starts at `offset`.
+BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t format_version, uint64_t offset) {
   BlockEntry block;
   block.first_key = reader.ReadLengthPrefixed();
   block.last_key = reader.ReadLengthPrefixed();
@@ -31,11 +41,19 @@ BlockEntry ReadBlockEntry(ByteReader& reader, uint64_t& offset) {
   block.has_tombstones = reader.ReadVarint() != 0;
   block.min_timestamp = reader.ReadVarint();
   block.max_timestamp = block.min_timestamp + reader.ReadVarint();
-  block.offset = offset;
-  offset += static_cast<uint32_t>(reader.ReadVarint());
-  block.filter = ReadByteRange(reader, offset);
-  block.directory = ReadByteRange(reader, offset);
-  if (block.row_count == 0 || block.row_count > kMaxSequenceLength || block.first_key.empty() ||
+  if (format_version == 1) {
+    block.version_1_offset = offset;
+    offset += static_cast<uint32_t>(reader.ReadVarint());
+    block.filter = ReadByteRange(reader, offset);
+    block.directory = ReadByteRange(reader, offset);
+  } else {
+    block.fingerprints = ReadPositionedRange(reader);
+    block.filter = ReadPositionedRange(reader);
+    block.directory = ReadPositionedRange(reader);
+  }
+  if ((block.fingerprints.size != 0 &&
+       block.fingerprints.size != block.row_count * sizeof(Fingerprint)) ||
+      block.row_count == 0 || block.row_count > kMaxSequenceLength || block.first_key.empty() ||
       block.first_key > block.last_key || block.filter.size % sizeof(uint64_t) != 0 ||
       block.directory.size == 0) {
     reader.MarkFailed();
@@ -51,7 +69,7 @@ SegmentIndex::SegmentIndex() : columns(kSystemColumnCount, {.is_integer = true})
 
 std::string SegmentIndex::Encode() const {
   std::string output;
-  AppendVarint(output, kSegmentFormatVersion, columns.size() - kSystemColumnCount);
+  AppendVarint(output, kFormatVersion, columns.size() - kSystemColumnCount);
   for (const StoredColumn& column : std::span(columns).subspan(kSystemColumnCount)) {
     AppendVarint(output, column.id, column.is_integer);
     column.range.AppendTo(output);
@@ -61,17 +79,24 @@ std::string SegmentIndex::Encode() const {
     AppendLengthPrefixed(output, block.first_key);
     AppendLengthPrefixed(output, block.last_key);
     AppendVarint(output, block.row_count, block.has_tombstones, block.min_timestamp,
-                 block.max_timestamp - block.min_timestamp, block.filter.offset - block.offset);
-    AppendByteRange(block.filter, output);
-    AppendByteRange(block.directory, output);
+                 block.max_timestamp - block.min_timestamp);
+    AppendPositionedRange(block.fingerprints, output);
+    AppendPositionedRange(block.filter, output);
+    AppendPositionedRange(block.directory, output);
+  }
+  AppendVarint(output, chunks.size());
+  for (const ChunkEntry& chunk : chunks) {
+    AppendPositionedRange(chunk.bytes, output);
+    AppendVarint(output, chunk.stripe_index);
   }
   return output;
 }
 
 std::optional<SegmentIndex> SegmentIndex::Decode(std::string_view bytes, uint64_t data_size) {
   ByteReader reader(bytes);
-  if (reader.ReadVarint() != kSegmentFormatVersion) return std::nullopt;
   SegmentIndex index;
+  index.format_version = reader.ReadVarint();
+  if (index.format_version == 0 || index.format_version > kFormatVersion) return std::nullopt;
   const size_t column_count = kSystemColumnCount + reader.ReadCount();
   index.columns.reserve(column_count);
   while (index.columns.size() < column_count && reader.ok()) {
@@ -85,10 +110,20 @@ std::optional<SegmentIndex> SegmentIndex::Decode(std::string_view bytes, uint64_
   index.blocks.reserve(block_count);
   uint64_t offset = 0;
   while (index.blocks.size() < block_count && reader.ok()) {
-    BlockEntry block = ReadBlockEntry(reader, offset);
+    BlockEntry block = ReadBlockEntry(reader, index.format_version, offset);
+    offset = block.directory.GetEnd();
     if (!index.blocks.empty() && block.first_key < index.blocks.back().last_key)
       return std::nullopt;
     index.blocks.push_back(std::move(block));
+  }
+  if (index.format_version > 1) index.chunks.resize(reader.ReadCount());
+  uint64_t chunk_end = 0;
+  for (ChunkEntry& chunk : index.chunks) {
+    chunk.bytes = ReadPositionedRange(reader);
+    chunk.stripe_index = reader.ReadVarint();
+    if (chunk.bytes.offset < chunk_end || !chunk.bytes.EndsAtOrBefore(data_size))
+      return std::nullopt;
+    chunk_end = chunk.bytes.GetEnd();
   }
   if (!reader.ok() || !reader.empty() || offset != data_size) return std::nullopt;
   return index;
@@ -109,8 +144,15 @@ size_t SegmentIndex::FindBlock(std::string_view key) const {
          blocks.begin();
 }
 
+const ChunkEntry* SegmentIndex::FindChunk(const ByteRange& range) const {
+  const auto found = std::ranges::partition_point(
+      chunks, [&](const ChunkEntry& chunk) { return !range.EndsAtOrBefore(chunk.bytes.GetEnd()); });
+  return found != chunks.end() && found->bytes.offset <= range.offset ? &*found : nullptr;
+}
+
 size_t SegmentIndex::GetAllocatedBytes() const {
-  size_t bytes = sizeof(*this) + columns.capacity() * sizeof(StoredColumn);
+  size_t bytes = sizeof(*this) + columns.capacity() * sizeof(StoredColumn) +
+                 chunks.capacity() * sizeof(ChunkEntry);
   for (const BlockEntry& block : blocks) {
     bytes += sizeof(block) + block.first_key.capacity() + block.last_key.capacity();
   }
@@ -122,6 +164,7 @@ std::string BlockDirectory::Encode() const {
   AppendVarint(output, pages.size());
   for (uint32_t column = 0; column < columns.size(); ++column) {
     if (column >= kSystemColumnCount) columns[column].range.AppendTo(output);
+    AppendVarint(output, GetPages(column)[0].bytes.offset);
     for (const PageEntry& page : GetPages(column)) {
       AppendVarint(output, page.row_count);
       AppendByteRange(page.bytes, output);
@@ -137,10 +180,11 @@ std::optional<BlockDirectory> BlockDirectory::Decode(std::string_view bytes,
   BlockDirectory directory;
   directory.pages.reserve(reader.ReadCount());
   directory.columns.resize(index.columns.size());
-  uint64_t offset = block.offset;
+  uint64_t offset = block.version_1_offset;
   for (uint32_t position = 0; position < index.columns.size(); ++position) {
     Column& column = directory.columns[position];
     if (position >= kSystemColumnCount) column.range = ValueRange::Read(reader);
+    if (index.format_version > 1) offset = reader.ReadVarint();
     column.first_page = directory.pages.size();
     for (uint32_t row = 0; row < block.row_count; ++column.page_count) {
       const uint64_t row_count = reader.ReadVarint();
@@ -153,7 +197,7 @@ std::optional<BlockDirectory> BlockDirectory::Decode(std::string_view bytes,
     const bool has_one_page = position < kSystemColumnCount || index.columns[position].is_integer;
     if (has_one_page && column.page_count != 1) return std::nullopt;
   }
-  if (!reader.ok() || !reader.empty() || offset != block.filter.offset) return std::nullopt;
+  if (!reader.ok() || !reader.empty()) return std::nullopt;
   return directory;
 }
 

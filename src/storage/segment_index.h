@@ -32,9 +32,15 @@ struct ByteRange {
   uint64_t checksum = 0;
 
   uint64_t GetEnd() const { return offset + size; }
+  bool EndsAtOrBefore(uint64_t end) const { return offset <= end && size <= end - offset; }
 };
 
-// A block is its pages, then its key filter (empty in history), then its directory.
+// Small parts of the blocks of one stripe, which are read and cached together.
+struct ChunkEntry {
+  ByteRange bytes;
+  uint32_t stripe_index = 0;
+};
+
 struct BlockEntry {
   std::string first_key;
   std::string last_key;
@@ -42,8 +48,9 @@ struct BlockEntry {
   bool has_tombstones = false;
   Timestamp min_timestamp = 0;  // As in SegmentSummary.
   Timestamp max_timestamp = 0;
-  uint64_t offset = 0;
-  ByteRange filter;
+  uint64_t version_1_offset = 0;  // Of its first page.
+  ByteRange fingerprints;         // Empty in history, and in format version 1.
+  ByteRange filter;               // Empty in history.
   ByteRange directory;
   CacheHint directory_hint;
 };
@@ -68,10 +75,17 @@ struct SegmentIndex {
   // Returns the first block whose last key is not below `key`, or the block count.
   size_t FindBlock(std::string_view key) const;
 
+  // Returns the chunk that contains `range`, if there is one.
+  const ChunkEntry* FindChunk(const ByteRange& range) const;
+
   size_t GetAllocatedBytes() const;
 
+  static constexpr uint64_t kFormatVersion = 2;
+
+  uint64_t format_version = kFormatVersion;
   std::vector<StoredColumn> columns;  // IDs ascend.
   std::vector<BlockEntry> blocks;
+  std::vector<ChunkEntry> chunks;  // Offsets ascend.
 };
 
 struct PageEntry {
@@ -93,7 +107,8 @@ struct BlockDirectory {
                                               const BlockEntry& block);
   std::string Encode() const;
 
-  // The pages cover the block's rows in order. A system column or an integer column has one.
+  // The pages cover the block's rows in order, and are adjacent. A system column or an integer
+  // column has one.
   std::span<const PageEntry> GetPages(uint32_t column) const {
     return {pages.data() + columns[column].first_page, columns[column].page_count};
   }
@@ -109,6 +124,7 @@ struct BlockDirectory {
 
   std::vector<Column> columns;
   std::vector<PageEntry> pages;
+  mutable bool was_scanned = false;  // Accessed atomically.
 };
 
 }  // namespace nyala::storage

@@ -86,7 +86,7 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
   if (segment_index + 1 == live_readers_.size() && contents_.memtables.empty()) return nullptr;
 
   Cache& cache = contents_.resources->caches.metadata;
-  const CacheKey key = reader.GetMarksKey(block);
+  const CacheKey key = reader.cache_keys().GetMarksKey(block);
   std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key);
   const Timestamp complete_through = known ? known->GetCompleteThrough() : segment_timestamp;
   if (complete_through >= timestamp) return known;

@@ -10,7 +10,7 @@ namespace nyala::storage {
 // The current row of one input.
 struct SegmentMerger::Cursor {
   Cursor(const Segment& segment, SegmentCaches& caches)
-      : reader(segment, caches, GetSinglePassCacheMode(*segment.extent)) {}
+      : reader(SegmentReader::CreateForSinglePass(segment, caches)) {}
 
   void MoveToRow(uint32_t new_row) {
     row = new_row;
@@ -139,7 +139,15 @@ absl::Status SegmentMerger::LoadNextBlock(Cursor& cursor) {
   SegmentReader& reader = cursor.reader;
   const BlockEntry& block = reader.index().blocks[cursor.next_block++];
   NYALA_ASSIGN_OR_RETURN(const BlockDirectory directory, reader.ReadDirectory(block));
-  reader.SetReadAhead(block.offset, block.filter.offset);
+  // The pages outside the chunks are adjacent.
+  const auto is_unchunked = [&](const PageEntry& page) {
+    return reader.index().FindChunk(page.bytes) == nullptr;
+  };
+  if (const auto first = std::ranges::find_if(directory.pages, is_unchunked);
+      first != directory.pages.end()) {
+    const auto last = std::find_if(directory.pages.rbegin(), directory.pages.rend(), is_unchunked);
+    reader.SetReadAhead(first->bytes.offset, last->bytes.GetEnd());
+  }
   cursor.row_count = block.row_count;
   cursor.row_bytes.Resize(block.row_count);
   std::ranges::fill(cursor.row_bytes, settings_.schema.fixed_bytes());

@@ -24,7 +24,60 @@ absl::Status SegmentReader::MakeDataLossError(const char* problem, uint64_t offs
                                              location.offset + offset, location.file_id));
 }
 
+SegmentReader SegmentReader::CreateForSinglePass(const Segment& segment, SegmentCaches& caches) {
+  SegmentReader reader(segment, caches);
+  reader.cache_mode_ = GetSinglePassCacheMode(*segment.extent);
+  reader.reads_chunks_ = true;
+  reader.uses_caches_ = false;
+  return reader;
+}
+
+absl::Status SegmentReader::VerifyBytes(const ByteRange& range, std::string_view bytes) const {
+  if (ComputeChecksum(bytes) == range.checksum) return absl::OkStatus();
+  return MakeDataLossError("segment checksum mismatch", range.offset);
+}
+
+absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry) {
+  if (!held_chunks_.empty() && held_chunks_[0].entry->stripe_index != entry.stripe_index) {
+    held_chunks_.clear();
+  }
+  for (const HeldChunk& held : held_chunks_) {
+    if (held.entry != &entry) continue;
+    last_chunk_ = held.chunk;
+    return absl::OkStatus();
+  }
+  const CacheKey key = cache_keys().GetChunkKey(entry);
+  last_chunk_ = uses_caches_ ? caches_->pages.Find<Chunk>(key) : nullptr;
+  if (!last_chunk_) {
+    if (!reads_chunks_) return absl::OkStatus();
+    Chunk chunk{PodBuffer<char>(entry.bytes.size)};
+    NYALA_RETURN_IF_ERROR(segment_->extent->Read(entry.bytes.offset, chunk.bytes, cache_mode_));
+    NYALA_RETURN_IF_ERROR(VerifyBytes(entry.bytes, AsStringView(chunk.bytes)));
+    last_chunk_ = uses_caches_ ? caches_->pages.Insert(key, std::move(chunk))
+                               : std::make_shared<const Chunk>(std::move(chunk));
+  }
+  held_chunks_.push_back({&entry, last_chunk_});
+  return absl::OkStatus();
+}
+
+SharedBuffer SegmentReader::ShareBytes(std::string_view bytes) {
+  if (last_chunk_) return {last_chunk_, bytes};
+  is_buffer_shared_ = true;
+  return {buffer_, bytes};
+}
+
 absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& range) {
+  if (!range.EndsAtOrBefore(segment_->GetSize())) {
+    return MakeDataLossError("range past the end of the segment", 0);
+  }
+  if (const ChunkEntry* entry = index_ ? index_->FindChunk(range) : nullptr) {
+    NYALA_RETURN_IF_ERROR(HoldChunk(*entry));
+    if (last_chunk_) {
+      return AsStringView(last_chunk_->bytes)
+          .substr(range.offset - entry->bytes.offset, range.size);
+    }
+  }
+  last_chunk_.reset();
   if (!buffer_ || range.offset < buffer_offset_ ||
       range.GetEnd() > buffer_offset_ + buffer_->size()) {
     uint64_t end = range.GetEnd();
@@ -54,17 +107,15 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
     }
   }
   const std::string_view bytes(buffer_->data() + (range.offset - buffer_offset_), range.size);
-  if (ComputeChecksum(bytes) != range.checksum) {
-    return MakeDataLossError("segment checksum mismatch", range.offset);
-  }
+  NYALA_RETURN_IF_ERROR(VerifyBytes(range, bytes));
   return bytes;
 }
 
 absl::Status SegmentReader::LoadIndex() {
   if (index_) return absl::OkStatus();
   const SegmentSummary& summary = segment_->summary;
-  const CacheKey key = GetIndexKey();
-  index_ = caches_->metadata.Find<SegmentIndex>(key, &segment_->index_hint);
+  const CacheKey key = cache_keys().GetIndexKey();
+  if (uses_caches_) index_ = caches_->metadata.Find<SegmentIndex>(key, &segment_->index_hint);
   if (index_) {
     segment_->index_hint.RecordArray(index_->blocks);
     PrefetchBytes(index_->columns.data(), index_->columns.size() * sizeof(StoredColumn));
@@ -97,7 +148,7 @@ absl::StatusOr<BlockDirectory> SegmentReader::ReadDirectory(const BlockEntry& bl
 }
 
 absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
-  const CacheKey key = GetCacheKey(block.directory);
+  const CacheKey key = cache_keys().GetRangeKey(block.directory);
   if (auto cached = caches_->metadata.Find<BlockDirectory>(key, &block.directory_hint)) {
     block.directory_hint.RecordArray(cached->columns);
     PrefetchBytes(cached->columns.data(), cached->columns.size() * sizeof(BlockDirectory::Column));
@@ -111,7 +162,7 @@ absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const Bl
 absl::StatusOr<std::shared_ptr<const KeyFilter>> SegmentReader::GetKeyFilter(
     const BlockEntry& block) {
   if (block.filter.size == 0) return MakeDataLossError("missing key filter", block.filter.offset);
-  const CacheKey key = GetCacheKey(block.filter);
+  const CacheKey key = cache_keys().GetRangeKey(block.filter);
   if (auto cached = caches_->metadata.Find<KeyFilter>(key)) return cached;
   NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.filter));
   return caches_->metadata.Insert(key, KeyFilter(bytes));
@@ -130,7 +181,7 @@ absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page,
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
                                                               const PageEntry& page,
                                                               const CacheHint* hint) {
-  const CacheKey key = GetCacheKey(page.bytes);
+  const CacheKey key = cache_keys().GetRangeKey(page.bytes);
   if (auto cached = caches_->pages.Find<ColumnVector>(key, hint)) {
     if (hint != nullptr) hint->RecordArray(cached->codes);
     return cached;
@@ -150,6 +201,11 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockE
 absl::Status SegmentReader::ReadFingerprints(const BlockEntry& block,
                                              PodBuffer<Fingerprint>& output) {
   output.Resize(block.row_count);
+  if (block.fingerprints.size != 0) {
+    NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.fingerprints));
+    std::memcpy(output.data(), bytes.data(), bytes.size());
+    return absl::OkStatus();
+  }
   NYALA_ASSIGN_OR_RETURN(const auto keys, GetSystemPage(block, kKeyColumn));
   for (size_t row = 0; row < block.row_count; ++row) {
     output[row] = GetFingerprint(HashKey(keys->GetEntry(row)));
@@ -159,8 +215,10 @@ absl::Status SegmentReader::ReadFingerprints(const BlockEntry& block,
 
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPageWithoutCaching(uint32_t column,
                                                                             const PageEntry& page,
-                                                                            ColumnVector& scratch) {
-  if (auto cached = caches_->pages.Find<ColumnVector>(GetCacheKey(page.bytes))) return cached;
+                                                                            ColumnVector& scratch,
+                                                                            const CacheHint* hint) {
+  if (auto cached = caches_->pages.Find<ColumnVector>(cache_keys().GetRangeKey(page.bytes), hint))
+    return cached;
   scratch.Clear();
   scratch.is_integer = index_->columns[column].is_integer;
   NYALA_RETURN_IF_ERROR(AppendPage(column, page, scratch));

@@ -5,23 +5,14 @@
 #include <optional>
 
 #include "absl/status/statusor.h"
-#include "storage/cache.h"
 #include "storage/column_vector.h"
 #include "storage/fingerprint_index.h"
 #include "storage/key_filter.h"
 #include "storage/segment.h"
+#include "storage/segment_caches.h"
 #include "storage/segment_index.h"
 
 namespace nyala::storage {
-
-// Pages have their own cache, so that a large scan does not evict what is expensive to rebuild.
-struct SegmentCaches {
-  explicit SegmentCaches(uint64_t total_bytes)
-      : metadata(total_bytes / 4), pages(total_bytes - total_bytes / 4) {}
-
-  Cache metadata;  // Indexes, directories, key filters and marks.
-  Cache pages;
-};
 
 // Serves one operation on one thread; the methods block. Damaged bytes give DataLoss. The segment
 // and the caches must outlive it.
@@ -30,9 +21,11 @@ class SegmentReader {
   using DirectoryRef = std::shared_ptr<const BlockDirectory>;
   using PageRef = std::shared_ptr<const ColumnVector>;
 
-  SegmentReader(const Segment& segment, SegmentCaches& caches,
-                CacheMode cache_mode = CacheMode::kRandom)
-      : segment_(&segment), caches_(&caches), cache_mode_(cache_mode) {}
+  SegmentReader(const Segment& segment, SegmentCaches& caches)
+      : segment_(&segment), caches_(&caches) {}
+
+  // For a merge, which reads and verifies every stored byte once.
+  static SegmentReader CreateForSinglePass(const Segment& segment, SegmentCaches& caches);
 
   // Precedes the methods below. Repeating it costs nothing.
   absl::Status LoadIndex();
@@ -59,7 +52,8 @@ class SegmentReader {
   // Returns the page if it is cached, and otherwise decodes it into `scratch` only. The result does
   // not own `scratch`.
   absl::StatusOr<PageRef> GetPageWithoutCaching(uint32_t column, const PageEntry& page,
-                                                ColumnVector& scratch);
+                                                ColumnVector& scratch,
+                                                const CacheHint* hint = nullptr);
 
   // These bypass the caches. `output` is replaced, and is not narrowed.
   absl::StatusOr<BlockDirectory> ReadDirectory(const BlockEntry& block);
@@ -73,11 +67,10 @@ class SegmentReader {
     read_ahead_end_ = end;
   }
 
-  CacheKey GetCacheKey(const ByteRange& range) const { return {segment_->cache_id, range.offset}; }
-  CacheKey GetIndexKey() const { return {segment_->cache_id, ~uint64_t{0}}; }
-  CacheKey GetMarksKey(const BlockEntry& block) const {
-    return {segment_->cache_id, ~(block.offset + 1)};
-  }
+  // The caller will read most blocks of a stripe, so a chunk is read whole at its first use.
+  void EnableChunkReads() { reads_chunks_ = true; }
+
+  SegmentCacheKeys cache_keys() const { return {segment_->cache_id}; }
   SegmentCaches& caches() const { return *caches_; }
 
   // The result is valid until the next read.
@@ -87,19 +80,28 @@ class SegmentReader {
   void ReleaseBuffer() { buffer_.reset(); }
 
   // Makes a result of ReadVerified() outlive the next read. It retains all that was read with it.
-  SharedBuffer ShareBytes(std::string_view bytes) {
-    is_buffer_shared_ = true;
-    return {buffer_, bytes};
-  }
+  SharedBuffer ShareBytes(std::string_view bytes);
 
   absl::Status MakeDataLossError(const char* problem, uint64_t offset) const;
 
  private:
+  struct HeldChunk {
+    const ChunkEntry* entry;
+    std::shared_ptr<const Chunk> chunk;
+  };
+
+  // Sets `last_chunk_`, to null if the chunk is neither in memory nor to be read.
+  absl::Status HoldChunk(const ChunkEntry& entry);
+  absl::Status VerifyBytes(const ByteRange& range, std::string_view bytes) const;
   absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output);
 
   const Segment* segment_;
   SegmentCaches* caches_;
-  CacheMode cache_mode_;
+  CacheMode cache_mode_ = CacheMode::kRandom;
+  bool reads_chunks_ = false;
+  bool uses_caches_ = true;
+  absl::InlinedVector<HeldChunk, 2> held_chunks_;  // Of one stripe.
+  std::shared_ptr<const Chunk> last_chunk_;  // Has the bytes of the last read, unless it is null.
   std::shared_ptr<const SegmentIndex> index_;
   uint64_t read_ahead_begin_ = 0;
   uint64_t read_ahead_end_ = 0;

@@ -10,6 +10,8 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kMinBulkPageCount = 8;
+// A scan of fewer blocks of a larger segment reads single pages instead of chunks.
+constexpr size_t kMinChunkedBlockCount = 4;
 
 bool HasSelectedRow(std::span<const uint8_t> mask) {
   return std::memchr(mask.data(), 1, mask.size()) != nullptr;
@@ -41,9 +43,14 @@ void PrefetchPage(const BlockDirectory& directory, uint32_t column) {
 
 }  // namespace
 
-absl::Status SegmentScanSource::Open() {
+absl::Status SegmentScanSource::Open(std::string_view end_key) {
   NYALA_RETURN_IF_ERROR(reader_.LoadIndex());
   const SegmentIndex& index = reader_.index();
+  const size_t first_block = index.FindBlock(context_.start_key);
+  const size_t end_block = end_key.empty() ? index.blocks.size() : index.FindBlock(end_key) + 1;
+  if (end_block - first_block >= std::min(kMinChunkedBlockCount, index.blocks.size())) {
+    reader_.EnableChunkReads();
+  }
   for (const ColumnFilter& filter : context_.filters) {
     NYALA_ASSIGN_OR_RETURN(const std::optional<uint32_t> column,
                            reader_.FindColumn(filter.column()));
@@ -58,7 +65,7 @@ absl::Status SegmentScanSource::Open() {
   for (const schema::Column* column : context_.projection) {
     NYALA_ASSIGN_OR_RETURN(projected_columns_.emplace_back(), reader_.FindColumn(*column));
   }
-  blocks_ = std::span(index.blocks).subspan(index.FindBlock(context_.start_key));
+  blocks_ = std::span(index.blocks).subspan(first_block);
   PrefetchNextBlock();
   return absl::OkStatus();
 }
@@ -95,6 +102,10 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   }
 
   context_.examined_row_count += block.row_count;
+  const std::atomic_ref was_scanned(directory->was_scanned);
+  is_repeated_scan_ = was_scanned.load(std::memory_order_relaxed);
+  if (!is_repeated_scan_) was_scanned.store(true, std::memory_order_relaxed);
+  scratch_page_ = nullptr;
   NYALA_RETURN_IF_ERROR(MaskKeyRange(block, *directory, end_key));
   for (const BoundFilter* bound : undecided_filters) {
     NYALA_RETURN_IF_ERROR(MaskByFilter(*directory, *bound));
@@ -135,14 +146,26 @@ absl::Status SegmentScanSource::MaskKeyRange(const BlockEntry& block,
   return absl::OkStatus();
 }
 
+// Caching a decoded page costs several times as much as decoding it, so a first scan does not.
+absl::StatusOr<SegmentReader::PageRef> SegmentScanSource::GetPage(const BlockDirectory& directory,
+                                                                  uint32_t column,
+                                                                  const PageEntry& page,
+                                                                  bool may_cache) {
+  const CacheHint* hint = directory.FindPageHint(column);
+  if (may_cache && is_repeated_scan_) return reader_.GetPage(column, page, hint);
+  if (&page == scratch_page_)
+    return SegmentReader::PageRef(SegmentReader::PageRef(), &context_.vector);
+  auto vector = reader_.GetPageWithoutCaching(column, page, context_.vector, hint);
+  if (vector.ok() && vector->get() == &context_.vector) scratch_page_ = &page;
+  return vector;
+}
+
 absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
                                              const BoundFilter& bound) {
   for (const PageEntry& page : directory.GetPages(bound.column)) {
     const std::span<uint8_t> mask(context_.mask.data() + page.first_row, page.row_count);
     if (!HasSelectedRow(mask)) continue;
-    NYALA_ASSIGN_OR_RETURN(
-        const auto vector,
-        reader_.GetPage(bound.column, page, directory.FindPageHint(bound.column)));
+    NYALA_ASSIGN_OR_RETURN(const auto vector, GetPage(directory, bound.column, page));
     bound.filter->FilterRows(*vector, mask);
   }
   return absl::OkStatus();
@@ -188,8 +211,10 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
   if (rows.size() >= pages.size()) {
     const uint64_t begin = pages.front().bytes.offset;
     const uint64_t end = pages.back().bytes.GetEnd();
-    const uint64_t block_bytes =
-        directory.pages.back().bytes.GetEnd() - directory.pages[0].bytes.offset;
+    uint64_t block_bytes = 0;
+    if (is_bulk_read) {
+      for (const PageEntry& page : directory.pages) block_bytes += page.bytes.size;
+    }
     reader_.SetReadAhead(begin, end,
                          /*is_sequential=*/is_bulk_read && 2 * (end - begin) > block_bytes);
   }
@@ -208,10 +233,7 @@ absl::Status SegmentScanSource::ProjectColumn(const BlockDirectory& directory, u
         continue;
       }
     }
-    NYALA_ASSIGN_OR_RETURN(const auto vector,
-                           is_bulk_read
-                               ? reader_.GetPageWithoutCaching(column, page, context_.vector)
-                               : reader_.GetPage(column, page, directory.FindPageHint(column)));
+    NYALA_ASSIGN_OR_RETURN(const auto vector, GetPage(directory, column, page, !is_bulk_read));
     context_.sink.AppendCells(
         output_column, *vector,
         {rows.first(count), page.first_row, rows[count - 1] - rows[0] == count - 1});

@@ -23,7 +23,7 @@ class SegmentScanSource final : public ScanSource {
         mark_finder_(mark_finder),
         segment_index_(segment_index) {}
 
-  absl::Status Open();
+  absl::Status Open(std::string_view end_key);
 
   bool HasBlock() const override { return !blocks_.empty(); }
   std::string_view GetFirstKey() const override { return blocks_.front().first_key; }
@@ -39,6 +39,9 @@ class SegmentScanSource final : public ScanSource {
   bool is_history() const { return reader_.segment().summary.kind == SegmentKind::kHistory; }
 
   void PrefetchNextBlock() const;
+  // The result is valid until the next call.
+  absl::StatusOr<SegmentReader::PageRef> GetPage(const BlockDirectory& directory, uint32_t column,
+                                                 const PageEntry& page, bool may_cache = true);
   absl::Status MaskKeyRange(const BlockEntry& block, const BlockDirectory& directory,
                             std::string_view end_key);
   absl::Status MaskByFilter(const BlockDirectory& directory, const BoundFilter& bound);
@@ -50,7 +53,9 @@ class SegmentScanSource final : public ScanSource {
   SegmentReader& reader_;
   MarkFinder& mark_finder_;
   const size_t segment_index_;
-  std::span<const BlockEntry> blocks_;  // Those that remain.
+  std::span<const BlockEntry> blocks_;       // Those that remain.
+  bool is_repeated_scan_ = false;            // Of the current block.
+  const PageEntry* scratch_page_ = nullptr;  // Of the current block, and in context_.vector.
   absl::InlinedVector<BoundFilter, 4> filters_;
   absl::InlinedVector<std::optional<uint32_t>, 8> projected_columns_;
 };

@@ -3,34 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/checksum.h"
+#include "storage/fingerprint_index.h"
 
 namespace nyala::storage {
-
-void SegmentFile::Append(std::string_view bytes) {
-  status_.Update(writer_->Append(bytes));
-  appended_bytes_ += bytes.size();
-}
-
-SegmentFile::PendingSegment SegmentFile::EndSegment(const SegmentSummary& summary) {
-  writer_->EndExtent();
-  segment_start_ = appended_bytes_;
-  return {summary, extent_count_++};
-}
-
-void SegmentFile::AbandonSegment() {
-  if (appended_bytes_ != segment_start_) EndSegment({});
-}
-
-absl::Status SegmentFile::Finish() {
-  NYALA_ASSIGN_OR_RETURN(extents_, writer_->Finish());
-  return absl::OkStatus();
-}
-
-SegmentRef SegmentFile::GetSegment(const PendingSegment& pending, uint64_t cache_id) const {
-  return std::make_shared<Segment>(
-      Segment{pending.summary, extents_[pending.extent_index], cache_id});
-}
 
 void SegmentWriter::StartSegment(SegmentKind kind, const schema::Schema& schema) {
   schema_ = &schema;
@@ -39,6 +14,7 @@ void SegmentWriter::StartSegment(SegmentKind kind, const schema::Schema& schema)
               .column_count = static_cast<uint32_t>(schema.column_count()),
               .next_column_id = schema.next_column_id()};
   index_.blocks.clear();
+  index_.chunks.clear();
   index_.columns.resize(kSystemColumnCount);
   for (const schema::Column& column : schema.columns()) {
     index_.columns.push_back({.id = column.id, .is_integer = IsStoredAsInteger(column.type)});
@@ -48,7 +24,8 @@ void SegmentWriter::StartSegment(SegmentKind kind, const schema::Schema& schema)
     columns_[position].Clear();
     columns_[position].is_integer = index_.columns[position].is_integer;
   }
-  block_offset_ = 0;
+  cache_id_ = caches_.next_cache_id++;
+  stripe_writer_.StartSegment(index_, kind == SegmentKind::kLive ? &caches_ : nullptr, cache_id_);
   reserved_row_count_ = 0;
   reserved_bytes_ = 0;
 }
@@ -58,8 +35,7 @@ BlockEntry SegmentWriter::DescribeBlock() {
   BlockEntry block{.first_key = std::string(keys.GetEntry(0)),
                    .last_key = std::string(keys.GetEntry(keys.row_count - 1)),
                    .row_count = keys.row_count,
-                   .min_timestamp = std::numeric_limits<Timestamp>::max(),
-                   .offset = block_offset_};
+                   .min_timestamp = std::numeric_limits<Timestamp>::max()};
   const std::span<const int64_t> begins = columns_[kBeginColumn].GetPlainIntegers();
   const std::span<const int64_t> spans = columns_[kSpanColumn].GetPlainIntegers();
   const bool is_history = summary_.kind == SegmentKind::kHistory;
@@ -79,66 +55,47 @@ BlockEntry SegmentWriter::DescribeBlock() {
   return block;
 }
 
-ByteRange SegmentWriter::DescribeBytes(size_t start, size_t size) const {
-  return {block_offset_ + start, static_cast<uint32_t>(size),
-          ComputeChecksum({block_bytes_.data() + start, size})};
-}
-
 void SegmentWriter::EncodeColumn(uint32_t position) {
   ColumnVector& column = columns_[position];
   NYALA_CHECK(column.row_count == reserved_row_count_, "column ", position, " has ",
               column.row_count, " rows, but ", reserved_row_count_, " were reserved");
-  BlockDirectory::Column entry{.first_page = static_cast<uint32_t>(directory_.pages.size())};
+  ValueRange range;
   if (position >= kSystemColumnCount) {
-    entry.range =
-        ValueRange::Compute(column, schema_->column(position - kSystemColumnCount).type.kind);
-    index_.columns[position].range.Include(entry.range);
+    range = ValueRange::Compute(column, schema_->column(position - kSystemColumnCount).type.kind);
+    index_.columns[position].range.Include(range);
   }
-  size_t page_start = block_bytes_.size();
+  column_bytes_.Clear();
   encoded_pages_.clear();
   if (position == kKeyColumn) {
-    EncodeKeyPage(column, block_bytes_, encoded_pages_);
+    EncodeKeyPage(column, column_bytes_, encoded_pages_);
   } else {
-    EncodeColumnPages(column, options_.string_page_bytes, block_bytes_, encoded_pages_);
+    EncodeColumnPages(column, options_.string_page_bytes, column_bytes_, encoded_pages_);
   }
-  uint32_t first_row = 0;
-  for (const EncodedPage& page : encoded_pages_) {
-    directory_.pages.push_back({DescribeBytes(page_start, page.size), first_row, page.row_count});
-    page_start += page.size;
-    first_row += page.row_count;
-  }
-  entry.page_count = encoded_pages_.size();
-  directory_.columns.push_back(entry);
+  stripe_writer_.AddColumn(range, encoded_pages_, AsStringView(column_bytes_));
 }
 
-void SegmentWriter::EncodeKeyFilter() {
+void SegmentWriter::AddLiveBlock(BlockEntry block) {
   const ColumnVector& keys = columns_[kKeyColumn];
   PodBuffer<uint64_t> key_hashes(keys.row_count);
+  column_bytes_.Resize(keys.row_count * sizeof(Fingerprint));
   for (size_t row = 0; row < keys.row_count; ++row) {
     key_hashes[row] = HashKey(keys.GetEntry(row));
     summary_.key_sketch.AddKey(key_hashes[row]);
+    StoreFixed(column_bytes_.data() + row * sizeof(Fingerprint), GetFingerprint(key_hashes[row]));
   }
-  block_bytes_.AppendAll(KeyFilter(key_hashes).GetBytes());
+  stripe_writer_.AddBlock(std::move(block), AsStringView(column_bytes_),
+                          KeyFilter(key_hashes).GetBytes());
 }
 
 void SegmentWriter::WriteBlock() {
   if (reserved_row_count_ == 0) return;
   BlockEntry block = DescribeBlock();
-  block_bytes_.Clear();
-  directory_.columns.clear();
-  directory_.pages.clear();
   for (uint32_t position = 0; position < index_.columns.size(); ++position) EncodeColumn(position);
-
-  const size_t filter_start = block_bytes_.size();
-  if (summary_.kind == SegmentKind::kLive) EncodeKeyFilter();
-  const size_t directory_start = block_bytes_.size();
-  block_bytes_.AppendAll(directory_.Encode());
-  block.filter = DescribeBytes(filter_start, directory_start - filter_start);
-  block.directory = DescribeBytes(directory_start, block_bytes_.size() - directory_start);
-
-  file_.Append(AsStringView(block_bytes_));
-  block_offset_ += block_bytes_.size();
-  index_.blocks.push_back(std::move(block));
+  if (summary_.kind == SegmentKind::kLive) {
+    AddLiveBlock(std::move(block));
+  } else {
+    stripe_writer_.AddBlock(std::move(block), {}, {});
+  }
   for (ColumnVector& column : columns()) column.Clear();
   reserved_row_count_ = 0;
   reserved_bytes_ = 0;
@@ -147,11 +104,15 @@ void SegmentWriter::WriteBlock() {
 std::optional<SegmentFile::PendingSegment> SegmentWriter::EndSegment() {
   WriteBlock();
   if (index_.blocks.empty()) return std::nullopt;
+  stripe_writer_.WriteStripe();
   const std::string index_bytes = index_.Encode();
   summary_.index_size = index_bytes.size();
   summary_.index_checksum = ComputeChecksum(index_bytes);
   file_.Append(index_bytes);
-  return file_.EndSegment(summary_);
+  if (summary_.kind == SegmentKind::kLive) {
+    caches_.metadata.Insert(SegmentCacheKeys{cache_id_}.GetIndexKey(), index_);
+  }
+  return file_.EndSegment(summary_, cache_id_);
 }
 
 }  // namespace nyala::storage

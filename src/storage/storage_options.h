@@ -14,6 +14,12 @@ struct SegmentOptions {
   uint64_t block_bytes = 1 * kMiB;
   // A block's string column is split into pages of this size, so that a lookup decodes little.
   uint64_t string_page_bytes = 16 * kKiB;
+  // A block's column joins those of the following blocks if its cells average at most this size.
+  uint64_t max_chunked_cell_bytes = 32;
+  // Such columns are written once they total this size.
+  uint64_t stripe_bytes = 1 * kMiB;
+  // Several of them are read and cached together, up to this size.
+  uint64_t shared_chunk_bytes = 48 * kKiB;
 };
 
 struct StorageOptions {
@@ -22,7 +28,7 @@ struct StorageOptions {
   // A tablet is flushed when its memtable reaches either limit.
   uint64_t max_memtable_bytes = 64 * kMiB;
   uint64_t max_memtable_version_count = 262'144;
-  // Bounds decoded pages, indexes, key filters and marks together.
+  // Bounds chunks, decoded pages, indexes, key filters and marks together.
   uint64_t cache_bytes = 512 * kMiB;
 
   SegmentOptions segment;

@@ -39,7 +39,7 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       resources_(std::make_shared<SharedResources>(options)),
       memtable_budget_bytes_(options.memtable_budget_bytes),
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
-      flush_queue_(runtime, resources_->options, extent_store,
+      flush_queue_(runtime, resources_, extent_store,
                    [this](FlushJob& job) { CompleteFlush(job); }),
       pressure_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
@@ -55,7 +55,8 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
 absl::StatusOr<std::unique_ptr<TabletStore>> StoreScheduler::OpenTabletStore(
     schema::SchemaRef schema, const TabletStoreOptions& options, TabletStoreListener& listener,
     StoreSnapshot snapshot) {
-  NYALA_ASSIGN_OR_RETURN(DurableState state, DecodeSnapshot(snapshot, next_cache_id_));
+  NYALA_ASSIGN_OR_RETURN(DurableState state,
+                         DecodeSnapshot(snapshot, resources_->caches.next_cache_id));
   return std::make_unique<SegmentedStore>(*this, std::move(schema), options, listener,
                                           std::move(state));
 }
@@ -154,7 +155,7 @@ void StoreScheduler::CompleteFlush(FlushJob& job) {
     if (store == nullptr) continue;
     outputs.clear();
     for (const auto& pending : task.outputs) {
-      outputs.push_back(job.file().GetSegment(pending, next_cache_id_++));
+      outputs.push_back(job.file().GetSegment(pending));
     }
     QueueForCompaction(task.store_id);
     store->CompleteFlush(outputs);
@@ -264,10 +265,10 @@ void StoreScheduler::CompleteCompaction(const CompactionJob& job,
     std::vector<SegmentRef> merge_outputs;
     std::vector<SegmentRef> copies;
     for (const auto& pending : task.merge_outputs) {
-      merge_outputs.push_back(job.GetSegment(pending, next_cache_id_++));
+      merge_outputs.push_back(job.GetSegment(pending));
     }
     for (size_t index = 0; index < task.copies.size(); ++index) {
-      copies.push_back(job.GetSegment(task.copies[index], task.plan.relocated[index]->cache_id));
+      copies.push_back(job.GetSegment(task.copies[index]));
     }
     for (const SegmentRef& copy : copies) {
       metrics.CountEvent("storage_relocated_segments_total");

@@ -89,7 +89,6 @@ class StoreScheduler final : public StorageEngine {
 
   absl::btree_map<uint64_t, SegmentedStore*> stores_;
   uint64_t next_store_id_ = 1;
-  uint64_t next_cache_id_ = 1;
   uint64_t unflushed_bytes_ = 0;
   std::vector<uint64_t> checkpoint_requests_;
 

@@ -4,15 +4,18 @@
 
 namespace nyala::storage {
 
-bool UnsortedMemtableScan::CheckOutputFits(uint64_t max_bytes) {
+bool UnsortedMemtableScan::CheckOutputFits(uint64_t max_bytes, size_t block_row_count) {
   constexpr size_t kSampleRowCount = 16;
+  if (prefix_.version_count <= block_row_count) return true;
   while (matches_.size() < kSampleRowCount && FilterNextBatch()) {
   }
   if (matches_.empty()) return true;
   reader_.SelectRows({matches_.data(), std::min(matches_.size(), kSampleRowCount)});
   const size_t row_bytes = reader_.MeasureProjectedBytes() / reader_.rows().size();
-  while ((matches_.size() + prefix_.version_count - next_row_) * row_bytes > max_bytes) {
-    if (matches_.size() * row_bytes > max_bytes) return false;
+  const size_t max_row_count =
+      std::max(block_row_count, max_bytes / std::max<size_t>(row_bytes, 1));
+  while (matches_.size() + prefix_.version_count - next_row_ > max_row_count) {
+    if (matches_.size() > max_row_count) return false;
     FilterNextBatch();
   }
   return true;

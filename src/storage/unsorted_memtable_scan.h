@@ -15,8 +15,9 @@ class UnsortedMemtableScan {
   UnsortedMemtableScan(ScanContext& context, std::span<const MemtablePrefix> memtables)
       : context_(context), prefix_(memtables[0]), reader_(context, memtables) {}
 
-  // Filters rows until it is known whether the matching ones have at most about `max_bytes`.
-  bool CheckOutputFits(uint64_t max_bytes);
+  // Filters rows until it is known whether the matching ones have at most about `max_bytes`, or are
+  // no more than the `block_row_count` that any page may have.
+  bool CheckOutputFits(uint64_t max_bytes, size_t block_row_count);
 
   // Gives the sink the visible, matching rows below `end_key`. An empty `end_key` is unbounded.
   void ScanRows(std::string_view end_key);

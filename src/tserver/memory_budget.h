@@ -37,6 +37,7 @@ inline void FitToMemoryLimit(TabletServerOptions& options) {
   lower_to(storage.cache_bytes, memory / 5);
   // A merge holds a decoded block of each of at most 32 inputs: a sixth of `memory`.
   lower_to(storage.segment.block_bytes, std::max(memory / 192, 16 * kKiB));
+  lower_to(storage.segment.stripe_bytes, memory / 1024);  // It also holds a stripe of each.
   if (memory < 512 * kMiB) storage.max_concurrent_compactions = 1;
   lower_to(options.max_merged_bytes, GetWriteBudgetBytes(options) / 4);
   lower_to(options.max_get_response_bytes, memory / 32);

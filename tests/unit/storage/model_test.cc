@@ -18,6 +18,9 @@ StorageOptions GenerateOptions(SeededRandom& random) {
   options.segment.block_row_count = random.GenerateLogUniform(1, 512);
   options.segment.block_bytes = random.GenerateLogUniform(512, 1 * kMiB);
   options.segment.string_page_bytes = random.GenerateLogUniform(16, 16 * kKiB);
+  options.segment.max_chunked_cell_bytes = random.GenerateLogUniform(1, 1 * kKiB);
+  options.segment.stripe_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
+  options.segment.shared_chunk_bytes = random.GenerateLogUniform(1, 64 * kKiB);
   options.packed_file_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.flush_retry_interval = 20ms;
   options.compaction_fan_in = random.GenerateInRange(2, 8);
