@@ -23,8 +23,9 @@ namespace {
 
 // An overloaded server exceeds a limit of 32 MiB (journal/memory-limit.md).
 constexpr uint64_t kMinMemoryLimitBytes = 64 * kMiB;
-// A peer is suspect after this many heartbeat intervals, unless the default timeout is longer.
+// A tablet server is not live after this many of its heartbeat intervals.
 constexpr int kHeartbeatsPerSuspicion = 4;
+constexpr Duration kMinLivenessDuration = 5ms;
 
 constexpr int kMaxOffloadThreadCount = 7;
 // No budget covers a worker's buffers and its allocator cache. See journal/memory-limit.md.
@@ -44,6 +45,7 @@ struct Flags {
   std::string log_level = "info";
   std::string copy_rate = "200MiB";
   std::string heartbeat_interval = "100ms";
+  std::string suspicion_timeout;
   std::string repair_delay = "30s";
   std::string location;
   std::string memory_limit;
@@ -118,6 +120,10 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
       .add_option("--heartbeat-interval", flags.heartbeat_interval,
                   "Interval of heartbeats between servers; the same on all of them")
       ->type_name("DURATION");
+  command
+      .add_option("--suspicion-timeout", flags.suspicion_timeout,
+                  "Least delay of a server's heartbeat after which its followers elect new leaders")
+      ->type_name("DURATION");
   command.add_option("--log-level", flags.log_level, "Lowest level logged to standard error")
       ->transform(CLI::IsMember(GetLogLevelsByName(), CLI::ignore_case));
 }
@@ -179,9 +185,20 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(
       host.heartbeat_interval,
       AnnotateWithFlag("--heartbeat-interval", ParseDuration(flags.heartbeat_interval)));
-  host.suspicion_timeout =
-      std::max(host.suspicion_timeout, kHeartbeatsPerSuspicion * host.heartbeat_interval);
-  host.max_suspicion_timeout = std::max(host.max_suspicion_timeout, 2 * host.suspicion_timeout);
+  host.suspicion_timeout = std::max(host.suspicion_timeout, host.heartbeat_interval * 3 / 10);
+  if (!flags.suspicion_timeout.empty()) {
+    NYALA_ASSIGN_OR_RETURN(
+        host.suspicion_timeout,
+        AnnotateWithFlag("--suspicion-timeout", ParseDuration(flags.suspicion_timeout)));
+  }
+  if (std::min(host.heartbeat_interval, host.suspicion_timeout) < kMinLivenessDuration) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--heartbeat-interval and --suspicion-timeout must be at least ",
+                     kMinLivenessDuration / 1ms, "ms"));
+  }
+  host.down_timeout = std::max(host.down_timeout, 3 * host.heartbeat_interval);
+  host.max_suspicion_timeout =
+      std::max({host.max_suspicion_timeout, 2 * host.down_timeout, 2 * host.suspicion_timeout});
   return options;
 }
 

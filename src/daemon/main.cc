@@ -9,7 +9,6 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "daemon/address_space_holder.h"
 #include "daemon/allocator.h"
 #include "daemon/daemon_options.h"
 #include "daemon/http_server.h"
@@ -128,8 +127,6 @@ absl::Status RunDaemon(const DaemonOptions& options) {
   // A closed log pipe or a file size limit then gives an error instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<AddressSpaceHolder> address_space_holder,
-                         AddressSpaceHolder::Start());
   const auto* tablet_server_options = std::get_if<tserver::TabletServerOptions>(&options.role);
   SizeAllocator(tablet_server_options != nullptr ? tablet_server_options->memory_limit_bytes : 0);
   NYALA_RETURN_IF_ERROR(posix::RaiseDescriptorLimit());

@@ -11,7 +11,9 @@
 namespace nyala::master {
 
 struct MasterOptions {
-  replication::HostOptions host;  // Master::Start() sets `is_master`.
+  // Master::Start() sets `is_master`. A new leader master has more to rebuild than a tablet's
+  // leader, and no write waits for it, so suspicion comes later.
+  replication::HostOptions host{.suspicion_timeout = 150ms};
   std::string listen_address;
   // Where a master with an empty disk looks for its cluster. May include its own address.
   std::vector<std::string> master_addresses;

@@ -43,10 +43,14 @@ struct HostOptions {
   // changes the files' attributes at every start. See journal/restored-files.md.
   bool trusts_copied_data = false;
 
+  // The unit of the slow heartbeats' intervals. See liveness/heartbeats.cc.
   Duration heartbeat_interval = 100ms;
-  // Silence after which a peer is suspect. False suspicions raise it, up to the maximum.
-  Duration suspicion_timeout = 400ms;
+  // A peer is suspect when a frame is overdue by this time. Measured delays raise it, up to the
+  // maximum. A server with traffic sends its monitors three heartbeats in this time.
+  Duration suspicion_timeout = 30ms;
   Duration max_suspicion_timeout = 1500ms;
+  // A peer is down when a frame is overdue by this time, and by twice its suspicion timeout.
+  Duration down_timeout = 300ms;
   // A log sync that takes longer counts as a hung disk, and the server stops acting as live.
   Duration disk_stall_timeout = 5s;
 

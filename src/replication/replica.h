@@ -95,8 +95,8 @@ class Replica {
   // Fills the fields that a heartbeat reports.
   virtual proto::ReplicaStatus GetStatus() const = 0;
 
-  // A client cannot reach the leader. If this server cannot reach its port either, it counts as
-  // down until it can, even if a connection that it opened still works.
+  // A client's request to the leader is overdue. The leader's server becomes suspect unless it
+  // answers a probe within its timeout.
   virtual void ProbeLeader() = 0;
 
   // NOT_LEADER, with this replica's location hint.

@@ -5,12 +5,10 @@ import ctypes
 import os
 import re
 import resource
-import select
 import signal
 import socket
 import struct
 import subprocess
-from pathlib import Path
 
 import pytest
 
@@ -50,37 +48,11 @@ def get_refusal(*command_arguments, **run_options):
     return result.stderr
 
 
-def list_child_pids(parent_pid):
-    child_pids = []
-    for path in Path("/proc").glob("[0-9]*/status"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            if f"\nPPid:\t{parent_pid}\n".encode() in path.read_bytes():
-                child_pids.append(int(path.parent.name))
-    return child_pids
-
-
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
 def test_signal_exits_with_status_zero(tmp_path, signal_number):
     with start_master(tmp_path) as (process, _, _):
         process.send_signal(signal_number)
         assert process.wait() == 0
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_child_that_holds_the_memory_has_no_socket_and_exits_with_the_server(
-    tmp_path, signal_number
-):
-    with start_master(tmp_path) as (process, _, _):
-        (child_pid,) = list_child_pids(process.pid)
-        child = Path(f"/proc/{child_pid}")
-        wait_until(lambda: (child / "comm").read_text() == "nyala-memory\n")
-        assert not any(os.readlink(link).startswith("socket:") for link in child.glob("fd/[3-9]*"))
-        pidfd = os.pidfd_open(child_pid)
-        signal.pidfd_send_signal(pidfd, signal.SIGTERM)
-        assert not select.select([pidfd], [], [], 0.1)[0]
-        process.send_signal(signal_number)
-        assert select.select([pidfd], [], [], 30)[0]
-        os.close(pidfd)
 
 
 def test_refusals_at_start_name_the_cause(tmp_path):

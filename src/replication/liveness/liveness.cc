@@ -1,17 +1,12 @@
 #include "replication/liveness/liveness.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
+#include "absl/strings/str_format.h"
+
 namespace nyala::replication {
-namespace {
-
-// The time constant with which a raised suspicion timeout returns to its setting.
-constexpr Duration kSuspicionDecayTime = 60s;
-// See journal/idle-heartbeats.md.
-constexpr Duration kIdleDelay = 1s;
-
-}  // namespace
 
 Liveness::Liveness(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
                    PeerTransport& transport, Callbacks callbacks)
@@ -20,14 +15,19 @@ Liveness::Liveness(HostEnvironment& environment, SharedLog& log, const ServerSta
       server_state_(server_state),
       transport_(transport),
       callbacks_(std::move(callbacks)),
-      heartbeat_timer_(environment.runtime.executor),
-      silence_timer_(environment.runtime.executor),
-      suspicion_timeout_(environment.options.suspicion_timeout) {}
+      tick_timer_(environment.runtime.executor),
+      deadline_timer_(environment.runtime.executor),
+      tick_interval_(environment.options.heartbeat_interval),
+      loop_detector_(
+          {environment.options.suspicion_timeout, environment.options.max_suspicion_timeout}) {
+  transport.SetControlHandler<proto::LivenessMessage>(
+      Channel::kLiveness, std::bind_front(&Liveness::OnControlMessage, this));
+}
 
 void Liveness::Start() {
   const MonotonicTime now = environment_.GetTime();
-  for (auto& [server_id, peer] : peers_) peer.silence_start_time = now;
-  ScheduleTimer(heartbeat_timer_, now, &Liveness::Tick);
+  for (auto& [server_id, peer] : peers_) peer.monitor.OnBytesReceived(now);
+  tick_timer_.Start(now, [this] { Tick(); });
 }
 
 void Liveness::SetActive(bool is_active) {
@@ -67,18 +67,24 @@ bool Liveness::IsReachable(ServerId server_id) const {
 
 bool Liveness::IsRunning(ServerId server_id) const {
   const Peer* peer = FindPeer(server_id);
-  return peer != nullptr && !peer->is_suspect;
+  return peer != nullptr && peer->state != PeerState::kDown;
+}
+
+bool Liveness::IsSuspect(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr && peer->state != PeerState::kLive;
 }
 
 bool Liveness::HasBlockedPeer(ServerId server_id) const {
   const Peer* peer = FindPeer(server_id);
-  return peer != nullptr && peer->announcement.has_blocked_peer;
+  return peer != nullptr && peer->has_blocked_peer;
 }
 
 std::vector<ServerId> Liveness::ListSuspectPeers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.connection.is_referenced() && (peer.is_suspect || peer.is_port_blocked)) {
+    if (peer.connection.is_referenced() &&
+        (peer.state != PeerState::kLive || peer.is_port_blocked)) {
       server_ids.push_back(server_id);
     }
   }
@@ -86,7 +92,20 @@ std::vector<ServerId> Liveness::ListSuspectPeers() const {
 }
 
 void Liveness::ProbeServer(ServerId server_id) {
-  if (IsRunning(server_id)) port_prober_.ProbePort(server_id, peers_.at(server_id).is_port_blocked);
+  if (!IsRunning(server_id)) return;
+  SendProbe(peers_.at(server_id));
+  port_prober_.ProbePort(server_id);
+}
+
+void Liveness::SendProbe(Peer& peer) {
+  if (peer.state != PeerState::kLive || !peer.monitor.StartProbe(environment_.GetTime())) return;
+  environment_.runtime.metrics.CountEvent("peer_probes_total");
+  proto::LivenessMessage probe;
+  probe.set_is_probe(true);
+  peer.connection.SendControlMessage(Channel::kLiveness, probe);
+  // The rest of this loop iteration must not count against the peer.
+  peer.connection.Flush();
+  ScheduleDeadlineCheck(peer);
 }
 
 // Returns whether the port now counts as blocked.
@@ -94,7 +113,7 @@ bool Liveness::SetPortBlocked(ServerId server_id, bool is_blocked) {
   if (!peers_.contains(server_id)) return false;
   Peer& peer = peers_.at(server_id);
   // Silence on every connection is an ordinary suspicion, which the next frame ends.
-  peer.is_port_blocked = is_blocked && !peer.is_suspect;
+  peer.is_port_blocked = is_blocked && peer.state == PeerState::kLive;
   if (peer.is_port_blocked && peer.is_reachable) {
     environment_.runtime.metrics.CountEvent("peer_blocked_ports_total");
     environment_.runtime.logger.LogWarning("Peer %s is heard, but does not answer on its port",
@@ -105,66 +124,61 @@ bool Liveness::SetPortBlocked(ServerId server_id, bool is_blocked) {
   return peer.is_port_blocked;
 }
 
-// Adds a heartbeat interval to the peer's current silence, which its next frame undoes.
-void Liveness::AdvanceSuspicion(ServerId server_id) {
-  if (!peers_.contains(server_id)) return;
-  peers_.at(server_id).silence_start_time -= environment_.options.heartbeat_interval;
-  ScheduleTimer(silence_timer_, environment_.GetTime(), &Liveness::CheckSilence);
+void Liveness::OnServerReportedDown(ServerId server_id, ServerId reporter_id) {
+  const auto found = peers_.find(server_id);
+  if (found == peers_.end() || found->second.state != PeerState::kLive) return;
+  Peer& peer = found->second;
+  SendProbe(peer);
+  peer.monitor.RecordReport(reporter_id, environment_.GetTime());
+  ScheduleDeadlineCheck(peer);
 }
 
-void Liveness::OnServerReportedDown(ServerId server_id) {
-  if (peers_.contains(server_id) && !std::exchange(peers_.at(server_id).is_reported_down, true)) {
-    ScheduleTimer(silence_timer_, environment_.GetTime(), &Liveness::CheckSilence);
+void Liveness::OnControlMessage(ServerId sender_id, const proto::LivenessMessage& message) {
+  if (message.is_probe()) peers_.at(sender_id).connection.SendHeartbeat();
+  for (const uint64_t server_id : message.suspect_ids()) {
+    OnServerReportedDown(ServerId(server_id), sender_id);
   }
 }
 
 void Liveness::OnPeerAdded(ServerId server_id) {
-  const Peer peer{server_id, *transport_.FindConnection(server_id)};
-  EndSilence(peers_.emplace(server_id, peer).first->second, environment_.GetTime());
+  peers_.emplace(server_id, Peer{server_id, *transport_.FindConnection(server_id),
+                                 PeerMonitor(environment_.options, environment_.GetTime())});
 }
 
 void Liveness::OnSessionStarted(ServerId server_id, bool is_new_boot) {
   Peer& peer = peers_.at(server_id);
-  EndSilence(peer, environment_.GetTime());
-  peer.idle_duration = {};
+  peer.monitor.OnBytesReceived(environment_.GetTime());
   UpdateAnnouncement(peer);
   if (is_new_boot) {
-    peer.suspected_silence_start_time.reset();
-    peer.announcement = {};
+    peer.is_serving = false;
     UpdateReachability(peer);
   }
-  port_prober_.OnSessionStarted(server_id, peer.suspected_silence_start_time.has_value());
+  port_prober_.OnSessionStarted(server_id, !is_new_boot && peer.state == PeerState::kDown);
 }
 
 void Liveness::OnConnectionRefused(ServerId server_id) {
-  Suspect(peers_.at(server_id), "refuses connections");
+  Suspect(peers_.at(server_id), PeerState::kDown, "refuses connections");
 }
 
 void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
+  DiscountLocalPause(frame.arrival_time);
   Peer& peer = peers_.at(server_id);
-  EndSilence(peer, frame.arrival_time);
-  peer.is_suspect = false;
-  peer.announcement = frame.announcement;
+  peer.monitor.OnFrameReceived(frame);
+  const PeerState previous_state = std::exchange(peer.state, PeerState::kLive);
+  if (previous_state == PeerState::kSuspect) {
+    environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
+  }
+  peer.is_serving = frame.announcement.is_serving;
+  peer.has_blocked_peer = frame.announcement.has_blocked_peer;
   UpdateReachability(peer);
-  const auto start_time = std::exchange(peer.suspected_silence_start_time, std::nullopt);
-  if (!start_time) return;
-  port_prober_.OnSilenceEnded(server_id);
-  const Duration silence = frame.arrival_time - *start_time;
-  const Duration maximum = environment_.options.max_suspicion_timeout;
-  // No allowed timeout would have avoided the suspicion.
-  if (silence > maximum) return;
-  environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
-  suspicion_timeout_ = std::min(std::max(suspicion_timeout_ * 5 / 4, silence), maximum);
+  ScheduleDeadlineCheck(peer);
+  if (previous_state == PeerState::kDown) port_prober_.OnSilenceEnded(server_id);
 }
 
-void Liveness::EndSilence(Peer& peer, MonotonicTime now) {
-  peer.last_received_time = peer.silence_start_time = now;
-  peer.is_reported_down = false;
-}
-
-void Liveness::Suspect(Peer& peer, const char* reason) {
-  if (std::exchange(peer.is_suspect, true)) return;
-  if (peer.is_reachable) {
+void Liveness::Suspect(Peer& peer, PeerState state, std::string_view reason) {
+  const PeerState previous_state = std::exchange(peer.state, state);
+  if (previous_state == state) return;
+  if (previous_state == PeerState::kLive && peer.is_reachable) {
     environment_.runtime.metrics.CountEvent("peer_suspicions_total");
     environment_.runtime.logger.LogWarning("Peer %s %s", server_state_.GetAddress(peer.server_id),
                                            reason);
@@ -173,122 +187,66 @@ void Liveness::Suspect(Peer& peer, const char* reason) {
   callbacks_.on_peer_suspected(peer.server_id);
 }
 
-void Liveness::UpdateAnnouncement(Peer& peer) {
-  peer.connection.SetAnnouncement(
-      {.is_serving = is_serving_,
-       .has_blocked_peer = std::ranges::any_of(
-           peers_, [](const auto& entry) { return entry.second.is_port_blocked; }),
-       .heartbeat_interval =
-           environment_.options.heartbeat_interval * (peer.idle_duration >= kIdleDelay ? 2 : 1)});
-}
-
 void Liveness::UpdateReachability(Peer& peer) {
   const bool is_reachable =
-      is_serving_ && peer.announcement.is_serving && !peer.is_suspect && !peer.is_port_blocked;
+      is_serving_ && peer.is_serving && peer.state != PeerState::kDown && !peer.is_port_blocked;
   if (std::exchange(peer.is_reachable, is_reachable) == is_reachable) return;
   peer.connection.SetRaftMessagesEnabled(is_reachable);
   (is_reachable ? callbacks_.on_server_up : callbacks_.on_server_down)(peer.server_id);
 }
 
-// The time by which a timer is late is time in which this process may not have run, so it does not
-// count as the peers' silence. `method` runs after the sockets have been read.
-void Liveness::ScheduleTimer(Timer& timer, MonotonicTime deadline, void (Liveness::*method)()) {
-  timer.Start(deadline, [this, deadline, method] {
-    environment_.runtime.executor.RunAfterIo([this, deadline, method] {
-      const MonotonicTime now = environment_.GetTime();
-      const Duration delay = now - std::max(deadline, last_pause_time_);
-      if (delay > environment_.options.heartbeat_interval / 4) {
-        last_pause_time_ = now;
-        const Duration pause = delay + environment_.options.heartbeat_interval;
-        for (auto& [server_id, peer] : peers_) {
-          peer.silence_start_time = std::min(peer.silence_start_time + pause, now);
-        }
-      }
-      (this->*method)();
-    });
+// What delays this server's tick, such as a pause of the whole machine, may delay its peers too.
+void Liveness::DiscountLocalPause(MonotonicTime now) {
+  const Duration pause = now - std::max(tick_timer_.deadline(), last_pause_end_time_);
+  if (pause < environment_.options.suspicion_timeout / 2) return;
+  last_pause_end_time_ = now;
+  // The pause may have begun at any time since the previous tick.
+  for (auto& [server_id, peer] : peers_) {
+    peer.monitor.DiscountLocalPause(pause + tick_interval_, now);
+  }
+}
+
+// Later deadlines are left to the next tick.
+void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
+  if (peer.state == PeerState::kDown) return;
+  const MonotonicTime deadline = peer.monitor.GetDeadline(
+      peer.state == PeerState::kLive && peer.is_reachable ? PeerState::kSuspect : PeerState::kDown);
+  if (deadline >= tick_timer_.deadline() ||
+      (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline)) {
+    return;
+  }
+  deadline_timer_.Start(deadline, [this] {
+    const MonotonicTime poll_time = environment_.GetTime();
+    DiscountLocalPause(poll_time);
+    environment_.runtime.executor.RunAfterIo([this, poll_time] { CheckDeadlines(poll_time); });
   });
 }
 
-void Liveness::Tick() {
-  const HostOptions& options = environment_.options;
-  const Duration interval = options.heartbeat_interval;
-  const MonotonicTime now = environment_.GetTime();
-  // Heartbeats fall on multiples of the interval by the wall clock, so that those of all peers
-  // arrive together and share a wake-up.
-  const Duration phase = Duration(environment_.runtime.clock.GetWallTimeNanos()) % interval;
-  const bool is_early = phase > interval * 3 / 4;
-  ScheduleTimer(heartbeat_timer_, now + interval * (is_early ? 2 : 1) - phase, &Liveness::Tick);
-
-  // Counting ticks leaves out the time for which this process was paused.
-  const bool is_stalled = log_.file_log().GetSyncDuration() >= interval;
-  disk_stall_duration_ = is_stalled ? disk_stall_duration_ + interval : Duration();
-  UpdateServing();
-
+// Whatever had arrived by `poll_time` has been read.
+void Liveness::CheckDeadlines(MonotonicTime poll_time) {
+  proto::LivenessMessage report;
   for (auto& [server_id, peer] : peers_) {
-    const uint64_t activity_count = log_.GetPosition() + peer.connection.CountMessageBytes();
-    const bool was_active = std::exchange(peer.activity_count, activity_count) != activity_count;
-    peer.idle_duration = was_active ? Duration() : peer.idle_duration + interval;
-    UpdateAnnouncement(peer);
-    if (peer.connection.GetHeartbeatDeadline() <= now + interval / 2) {
-      peer.connection.SendHeartbeat();
+    PeerMonitor& monitor = peer.monitor;
+    monitor.OnBytesReceived(peer.connection.last_received_time());
+    const bool is_down = poll_time >= monitor.GetDeadline(PeerState::kDown);
+    const bool is_new_suspect = peer.state == PeerState::kLive && peer.is_reachable &&
+                                poll_time >= monitor.GetDeadline(PeerState::kSuspect);
+    // A report is not passed on. The election messages that it causes reach those who missed it.
+    if (is_new_suspect && !monitor.ReliesOnReport()) report.add_suspect_ids(server_id.value());
+    if (is_new_suspect || (is_down && peer.state != PeerState::kDown)) {
+      Suspect(peer, is_down ? PeerState::kDown : PeerState::kSuspect,
+              absl::StrFormat("is silent for %d ms, with a timeout of %d ms",
+                              (poll_time - monitor.last_received_time()) / 1ms,
+                              monitor.GetTimeout() / 1ms));
     }
-    peer.connection.Flush();
-    if (peer.is_port_blocked) ProbeServer(server_id);
+    ScheduleDeadlineCheck(peer);
   }
-  const std::vector<ServerId> removed_ids = transport_.RemoveUnusedConnections();
-  for (const ServerId server_id : removed_ids) {
-    port_prober_.RemoveServer(server_id);
-    peers_.erase(server_id);
-  }
-  for (const ServerId server_id : removed_ids) callbacks_.on_server_down(server_id);
-
-  suspicion_timeout_ -= (suspicion_timeout_ - options.suspicion_timeout) /
-                        std::max<int64_t>(kSuspicionDecayTime / interval, 1);
-  UpdateClockBound(now);
-  CheckSilence();
-}
-
-void Liveness::CheckSilence() {
-  const MonotonicTime now = environment_.GetTime();
-  MonotonicTime next_deadline = MonotonicTime::max();
+  if (report.suspect_ids().empty()) return;
   for (auto& [server_id, peer] : peers_) {
-    next_deadline = std::min(next_deadline, CheckPeerSilence(peer, now));
+    if (peer.state != PeerState::kLive) continue;
+    peer.connection.SendControlMessage(Channel::kLiveness, report);
+    peer.connection.Flush();
   }
-  if (next_deadline < heartbeat_timer_.deadline()) {
-    ScheduleTimer(silence_timer_, next_deadline, &Liveness::CheckSilence);
-  }
-}
-
-// Returns when the peer could next become suspect.
-MonotonicTime Liveness::CheckPeerSilence(Peer& peer, MonotonicTime now) {
-  const HostOptions& options = environment_.options;
-  if (peer.connection.PollPartialFrame()) EndSilence(peer, now);
-  MonotonicTime deadline = peer.silence_start_time + suspicion_timeout_;
-  if (peer.is_reported_down) {
-    deadline = std::min(deadline, peer.last_received_time + options.suspicion_timeout);
-  }
-  deadline +=
-      std::max(peer.announcement.heartbeat_interval - options.heartbeat_interval, Duration());
-  if (now < deadline) return deadline;
-  if (peer.is_reachable) peer.suspected_silence_start_time = peer.silence_start_time;
-  Suspect(peer, "is silent");
-  // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
-  const MonotonicTime redial_time = now - options.max_suspicion_timeout;
-  if (peer.silence_start_time < redial_time) peer.connection.RedialIfOpenedBefore(redial_time);
-  return MonotonicTime::max();
-}
-
-void Liveness::UpdateClockBound(MonotonicTime now) {
-  std::vector<Duration> offsets = {Duration(environment_.runtime.clock.GetWallTimeNanos()) -
-                                   now.time_since_epoch()};
-  for (const auto& [server_id, peer] : peers_) {
-    if (peer.is_reachable) offsets.push_back(peer.connection.clock_offset());
-  }
-  // Of two clocks, neither is known to be the right one, so the last bound stays in effect.
-  if (offsets.size() < 3) return;
-  const auto median = offsets.begin() + static_cast<ptrdiff_t>(offsets.size() / 2);
-  std::ranges::nth_element(offsets, median);
-  environment_.hybrid_clock.SetPeerClockOffset(*median);
 }
 
 }  // namespace nyala::replication

@@ -1,11 +1,17 @@
 // Heartbeats and failure detection: which servers, this one included, count as live.
+//
+// A server with traffic sends frequent heartbeats to a few peers, its monitors, and slow ones to
+// the others. A monitor that misses them tells its own peers, which then probe the server. See
+// journal/adaptive-failure-detection.md.
 #pragma once
 
+#include <bitset>
 #include <map>
-#include <optional>
 #include <vector>
 
+#include "base/failure_detector.h"
 #include "replication/host_environment.h"
+#include "replication/liveness/peer_monitor.h"
 #include "replication/liveness/port_prober.h"
 #include "replication/transport/peer_transport.h"
 
@@ -17,7 +23,7 @@ class Liveness {
     // IsReachable() has changed for the server, which may be this one.
     absl::AnyInvocable<void(ServerId)> on_server_up;
     absl::AnyInvocable<void(ServerId)> on_server_down;
-    // IsRunning() has become false.
+    // The peer has entered PeerState::kSuspect or kDown.
     absl::AnyInvocable<void(ServerId)> on_peer_suspected;
   };
 
@@ -33,11 +39,14 @@ class Liveness {
   // Active, and the disk is not hung. Peers treat a server that is not serving as down.
   bool is_serving() const { return is_serving_; }
 
-  // Both this server and `server_id`, which may be the same, serve, and the latter is not suspect.
+  // Both this server and `server_id`, which may be the same, serve, and the latter is not down.
   bool IsReachable(ServerId server_id) const;
 
-  // The peer is not suspect, although it may not serve yet.
+  // The peer is not down, although it may not serve yet.
   bool IsRunning(ServerId server_id) const;
+
+  // The peer is suspect or down, so nothing should wait for it.
+  bool IsSuspect(ServerId server_id) const;
   std::vector<ServerId> ListSuspectPeers() const;
 
   // See Replica::ProbeLeader().
@@ -46,9 +55,8 @@ class Liveness {
   // Whether the peer has found the port of one of its own peers blocked.
   bool HasBlockedPeer(ServerId server_id) const;
 
-  // Another server has lost `server_id` as the leader of a group. Until its next frame, its silence
-  // is measured against the configured timeout, and no local pause is discounted.
-  void OnServerReportedDown(ServerId server_id);
+  // Another server has lost `server_id`. See PeerMonitor::RecordReport().
+  void OnServerReportedDown(ServerId server_id, ServerId reporter_id = ServerId());
 
   // See TransportCallbacks.
   void OnPeerAdded(ServerId server_id);
@@ -62,30 +70,35 @@ class Liveness {
   struct Peer {
     ServerId server_id;
     PeerConnection& connection;
-    LivenessAnnouncement announcement;  // From its last frame.
-    MonotonicTime last_received_time;
-    MonotonicTime silence_start_time;  // `last_received_time` plus the local pauses since.
-    std::optional<MonotonicTime> suspected_silence_start_time;
-    uint64_t activity_count = 0;  // This server's log position plus the link's message bytes.
-    Duration idle_duration{};     // For which that count has not changed.
-    bool is_suspect = false;
-    bool is_reported_down = false;
-    bool is_port_blocked = false;
+    PeerMonitor monitor;
+    PeerState state = PeerState::kLive;
+    bool is_monitor = true;  // Of this server, while reachable.
+    bool is_serving = false;
     bool is_reachable = false;
+    bool is_port_blocked = false;
+    bool has_blocked_peer = false;
   };
 
+  static constexpr size_t kTrafficPeriodCount = 10;
+
+  // liveness.cc
   const Peer* FindPeer(ServerId server_id) const;
   void UpdateServing();
-  void UpdateAnnouncement(Peer& peer);
   void UpdateReachability(Peer& peer);
-  static void EndSilence(Peer& peer, MonotonicTime now);
-  void Suspect(Peer& peer, const char* reason);
+  void OnControlMessage(ServerId sender_id, const proto::LivenessMessage& message);
+  void SendProbe(Peer& peer);
+  void Suspect(Peer& peer, PeerState state, std::string_view reason);
   bool SetPortBlocked(ServerId server_id, bool is_blocked);
-  void AdvanceSuspicion(ServerId server_id);
-  void ScheduleTimer(Timer& timer, MonotonicTime deadline, void (Liveness::*method)());
+  void DiscountLocalPause(MonotonicTime now);
+  void ScheduleDeadlineCheck(const Peer& peer);
+  void CheckDeadlines(MonotonicTime poll_time);
+
+  // heartbeats.cc
   void Tick();
-  void CheckSilence();
-  MonotonicTime CheckPeerSilence(Peer& peer, MonotonicTime now);
+  void RunPeriodicChecks(MonotonicTime now);
+  bool HasTraffic() const;
+  void ChooseMonitors();
+  void UpdateAnnouncement(Peer& peer);
   void UpdateClockBound(MonotonicTime now);
 
   HostEnvironment& environment_;
@@ -94,10 +107,15 @@ class Liveness {
   PeerTransport& transport_;
   Callbacks callbacks_;
   std::map<ServerId, Peer> peers_;
-  Timer heartbeat_timer_;
-  Timer silence_timer_;
-  MonotonicTime last_pause_time_;
-  Duration suspicion_timeout_;
+  Timer tick_timer_;
+  Timer deadline_timer_;
+  Duration tick_interval_;
+  MonotonicTime next_periodic_check_time_;
+  MonotonicTime last_pause_end_time_;
+  FailureDetector loop_detector_;  // Measures the delays of this server's own ticks.
+  uint64_t traffic_byte_count_ = 0;
+  std::bitset<kTrafficPeriodCount>
+      traffic_periods_;  // The recent heartbeat intervals with traffic.
   Duration disk_stall_duration_{};
   PortProber port_prober_{*this};
   bool is_active_ = false;

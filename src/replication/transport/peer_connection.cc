@@ -20,6 +20,7 @@ struct FrameHeader {
   static constexpr uint32_t kNeedsConnection = 4;
   static constexpr uint32_t kHasBlockedPeer = 8;
   static constexpr uint32_t kIsDiskFull = 16;
+  static constexpr uint32_t kHasTraffic = 32;
 
   uint16_t flags = 0;
   uint16_t channel = 0;
@@ -42,6 +43,7 @@ ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
       .log_position = header.log_position,
       .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
                        .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
+                       .has_traffic = (header.flags & FrameHeader::kHasTraffic) != 0,
                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms,
                        .min_timeout = header.min_timeout_millis * 1ms},
       .sync_latency = header.sync_latency_micros * 1us};
@@ -102,8 +104,8 @@ void PeerConnection::SetConnection(std::unique_ptr<rpc::FrameConnection> connect
                Disconnect(false);
              }
            },
-       .on_closed =
-           [this](const absl::Status& status) { Disconnect(IsConnectionRefused(status)); }});
+       .on_closed = [this](const absl::Status& status) { Disconnect(IsConnectionRefused(status)); },
+       .on_partial_frame = [this] { last_received_time_ = environment_.GetTime(); }});
 }
 
 // A reset alone is no evidence. If the process has died, the redial is refused within moments.
@@ -164,7 +166,6 @@ void PeerConnection::BeginSession(const proto::PeerHello& hello) {
   session_ = Session{};
   has_dropped_messages_ = true;
   last_used_time_ = last_received_time_ = environment_.GetTime();
-  observed_byte_count_ = connection_->GetReceivedByteCount();
   const bool is_new_boot = std::exchange(boot_id_, GetBootId(hello)) != GetBootId(hello);
   transport_.callbacks_.on_session_started(server_id_, is_new_boot);
   SendHeartbeat();
@@ -180,7 +181,6 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   const auto channel = static_cast<Channel>(header.channel);
   const std::string_view payload = reader.remaining();
   const MonotonicTime now = last_received_time_ = environment_.GetTime();
-  observed_byte_count_ = connection_->GetReceivedByteCount();
   dial_delay_ = {};
   if ((header.flags & FrameHeader::kNeedsConnection) != 0) last_used_time_ = now;
   is_disk_full_ = (header.flags & FrameHeader::kIsDiskFull) != 0;
@@ -225,12 +225,6 @@ bool PeerConnection::DeliverRaftMessages(SharedBuffer messages) {
   return true;
 }
 
-bool PeerConnection::PollPartialFrame() {
-  if (!session_) return false;
-  const uint64_t byte_count = connection_->GetReceivedByteCount();
-  return std::exchange(observed_byte_count_, byte_count) != byte_count;
-}
-
 void PeerConnection::SetRaftMessagesEnabled(bool is_enabled) {
   are_raft_messages_enabled_ = is_enabled;
   has_dropped_messages_ |= is_enabled;
@@ -259,10 +253,6 @@ uint64_t PeerConnection::GetSendWindow() const {
   return limit - std::min(used, limit);
 }
 
-uint64_t PeerConnection::CountMessageBytes() const {
-  return session_ ? session_->sent_bytes + session_->outgoing.size() + session_->received_bytes : 0;
-}
-
 void PeerConnection::QueueRaftFrame() {
   std::vector<SharedBuffer> pieces;
   session_->sent_bytes += session_->outgoing.size();
@@ -286,6 +276,7 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
     header.echo_time_nanos = header.send_time_nanos + offset->count();
   }
   if (announcement_.is_serving) header.flags |= FrameHeader::kIsServing;
+  if (announcement_.has_traffic) header.flags |= FrameHeader::kHasTraffic;
   if (announcement_.has_blocked_peer) header.flags |= FrameHeader::kHasBlockedPeer;
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
   if (transport_.is_disk_full_) header.flags |= FrameHeader::kIsDiskFull;

@@ -68,11 +68,11 @@ class PeerConnection {
   MonotonicTime GetHeartbeatDeadline() const;
   void SendHeartbeat();
 
-  // Whether part of a frame has arrived since the last frame or call.
-  bool PollPartialFrame();
+  // When a hello, a frame or part of a frame last arrived.
+  MonotonicTime last_received_time() const { return last_received_time_; }
 
-  // The bytes of Raft messages in both directions during this session.
-  uint64_t CountMessageBytes() const;
+  // The bytes of Raft messages sent during this session.
+  uint64_t GetSentMessageBytes() const { return session_ ? session_->sent_bytes : 0; }
 
   // The peer's wall clock minus this server's monotonic clock.
   Duration clock_offset() const { return clock_offset_; }
@@ -115,7 +115,6 @@ class PeerConnection {
   Timer dial_timer_;
   Duration dial_delay_{};
   MonotonicTime connection_time_;
-  uint64_t observed_byte_count_ = 0;
 
   MonotonicTime last_received_time_;
   MonotonicTime last_sent_time_;

@@ -56,7 +56,8 @@ TEST(DaemonOptionsTest, PassesFlagsToATabletServer) {
   EXPECT_EQ(tserver.host.data_directory, "data");
   EXPECT_EQ(tserver.host.advertised_address, "host:9");
   EXPECT_EQ(tserver.host.copy_bytes_per_second, 50 * kMiB);
-  EXPECT_EQ(tserver.host.suspicion_timeout, 4s);
+  EXPECT_EQ(tserver.host.suspicion_timeout, 300ms);
+  EXPECT_EQ(tserver.host.down_timeout, 3s);
   EXPECT_EQ(options->runtime.scan_thread_count, 6);
   EXPECT_EQ(options->runtime.offload_thread_count, 5);
   EXPECT_EQ(tserver.host.max_parallel_thread_count, 6);
@@ -106,6 +107,7 @@ TEST(DaemonOptionsTest, AddressOffLoopbackNeedsCertificatesOrInsecure) {
 TEST(DaemonOptionsTest, ErrorNamesTheFlagAndTheValue) {
   EXPECT_THAT(GetError("master", {"--repair-delay=30"}), HasSubstr("--repair-delay: \"30\""));
   EXPECT_THAT(GetError("tserver", {"--memory-limit=4"}), HasSubstr("--memory-limit: 4 is below"));
+  EXPECT_THAT(GetError("tserver", {"--suspicion-timeout=1ms"}), HasSubstr("at least 5ms"));
   EXPECT_THAT(GetError("tserver", {"--listen=7050"}), HasSubstr("--listen: address \"7050\""));
   EXPECT_THAT(GetError("tserver", {"--repair-delay=1s"}), HasSubstr("--repair-delay"));
 }

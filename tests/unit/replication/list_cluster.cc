@@ -33,20 +33,24 @@ void ListCluster::StartServer(size_t server) {
       &GetNode(server).Own(std::make_unique<ListServer>(GetNode(server).runtime(), options));
 }
 
+void ListCluster::CreateTablet(const std::vector<size_t>& servers) {
+  const TabletId tablet_id = tablet_ids_.emplace_back(tablet_ids_.size() + 1);
+  proto::Configuration configuration;
+  for (const size_t server : servers) {
+    configuration.add_members()->set_server_id(GetHost(server).GetServerId().value());
+  }
+  for (const size_t server : servers) {
+    for (const size_t peer : servers) {
+      GetHost(server).SetServerAddress(GetHost(peer).GetServerId(), GetAddress(peer));
+    }
+    ASSERT_TRUE(GetHost(server).CreateReplica(tablet_id, configuration, "").ok());
+  }
+}
+
 void ListCluster::CreateTablets(uint64_t tablet_count, bool spreads_leaders) {
   for (uint64_t number = 1; number <= tablet_count; ++number) {
-    proto::Configuration configuration;
-    for (size_t rank = 0; rank < 3; ++rank) {
-      const size_t server = spreads_leaders ? (rank + number) % 3 : rank;
-      configuration.add_members()->set_server_id(GetHost(server).GetServerId().value());
-    }
-    for (size_t server = 0; server < 3; ++server) {
-      for (size_t peer = 0; peer < 3; ++peer) {
-        GetHost(server).SetServerAddress(GetHost(peer).GetServerId(), GetAddress(peer));
-      }
-      ASSERT_TRUE(GetHost(server).CreateReplica(TabletId(number), configuration, "").ok());
-    }
-    tablet_ids_.emplace_back(number);
+    const size_t first = spreads_leaders ? number % 3 : 0;
+    CreateTablet({first, (first + 1) % 3, (first + 2) % 3});
   }
   ASSERT_TRUE(world_.RunUntil([&] { return HasAllLeaders(); }));
 }

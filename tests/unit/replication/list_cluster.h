@@ -25,6 +25,8 @@ class ListCluster final : private HostObserver {
   // Creates tablets 1 to `tablet_count` on servers 0, 1 and 2, and waits for their leaders. Server
   // 0 ranks first, unless `spreads_leaders`.
   void CreateTablets(uint64_t tablet_count, bool spreads_leaders = false);
+  // Creates the next tablet on `servers`, in the order of their ranks.
+  void CreateTablet(const std::vector<size_t>& servers);
   const std::vector<TabletId>& tablet_ids() const { return tablet_ids_; }
 
   // The running server that is a ready leader in the highest term.

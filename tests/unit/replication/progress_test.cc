@@ -188,27 +188,6 @@ void MoveLeaderPortToSilentHost(ListCluster& cluster) {
   }
 }
 
-TEST(ProgressTest, SilentPortThatOneFollowerProbesCostsTwoHeartbeatIntervals) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  MoveLeaderPortToSilentHost(cluster);
-  GetReplica(cluster, 1).ProbeLeader();
-  cluster.world().RunFor(250ms);
-  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
-  EXPECT_EQ(cluster.GetHost(2).ListSuspectPeers(), std::vector{cluster.GetHost(0).GetServerId()});
-}
-
-TEST(ProgressTest, SilentPortShortensTheWaitForAPeerThatFallsSilentLater) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  cluster.world().RunFor(1s);
-  cluster.AppendToAll(1);
-  cluster.GetNode(0).Pause();
-  for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
-  cluster.world().RunFor(340ms);
-  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
-}
-
 TEST(ProgressTest, SilentPeerThatReconnectsIsProbed) {
   ListCluster cluster(3);
   cluster.CreateTablets(5);
@@ -265,35 +244,6 @@ TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {
   connection->QueueFrame(rpc::FrameType::kPeerHello, {SharedBuffer(hello.SerializeAsString())});
   connection->Flush();
   EXPECT_TRUE(cluster.world().RunUntil([&] { return is_closed; }));
-}
-
-TEST(ProgressTest, PortBehindASlowLinkIsNotBlocked) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  for (const char* follower : {"server1", "server2"}) {
-    cluster.world().network().SetLinkDelay("server0", follower, 80ms);
-    cluster.world().network().SetLinkDelay(follower, "server0", 80ms);
-  }
-  for (int round = 0; round < 200; ++round) {
-    for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
-    cluster.world().RunFor(100ms);
-  }
-  EXPECT_GT(cluster.GetCounter("rpc_silent_servers_total"), 0);
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
-  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
-}
-
-TEST(ProgressTest, PortOfABrieflyPausedLeaderIsNotBlocked) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  cluster.world().RunFor(1s);
-  cluster.GetNode(0).Pause();
-  for (const size_t server : {1, 2}) GetReplica(cluster, server).ProbeLeader();
-  cluster.world().RunFor(250ms);
-  cluster.GetNode(0).Resume();
-  cluster.world().RunFor(1s);
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
-  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
 }
 
 }  // namespace

@@ -1,0 +1,132 @@
+// The sending side of Liveness: the tick, and which peer gets a heartbeat how often.
+#include <algorithm>
+#include <utility>
+
+#include "replication/liveness/liveness.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr int kMonitorCount = 3;
+constexpr int kTicksPerTimeout = 3;
+// In units of HostOptions::heartbeat_interval.
+constexpr int kSlowIntervalFactor = 2;   // An idle server's monitors, and a busy one's other peers.
+constexpr int kIdleIntervalFactor = 10;  // An idle server's other peers.
+// One burst, such as that of the followers' leader checks, is not traffic.
+constexpr size_t kMinTrafficPeriodCount = 2;
+
+}  // namespace
+
+void Liveness::Tick() {
+  const HostOptions& options = environment_.options;
+  const MonotonicTime now = environment_.GetTime();
+  const Duration wall_time(environment_.runtime.clock.GetWallTimeNanos());
+  DiscountLocalPause(now);
+  loop_detector_.OnMessageReceived(now);
+  if (now + tick_interval_ / 2 >= next_periodic_check_time_) RunPeriodicChecks(now);
+
+  tick_interval_ = options.heartbeat_interval;
+  if (HasTraffic()) {
+    // A loop with long delays has a long timeout, for which fewer heartbeats suffice.
+    const int64_t factor =
+        std::max<int64_t>(loop_detector_.GetTimeout() / options.suspicion_timeout / 2, 1);
+    tick_interval_ =
+        std::min(tick_interval_, options.suspicion_timeout / kTicksPerTimeout * factor);
+  }
+  // Ticks fall on multiples of the interval by the wall clock, so that the heartbeats of all peers
+  // arrive together and share a wake-up.
+  const Duration tolerance = tick_interval_ / 20;
+  const MonotonicTime next_tick_time =
+      now + tolerance + tick_interval_ - (wall_time + tolerance) % tick_interval_;
+  tick_timer_.Start(next_tick_time, [this] { Tick(); });
+  loop_detector_.ExpectMessage(next_tick_time);
+
+  for (auto& [server_id, peer] : peers_) {
+    UpdateAnnouncement(peer);
+    if (peer.connection.GetHeartbeatDeadline() < next_tick_time - tolerance) {
+      peer.connection.SendHeartbeat();
+    }
+    ScheduleDeadlineCheck(peer);
+  }
+}
+
+// Runs once per heartbeat interval.
+void Liveness::RunPeriodicChecks(MonotonicTime now) {
+  const HostOptions& options = environment_.options;
+  next_periodic_check_time_ = now + options.heartbeat_interval;
+  // Counting intervals leaves out the time for which this process was paused.
+  const bool is_stalled = log_.file_log().GetSyncDuration() >= options.heartbeat_interval;
+  disk_stall_duration_ =
+      is_stalled ? disk_stall_duration_ + options.heartbeat_interval : Duration();
+  UpdateServing();
+
+  const std::vector<ServerId> removed_ids = transport_.RemoveUnusedConnections();
+  for (const ServerId server_id : removed_ids) port_prober_.RemoveServer(server_id);
+  for (const ServerId server_id : removed_ids) peers_.erase(server_id);
+  for (const ServerId server_id : removed_ids) callbacks_.on_server_down(server_id);
+
+  uint64_t byte_count = 0;
+  const MonotonicTime redial_time = now - options.max_suspicion_timeout;
+  for (auto& [server_id, peer] : peers_) {
+    // Returns the credit that was withheld while this server was over its memory limit.
+    peer.connection.Flush();
+    byte_count += peer.connection.GetSentMessageBytes();
+    if (peer.is_port_blocked) port_prober_.ProbePort(server_id);
+    // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
+    if (peer.state == PeerState::kDown && peer.connection.last_received_time() < redial_time) {
+      peer.connection.RedialIfOpenedBefore(redial_time);
+    }
+  }
+  traffic_periods_ <<= 1;
+  traffic_periods_[0] = std::exchange(traffic_byte_count_, byte_count) != byte_count;
+  ChooseMonitors();
+  UpdateClockBound(now);
+  environment_.runtime.metrics.GetMetric("suspicion_timeout_milliseconds")
+      .Set(loop_detector_.GetTimeout() / 1ms);
+}
+
+// Masters answer most requests without a Raft message, so their traffic does not show here.
+bool Liveness::HasTraffic() const {
+  return environment_.options.is_master || traffic_periods_.count() >= kMinTrafficPeriodCount;
+}
+
+// Each server takes its successors by ID, so that each monitors about equally many.
+void Liveness::ChooseMonitors() {
+  int monitor_count = 0;
+  auto entry = peers_.upper_bound(server_state_.server_id());
+  for (size_t count = 0; count < peers_.size(); ++count, ++entry) {
+    if (entry == peers_.end()) entry = peers_.begin();
+    Peer& peer = entry->second;
+    peer.is_monitor = monitor_count < kMonitorCount && peer.connection.is_referenced();
+    if (peer.is_monitor && peer.is_reachable) ++monitor_count;
+  }
+}
+
+void Liveness::UpdateAnnouncement(Peer& peer) {
+  const bool has_traffic = HasTraffic();
+  const int factor = has_traffic || peer.is_monitor ? kSlowIntervalFactor : kIdleIntervalFactor;
+  const bool is_frequent = has_traffic && peer.is_monitor && peer.is_reachable;
+  // The extra half lets any frame in the second half of a tick replace the next heartbeat.
+  peer.connection.SetAnnouncement(
+      {.is_serving = is_serving_,
+       .has_blocked_peer = port_prober_.has_blocked_port(),
+       .has_traffic = has_traffic,
+       .heartbeat_interval =
+           is_frequent ? tick_interval_ * 3 / 2 : environment_.options.heartbeat_interval * factor,
+       .min_timeout = loop_detector_.GetTimeout()});
+}
+
+void Liveness::UpdateClockBound(MonotonicTime now) {
+  std::vector<Duration> offsets = {Duration(environment_.runtime.clock.GetWallTimeNanos()) -
+                                   now.time_since_epoch()};
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.is_reachable) offsets.push_back(peer.connection.clock_offset());
+  }
+  // Of two clocks, neither is known to be the right one, so the last bound stays in effect.
+  if (offsets.size() < 3) return;
+  const auto median = offsets.begin() + static_cast<ptrdiff_t>(offsets.size() / 2);
+  std::ranges::nth_element(offsets, median);
+  environment_.hybrid_clock.SetPeerClockOffset(*median);
+}
+
+}  // namespace nyala::replication

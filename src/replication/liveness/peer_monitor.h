@@ -1,0 +1,69 @@
+// What one server knows about the liveness of one peer. It does no I/O.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/failure_detector.h"
+#include "replication/host_options.h"
+#include "replication/transport/transport_events.h"
+
+namespace nyala::replication {
+
+enum class PeerState : uint8_t {
+  kLive,
+  kSuspect,  // Its followers start elections. Messages still flow, so an error costs little.
+  kDown,     // Its messages are dropped, and it counts toward no reachable quorum.
+};
+
+class PeerMonitor {
+ public:
+  PeerMonitor(const HostOptions& options, MonotonicTime now);
+
+  void OnFrameReceived(const ReceivedFrame& frame);
+
+  // Restarts the timeouts if `time` is after the last frame. A hello or part of a frame has
+  // arrived.
+  void OnBytesReceived(MonotonicTime time);
+
+  // Returns whether the caller must send a probe, which is unless one is unanswered.
+  bool StartProbe(MonotonicTime now);
+
+  // Another server has lost the peer, so the probe that StartProbe() began needs less time.
+  // `reporter_id` is zero unless that server has found the peer silent. Two such servers suffice.
+  void RecordReport(ServerId reporter_id, MonotonicTime now);
+
+  // Whether a suspicion would rest on a report, and not on this server's own monitoring.
+  bool ReliesOnReport() const { return report_ && !HasFrequentHeartbeats(); }
+
+  void DiscountLocalPause(Duration pause, MonotonicTime now) {
+    detector_.DiscountLocalPause(pause, now);
+  }
+
+  // When a peer that stays silent enters `state`, which is not kLive.
+  MonotonicTime GetDeadline(PeerState state) const;
+
+  MonotonicTime last_received_time() const { return last_received_time_; }
+  Duration GetTimeout() const;
+
+ private:
+  struct Report {
+    ServerId reporter_id;
+    MonotonicTime deadline;
+  };
+
+  bool HasFrequentHeartbeats() const {
+    return announcement_.heartbeat_interval < 2 * options_.heartbeat_interval &&
+           announcement_.has_traffic;
+  }
+  void EndSilence(MonotonicTime time);
+
+  const HostOptions& options_;
+  FailureDetector detector_;
+  LivenessAnnouncement announcement_;
+  MonotonicTime last_received_time_;
+  std::optional<Report> report_;
+  bool is_probed_ = false;
+};
+
+}  // namespace nyala::replication
