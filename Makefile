@@ -105,7 +105,6 @@ test-threads: package python-test-dependencies $(VENV)/requirements-test
 	PYTHONPATH=$(abspath $(THREADS_DIRECTORY))/package \
 	  TSAN_OPTIONS=$$TSAN_OPTIONS:log_path=$(REPORT_DIRECTORY)/report \
 	  $(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/cluster \
-	  --deselect tests/cluster/test_daemon.py::test_child_that_holds_the_memory \
 	  --deselect tests/cluster/test_bench.py::test_demo_prints_working_program; \
 	  status=$$?; ! grep -r '' $(REPORT_DIRECTORY) --no-filename && exit $$status
 
