@@ -19,7 +19,7 @@ class RowAppender {
 
   void AppendRow(const SortedVersion& row, Timestamp span) {
     const Version& version = *row.version;
-    PrefetchBytes(row.value, version.value_size);
+    PrefetchBytes(version.value, version.value_size);
     rows_[row_count_] = &row;
     spans_[row_count_++] = static_cast<int64_t>(span);
     const bool is_block_full = writer_.ReserveRow(version.key_size + version.value_size);
@@ -42,7 +42,7 @@ class RowAppender {
     int64_t* tombstones = columns[kTombstoneColumn].ExtendIntegers(rows.size());
     for (size_t index = 0; index < rows.size(); ++index) {
       begins[index] = static_cast<int64_t>(rows[index]->begin);
-      tombstones[index] = rows[index]->value == nullptr ? 1 : 0;
+      tombstones[index] = rows[index]->fixed_cells == nullptr ? 1 : 0;
     }
     for (size_t column_index = 0; column_index < schema_.column_count(); ++column_index) {
       TransposeColumn(schema_, column_index, rows, columns[kSystemColumnCount + column_index]);
@@ -61,7 +61,7 @@ void VisitVersions(std::span<const SortedVersion> versions, Visit visit) {
   constexpr size_t kPrefetchDistance = 16;
   for (size_t index = 0; index < versions.size(); ++index) {
     if (index + kPrefetchDistance < versions.size()) {
-      __builtin_prefetch(versions[index + kPrefetchDistance].version);
+      PrefetchBytes(versions[index + kPrefetchDistance].version, kCacheLineBytes);
     }
     visit(versions[index]);
   }
@@ -71,7 +71,7 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
                    SegmentWriter& writer) {
   const auto index = memtable.GetSortedVersions(memtable.version_count());
   const auto is_history = [&](const SortedVersion& row) {
-    return row.end != kNeverSuperseded && row.value != nullptr &&
+    return row.end != kNeverSuperseded && row.fixed_cells != nullptr &&
            row.end > std::max(row.begin, task.history_floor);
   };
   bool has_history = false;
@@ -81,7 +81,8 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
     first_timestamp = std::min(first_timestamp, row.begin);
     has_history |= is_history(row);
     if (row.end != kNeverSuperseded) return;
-    if (row.value != nullptr || keeps_tombstones) live.AppendRow(row, row.begin - first_timestamp);
+    if (row.fixed_cells != nullptr || keeps_tombstones)
+      live.AppendRow(row, row.begin - first_timestamp);
     first_timestamp = kNeverSuperseded;
   });
   live.EndSegment(task.outputs);

@@ -20,6 +20,7 @@ constexpr int kMaxPackedBits = 56;
 // Narrower values gain too little from a dictionary to pay for the attempt.
 constexpr int kMinDictionaryBits = 32;
 constexpr size_t kNestedHeaderBits = 96;
+constexpr size_t kShortRunLength = 8;
 
 int64_t SubtractWrapping(int64_t left, int64_t right) {
   return static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right));
@@ -201,7 +202,12 @@ void DecodeRunLength(ByteReader& reader, int depth, std::span<int64_t> values) {
   for (size_t run = 0; run < run_count; ++run) {
     const auto length = static_cast<uint64_t>(run_lengths[run]);
     if (length > values.size()) return reader.MarkFailed();
-    std::fill_n(values.data(), length, run_values[run]);
+    // A loop of constant length is not mispredicted. The next run overwrites the excess.
+    if (length <= kShortRunLength && kShortRunLength <= values.size()) {
+      std::fill_n(values.data(), kShortRunLength, run_values[run]);
+    } else {
+      std::fill_n(values.data(), length, run_values[run]);
+    }
     values = values.subspan(length);
   }
   if (!values.empty()) reader.MarkFailed();

@@ -13,13 +13,11 @@ namespace {
 // Below malloc's mmap threshold, so that chunks are recycled without page faults.
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
-constexpr ptrdiff_t kReadAheadBytes = 768;
+constexpr ptrdiff_t kReadAheadBytes = 1024;
+constexpr size_t kMaxCopiedBytes = 128;
+constexpr size_t kMinValueBytesPerCopiedByte = 4;
 constexpr size_t kIndexBytesPerVersion =
     sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + VersionIndex::kTypicalBytesPerVersion;
-
-size_t GetRecordSize(size_t key_size) {
-  return (sizeof(Version) + key_size + alignof(Version) - 1) / alignof(Version) * alignof(Version);
-}
 
 // Returns the first index in [from, versions.size()) for which `is_before` is false.
 template <typename IsBefore>
@@ -93,17 +91,25 @@ void Memtable::AddChunk(size_t version_bytes) {
 
 void Memtable::Append(Timestamp timestamp, std::string_view key,
                       std::optional<std::string_view> value) {
-  const size_t record_size = GetRecordSize(key.size());
   const size_t value_size = value ? value->size() : 0;
+  Version version{timestamp, nullptr, static_cast<uint32_t>(value_size),
+                  static_cast<uint32_t>(key.size()), 0};
+  if (fixed_bytes_ <= std::min(kMaxCopiedBytes, value_size / kMinValueBytesPerCopiedByte)) {
+    version.copied_size = fixed_bytes_;
+  }
+  const size_t record_size = version.GetRecordSize();
   if (record_size + value_size > static_cast<size_t>(free_end_ - free_begin_)) {
     AddChunk(record_size + value_size);
   }
   free_end_ -= value_size;
   // The processor's own prefetcher does not follow the descending values.
   PrefetchBytes(free_end_, value_size, -2 * static_cast<ptrdiff_t>(value_size));
-  if (value) value->copy(free_end_, value_size);
-  new (free_begin_) Version{timestamp, value ? free_end_ : nullptr,
-                            static_cast<uint32_t>(value_size), static_cast<uint32_t>(key.size())};
+  if (value) {
+    value->copy(free_end_, value_size);
+    value->copy(free_begin_ + record_size - version.copied_size, version.copied_size);
+    version.value = free_end_;
+  }
+  new (free_begin_) Version(version);
   key.copy(free_begin_ + sizeof(Version), key.size());
   free_begin_ += record_size;
   last_chunk_->record_bytes.store(free_begin_ - reinterpret_cast<char*>(last_chunk_ + 1),
@@ -124,7 +130,7 @@ const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
   const auto* version = reinterpret_cast<const Version*>(
       reinterpret_cast<const char*>(cursor.chunk + 1) + cursor.offset);
   PrefetchBytes(version, 1, kReadAheadBytes);
-  cursor.offset += GetRecordSize(version->key_size);
+  cursor.offset += version->GetRecordSize();
   ++cursor.count;
   return version;
 }

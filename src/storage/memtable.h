@@ -51,7 +51,8 @@ class Memtable {
     const VersionIndex& index;
   };
 
-  explicit Memtable(schema::SchemaRef schema) : schema_(std::move(schema)) {}
+  explicit Memtable(schema::SchemaRef schema)
+      : schema_(std::move(schema)), fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())) {}
   Memtable(const Memtable&) = delete;
   Memtable& operator=(const Memtable&) = delete;
   ~Memtable();
@@ -115,6 +116,7 @@ class Memtable {
   char* free_begin_ = nullptr;
   char* free_end_ = nullptr;
   uint32_t version_count_ = 0;
+  const uint32_t fixed_bytes_;  // Of a value, aligned.
   Timestamp last_timestamp_ = 0;
   uint64_t memory_bytes_ = 0;
   std::shared_ptr<std::atomic<uint64_t>> memory_counter_;

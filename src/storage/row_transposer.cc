@@ -52,24 +52,27 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Row
   const bool is_nullable = schema.column(column_index).is_nullable;
   const size_t first_row = output.row_count;
   const auto get_address = [&](const SortedVersion& row) {
-    return AddOffset(row.value, slot.offset);
+    return AddOffset(row.fixed_cells, slot.offset);
   };
   if (output.is_integer) {
     int64_t* values = output.ExtendIntegers(rows.size());
     schema::VisitPhysicalType(schema.column(column_index).type.kind, [&]<typename T>(T) {
       VisitWithPrefetch(rows, get_address, [&](size_t index) {
-        const char* value = rows[index]->value;
+        const char* value = rows[index]->fixed_cells;
         values[index] = value == nullptr ? 0 : LoadStoredInteger<T>(value + slot.offset);
       });
     });
   } else {
     PodBuffer<std::string_view> strings(rows.size());
-    VisitWithPrefetch(rows, get_address, [&](size_t index) {
+    const auto get_value_address = [&](const SortedVersion& row) {
+      return AddOffset(row.version->value, slot.offset);
+    };
+    VisitWithPrefetch(rows, get_value_address, [&](size_t index) {
       const SortedVersion& row = *rows[index];
       strings[index] =
-          row.value == nullptr
+          row.fixed_cells == nullptr
               ? std::string_view(kPaddedEmptyString)
-              : schema::RowView(schema, {row.value, schema.fixed_bytes()}).GetBytes(slot);
+              : schema::RowView(schema, {row.version->value, schema.fixed_bytes()}).GetBytes(slot);
     });
     output.AppendPaddedStrings(rows.size(), [&](size_t index) {
       const std::string_view later =
@@ -79,7 +82,7 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Row
     });
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    const char* value = rows[index]->value;
+    const char* value = rows[index]->fixed_cells;
     if (value == nullptr || (is_nullable && schema::TestBit(value, slot.position))) {
       output.MarkNull(first_row + index);
     }

@@ -12,15 +12,25 @@ namespace nyala::storage {
 // The end timestamp of a version that has not been superseded.
 inline constexpr Timestamp kNeverSuperseded = std::numeric_limits<Timestamp>::max();
 
-// The key's bytes follow it. The value is followed by kPaddingBytes that are readable and no longer
-// written.
+// The key's bytes follow it. If the value is mostly strings, a copy of its fixed-width part comes
+// next, so that a scan of numbers reads dense memory. The value is followed by kPaddingBytes that
+// are readable and no longer written.
 struct Version {
+  static size_t AlignSize(size_t size) {
+    return (size + sizeof(Timestamp) - 1) & -sizeof(Timestamp);
+  }
+
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  const char* GetFixedCells() const {
+    return copied_size != 0 ? key().data() + AlignSize(key_size) : value;
+  }
+  size_t GetRecordSize() const { return sizeof(*this) + AlignSize(key_size) + copied_size; }
 
   Timestamp timestamp;
   const char* value;  // Null for a tombstone.
   uint32_t value_size;
-  uint32_t key_size;
+  uint32_t key_size : 24;
+  uint32_t copied_size : 8;
 };
 
 // The version is visible at the timestamps in [begin, end), unless it is a tombstone or a later
@@ -28,11 +38,11 @@ struct Version {
 struct SortedVersion {
   // Without a branch, which would be unpredictable.
   bool IsVisibleAt(Timestamp timestamp) const {
-    return (begin <= timestamp) & (end > timestamp) & (value != nullptr);
+    return (begin <= timestamp) & (end > timestamp) & (fixed_cells != nullptr);
   }
 
   const Version* version;
-  const char* value;
+  const char* fixed_cells;  // Null for a tombstone.
   Timestamp begin;
   Timestamp end;
 };

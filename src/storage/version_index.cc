@@ -30,7 +30,7 @@ void VersionIndex::AppendVisibleVersions(size_t begin, size_t end, Timestamp tim
     __builtin_prefetch(versions_[std::min(row + kPrefetchDistance, versions_.size() - 1)]);
     const Version* version = versions_[row];
     const SortedVersion bounded{
-        version, version->value, version->timestamp,
+        version, version->GetFixedCells(), version->timestamp,
         row < successions_.size() ? successions_[row].end : kNeverSuperseded};
     *next = bounded;
     next += bounded.IsVisibleAt(timestamp) ? 1 : 0;

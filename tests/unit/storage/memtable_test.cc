@@ -23,7 +23,8 @@ void ExpectSorted(const Memtable::SortedIndex& index) {
   for (size_t position = 0; position < index.versions.size(); ++position) {
     const SortedVersion& row = index.versions[position];
     const SortedVersion* next = position + 1 < index.versions.size() ? &row + 1 : nullptr;
-    ASSERT_EQ(std::string_view(row.value, row.version->value_size), std::to_string(row.begin));
+    ASSERT_EQ(std::string_view(row.version->value, row.version->value_size),
+              std::to_string(row.begin));
     if (next != nullptr && next->version->key() == row.version->key()) {
       ASSERT_LT(row.begin, next->begin);
       ASSERT_EQ(row.end, next->begin);
@@ -37,7 +38,8 @@ void ExpectSorted(const Memtable::SortedIndex& index) {
 // Most useful under ThreadSanitizer.
 TEST(MemtableTest, ReadersSortPrefixesWhileTheWriterAppends) {
   constexpr uint32_t kVersionCount = 50'000;
-  Memtable memtable(nullptr);
+  Memtable memtable(
+      schema::Schema::Create({{"key", {schema::TypeKind::kBinary}}}, {"key"}).value());
   std::atomic<uint32_t> published_count = 0;
   std::vector<std::jthread> readers(3);
   for (std::jthread& reader : readers) {
