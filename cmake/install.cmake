@@ -5,7 +5,7 @@ include(GNUInstallDirs)
 install(TARGETS nyalad COMPONENT server)
 
 add_library(nyala_installed_client STATIC)
-foreach(library IN ITEMS base runtime posix_runtime schema proto rpc client_core client)
+foreach(library IN ITEMS base runtime posix_runtime schema query proto rpc client_core client)
   target_sources(nyala_installed_client PRIVATE $<TARGET_OBJECTS:nyala_${library}>)
 endforeach()
 set_target_properties(nyala_installed_client PROPERTIES
@@ -14,11 +14,12 @@ target_compile_features(nyala_installed_client INTERFACE cxx_std_20)
 get_target_property(client_dependencies nyala_shared_dependencies INTERFACE_LINK_LIBRARIES)
 target_link_libraries(nyala_installed_client INTERFACE ${client_dependencies})
 
-# The public headers expose the value types of src/schema.
+# The public headers expose the value types of src/schema, and queries.
 set(internal_include_directory ${CMAKE_INSTALL_INCLUDEDIR}/nyala/internal)
 install(DIRECTORY include/nyala TYPE INCLUDE COMPONENT client)
 install(DIRECTORY src/base src/schema DESTINATION ${internal_include_directory} COMPONENT client
   FILES_MATCHING PATTERN *.h)
+install(FILES src/query/query.h DESTINATION ${internal_include_directory}/query COMPONENT client)
 install(TARGETS nyala_installed_client EXPORT nyala_targets COMPONENT client
   INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${internal_include_directory})
 

@@ -11,6 +11,7 @@
 #include "absl/status/status.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "query/query.h"
 #include "schema/column_batch.h"
 #include "schema/partition_schema.h"
 #include "schema/predicate.h"
@@ -145,6 +146,13 @@ struct ScanOptions {
   // Tablet by tablet, and by primary key within each. Cheaper than `is_ordered`, which overrides
   // it.
   bool has_repeatable_order = false;
+  // Evaluated by the servers. `limit` applies to its result. A reduction cannot have a primary key
+  // order, or be split into tokens.
+  query::Query query;
+  // Leaves the merging of a reduction's partial results to the caller. See docs/queries.md.
+  bool returns_partial_results = false;
+  // Fetches no rows until the first read, which costs one more round trip.
+  bool defers_read_ahead = false;
 
   bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }
 };

@@ -5,9 +5,9 @@
 #include "client/admin/catalog_client.h"
 #include "client/admin/cluster_checker.h"
 #include "client/admin/cluster_initializer.h"
+#include "client/read/merged_scan.h"
 #include "client/read/row_reader.h"
 #include "client/read/scan_planner.h"
-#include "client/read/table_scan.h"
 #include "client/write/table_writer.h"
 
 namespace nyala::client {
@@ -23,6 +23,7 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .timestamp = plan.timestamp,
                   .schema_version = plan.table->schema->version(),
                   .spec = std::move(plan.spec),
+                  .encoded_query = std::move(plan.encoded_query),
                   .limit = options.limit,
                   .is_ordered = options.IsOrderedWithinTablets(),
                   .replicas = options.replicas};
@@ -157,14 +158,18 @@ void ClientCore::OpenScan(const TableHandle& table, ScanOptions options,
   // Without a page, no tablet checks the schema version.
   const bool confirms_schema =
       options.limit == 0U && !(options.columns && options.columns->empty());
-  OpenTableScan(core.scan_services, core.GetTable(table),
-                {.options = std::move(options), .confirms_schema = confirms_schema},
-                core.Defer(std::move(on_done)));
+  OpenMergedScan(core.scan_services, core.GetTable(table),
+                 {.options = std::move(options), .confirms_schema = confirms_schema},
+                 core.Defer(std::move(on_done)));
 }
 
 void ClientCore::CreateScanTokens(const TableHandle& table, ScanOptions options,
                                   ResultCallback<ScanTokens> on_done) {
   Components& core = *components_;
+  if (options.query.IsReduction()) {
+    return core.Defer(std::move(on_done))(absl::InvalidArgumentError(
+        "a scan with groups, aggregates or sort keys cannot be split into tokens"));
+  }
   PlanScan(core.context, core.timestamps, core.GetTable(table),
            {.options = options, .confirms_schema = true}, core.ComputeDeadline(options.timeout),
            [&core, options, on_done = core.Defer(std::move(on_done))](auto plan) mutable {

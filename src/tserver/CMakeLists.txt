@@ -1,1 +1,1 @@
-nyala_add_library(tserver nyala_replication nyala_storage nyala_schema)
+nyala_add_library(tserver nyala_replication nyala_storage nyala_query)

@@ -1,15 +1,14 @@
 #include "tserver/scan_service.h"
 
 #include <algorithm>
-#include <atomic>
 #include <iterator>
 #include <memory>
 #include <utility>
 
-#include "absl/container/inlined_vector.h"
 #include "proto/tserver.pb.h"
-#include "schema/scan_spec.h"
-#include "storage/compiled_scan.h"
+#include "runtime/scheduler.h"
+#include "tserver/page_reader.h"
+#include "tserver/query_sink.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
@@ -20,16 +19,10 @@ namespace {
 // A worker task takes tablets until it has this many, or until they store this much.
 constexpr size_t kMaxTabletsPerTask = 128;
 constexpr uint64_t kStoredBytesPerTask = 32 * kMiB;
+// The tasks of a query share their results, so more of them cost no more responses.
+constexpr size_t kQueryTaskDivisor = 8;
 // One tablet may use this fraction of a request's byte budget, so that several run in parallel.
 constexpr int kBudgetShareCount = 4;
-// Each waiting task keeps its tablets' memtables and segments alive.
-constexpr int64_t kMaxQueuedTaskCount = 1024;
-// A tablet's last page joins those of other tablets if copying it costs less than a batch of its
-// own.
-constexpr size_t kMaxMergedPageBytes = 64 * kKiB;
-constexpr size_t kMergedBatchBytes = 512 * kKiB;
-constexpr double kMergedRowCountMargin = 1.3;
-constexpr size_t kPrefetchedTabletCount = 8;
 
 struct ScanMetrics {
   explicit ScanMetrics(Metrics& metrics)
@@ -50,15 +43,17 @@ struct ScanMetrics {
   Metric& queued_tasks;
 };
 
-struct Page {
-  int scan_index = 0;
-  storage::TabletView view;
-};
+// What the calls of a server share.
+struct ScanService {
+  explicit ScanService(ServerContext& context)
+      : metrics(context.runtime.metrics),
+        // A compiled list takes about eight times its encoded size.
+        prepared_scans(context.runtime, GetDivisibleBytes(context.options) / 128),
+        query_memory(std::make_shared<QueryMemory>(GetDivisibleBytes(context.options) / 16)) {}
 
-struct PageResult {
-  absl::InlinedVector<int, 1> scan_indexes;  // More than one if last pages were merged.
-  absl::StatusOr<std::optional<std::string>> resume_key = std::nullopt;
-  schema::EncodedColumnBatch batch;
+  ScanMetrics metrics;
+  PreparedScanCache prepared_scans;
+  std::shared_ptr<QueryMemory> query_memory;
 };
 
 struct TaskResponse {
@@ -81,21 +76,24 @@ struct ScanTask {
 
 class ScanCall : public TabletCall<proto::ScanResponse> {
  public:
-  ScanCall(ServerContext& context, const ScanMetrics& metrics, proto::ScanRequest request,
-           schema::ScanSpec spec, rpc::ServerCallPtr call)
+  ScanCall(ServerContext& context, const ScanService& service, proto::ScanRequest request,
+           std::shared_ptr<PreparedScan> prepared, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.scans_size()),
         context_(context),
-        metrics_(metrics),
-        request_(std::move(request)),
-        spec_(std::move(spec)) {
+        metrics_(service.metrics),
+        shared_{context.runtime, std::move(request), std::move(prepared)},
+        reader_(HasQuery() ? CreateQueryPageReader(shared_, service.query_memory)
+                           : CreateRowPageReader(shared_)) {
     const uint64_t limit = context.options.max_scan_response_bytes;
-    const auto max_bytes = static_cast<int64_t>(
-        request_.max_bytes() == 0 ? limit : std::min(request_.max_bytes(), limit));
+    const auto max_bytes = static_cast<int64_t>(std::min(request_.max_bytes(), limit));
     // The client of an ordered scan needs a page of every tablet before it can merge them.
-    const int share_count = request_.ordered() ? request_.scans_size()
-                                               : std::min(request_.scans_size(), kBudgetShareCount);
-    remaining_bytes_ = request_.ordered() ? 4 * static_cast<int64_t>(limit) : max_bytes;
-    max_page_bytes_ = 1 + max_bytes / std::max(share_count, 1);
+    // QueryMemory bounds the partial results of a query that are built in parallel.
+    const int share_count =
+        request_.ordered() ? request_.scans_size()
+                           : std::min(request_.scans_size(), HasQuery() ? 1 : kBudgetShareCount);
+    shared_.remaining_bytes =
+        request_.ordered() && max_bytes != 0 ? 4 * static_cast<int64_t>(limit) : max_bytes;
+    shared_.max_page_bytes = 1 + max_bytes / std::max(share_count, 1);
   }
 
   void Start() {
@@ -136,6 +134,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     return std::static_pointer_cast<ScanCall>(shared_from_this());
   }
 
+  bool HasQuery() const { return shared_.prepared && shared_.prepared->has_query(); }
+
   // Such a replica has every row of the snapshot, and every alteration that preceded the scan, even
   // if it has been deposed.
   bool IsFenced(const Tablet& tablet) const {
@@ -152,7 +152,9 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
         !status.ok()) {
       return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
     }
-    if (metrics_.queued_tasks.value() < kMaxQueuedTaskCount) return std::nullopt;
+    if (!shared_.prepared) return MakeOverloadedError("the scan's specification is not cached", {});
+    // Each waiting task keeps its tablets' memtables and segments alive.
+    if (!context_.runtime.scheduler.IsQueueFull(SchedulingGroup::kScan)) return std::nullopt;
     context_.runtime.metrics.CountEvent("scan_requests_overloaded_total");
     return MakeOverloadedError("too many scans are waiting",
                                context_.runtime.random.AddJitter(100ms));
@@ -160,16 +162,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   std::optional<proto::TabletError> CheckTablet(const Tablet& tablet) {
     if (auto error = tablet.CheckAccess(request_.schema_version())) return error;
-    if (schema_ == tablet.table().schema() ||
-        (schema_ && schema_->encoded() == tablet.schema().encoded())) {
-      return std::nullopt;
-    }
-    const absl::Status status = schema_
-                                    ? absl::InvalidArgumentError("a scan names two tables' tablets")
-                                    : spec_.Validate(tablet.schema());
-    if (!status.ok()) return MakeInvalidRequestError(status);
-    schema_ = tablet.table().schema();
-    return std::nullopt;
+    if (shared_.prepared->BindSchema(tablet.table().schema())) return std::nullopt;
+    return MakeTabletError(proto::TabletError::INVALID_REQUEST, "a scan names two tables' tablets");
   }
 
   // A follower that lags refuses instead of waiting, which bounds its cost to one round trip.
@@ -198,7 +192,9 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     pages_.push_back({scan_index, *std::move(view)});
     const storage::TabletStoreStatistics statistics = tablet->store().GetStatistics();
     stored_bytes_ += statistics.stored_bytes + statistics.memtable_bytes;
-    if (pages_.size() >= kMaxTabletsPerTask || stored_bytes_ >= kStoredBytesPerTask) {
+    const size_t divisor = HasQuery() ? kQueryTaskDivisor : 1;
+    if (pages_.size() >= kMaxTabletsPerTask / divisor ||
+        stored_bytes_ >= kStoredBytesPerTask / divisor) {
       StartTask();
     } else if (!std::exchange(is_task_scheduled_, true)) {
       context_.runtime.executor.Post([self = GetSelf()] {
@@ -208,13 +204,15 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     }
   }
 
+  // A task without pages sends the results that the reader holds.
   void StartTask() {
+    ++running_task_count_;
     stored_bytes_ = 0;
     auto task = std::make_shared<ScanTask>(ScanTask{std::exchange(pages_, {})});
     SetServerFields(task->message);
     metrics_.queued_tasks.Add();
-    context_.runtime.executor.RunOnWorker(
-        WorkQueue::kScan, [self = GetSelf(), task] { self->ReadPages(*task); },
+    context_.runtime.scheduler.RunOnWorker(
+        SchedulingGroup::kScan, [self = GetSelf(), task] { self->ReadPages(*task); },
         [self = GetSelf(), task] {
           self->metrics_.queued_tasks.Add(-1);
           self->metrics_.rows.Add(task->total_row_count);
@@ -222,74 +220,35 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
           for (TaskResponse& response : task->responses) {
             self->SendPreparedResponse(std::move(response.encoded), response.tablet_count);
           }
+          if (--self->running_task_count_ == 0 && self->pages_.empty() &&
+              self->reader_->HoldsResults())
+            self->StartTask();
         });
   }
 
   // This method and the next two run on a worker thread.
   void ReadPages(ScanTask& task) {
-    const bool is_abandoned = context_.runtime.clock.GetMonotonicTime() > deadline();
-    const storage::CompiledScan scan(*schema_, spec_);
-    const std::vector<schema::TypeKind>& types = scan.projected_types;
-    schema::ColumnBatchBuilder builder(types);
-    schema::ColumnBatchBuilder merged_builder(types);
-    PageResult merged;
-    const auto finish_merged_result = [&] {
-      merged.batch = merged_builder.Finish();
-      AddPageResult(task, std::exchange(merged, {}));
-    };
-    for (size_t index = 0; index < task.pages.size(); ++index) {
-      if (index % kPrefetchedTabletCount == 0) {
-        const size_t end = std::min(index + kPrefetchedTabletCount, task.pages.size());
-        for (size_t next = index; next < end; ++next) task.pages[next].view.PrefetchIndexes();
-      }
-      const Page& page = task.pages[index];
-      const std::string& start_key = request_.scans(page.scan_index).start_key();
-      const int64_t max_bytes = std::min(remaining_bytes_.load(), max_page_bytes_);
-      if (max_bytes <= 0 || is_abandoned) {
-        AddPageResult(task, {{page.scan_index}, start_key});
-        continue;
-      }
-      absl::StatusOr<std::optional<std::string>> resume_key = page.view.ScanPage(
-          {scan, start_key, static_cast<uint64_t>(max_bytes), request_.ordered()}, builder);
-      if (!resume_key.ok()) {
-        builder = schema::ColumnBatchBuilder(types);
-        AddPageResult(task, {{page.scan_index}, std::move(resume_key)});
-        continue;
-      }
-      const size_t plain_bytes = builder.GetByteCount();
-      if (request_.merges_batches() && !resume_key->has_value() &&
-          plain_bytes <= kMaxMergedPageBytes && !builder.HasCompressedValues()) {
-        remaining_bytes_ -= static_cast<int64_t>(plain_bytes);
-        const bool is_first_merged_page = merged_builder.row_count() == 0;
-        merged_builder.MoveRowsFrom(builder);
-        if (is_first_merged_page && plain_bytes > 0) {
-          merged_builder.ExpectGrowth(
-              kMergedRowCountMargin *
-              static_cast<double>(
-                  std::min(task.pages.size() - index, kMergedBatchBytes / plain_bytes)));
-        }
-        merged.scan_indexes.push_back(page.scan_index);
-        if (merged_builder.GetByteCount() >= kMergedBatchBytes) finish_merged_result();
-        continue;
-      }
-      schema::EncodedColumnBatch batch = builder.Finish();
-      remaining_bytes_ -= static_cast<int64_t>(std::max(plain_bytes, batch.byte_count));
-      AddPageResult(task, {{page.scan_index}, std::move(resume_key), std::move(batch)});
+    if (context_.runtime.clock.GetMonotonicTime() > deadline()) shared_.remaining_bytes = 0;
+    const auto add_result = [&](PageResult result) { AddPageResult(task, std::move(result)); };
+    if (const absl::Status& status = shared_.prepared->Compile(); !status.ok()) {
+      for (const Page& page : task.pages) add_result({{page.scan_index}, status});
+    } else {
+      task.pages.empty() ? reader_->Flush(add_result) : reader_->ReadPages(task.pages, add_result);
     }
-    if (!merged.scan_indexes.empty()) finish_merged_result();
     if (task.tablet_count > 0) FinishTaskResponse(task);
   }
 
   void AddPageResult(ScanTask& task, PageResult page) const {
     Result& result = *task.message.add_results();
     result.set_scan_index(page.scan_indexes.front());
-    task.tablet_count += page.scan_indexes.size();
-    if (!page.resume_key.ok()) {
-      *result.mutable_error() = MakeStorageError(page.resume_key.status());
-      return;
-    }
     result.mutable_merged_scan_indexes()->Add(page.scan_indexes.begin() + 1,
                                               page.scan_indexes.end());
+    task.tablet_count += page.scan_indexes.size();
+    if (const absl::Status& status = page.resume_key.status(); !status.ok()) {
+      *result.mutable_error() = absl::IsInvalidArgument(status) ? MakeInvalidRequestError(status)
+                                                                : MakeStorageError(status);
+      return;
+    }
     if (std::optional<std::string>& resume_key = *page.resume_key) {
       result.set_has_more(true);
       result.set_resume_key(*std::move(resume_key));
@@ -318,13 +277,11 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   ServerContext& context_;
   ScanMetrics metrics_;
-  // Workers read the members up to `remaining_bytes_`, which are set before the first task starts.
-  const proto::ScanRequest request_;
-  const schema::ScanSpec spec_;
-  schema::SchemaRef schema_;
-  int64_t max_page_bytes_ = 0;
-  std::atomic<int64_t> remaining_bytes_;
+  PageReaderContext shared_;
+  const proto::ScanRequest& request_ = shared_.request;
+  const std::unique_ptr<PageReader> reader_;
 
+  size_t running_task_count_ = 0;
   std::vector<Page> pages_;  // For the next task.
   uint64_t stored_bytes_ = 0;
   bool is_task_scheduled_ = false;
@@ -334,12 +291,11 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
 void RegisterScanService(ServerContext& context, rpc::RpcServer& rpc_server) {
   rpc_server.RegisterMethod<proto::ScanRequest>(
-      proto::METHOD_SCAN, [&context, metrics = ScanMetrics(context.runtime.metrics)](
+      proto::METHOD_SCAN, [&context, service = std::make_unique<ScanService>(context)](
                               proto::ScanRequest request, rpc::ServerCallPtr call) {
-        metrics.requests.Add();
-        absl::StatusOr<schema::ScanSpec> spec = schema::ScanSpec::Decode(request.scan_spec());
-        if (!spec.ok()) return call->RespondWithError(spec.status());
-        std::make_shared<ScanCall>(context, metrics, std::move(request), *std::move(spec),
+        service->metrics.requests.Add();
+        std::shared_ptr<PreparedScan> prepared = service->prepared_scans.ResolveScan(request);
+        std::make_shared<ScanCall>(context, *service, std::move(request), std::move(prepared),
                                    std::move(call))
             ->Start();
       });

@@ -9,6 +9,7 @@
 
 #include "absl/container/btree_map.h"
 #include "base/check.h"
+#include "query/batch_conversion.h"
 #include "schema/key_encoding.h"
 
 namespace nyala::client {
@@ -69,18 +70,6 @@ void AppendRows(std::span<const RowRef> rows, schema::ColumnBatchBuilder& builde
   builder.AddRows(rows.size());
 }
 
-ColumnBatch FinishBatch(schema::ColumnBatchBuilder& builder, std::span<const TypeKind> types) {
-  const schema::EncodedColumnBatch encoded = builder.Finish();
-  schema::ByteBuffer bytes;
-  bytes.Reserve(encoded.byte_count);
-  for (const SharedBuffer& piece : encoded.pieces) {
-    piece.view().copy(bytes.Extend(piece.size()), piece.size());
-  }
-  absl::StatusOr<ColumnBatch> batch = ColumnBatch::Decode(bytes.Release(), types);
-  NYALA_CHECK(batch.ok(), batch.status().message());
-  return *std::move(batch);
-}
-
 // Counts the requested and the unread bytes.
 class BufferSpace {
  public:
@@ -106,12 +95,14 @@ class BufferSpace {
 // more gets larger pages, and goes first.
 class UnorderedPageBuffer : public PageBuffer {
  public:
-  UnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes)
+  UnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes,
+                      bool is_reduction)
       : tablet_count_(tablet_count),
+        is_reduction_(is_reduction),
         space_(buffer_bytes),
         page_bytes_(std::min(page_bytes, buffer_bytes)),
-        first_page_bytes_(
-            DividePageBytes(buffer_bytes, tablet_count, kMinSharedPageBytes, page_bytes_)),
+        first_page_bytes_(DividePageBytes(is_reduction ? 0 : buffer_bytes, tablet_count,
+                                          kMinSharedPageBytes, page_bytes_)),
         unfinished_tablet_count_(tablet_count) {}
 
   std::optional<PageRequest> TakeRequest() override {
@@ -132,9 +123,11 @@ class UnorderedPageBuffer : public PageBuffer {
 
   void AddPage(const PageRequest& request, ColumnBatch rows, bool has_more) override {
     space_.ReleaseBytes(request.byte_count);
+    largest_page_bytes_ = std::max(largest_page_bytes_, rows.buffer().size());
     if (has_more) {
-      continuations_.push_back(
-          {request.tablet_index, std::min(request.byte_count * kPageGrowthFactor, page_bytes_)});
+      const uint64_t byte_count = is_reduction_ ? std::max(request.byte_count, largest_page_bytes_)
+                                                : request.byte_count * kPageGrowthFactor;
+      continuations_.push_back({request.tablet_index, std::min(byte_count, page_bytes_)});
     } else {
       --unfinished_tablet_count_;
     }
@@ -155,9 +148,11 @@ class UnorderedPageBuffer : public PageBuffer {
 
  private:
   const size_t tablet_count_;
+  const bool is_reduction_;
   BufferSpace space_;
   const uint64_t page_bytes_;
   const uint64_t first_page_bytes_;
+  uint64_t largest_page_bytes_ = 0;
   size_t unfinished_tablet_count_;
   size_t started_tablet_count_ = 0;
   std::deque<PageRequest> continuations_;
@@ -287,7 +282,7 @@ class MergingPageBuffer : public PageBuffer {
     }
     if (rows.empty()) return std::nullopt;
     AppendRows(rows, output_);
-    return FinishBatch(output_, output_types_);
+    return query::JoinPieces(output_.Finish(), output_types_);
   }
 
   bool IsExhausted() const override { return waiting_cursor_count_ == 0 && heap_.empty(); }
@@ -344,8 +339,9 @@ class MergingPageBuffer : public PageBuffer {
 }  // namespace
 
 std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
-                                                      uint64_t page_bytes) {
-  return std::make_unique<UnorderedPageBuffer>(tablet_count, buffer_bytes, page_bytes);
+                                                      uint64_t page_bytes, bool is_reduction) {
+  return std::make_unique<UnorderedPageBuffer>(tablet_count, buffer_bytes, page_bytes,
+                                               is_reduction);
 }
 
 std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
@@ -368,7 +364,7 @@ ColumnBatch CopyFirstRows(const ColumnBatch& batch, size_t row_count) {
   std::vector<RowRef> rows(row_count);
   for (size_t index = 0; index < row_count; ++index) rows[index] = {batch.columns().data(), index};
   AppendRows(rows, builder);
-  return FinishBatch(builder, types);
+  return query::JoinPieces(builder.Finish(), types);
 }
 
 }  // namespace nyala::client

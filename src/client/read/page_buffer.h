@@ -33,8 +33,9 @@ class PageBuffer {
 };
 
 // Passes pages on as they arrive. Requested and unread pages together stay near `buffer_bytes`.
+// The pages of a reduction are expected to be as large as the largest so far.
 std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
-                                                      uint64_t page_bytes);
+                                                      uint64_t page_bytes, bool is_reduction);
 
 // Passes on all pages of one tablet before those of the next, and reads ahead by `buffer_bytes`.
 std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,

@@ -4,6 +4,8 @@
 #include <limits>
 #include <span>
 
+#include "base/checksum.h"
+
 namespace nyala::client {
 
 // Each scan bounds its own bytes in flight.
@@ -13,17 +15,43 @@ ScanDispatcher::ScanDispatcher(CoreContext& context, ServerDirectory& servers)
                         .request_call_count = context.options().scan_request_tablet_count,
                         .server_bytes = std::numeric_limits<uint64_t>::max()}) {}
 
+// A large specification goes to each server once, and again with every retry.
+void ScanDispatcher::AddSpecification(const Request& request, ScanParameters& parameters,
+                                      proto::ScanRequest& message) {
+  constexpr size_t kMinCachedSpecBytes = 16 * kKiB;
+  if (parameters.encoded_spec.size() + parameters.encoded_query.size() >= kMinCachedSpecBytes) {
+    if (parameters.spec_id == 0) {
+      std::string header;
+      AppendVarint(header, parameters.table_id.value(), parameters.schema_version);
+      for (const std::string* part :
+           {&header, &parameters.encoded_spec, &parameters.encoded_query}) {
+        parameters.spec_id = ComputeChecksum(*part, parameters.spec_id) | 1;
+      }
+    }
+    message.set_spec_id(parameters.spec_id);
+    const bool has_retry = std::ranges::any_of(
+        request.calls, [](const TabletCallRef& call) { return call->last_server != nullptr; });
+    if (!parameters.servers_with_spec.insert(request.destination.server).second && !has_retry)
+      return;
+  }
+  message.set_scan_spec(parameters.encoded_spec);
+  message.set_query_spec(parameters.encoded_query);
+}
+
 void ScanDispatcher::SendRequest(const RequestRef& request) {
-  const ScanParameters& parameters = *static_cast<const PageCall&>(*request->calls[0]).parameters;
+  ScanParameters& parameters = *static_cast<const PageCall&>(*request->calls[0]).parameters;
   proto::ScanRequest message;
   message.set_timestamp(parameters.timestamp);
   message.set_planning_timestamp(parameters.planning_timestamp);
   message.set_is_timestamp_from_user(parameters.is_timestamp_from_user);
   message.set_schema_version(parameters.schema_version);
-  message.set_scan_spec(parameters.encoded_spec);
+  AddSpecification(*request, parameters, message);
   message.set_ordered(parameters.is_ordered);
   message.set_merges_batches(parameters.merges_batches);
-  message.set_max_bytes(request->byte_count);
+  // The larger a partial result may grow, the fewer times each group is sent.
+  message.set_max_bytes(parameters.is_reduction && request->byte_count != 0
+                            ? std::numeric_limits<uint64_t>::max()
+                            : request->byte_count);
   for (const TabletCallRef& call : request->calls) {
     proto::ScanRequest::TabletScan& scan = *message.add_scans();
     scan.set_tablet_id(call->tablet->id.value());
@@ -34,7 +62,7 @@ void ScanDispatcher::SendRequest(const RequestRef& request) {
       scan.mutable_fence_entry()->set_timestamp(page_call.fence.entry_timestamp);
     }
   }
-  Send<proto::ScanResponse>(request, proto::METHOD_SCAN, rpc::Lane::kBulk, message, {},
+  Send<proto::ScanResponse>(request, proto::METHOD_SCAN, rpc::Lane::kBackground, message, {},
                             [this, &request = *request](const auto& result, ByteReader& reader,
                                                         const SharedBuffer& attachment) {
                               HandleResult(request, result,

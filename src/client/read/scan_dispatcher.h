@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "client/read/scan_plan.h"
 #include "client/routing/tablet_dispatcher.h"
 
@@ -13,14 +14,21 @@ namespace nyala::client {
 
 // What the calls of one group share.
 struct ScanParameters {
+  TableId table_id;
   Timestamp timestamp = 0;
   Timestamp planning_timestamp = 0;
   bool is_timestamp_from_user = false;
   schema::SchemaVersion schema_version = 0;
   std::string encoded_spec;
+  std::string encoded_query;
   std::vector<TypeKind> types;
+  bool is_reduction = false;
   bool is_ordered = false;
   bool merges_batches = false;  // As in ScanRequest.
+
+  // The dispatcher maintains the rest, for large specifications only.
+  uint64_t spec_id = 0;
+  absl::flat_hash_set<const Server*> servers_with_spec;
 };
 
 // `byte_count` is the size of the page that it asks for.
@@ -30,7 +38,7 @@ struct PageCall : TabletCall {
   // `resume_key` is unset after the tablet's last page.
   virtual void OnPageRead(ColumnBatch rows, std::optional<std::string> resume_key) = 0;
 
-  std::shared_ptr<const ScanParameters> parameters;
+  std::shared_ptr<ScanParameters> parameters;
   std::string start_key;
   TabletFence fence;  // Sent to `follower`.
 };
@@ -43,6 +51,8 @@ class ScanDispatcher : public TabletDispatcher {
 
  private:
   void SendRequest(const RequestRef& request) override;
+  static void AddSpecification(const Request& request, ScanParameters& parameters,
+                               proto::ScanRequest& message);
   void HandleResult(Request& request, const proto::ScanResponse::TabletResult& result,
                     const SharedBuffer& encoded_rows);
 

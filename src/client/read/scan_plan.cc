@@ -7,28 +7,61 @@
 namespace nyala::client {
 namespace {
 
-// Version 2 adds `replicas`, and is written only for a value that version 1 cannot express.
-constexpr uint64_t kLeaderTokenFormatVersion = 1;
-constexpr uint64_t kTokenFormatVersion = 2;
+// Version 2 adds `replicas`, and version 3 `encoded_query`. A token has the lowest version that can
+// express it.
+constexpr uint64_t kReplicasFormatVersion = 2;
+constexpr uint64_t kQueryFormatVersion = 3;
 
-absl::StatusOr<const Column*> FindColumn(const schema::Schema& schema, const std::string& name) {
-  const std::optional<size_t> index = schema.FindColumnByName(name);
-  if (!index) return absl::InvalidArgumentError(absl::StrCat("there is no column '", name, "'"));
-  return &schema.column(*index);
+absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
+  const schema::Schema& schema = *plan.table->schema;
+  schema::ScanSpec& spec = plan.spec;
+  if (options.query.IsReduction() && options.IsOrderedWithinTablets()) {
+    return absl::InvalidArgumentError(
+        "a scan with groups, aggregates or sort keys cannot be in primary key order");
+  }
+  if (options.columns) {
+    for (const std::string& name : *options.columns) {
+      NYALA_ASSIGN_OR_RETURN(const Column* column, query::FindColumn(schema, name));
+      spec.projection.push_back(column->id);
+    }
+  } else {
+    for (const Column& column : schema.columns()) spec.projection.push_back(column.id);
+  }
+  for (const Filter& filter : options.filters) {
+    NYALA_ASSIGN_OR_RETURN(const Column* column, query::FindColumn(schema, filter.column));
+    NYALA_ASSIGN_OR_RETURN(spec.predicates.emplace_back(),
+                           schema::MakePredicate(*column, filter.kind, filter.values));
+  }
+  NYALA_ASSIGN_OR_RETURN(plan.encoded_query, query::BindQuery(options.query, schema, spec));
+  return spec.Validate(schema);
+}
+
+// Sets `query` and `page_types`.
+absl::Status PreparePages(ScanPlan& plan) {
+  const schema::Schema& schema = *plan.table->schema;
+  if (plan.encoded_query.empty()) {
+    plan.page_types = plan.spec.GetProjectedTypes(schema);
+    return absl::OkStatus();
+  }
+  NYALA_ASSIGN_OR_RETURN(plan.query,
+                         query::PreparedQuery::Prepare(plan.encoded_query, schema, plan.spec));
+  plan.page_types = plan.query.compiled->partial_kinds;
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 std::string ScanToken::Encode() const {
   std::string bytes;
-  const bool has_replicas = replicas != ScanReplicas::kLeader;
-  AppendVarint(bytes, has_replicas ? kTokenFormatVersion : kLeaderTokenFormatVersion,
-               cluster_id.value(), table_id.value(), timestamp, schema_version, is_ordered,
-               limit.has_value(), limit.value_or(0));
+  uint64_t version = replicas != ScanReplicas::kLeader ? kReplicasFormatVersion : 1;
+  if (!encoded_query.empty()) version = kQueryFormatVersion;
+  AppendVarint(bytes, version, cluster_id.value(), table_id.value(), timestamp, schema_version,
+               is_ordered, limit.has_value(), limit.value_or(0));
   AppendLengthPrefixed(bytes, spec.Encode());
   AppendLengthPrefixed(bytes, partition.lower);
   AppendLengthPrefixed(bytes, partition.upper);
-  if (has_replicas) AppendVarint(bytes, static_cast<uint8_t>(replicas));
+  if (version >= kReplicasFormatVersion) AppendVarint(bytes, static_cast<uint8_t>(replicas));
+  if (version >= kQueryFormatVersion) AppendLengthPrefixed(bytes, encoded_query);
   AppendFixed(bytes, ComputeChecksum(bytes));
   return bytes;
 }
@@ -36,8 +69,7 @@ std::string ScanToken::Encode() const {
 absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
   const uint64_t version = reader.ReadVarint();
-  const bool is_known_version =
-      version == kLeaderTokenFormatVersion || version == kTokenFormatVersion;
+  const bool is_known_version = version >= 1 && version <= kQueryFormatVersion;
   ScanToken token;
   token.cluster_id = ClusterId(reader.ReadVarint());
   token.table_id = TableId(reader.ReadVarint());
@@ -49,8 +81,9 @@ absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   const std::string_view encoded_spec = reader.ReadLengthPrefixed();
   token.partition.lower = reader.ReadLengthPrefixed();
   token.partition.upper = reader.ReadLengthPrefixed();
-  if (version == kTokenFormatVersion)
+  if (version >= kReplicasFormatVersion)
     token.replicas = static_cast<ScanReplicas>(reader.ReadVarint());
+  if (version >= kQueryFormatVersion) token.encoded_query = reader.ReadLengthPrefixed();
   const uint64_t checksum =
       ComputeChecksum(bytes.substr(0, bytes.size() - reader.remaining().size()));
   if (!is_known_version || reader.ReadFixed<uint64_t>() != checksum || !reader.ok() ||
@@ -62,31 +95,34 @@ absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   return token;
 }
 
-absl::StatusOr<schema::ScanSpec> BindScanQuery(const ScanQuery& query,
-                                               const schema::Schema& schema) {
-  if (query.token) {
-    if (schema.version() >= query.token->schema_version &&
-        query.token->spec.Validate(schema).ok()) {
-      return query.token->spec;
-    }
+absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan) {
+  const schema::Schema& schema = *plan.table->schema;
+  if (!query.token) {
+    NYALA_RETURN_IF_ERROR(BindOptions(query.options, plan));
+  } else if (schema.version() >= query.token->schema_version &&
+             query.token->spec.Validate(schema).ok()) {
+    plan.spec = query.token->spec;
+    plan.encoded_query = query.token->encoded_query;
+  } else {
     return absl::FailedPreconditionError("a column that the scan token needs was dropped");
   }
-  schema::ScanSpec spec;
-  if (query.options.columns) {
-    for (const std::string& name : *query.options.columns) {
-      NYALA_ASSIGN_OR_RETURN(const Column* column, FindColumn(schema, name));
-      spec.projection.push_back(column->id);
+  NYALA_RETURN_IF_ERROR(PreparePages(plan));
+  plan.columns = plan.query.partial_columns;
+  if (plan.encoded_query.empty()) {
+    for (const schema::ColumnId id : plan.spec.projection) {
+      plan.columns.push_back(schema.column(*schema.FindColumnById(id)));
     }
-  } else {
-    for (const Column& column : schema.columns()) spec.projection.push_back(column.id);
   }
-  for (const Filter& filter : query.options.filters) {
-    NYALA_ASSIGN_OR_RETURN(const Column* column, FindColumn(schema, filter.column));
-    NYALA_ASSIGN_OR_RETURN(spec.predicates.emplace_back(),
-                           schema::MakePredicate(*column, filter.kind, filter.values));
+  return absl::OkStatus();
+}
+
+absl::Status AddKeyColumns(ScanPlan& plan) {
+  const schema::Schema& schema = *plan.table->schema;
+  for (const uint32_t column_index : schema.key_column_indexes()) {
+    plan.key_positions.push_back(
+        query::AddOutputColumn(schema.column(column_index).id, plan.spec, plan.encoded_query));
   }
-  NYALA_RETURN_IF_ERROR(spec.Validate(schema));
-  return spec;
+  return PreparePages(plan);
 }
 
 }  // namespace nyala::client

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "client/routing/tablet.h"
 #include "nyala/types.h"
+#include "query/query_binder.h"
 #include "schema/scan_spec.h"
 
 namespace nyala::client {
@@ -24,6 +25,7 @@ struct ScanToken {
   Timestamp timestamp = 0;
   schema::SchemaVersion schema_version = 0;  // In which `spec` is valid.
   schema::ScanSpec spec;
+  std::string encoded_query;
   schema::KeyRange partition;
   std::optional<uint64_t> limit;
   bool is_ordered = false;
@@ -44,7 +46,7 @@ struct ScanQuery {
   }
 
   ScanOptions options;
-  std::optional<ScanToken> token;  // Replaces the columns and filters of `options`.
+  std::optional<ScanToken> token;  // Replaces the columns, filters and query of `options`.
   bool confirms_schema = false;    // With the master, because no tablet will be asked.
   absl::Status clock_refusal;      // The last refusal of the timestamp as in the future.
 };
@@ -61,13 +63,20 @@ struct ScanPlan {
   Timestamp timestamp = 0;
   Timestamp planning_timestamp = 0;  // As in ScanRequest.
   schema::ScanSpec spec;
-  std::vector<Column> columns;  // Of `spec.projection`.
+  std::string encoded_query;  // Empty if `spec` says everything.
+  query::PreparedQuery query;
+  std::vector<Column> columns;        // Of the scan's batches.
+  std::vector<TypeKind> page_types;   // Those of `columns`, and then any from AddKeyColumns().
+  std::vector<size_t> key_positions;  // From AddKeyColumns().
   std::vector<TabletRef> tablets;
   std::vector<TabletFence> fences;  // Of `tablets`. Empty with ScanReplicas::kLeader.
 };
 
-// Resolves the names and values of `query` in `schema`.
-absl::StatusOr<schema::ScanSpec> BindScanQuery(const ScanQuery& query,
-                                               const schema::Schema& schema);
+// Resolves the names and values of `query` in the schema of `plan.table`, and sets the members of
+// `plan` from `spec` to `page_types`.
+absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan);
+
+// Makes the pages end with whichever primary key columns they lack.
+absl::Status AddKeyColumns(ScanPlan& plan);
 
 }  // namespace nyala::client

@@ -65,14 +65,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     if (table_.IsDescriptionOutdated()) return RefreshDescription();
     plan_ = {.table = table_.description()};
     const schema::Schema& schema = *plan_.table->schema;
-    absl::StatusOr<schema::ScanSpec> spec = BindScanQuery(query_, schema);
-    if (!spec.ok()) {
-      return is_refreshed_ ? Finish(AddTableName(*plan_.table, spec.status()))
-                           : RefreshDescription();
-    }
-    plan_.spec = *std::move(spec);
-    for (const schema::ColumnId id : plan_.spec.projection) {
-      plan_.columns.push_back(schema.column(*schema.FindColumnById(id)));
+    if (const absl::Status status = BindScanQuery(query_, plan_); !status.ok()) {
+      return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
     }
     pruner_.emplace(schema, plan_.table->partition_schema, plan_.spec.predicates);
     if (const std::optional<std::string> missing_key = CollectTablets())

@@ -13,14 +13,21 @@ namespace {
 
 using proto::TabletError;
 
-constexpr uint64_t kLimitBytesPerRow = 1 * kKiB;  // Sizes the buffer of a scan with a limit.
+// Sizes the buffer of a scan with a limit.
+uint64_t EstimateRowBytes(std::span<const TypeKind> types) {
+  constexpr uint64_t kStringBytes = 256;
+  uint64_t byte_count = 1;
+  for (const TypeKind kind : types)
+    byte_count += GetFixedWidth(kind) == 0 ? kStringBytes : GetFixedWidth(kind);
+  return byte_count;
+}
 
 // A timer owns it while an open or a read is waiting; otherwise its user does. The destructor uses
 // nothing of the core, which may be gone.
-class TableScan : public ScanStream, public std::enable_shared_from_this<TableScan> {
+class TableScan : public PlannedScan, public std::enable_shared_from_this<TableScan> {
  public:
   TableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
-            ResultCallback<std::shared_ptr<ScanStream>> on_open)
+            ResultCallback<std::shared_ptr<PlannedScan>> on_open)
       : services_(services),
         scheduler_(services.context.scheduler()),
         table_(table),
@@ -38,8 +45,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
              });
   }
 
-  Timestamp GetTimestamp() const override { return plan_.timestamp; }
-  const std::vector<Column>& GetColumns() const override { return plan_.columns; }
+  const ScanPlan& GetPlan() const override { return plan_; }
 
   void ReadBatch(ReadCallback on_done) override {
     if (on_read_) return on_done(absl::FailedPreconditionError("the scan has a read in progress"));
@@ -76,7 +82,9 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
 
   void StartReading(ScanPlan plan) {
     plan_ = std::move(plan);
-    spec_ = plan_.spec;
+    if (query_.options.is_ordered && plan_.tablets.size() > 1) {
+      if (const absl::Status status = AddKeyColumns(plan_); !status.ok()) return Fail(status);
+    }
     tablets_.assign(plan_.tablets.size(), {});
     for (size_t index = 0; index < plan_.fences.size(); ++index) {
       tablets_[index].follower = SelectFollower(*plan_.tablets[index], plan_.fences[index]);
@@ -85,7 +93,8 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     SetParameters(*plan_.table->schema);
     if (tablets_.empty() || remaining_row_count_ == 0) return ReportOpen();
     StartTimer(open_deadline_);
-    RequestPages();
+    // A page of 0 bytes only checks the schema version and the timestamp.
+    query_.options.defers_read_ahead ? RequestPage({.byte_count = 0}) : RequestPages();
   }
 
   // Returns null for the leader, which alone can fence a later timestamp than `fence`.
@@ -101,40 +110,39 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     return candidates[services_.context.runtime().random.GenerateBelow(candidates.size())];
   }
 
-  // Adds the key columns to `spec_` if the pages must be merged.
   std::unique_ptr<PageBuffer> CreateBuffer() {
     const CoreOptions& options = services_.context.options();
     uint64_t buffer_bytes = options.scan_buffer_bytes;
-    if (remaining_row_count_ < buffer_bytes / kLimitBytesPerRow) {
-      buffer_bytes = std::min(buffer_bytes, std::max(remaining_row_count_ * kLimitBytesPerRow,
-                                                     options.scan_page_bytes / 4));
+    const uint64_t row_bytes = EstimateRowBytes(plan_.page_types);
+    if (remaining_row_count_ < buffer_bytes / row_bytes) {
+      buffer_bytes = std::min(
+          buffer_bytes, std::max(remaining_row_count_ * row_bytes, options.scan_page_bytes / 4));
     }
     if (!query_.options.IsOrderedWithinTablets() || tablets_.size() <= 1) {
-      return CreateUnorderedPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
+      return CreateUnorderedPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes,
+                                       plan_.query.IsReduction());
     }
     if (!query_.options.is_ordered) {
       return CreateSequentialPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
     }
-    const schema::Schema& schema = *plan_.table->schema;
-    std::vector<size_t> key_positions;
-    for (const uint32_t column_index : schema.key_column_indexes()) {
-      const schema::ColumnId id = schema.column(column_index).id;
-      key_positions.push_back(std::ranges::find(spec_.projection, id) - spec_.projection.begin());
-      if (key_positions.back() == spec_.projection.size()) spec_.projection.push_back(id);
-    }
+    const std::vector<TypeKind>& types = plan_.page_types;
     return CreateMergingPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes,
-                                   plan_.spec.GetProjectedTypes(schema), std::move(key_positions));
+                                   {types.begin(), types.begin() + std::ssize(plan_.columns)},
+                                   plan_.key_positions);
   }
 
   void SetParameters(const schema::Schema& schema) {
     group_id_ = services_.pages.CreateGroupId();
     parameters_ = std::make_shared<ScanParameters>(
-        ScanParameters{.timestamp = plan_.timestamp,
+        ScanParameters{.table_id = plan_.table->id,
+                       .timestamp = plan_.timestamp,
                        .planning_timestamp = plan_.planning_timestamp,
                        .is_timestamp_from_user = query_.options.timestamp.has_value(),
                        .schema_version = schema.version(),
-                       .encoded_spec = spec_.Encode(),
-                       .types = spec_.GetProjectedTypes(schema),
+                       .encoded_spec = plan_.spec.Encode(),
+                       .encoded_query = plan_.encoded_query,
+                       .types = plan_.page_types,
+                       .is_reduction = plan_.query.IsReduction(),
                        .is_ordered = query_.options.IsOrderedWithinTablets(),
                        .merges_batches = !query_.options.IsOrderedWithinTablets()});
   }
@@ -161,9 +169,10 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
     TabletProgress& progress = tablets_[request.tablet_index];
     progress.call.reset();
     query_.clock_refusal = absl::OkStatus();
+    CancelTimer();
+    if (request.byte_count == 0) return ReportOpen();
     buffer_->AddPage(request, std::move(rows), resume_key.has_value());
     progress.start_key = std::move(resume_key).value_or("");
-    CancelTimer();
     RequestPages();
     if (on_open_) return ReportOpen();
     if (on_read_) ServeRead();
@@ -217,7 +226,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
       });
     }
     if (on_open_) return PlanAgain();
-    if (!spec_.Validate(schema).ok()) {
+    if (!plan_.spec.Validate(schema).ok()) {
       return Fail(AddTableName(
           *plan_.table, absl::FailedPreconditionError("a column that the scan needs was dropped")));
     }
@@ -286,15 +295,14 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
   TaskScheduler& scheduler_;
   CachedTable& table_;
   ScanQuery query_;
-  ResultCallback<std::shared_ptr<ScanStream>> on_open_;
+  ResultCallback<std::shared_ptr<PlannedScan>> on_open_;
   const MonotonicTime open_deadline_;
   uint64_t remaining_row_count_;
 
   ScanPlan plan_;
   uint64_t plan_number_ = 0;
   RetryState clock_retry_;
-  schema::ScanSpec spec_;  // As sent.
-  std::shared_ptr<const ScanParameters> parameters_;
+  std::shared_ptr<ScanParameters> parameters_;
   uint64_t group_id_ = 0;
   std::vector<TabletProgress> tablets_;
   std::unique_ptr<PageBuffer> buffer_;  // Null once the scan has stopped.
@@ -306,7 +314,7 @@ class TableScan : public ScanStream, public std::enable_shared_from_this<TableSc
 }  // namespace
 
 void OpenTableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
-                   ResultCallback<std::shared_ptr<ScanStream>> on_done) {
+                   ResultCallback<std::shared_ptr<PlannedScan>> on_done) {
   std::make_shared<TableScan>(services, table, std::move(query), std::move(on_done))->Plan();
 }
 

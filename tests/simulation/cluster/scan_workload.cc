@@ -14,6 +14,8 @@ struct ScanWorkload::RunningScan {
   const Result* earlier_result;
   client::StatusCallback on_done;
   Result result;
+  std::optional<ModelQuery> model_query;
+  std::vector<Row> query_rows;           // With `model_query`, instead of `result.rows`.
   client::ScanStream* stream = nullptr;  // Owned by `session`.
   Timestamp timestamp = 0;
   std::vector<Column> columns;
@@ -23,6 +25,7 @@ struct ScanWorkload::RunningScan {
 void ScanWorkload::RunRandomScan(ClientSession& session, client::StatusCallback on_done) {
   SeededRandom& random = session.context().random();
   if (random.GenerateBool(30)) return RepeatRandomScan(session, std::move(on_done));
+  if (random.GenerateBool(25)) return QueryRandomResult(session, std::move(on_done));
   Query query = GenerateQuery(random);
   const std::vector<Timestamp>& timestamps = table_.write_timestamps();
   if (!timestamps.empty() && random.GenerateBool()) {
@@ -38,9 +41,24 @@ void ScanWorkload::ScanAllRows(ClientSession& session, client::StatusCallback on
 
 void ScanWorkload::RepeatRandomScan(ClientSession& session, client::StatusCallback on_done) {
   if (results_.empty()) return on_done(absl::OkStatus());
-  const size_t age = session.context().random().GenerateLogUniform(1, results_.size());
-  const Result& earlier_result = results_[results_.size() - age];
+  const Result& earlier_result = SelectEarlierResult(session.context().random());
   Scan(session, earlier_result.query, &earlier_result, std::move(on_done));
+}
+
+void ScanWorkload::QueryRandomResult(ClientSession& session, client::StatusCallback on_done) {
+  if (results_.empty()) return ScanAllRows(session, std::move(on_done));
+  SeededRandom& random = session.context().random();
+  const Result& earlier_result = SelectEarlierResult(random);
+  if (earlier_result.query.projection || earlier_result.query.limit)
+    return ScanAllRows(session, std::move(on_done));
+  ModelQuery model_query = GenerateModelQuery(random, earlier_result.rows);
+  Query query = earlier_result.query;
+  query.is_ordered &= !model_query.query.IsReduction();
+  Scan(session, query, &earlier_result, std::move(on_done), std::move(model_query));
+}
+
+const ScanWorkload::Result& ScanWorkload::SelectEarlierResult(SeededRandom& random) const {
+  return results_[results_.size() - random.GenerateLogUniform(1, results_.size())];
 }
 
 ScanWorkload::Query ScanWorkload::GenerateQuery(SeededRandom& random) const {
@@ -84,13 +102,14 @@ ScanOptions ScanWorkload::MakeOptions(const Query& query) {
 }
 
 void ScanWorkload::Scan(ClientSession& session, const Query& query, const Result* earlier_result,
-                        client::StatusCallback on_done) {
+                        client::StatusCallback on_done, std::optional<ModelQuery> model_query) {
   auto scan = std::make_unique<RunningScan>(RunningScan{session,
                                                         session.context().now(),
                                                         !query.timestamp,
                                                         earlier_result,
                                                         std::move(on_done),
-                                                        {query}});
+                                                        {query},
+                                                        std::move(model_query)});
   session.GetTable(table_.name(), [this, &session, scan = std::move(scan)](
                                       absl::StatusOr<client::TableHandleRef> handle) mutable {
     if (!handle.ok()) return scan->on_done(handle.status());
@@ -99,7 +118,14 @@ void ScanWorkload::Scan(ClientSession& session, const Query& query, const Result
     // A repetition draws again, so it compares the replicas with each other.
     options.replicas = static_cast<ScanReplicas>(
         session.context().random().GenerateBelow(static_cast<uint64_t>(ScanReplicas::kAny) + 1));
-    if (options.is_ordered || session.context().random().GenerateBool(80)) {
+    options.defers_read_ahead = session.context().random().GenerateBool();
+    if (scan->model_query) {
+      options.columns.emplace(1, "id");
+      options.query = scan->model_query->query;
+      options.has_repeatable_order &= !options.query.IsReduction();
+    }
+    if (options.is_ordered || options.query.IsReduction() ||
+        session.context().random().GenerateBool(80)) {
       session.core().OpenScan(**handle, std::move(options), MakeOpenCallback(std::move(scan)));
       return;
     }
@@ -167,6 +193,10 @@ absl::Status ScanWorkload::AddBatch(RunningScan& scan, const ColumnBatch& batch)
     for (const schema::ColumnData& column : batch.columns()) {
       values.push_back(schema::DecodeCell(column.kind, column.GetCell(row_index)));
     }
+    if (scan.model_query) {
+      scan.query_rows.push_back(std::move(values));
+      continue;
+    }
     NYALA_ASSIGN_OR_RETURN(const auto row, table_.DecodeRow(scan.columns, values));
     const auto make_error = [&](const char* problem) {
       return absl::InternalError(
@@ -190,6 +220,13 @@ absl::Status ScanWorkload::RecordResult(RunningScan& scan) {
     return absl::InternalError("a scan used another timestamp than the requested one");
   }
   query.timestamp = scan.timestamp;
+  if (scan.model_query) {
+    context.CountEvent("checked_queries");
+    std::ranges::sort(scan.query_rows);
+    if (scan.query_rows == scan.model_query->expected_rows) return absl::OkStatus();
+    return absl::InternalError(absl::StrCat("a query of ", table_.name(), " at ", scan.timestamp,
+                                            " contradicts the rows that a scan returned"));
+  }
   result.extra_generation = WorkloadTable::GetExtraGeneration(scan.columns);
   if (!query.projection && !result.rows.empty() &&
       !table_.history().MayHaveHadGeneration(result.extra_generation, scan.start_time)) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "simulation/cluster/client_session.h"
+#include "simulation/cluster/query_model.h"
 #include "simulation/cluster/workload_table.h"
 
 namespace nyala::simulation {
@@ -15,7 +16,8 @@ class ScanWorkload {
  public:
   explicit ScanWorkload(WorkloadTable& table) : table_(table) {}
 
-  // Scans without a timestamp, at that of an acknowledged write, or as an earlier scan did.
+  // Scans without a timestamp, at that of an acknowledged write, or as an earlier scan did; or runs
+  // a query over the rows of an earlier scan.
   void RunRandomScan(ClientSession& session, client::StatusCallback on_done);
   void ScanAllRows(ClientSession& session, client::StatusCallback on_done);
 
@@ -45,7 +47,9 @@ class ScanWorkload {
   Query GenerateQuery(SeededRandom& random) const;
   static ScanOptions MakeOptions(const Query& query);
   void Scan(ClientSession& session, const Query& query, const Result* earlier_result,
-            client::StatusCallback on_done);
+            client::StatusCallback on_done, std::optional<ModelQuery> model_query = {});
+  void QueryRandomResult(ClientSession& session, client::StatusCallback on_done);
+  const Result& SelectEarlierResult(SeededRandom& random) const;
   client::ResultCallback<std::shared_ptr<client::ScanStream>> MakeOpenCallback(
       std::unique_ptr<RunningScan> scan);
   // Finishes a scan that has no unread token.

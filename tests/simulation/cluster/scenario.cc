@@ -116,6 +116,7 @@ void ShrinkLimits(LimitShrinker& shrinker, client::CoreOptions& options) {
   shrinker.Shrink(options.scan_page_bytes, 128, 16 * kKiB);
   shrinker.Shrink(options.scan_buffer_bytes, options.scan_page_bytes, 8 * options.scan_page_bytes);
   shrinker.Shrink(options.scan_request_tablet_count, 1, 4);
+  shrinker.Shrink(options.query_merge_bytes, 2 * kKiB, 8 * kKiB);
 }
 
 }  // namespace

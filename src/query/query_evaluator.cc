@@ -1,0 +1,113 @@
+#include "query/query_evaluator.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "query/batch_conversion.h"
+#include "query/row_consumer.h"
+
+namespace nyala::query {
+namespace {
+
+// The vectors of this many rows stay in the processor's cache.
+constexpr size_t kSliceRowCount = 2048;
+
+// For a query that only has a condition.
+class RowCollector final : public RowConsumer {
+ public:
+  RowCollector(const CompiledQuery& query, ExpressionEvaluator& expressions)
+      : query_(query), expressions_(expressions), result_(query.partial_kinds) {}
+
+  void AddRows() override {
+    const size_t row_count = expressions_.row_count();
+    while (leading_rows_.size() < row_count) leading_rows_.push_back(leading_rows_.size());
+    for (size_t index = 0; index < query_.columns.size(); ++index) {
+      result_.columns[index].AppendRows(expressions_.EvaluateValue(query_.columns[index]),
+                                        std::span(leading_rows_).first(row_count));
+    }
+    result_.row_count += row_count;
+  }
+
+  size_t GetByteCount() const override { return result_.GetByteCount(); }
+  absl::StatusOr<Batch> Finish() override { return std::move(result_); }
+
+ private:
+  const CompiledQuery& query_;
+  ExpressionEvaluator& expressions_;
+  Batch result_;
+  std::vector<uint32_t> leading_rows_;
+};
+
+std::unique_ptr<RowConsumer> CreateConsumer(const CompiledQuery& query,
+                                            ExpressionEvaluator& expressions) {
+  if (query.is_aggregation) return CreateAggregation(query, expressions);
+  if (!query.sort_keys.empty()) return CreateTopRows(query, expressions);
+  return std::make_unique<RowCollector>(query, expressions);
+}
+
+}  // namespace
+
+QueryEvaluator::QueryEvaluator(const CompiledQuery& query)
+    : query_(query), inputs_(query.input_kinds), consumer_(CreateConsumer(query, expressions_)) {}
+
+QueryEvaluator::~QueryEvaluator() = default;
+
+RowIndexes QueryEvaluator::SelectRows(size_t row_count) {
+  if (const std::optional<RowIndexes> rows = ApplyFilters(row_count)) return *rows;
+  auto* rows = ResizeBuffer<uint32_t>(selected_rows_, row_count);
+  std::iota(rows, rows + row_count, 0);
+  return {rows, row_count};
+}
+
+std::optional<RowIndexes> QueryEvaluator::ApplyFilters(size_t row_count) {
+  inputs_.row_count = row_count;
+  const ExpressionEvaluator::Scope scope(expressions_);
+  std::optional<RowIndexes> matching_rows;
+  if (query_.condition) {
+    matching_rows = ListMaskedRows({expressions_.EvaluateCondition(*query_.condition), row_count},
+                                   matching_rows_);
+    KeepRows(*matching_rows);
+    if (matching_rows->empty()) return matching_rows;
+  }
+  const std::optional<RowIndexes> candidates = consumer_->SelectCandidates();
+  if (!candidates) return matching_rows;
+  KeepRows(*candidates);
+  if (!matching_rows) return candidates;
+  auto* rows = ResizeBuffer<uint32_t>(selected_rows_, candidates->size());
+  std::ranges::transform(*candidates, rows,
+                         [&](uint32_t index) { return (*matching_rows)[index]; });
+  return RowIndexes(rows, candidates->size());
+}
+
+void QueryEvaluator::KeepRows(RowIndexes rows) {
+  if (rows.empty()) return inputs_.Clear();
+  if (std::exchange(inputs_.row_count, rows.size()) == rows.size()) return;
+  for (size_t index = 0; index < inputs_.columns.size(); ++index) {
+    Vector& input = inputs_.columns[index];
+    if (query_.is_input_used_after_condition[index] && input.size() != 0) input.KeepRows(rows);
+  }
+}
+
+void QueryEvaluator::AddRows(size_t row_count) {
+  if (inputs_.row_count == 0 && row_count != 0) ApplyFilters(row_count);
+  const ExpressionEvaluator::Scope scope(expressions_);
+  if (inputs_.row_count != 0) consumer_->AddRows();
+  inputs_.Clear();
+}
+
+void QueryEvaluator::AddBatch(const schema::ColumnBatch& batch) {
+  for (size_t begin = 0; begin < batch.row_count(); begin += kSliceRowCount) {
+    const size_t end = std::min(begin + kSliceRowCount, batch.row_count());
+    for (size_t index = 0; index < inputs_.columns.size(); ++index)
+      LoadRows(batch.columns()[index], begin, end, inputs_.columns[index]);
+    AddRows(end - begin);
+  }
+}
+
+size_t QueryEvaluator::GetByteCount() const {
+  return consumer_->GetByteCount() + inputs_.GetByteCount();
+}
+
+absl::StatusOr<Batch> QueryEvaluator::Finish() { return consumer_->Finish(); }
+
+}  // namespace nyala::query

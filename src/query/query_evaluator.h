@@ -1,0 +1,52 @@
+// Builds one partial result of a query from batches of rows.
+#pragma once
+
+#include <memory>
+
+#include "query/compiled_query.h"
+#include "query/expression_evaluator.h"
+
+namespace nyala::query {
+
+class RowConsumer;
+
+// For each batch, the caller appends to every input, and then calls AddRows(). It may first append
+// only to the first CompiledQuery::filter_input_count inputs and call SelectRows(), and then append
+// just the selected rows to the others.
+class QueryEvaluator {
+ public:
+  // `query` outlives this object.
+  explicit QueryEvaluator(const CompiledQuery& query);
+  QueryEvaluator(const QueryEvaluator&) = delete;
+  QueryEvaluator& operator=(const QueryEvaluator&) = delete;
+  ~QueryEvaluator();
+
+  std::span<Vector> inputs() { return inputs_.columns; }
+
+  // Returns the ascending rows that can affect the result. If there are none, the batch has ended.
+  RowIndexes SelectRows(size_t row_count);
+  void AddRows(size_t row_count);
+
+  // `batch` has the query's input kinds, or no rows.
+  void AddBatch(const schema::ColumnBatch& batch);
+
+  // About the memory that the result so far takes, and at least its encoded size.
+  size_t GetByteCount() const;
+
+  // The last call. The result may refer to this object's strings.
+  absl::StatusOr<Batch> Finish();
+
+ private:
+  // Returns nullopt if the query rejects no rows.
+  std::optional<RowIndexes> ApplyFilters(size_t row_count);
+  void KeepRows(RowIndexes rows);
+
+  const CompiledQuery& query_;
+  Batch inputs_;  // Its row count is 0 until the filters have run.
+  ExpressionEvaluator expressions_{inputs_};
+  std::unique_ptr<RowConsumer> consumer_;
+  schema::ByteBuffer matching_rows_;
+  schema::ByteBuffer selected_rows_;
+};
+
+}  // namespace nyala::query
