@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "blocking.h"
 #include "capsules.h"
+#include "queries.h"
 #include "values.h"
 
 namespace nyala::python {
@@ -93,12 +94,9 @@ TableAlteration ImportAlteration(const nb::dict& alteration) {
 ScanOptions ImportScanOptions(const nb::dict& options) {
   ScanOptions result;
   ImportField(options, "columns", result.columns);
-  for (const nb::handle predicate : options["predicates"]) {
-    const auto fields = nb::cast<nb::tuple>(predicate);
-    result.filters.push_back({nb::cast<std::string>(fields[0]),
-                              static_cast<PredicateKind>(nb::cast<uint8_t>(fields[1])),
-                              ImportValues(fields[2])});
-  }
+  result.query = ImportQuery(options["query"]);
+  result.returns_partial_results = nb::cast<bool>(options["query"].attr("returns_partial_results"));
+  ImportField(options, "defers_read_ahead", result.defers_read_ahead);
   ImportField(options, "timestamp", result.timestamp);
   ImportField(options, "limit", result.limit);
   ImportField(options, "ordered", result.is_ordered);

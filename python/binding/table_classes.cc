@@ -9,9 +9,11 @@
 
 #include "blocking.h"
 #include "capsules.h"
+#include "client/read/scan_plan.h"
 #include "definitions.h"
 #include "module.h"
 #include "nyala/client.h"
+#include "queries.h"
 #include "values.h"
 
 namespace nyala::python {
@@ -106,6 +108,13 @@ nb::list ListTablets(const Handle<Table>& table, double timeout) {
   return tablets;
 }
 
+// Checks `query` without a request.
+nb::object DescribePartialResult(const Description& description, nb::handle query) {
+  client::ScanPlan plan{.table = description.table};
+  RaiseIfError(client::BindScanQuery({.options = {.query = ImportQuery(query)}}, plan));
+  return ExportColumns(plan.columns);
+}
+
 void DefineRowClasses(nb::module_& module) {
   nb::class_<Handle<RowBatch>>(module, "Rows")
       .def_static("import_arrow", [](nb::handle rows) { return Handle(ImportRows(rows)); })
@@ -114,6 +123,7 @@ void DefineRowClasses(nb::module_& module) {
   nb::class_<Description>(module, "Description")
       .def_prop_ro("version", [](const Description& self) { return self.table->version; })
       .def("to_dict", [](const Description& self) { return ExportDescription(*self.table); })
+      .def("describe_partial_result", &DescribePartialResult)
       .def("create_reader", [](const Description& self, const std::vector<size_t>& column_indexes,
                                nb::list encoders) {
         std::vector<Column> columns;

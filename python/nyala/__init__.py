@@ -15,12 +15,14 @@ from nyala.errors import (
     SnapshotExpired,
     Unavailable,
 )
+from nyala.query_arguments import Bucket
 from nyala.scan import Scan
 from nyala.table import Table
 from nyala.writing import Operation, WriteFuture, Writer, WriteResult
 
 __all__ = [
     "AlreadyExists",
+    "Bucket",
     "Client",
     "Error",
     "InvalidArgument",

@@ -1,19 +1,21 @@
-"""Translates a pyarrow filter expression into the predicates that it implies.
+"""Translates a pyarrow filter expression into the conditions that it implies.
 
 pyarrow has no accessors for an expression's tree, so the tree is read from its pickled form: an
 Arrow IPC file whose schema metadata lists the nodes in prefix order, and whose columns hold the
 literals and options.
 """
 
-from collections.abc import Iterator, Mapping
+import contextlib
+import dataclasses
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
 import pyarrow as pa
 
-from nyala import _native
-from nyala.predicates import MIRRORED_KINDS, Predicate, PredicateKind, create_predicate
-from nyala.values import ColumnCodec
+from nyala import _native, conditions
+from nyala.conditions import MIRRORED_KINDS, Untranslatable
+from nyala.expressions import Expression, Kind, PredicateKind
 
 COMPARISON_KINDS = {
     "equal": PredicateKind.EQUAL,
@@ -23,7 +25,11 @@ COMPARISON_KINDS = {
     "greater": PredicateKind.GREATER,
     "greater_equal": PredicateKind.GREATER_OR_EQUAL,
 }
-NULL_MATCHES_NULL = 0  # arrow::compute::SetLookupOptions::MATCH
+CONNECTIVE_KINDS = {"and_kleene": Kind.AND, "or_kleene": Kind.OR}
+SUBSTRING_TEMPLATES = {"starts_with": "{}%", "ends_with": "%{}", "match_substring": "%{}%"}
+# arrow::compute::SetLookupOptions::NullMatchingBehavior
+NULL_MATCHES_NULL = 0
+NULL_MATCHES_NOTHING = 1
 
 
 @dataclass
@@ -48,9 +54,9 @@ Node = Field | Literal | Call
 
 @dataclass(frozen=True)
 class FilterPlan:
-    """Every row that the filter keeps satisfies `predicates`; if `is_exact`, no other row does."""
+    """Every row that the filter keeps satisfies `conditions`; if `is_exact`, no other row does."""
 
-    predicates: list[Predicate]
+    conditions: list[Expression]
     is_exact: bool
     column_names: list[str]  # Those that the filter reads.
 
@@ -59,14 +65,18 @@ def serialize_expression(expression: Any) -> pa.Buffer:
     return expression.__reduce__()[1][0]
 
 
-def plan_filter(expression: Any, codecs: Mapping[str, ColumnCodec]) -> FilterPlan:
+def plan_filter(expression: Any, schema: pa.Schema) -> FilterPlan:
     try:
         root, column_names = _parse_expression(expression)
     except NotImplementedError:
-        return FilterPlan([], is_exact=False, column_names=list(codecs))
-    translations = [_translate_condition(node, codecs) for node in _split_conjunction(root)]
-    predicates = [predicate for predicate in translations if predicate is not None]
-    return FilterPlan(predicates, len(predicates) == len(translations), column_names)
+        return FilterPlan([], is_exact=False, column_names=schema.names)
+    terms = list(_list_terms(root, "and", "and_kleene"))
+    translations = []
+    for term in terms:
+        with contextlib.suppress(Untranslatable, RecursionError, UnicodeDecodeError):
+            translations.append(_translate_condition(term, schema, is_negated=False))
+    is_exact = len(translations) == len(terms)
+    return FilterPlan(conditions.list_terms(Kind.AND, translations), is_exact, column_names)
 
 
 def _parse_expression(expression: Any) -> tuple[Node, list[str]]:
@@ -91,65 +101,105 @@ def _parse_expression(expression: Any) -> tuple[Node, list[str]]:
     return stack[0].arguments[0], column_names
 
 
-def _split_conjunction(root: Node) -> Iterator[Node]:
+def _list_terms(root: Node, *functions: str) -> Iterator[Node]:
+    """Flattens nested calls of `functions` without recursion, since a chain may have thousands."""
     stack = [root]
     while stack:
-        match stack.pop():
-            case Call("and" | "and_kleene", arguments):
-                stack += arguments
-            # DuckDB writes IN as if_else(is_valid(column), is_in(column), null).
-            case Call("if_else", [condition, branch, Literal(array)]) if array.null_count:
-                stack += [condition, branch]
-            case node:
-                yield node
+        node = stack.pop()
+        if isinstance(node, Call) and node.function in functions:
+            stack += reversed(node.arguments)
+        else:
+            yield node
 
 
-def _translate_condition(node: Node, codecs: Mapping[str, ColumnCodec]) -> Predicate | None:
+def _translate_condition(node: Node, schema: pa.Schema, is_negated: bool) -> Expression:
+    """Unless `is_negated`, false and null have the same effect, and the result may swap them."""
+
+    def find_column(name: str) -> Expression:
+        return conditions.find_column(schema, name)
+
     match node:
         case Field(name):
-            return create_predicate(codecs, name, PredicateKind.EQUAL, pa.array([True]))
-        case Call("invert", [Field(name)]):
-            return create_predicate(codecs, name, PredicateKind.EQUAL, pa.array([False]))
-        case Call(function, [Field(name), Literal(array)]) if function in COMPARISON_KINDS:
-            return create_predicate(codecs, name, COMPARISON_KINDS[function], array)
-        case Call(function, [Literal(array), Field(name)]) if function in COMPARISON_KINDS:
-            kind = COMPARISON_KINDS[function]
-            return create_predicate(codecs, name, MIRRORED_KINDS.get(kind, kind), array)
+            return conditions.create_truth_test(find_column(name))
+        case Literal(array) if array.type == pa.bool_():
+            return conditions.TRUTH_VALUES[array[0].as_py()]
+        case Call("invert", [argument]):
+            return conditions.negate_condition(
+                _translate_condition(argument, schema, is_negated=True)
+            )
+        case Call(function) if function in CONNECTIVE_KINDS:
+            terms = [
+                _translate_condition(each, schema, is_negated)
+                for each in _list_terms(node, function)
+            ]
+            return conditions.combine_conditions(CONNECTIVE_KINDS[function], terms)
+        # DuckDB writes IN as if_else(is_valid(column), is_in(column), null).
+        case Call("if_else", [test, branch, Literal(array) as null]) if array.null_count:
+            result = Call("and_kleene", [test, branch])
+            if is_negated:
+                result = Call(
+                    "or_kleene", [result, Call("and_kleene", [Call("invert", [test]), null])]
+                )
+            return _translate_condition(result, schema, is_negated)
+        case Call(function, [left, right]) if function in COMPARISON_KINDS:
+            return _translate_comparison(left, COMPARISON_KINDS[function], right, schema)
         case Call("is_in", [Field(name)], options):
-            values = options["value_set"].values
-            if options["null_matching_behavior"].as_py() != NULL_MATCHES_NULL:
-                values = values.drop_null()
-            return create_predicate(codecs, name, PredicateKind.IN, values)
-        case Call("is_null", [Field(name)], options) if not _is_nan_null(options):
-            return create_predicate(codecs, name, PredicateKind.IS_NULL)
-        case Call("invert", [Call("is_null", [Field(name)], options)]) if not _is_nan_null(options):
-            return create_predicate(codecs, name, PredicateKind.IS_NOT_NULL)
+            return _translate_membership(find_column(name), options, is_negated)
         case Call("is_valid", [Field(name)]):
-            return create_predicate(codecs, name, PredicateKind.IS_NOT_NULL)
-        case Call("or_kleene"):
-            return _translate_equalities(node, codecs)
-    return None
+            return conditions.create_predicate(find_column(name), PredicateKind.IS_NOT_NULL)
+        case Call("is_null", [Field(name)], options):
+            terms = [conditions.create_predicate(find_column(name), PredicateKind.IS_NULL)]
+            if options is not None and options["nan_is_null"].as_py():
+                terms.append(conditions.create_nan_test(find_column(name)))
+            return conditions.combine_conditions(Kind.OR, terms)
+        case Call("is_nan", [Field(name)]):
+            return conditions.create_nan_test(find_column(name))
+        case Call("match_like", [Field(name)], options):
+            pattern = _get_pattern(options)
+            # pyarrow's fast paths treat a backslash differently from its general path.
+            if "\\" not in pattern:
+                return conditions.create_pattern_test(find_column(name), pattern)
+        case Call(function, [Field(name)], options) if function in SUBSTRING_TEMPLATES:
+            return conditions.create_substring_test(
+                find_column(name), SUBSTRING_TEMPLATES[function], _get_pattern(options)
+            )
+    raise Untranslatable
 
 
-def _translate_equalities(root: Call, codecs: Mapping[str, ColumnCodec]) -> Predicate | None:
-    """Turns `a == 1 or a == 2` into `a IN (1, 2)`."""
-    predicates = []
-    stack: list[Node] = [root]
-    while stack:
-        match stack.pop():
-            case Call("or_kleene", arguments):
-                stack += arguments
-            case Call("equal", [Field(name), Literal(array)]):
-                predicate = create_predicate(codecs, name, PredicateKind.IN, array.drop_null())
-                if predicate is None:
-                    return None
-                predicates.append(predicate)
-            case _:
-                return None
-    if len({predicate.column for predicate in predicates}) > 1:
-        return None
-    return predicates[0]._replace(values=[value for each in predicates for value in each.values])
+def _translate_comparison(
+    left: Node, kind: PredicateKind, right: Node, schema: pa.Schema
+) -> Expression:
+    match left, right:
+        case Field(name), Literal(array):
+            return conditions.compare_with_constant(
+                conditions.find_column(schema, name), kind, array
+            )
+        case Literal(), Field():
+            return _translate_comparison(right, MIRRORED_KINDS.get(kind, kind), left, schema)
+        case Field(left_name), Field(right_name):
+            left_column, right_column = (
+                conditions.find_column(schema, name) for name in (left_name, right_name)
+            )
+            return conditions.compare_operands(left_column, kind, right_column, orders_nan=False)
+    raise Untranslatable
 
 
-def _is_nan_null(options: Any) -> bool:
-    return options is not None and options["nan_is_null"].as_py()
+def _translate_membership(column: Expression, options: Any, is_negated: bool) -> Expression:
+    values = options["value_set"].values
+    null_behavior = options["null_matching_behavior"].as_py()
+    test = conditions.create_membership_test(column, values, orders_nan=False)
+    if null_behavior == NULL_MATCHES_NULL and values.null_count:
+        return dataclasses.replace(test, values=(*test.values, None))
+    if not is_negated:
+        return test
+    if null_behavior not in (NULL_MATCHES_NULL, NULL_MATCHES_NOTHING):
+        raise Untranslatable
+    return Expression(
+        Kind.AND, (test, conditions.create_predicate(column, PredicateKind.IS_NOT_NULL))
+    )
+
+
+def _get_pattern(options: Any) -> str:
+    if options["ignore_case"].as_py():
+        raise Untranslatable
+    return bytes(options["pattern"].as_buffer()).decode()

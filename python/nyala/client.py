@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
@@ -20,6 +20,9 @@ from nyala.description import (
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument
 from nyala.scan import Scan
 from nyala.table import Table
+
+if TYPE_CHECKING:
+    from nyala.sql.database import Database
 
 
 def connect(
@@ -47,6 +50,7 @@ class Client:
 
     def __init__(self, native: _native.Client) -> None:
         self._native = native
+        self._sql_database: Database | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -57,6 +61,7 @@ class Client:
     def close(self) -> None:
         """Ends every call in progress, and every later one, with an error."""
         self._native.close()
+        self._sql_database = None
 
     def create_table(
         self,
@@ -120,6 +125,16 @@ class Client:
     def describe_tables(self, timeout: float = DEFAULT_TIMEOUT) -> list[TableDescription]:
         """Returns the definitions of all tables, sorted by name."""
         return list(map(TableDescription.from_native, self._native.list_tables(timeout)))
+
+    def sql(self, statement: str, timestamp: int | None = None) -> pa.RecordBatchReader:
+        """Runs one read-only DuckDB statement over the snapshot of all tables at `timestamp`.
+
+        The default covers every write acknowledged before the call. The servers evaluate filters,
+        aggregates and top rows where they can, and "EXPLAIN SELECT ..." shows which.
+        """
+        from nyala.sql import open_result
+
+        return pa.RecordBatchReader.from_batches(*open_result(self, statement, timestamp))
 
     def open_scan_token(self, token: bytes, timeout: float = DEFAULT_TIMEOUT) -> Scan:
         """Opens one part of a scan that `Scan.to_tokens()` split, in this or another process."""

@@ -96,9 +96,12 @@ class Dataset(ds.FileSystemDataset):
             raise InvalidArgument("columns must be a list of names, not a dict of expressions")
         names = self.schema.names if columns is None else columns
         scan = self._table.scan(names, self._add_filter(filter), self.timestamp)
-        # The consumer reads the buffers by the types that it was first given.
-        self._table.description.check_column_types((each.name, each.type) for each in self.schema)
+        self._check_column_types()
         return Scanner(scan, self.schema)
+
+    def _check_column_types(self) -> None:
+        """The consumer reads the buffers by the types that it was first given."""
+        self._table.description.check_column_types((each.name, each.type) for each in self.schema)
 
     def _add_filter(self, expression: pc.Expression | None) -> pc.Expression | None:
         if expression is None or self._filter is None:

@@ -40,11 +40,13 @@ class Scan:
         reopen_scanner: Callable[[], _native.Scanner],
         create_tokens: Callable[[], list[bytes]],
         steps: LocalSteps,
+        count_on_servers: Callable[[], int] | None = None,
     ) -> None:
         self._unread_scanner: _native.Scanner | None = scanner
         self._reopen_scanner = reopen_scanner
         self._create_tokens = create_tokens
         self._steps = steps
+        self._count_on_servers = count_on_servers
         self._lock = threading.Lock()
         self._server_schema = import_schema(scanner.export_schema())
         self.timestamp: int = scanner.timestamp
@@ -116,6 +118,9 @@ class Scan:
         return pa.Table.from_batches(self.to_batches(), self.schema)
 
     def count_rows(self) -> int:
+        """Fetches no column if the scan has no limit, and the servers evaluate its whole filter."""
+        if self._count_on_servers is not None:
+            return self._count_on_servers()
         return sum(batch.num_rows for batch in self.to_batches())
 
     def __arrow_c_schema__(self) -> object:

@@ -1,6 +1,7 @@
 """Reads, writes and alters one table."""
 
 import contextlib
+import dataclasses
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -9,9 +10,18 @@ import pyarrow.compute as pc
 
 from nyala import _native
 from nyala.arrow_filters import FilterPlan, plan_filter
-from nyala.description import Range, TableDescription, encode_columns, encode_range, list_names
+from nyala.conditions import is_column_predicate
+from nyala.description import (
+    Range,
+    TableDescription,
+    encode_columns,
+    encode_range,
+    import_schema,
+    list_names,
+)
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument, Unavailable
-from nyala.predicates import Predicate
+from nyala.expressions import Aggregate, AggregateFunction, Expression, Query
+from nyala.query_arguments import Aggregates, GroupBy, OrderBy, create_query
 from nyala.scan import SCAN_REPLICAS, LocalSteps, Scan
 from nyala.writing import (
     Operation,
@@ -130,6 +140,10 @@ class Table(WriteOperations[WriteResult]):
         ordered: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
         replicas: str = "leader",
+        group_by: GroupBy = (),
+        aggregates: Aggregates | None = None,
+        order_by: OrderBy = (),
+        rows_per_group: int | None = None,
     ) -> Scan:
         """Opens a scan of the snapshot at `timestamp`.
 
@@ -137,6 +151,11 @@ class Table(WriteOperations[WriteResult]):
         `filter` is any pyarrow expression; the servers evaluate the parts that they can. `ordered`
         gives the rows in primary key order. `timeout` applies to each request, not the whole scan.
         `replicas` is "leader", "follower" or "any": which replica of each tablet reads the rows.
+
+        `group_by` has column names and `Bucket`s. `aggregates`, such as {"rows": "count", "peak":
+        ("max", "value")}, gives one row per group. Alternatively `order_by`, such as [("value",
+        "descending")], gives the first `rows_per_group` rows (default 1) of each group, or without
+        `group_by` the first `limit` rows. The servers compute all of these.
         """
         if replicas not in SCAN_REPLICAS:
             raise InvalidArgument(f"replicas must be one of {SCAN_REPLICAS}, not {replicas!r}")
@@ -149,23 +168,28 @@ class Table(WriteOperations[WriteResult]):
         output_columns = None if columns is None else list_names(columns)
 
         def open_scan(version: TableVersion) -> Scan:
-            description = version.description
-            plan = FilterPlan([], is_exact=True, column_names=[])
-            if filter is not None:
-                plan = plan_filter(filter, description.codecs)
-            description.check_columns([*plan.column_names, *(output_columns or [])])
-            server_columns = None
-            if output_columns is not None:
-                filter_columns = [] if plan.is_exact else plan.column_names
-                # A filter that names a column by its index reads all columns, in the table's order.
-                server_columns = list(dict.fromkeys(filter_columns + output_columns))
-            steps = LocalSteps(
-                filter=None if plan.is_exact else filter,
-                columns=None if server_columns == output_columns else output_columns,
-                limit=limit,
+            query = create_query(
+                version.description,
+                group_by or (),
+                aggregates or {},
+                order_by or (),
+                rows_per_group,
+                limit,
             )
-            return self._open_scan(
-                server_columns, plan.predicates, timestamp, steps, ordered, timeout, replicas
+            if query.is_aggregation and columns is not None:
+                raise InvalidArgument(
+                    "group_by and aggregates determine the columns; leave out `columns`"
+                )
+            return self._open_filtered_scan(
+                output_columns,
+                filter,
+                query,
+                timestamp,
+                limit,
+                ordered=ordered,
+                timeout=timeout,
+                replicas=replicas,
+                defers_read_ahead=limit is None and not query.is_reduction,
             )
 
         return self._call_with_version(open_scan)
@@ -271,20 +295,70 @@ class Table(WriteOperations[WriteResult]):
 
         return self._call_with_version(read_rows)
 
+    def _describe_partial_result(self, query: Query) -> pa.Schema:
+        """Raises InvalidArgument if the servers would refuse `query`."""
+        return import_schema(self._get_version().native.describe_partial_result(query))
+
+    def _select_valid_conditions(self, conditions: list[Expression]) -> list[Expression]:
+        """Keeps only the predicates on columns if the others exceed a limit of the servers."""
+        others = tuple(each for each in conditions if not is_column_predicate(each))
+        try:
+            if others:
+                self._describe_partial_result(Query(others))
+        except InvalidArgument:
+            return [each for each in conditions if is_column_predicate(each)]
+        return conditions
+
+    def _open_filtered_scan(
+        self,
+        columns: list[str] | None,
+        filter: pc.Expression | None,
+        query: Query,
+        timestamp: int | None,
+        limit: int | None,
+        **options: Any,
+    ) -> Scan:
+        """Adds to `query` the parts of `filter` that the servers can evaluate."""
+        description = self.description
+        plan = FilterPlan([], is_exact=True, column_names=[])
+        if filter is not None:
+            plan = plan_filter(filter, description.schema)
+        description.check_columns([*plan.column_names, *(columns or [])])
+        conditions = self._select_valid_conditions(plan.conditions)
+        is_exact = plan.is_exact and len(conditions) == len(plan.conditions)
+        if query.is_reduction and not is_exact:
+            raise InvalidArgument(
+                f"the servers cannot evaluate all of the filter {filter}, as group_by, aggregates "
+                "and order_by require; Client.sql() takes any filter"
+            )
+        server_columns = None
+        if columns is not None:
+            # A filter that names a column by its index reads all columns, in the table's order.
+            server_columns = list(dict.fromkeys(([] if is_exact else plan.column_names) + columns))
+        steps = LocalSteps(
+            filter=None if is_exact else filter,
+            columns=None if server_columns == columns else columns,
+            limit=limit,
+        )
+        query = dataclasses.replace(query, conditions=(*query.conditions, *conditions))
+        return self._open_scan(server_columns, query, timestamp, steps, **options)
+
     def _open_scan(
         self,
         columns: list[str] | None,
-        predicates: list[Predicate],
+        query: Query,
         timestamp: int | None,
         steps: LocalSteps,
         ordered: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
         replicas: str = "leader",
         repeatable_order: bool = False,
+        defers_read_ahead: bool = False,
     ) -> Scan:
         options = {
             "columns": columns,
-            "predicates": predicates,
+            "query": query,
+            "defers_read_ahead": defers_read_ahead,
             "timestamp": timestamp,
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
@@ -295,16 +369,31 @@ class Table(WriteOperations[WriteResult]):
 
         def call_with_options(function: Callable[[dict[str, Any]], Result]) -> Result:
             result = function(options)  # May fetch a newer schema.
-            self.description.check_column_types(
-                (each.column, each.column_type) for each in predicates
-            )
+            self.description.check_column_types(query.list_column_types())
             return result
 
+        def count_rows() -> int:
+            count_query = Query(
+                query.conditions, aggregates={"count": Aggregate(AggregateFunction.COUNT)}
+            )
+            scan = self._open_scan(
+                [],
+                count_query,
+                snapshot_timestamp,
+                LocalSteps(),
+                timeout=timeout,
+                replicas=replicas,
+            )
+            return int(scan.to_arrow()[0][0].as_py())
+
         scanner = call_with_options(self._native.open_scan)
-        options["timestamp"] = scanner.timestamp
+        snapshot_timestamp = scanner.timestamp
+        options |= {"timestamp": snapshot_timestamp, "defers_read_ahead": False}
+        can_count = steps.filter is None and steps.limit is None and not query.is_reduction
         return Scan(
             scanner,
             lambda: call_with_options(self._native.open_scan),
             lambda: call_with_options(self._native.create_scan_tokens),
             steps,
+            count_rows if can_count else None,
         )

@@ -178,6 +178,10 @@ def _encode_decimal(precision: int, scale: int, value: Any) -> tuple[int, int]:
         raise ValueError(f"it has more than {scale} fractional digits")
     if abs(unscaled) >= 10**precision:
         raise ValueError("it is out of range")
+    return split_unscaled_decimal(unscaled)
+
+
+def split_unscaled_decimal(unscaled: int) -> tuple[int, int]:
     return unscaled >> 64, unscaled & (1 << 64) - 1
 
 

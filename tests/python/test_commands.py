@@ -67,6 +67,19 @@ def test_get_and_scan(run_nyala, table):
     assert r"[red]\x1b[2J" in run_nyala("table", "get", table.name, "id=1").stdout
 
 
+@pytest.mark.parametrize("condition", ["rate > 0.075", "id >= 1.5"])
+def test_scan_compares_with_a_number_that_the_column_cannot_hold(
+    run_nyala, client, table_name, condition
+):
+    schema = pa.schema([("id", pa.int8()), ("rate", pa.decimal128(6, 2))])
+    client.create_table(table_name, schema, ["id"]).insert(
+        [{"id": 1, "rate": 0.07}, {"id": 2, "rate": 0.08}]
+    )
+    conditions = ["--where", condition, "--where", "rate < 1e9"]
+    result = run_nyala("table", "scan", table_name, *conditions, "--columns", "id", "--json")
+    assert json.loads(result.stdout) == [{"id": 2}]
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

@@ -13,8 +13,9 @@ import pyarrow.dataset as ds
 import pytest
 
 import nyala
-from nyala.predicates import PredicateKind
+from nyala.expressions import PredicateKind
 from nyala.sql import run_query
+from support.random_sql import format_sql_literal
 from support.tables import VALUES_BY_FIELD, assert_same_rows, create_all_types_table
 
 QUERY_COUNT = 300
@@ -79,17 +80,6 @@ def build_expression(tree, column, constant, membership_test):
                 return column(name).is_null() if function == "null" else ~column(name).is_null()
 
     return build(tree)
-
-
-def format_sql_literal(scalar):
-    sql_type = duckdb.from_arrow(pa.table({"value": pa.array([scalar])})).types[0]
-    value = scalar.as_py()
-    if value is None:
-        return "NULL"
-    if isinstance(value, str | bytes):
-        text = f"unhex('{scalar.cast(pa.binary()).as_py().hex()}')"
-        return f"decode({text})" if isinstance(value, str) else text
-    return f"'{value}'::{sql_type}"
 
 
 def build_sql(tree):
@@ -186,9 +176,10 @@ def server_requests(monkeypatch):
     requests = []
     open_scan = nyala.Table._open_scan
 
-    def record_scan(table, columns, predicates, *arguments, **keywords):
-        requests.append((set(columns or []), {(each.column, each.kind) for each in predicates}))
-        return open_scan(table, columns, predicates, *arguments, **keywords)
+    def record_scan(table, columns, query, *arguments, **keywords):
+        predicates = {(each.arguments[0].column, each.predicate) for each in query.conditions}
+        requests.append((set(columns or []), predicates))
+        return open_scan(table, columns, query, *arguments, **keywords)
 
     monkeypatch.setattr(nyala.Table, "_open_scan", record_scan)
     return requests

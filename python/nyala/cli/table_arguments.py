@@ -1,16 +1,19 @@
 """Parses the columns, values, ranges and conditions of the `nyala table` commands."""
 
+import contextlib
 import csv
 import functools
 import operator
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from nyala.conditions import is_exact_number
 from nyala.errors import InvalidArgument
 from nyala.files.definitions import parse_bound, parse_type, parse_value
 
@@ -81,6 +84,17 @@ def parse_conditions(texts: Sequence[str], schema: pa.Schema) -> pc.Expression |
     return functools.reduce(operator.and_, conditions) if conditions else None
 
 
+def _parse_operand(text: str, field: pa.Field) -> pa.Scalar:
+    """A number need not be a value of the column's type, as in `rate > 0.075` or `count < 1e9`."""
+    try:
+        return parse_value(text, field)
+    except InvalidArgument:
+        with contextlib.suppress(ArithmeticError, ValueError, TypeError):
+            if is_exact_number(field.type) and (number := Decimal(text)).is_finite():
+                return pa.scalar(number)
+        raise
+
+
 def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
     if match := re.fullmatch(r"(.+?)\s+is\s+(not\s+)?null", text, re.IGNORECASE):
         column = pc.field(find_field(schema, match[1]).name)
@@ -97,7 +111,7 @@ def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
         raise InvalidArgument(
             f"{text!r} holds several conditions; repeat --where for each, or use `nyala sql`"
         )
-    value = parse_value(match[4] if match[3] is None else match[3], field)
+    value = _parse_operand(match[4] if match[3] is None else match[3], field)
     if not value.is_valid:
         raise InvalidArgument(f"{text!r} is never true; write '{field.name} is [not] null'")
     return COMPARISONS[match[2]](pc.field(field.name), value)

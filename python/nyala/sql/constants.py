@@ -1,0 +1,136 @@
+"""Evaluates the constant parts of SQL expressions, with the casts that DuckDB would apply."""
+
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from nyala.conditions import Untranslatable, is_exact_number
+from nyala.expressions import Expression, Kind
+from nyala.sql.session import Session
+from nyala.sql.source import Source
+from nyala.sql.syntax import (
+    Node,
+    find_expressions,
+    get_bare_name,
+    get_integer_literal,
+    get_literal_text,
+)
+
+# Functions that are written without parentheses, and so are parsed as columns.
+CLOCK_KEYWORDS = ("current_date", "current_timestamp", "localtimestamp")
+SQL_TYPES = {
+    pa.bool_(): "BOOLEAN",
+    pa.int8(): "TINYINT",
+    pa.int16(): "SMALLINT",
+    pa.int32(): "INTEGER",
+    pa.int64(): "BIGINT",
+    pa.float32(): "FLOAT",
+    pa.float64(): "DOUBLE",
+    pa.string(): "VARCHAR",
+    pa.binary(): "BLOB",
+    pa.date32(): "DATE",
+    pa.timestamp("us"): "TIMESTAMP",
+}
+
+
+def format_sql_type(data_type: pa.DataType) -> str:
+    if pa.types.is_decimal(data_type):
+        return f"DECIMAL({data_type.precision}, {data_type.scale})"
+    return SQL_TYPES.get(data_type, "TIMESTAMPTZ")
+
+
+def is_null_literal(node: Node) -> bool:
+    return bool(node.get("literal", {}).get("kind") == "NULL_LITERAL")
+
+
+def check_comparable(column_type: pa.DataType, values: pa.Array) -> None:
+    """Raises Untranslatable unless DuckDB compares the two types without rounding either."""
+    are_exact_numbers = is_exact_number(column_type) and is_exact_number(values.type)
+    if not (are_exact_numbers or column_type.id == values.type.id):
+        raise Untranslatable
+
+
+class Constants:
+    def __init__(self, session: Session, source: Source) -> None:
+        self._session = session
+        self._source = source
+
+    def is_constant(self, node: Node) -> bool:
+        """A subquery counts as constant, and fails to evaluate if it is correlated."""
+        for reference in find_expressions(
+            node, "COLUMN_REF", "STAR", "POSITIONAL_REFERENCE", "WINDOW", "PARAMETER"
+        ):
+            if get_bare_name(reference) not in CLOCK_KEYWORDS or self._source.resolve_column(
+                reference
+            ):
+                return False
+        return self._session.has_only_stable_functions(node)
+
+    def evaluate_nodes(
+        self, nodes: Sequence[Node], cast_type: pa.DataType | None = None
+    ) -> pa.Array:
+        """Returns the values in `cast_type`, or else in their common type."""
+        if not all(map(self.is_constant, nodes)):
+            raise Untranslatable
+        syntax = self._session.syntax
+        if cast_type is not None:
+            cast = syntax.create_expression(f"CAST(NULL AS {format_sql_type(cast_type)})")
+            nodes = [cast | {"child": node} for node in nodes]
+        arguments = [{"name": "", "expression": node | {"alias": ""}} for node in nodes]
+        values = syntax.create_expression("list_value()") | {"arguments": arguments}
+        return self._session.evaluate_query(
+            syntax.create_select([syntax.create_expression("unnest(a)", a=values)])
+        )
+
+    def evaluate_text(self, node: Node) -> str:
+        text = get_literal_text(node, "STRING")
+        if text is None and (values := self.evaluate_nodes([node])).type == pa.string():
+            text = values[0].as_py()
+        if text is None:
+            raise Untranslatable
+        return text
+
+    def evaluate_operands(self, operand: Expression, nodes: Sequence[Node]) -> pa.Array:
+        """Returns `nodes`, in a type that compares with `operand` as in DuckDB."""
+        own_type = operand.type
+        null_count = sum(map(is_null_literal, nodes))
+        if null_count == len(nodes):
+            return pa.nulls(null_count)
+        texts = [get_literal_text(node, "STRING") for node in nodes]
+        if texts.count(None) == null_count and own_type == pa.string():
+            return pa.array(texts)
+        if texts.count(None) < len(nodes) and own_type != pa.string():
+            # A string literal takes the type of the others, which is known only for a column.
+            if texts.count(None) > null_count or operand.kind != Kind.COLUMN:
+                raise Untranslatable
+            return self.evaluate_nodes(nodes, own_type)
+        integers = list(map(get_integer_literal, nodes))
+        if integers.count(None) == null_count and (
+            is_exact_number(own_type) or own_type == pa.float64()
+        ):
+            values = pa.array(integers, pa.int64())
+            return values if is_exact_number(own_type) else values.cast(own_type, safe=False)
+        if own_type == pa.float64():
+            return self.evaluate_nodes(nodes, own_type)
+        return self._apply_implicit_cast(own_type, nodes, self.evaluate_nodes(nodes))
+
+    def _apply_implicit_cast(
+        self, own_type: pa.DataType, nodes: Sequence[Node], values: pa.Array
+    ) -> pa.Array:
+        if values.type == pa.float64() or (
+            own_type == pa.date32() and pa.types.is_timestamp(values.type)
+        ):
+            return values
+        if (own_type == pa.float32() and is_exact_number(values.type)) or (
+            pa.types.is_timestamp(own_type) and values.type == pa.date32()
+        ):
+            return self.evaluate_nodes(nodes, own_type)
+        # The common type of a list gives up fractional digits to stay within 38.
+        if (
+            len(nodes) > 1
+            and getattr(values.type, "precision", 0) == 38
+            and values.type != own_type
+        ):
+            raise Untranslatable
+        check_comparable(own_type, values)
+        return values

@@ -1,0 +1,54 @@
+"""The DuckDB database that the statements of one client share, since opening one takes 70 ms."""
+
+import shutil
+import tempfile
+import threading
+import weakref
+from dataclasses import dataclass
+from functools import cached_property
+
+import duckdb
+
+# DuckDB's catalog does not tell which macros expand to aggregates or to volatile functions.
+STABLE_MACROS = frozenset(["ago", "date_add", "fdiv", "fmod", "nullif", "round_even", "split_part"])
+
+
+@dataclass(frozen=True)
+class FunctionNames:
+    stable: frozenset[str]  # Scalar functions whose result is fixed within a statement.
+    aggregate: frozenset[str]
+
+
+class Database:
+    """Its statements can reach neither files, the network, extensions nor Python variables."""
+
+    def __init__(self) -> None:
+        spill_directory = tempfile.mkdtemp(prefix="nyala-sql-")
+        weakref.finalize(self, shutil.rmtree, spill_directory, ignore_errors=True)
+        self._lock = threading.Lock()
+        self._connection = duckdb.connect(config={"temp_directory": spill_directory})
+        self._connection.execute(
+            "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; "
+            "SET GLOBAL python_enable_replacements = false; "
+            "SET autoinstall_known_extensions = false; SET autoload_known_extensions = false; "
+            "SET enable_external_access = false; SET lock_configuration = true"
+        )
+
+    def create_connection(self) -> duckdb.DuckDBPyConnection:
+        """The tables that a connection registers or creates as TEMP are its own."""
+        with self._lock:
+            return self._connection.cursor()
+
+    @cached_property
+    def function_names(self) -> FunctionNames:
+        with self.create_connection() as connection:
+            rows = connection.sql(
+                "SELECT function_name, "
+                "bool_and(function_type = 'scalar' AND stability != 'VOLATILE'), "
+                "bool_or(function_type = 'aggregate') FROM duckdb_functions() "
+                "WHERE function_type IN ('scalar', 'aggregate', 'macro') GROUP BY ALL"
+            ).fetchall()
+        return FunctionNames(
+            stable=STABLE_MACROS | {name for name, is_stable, _ in rows if is_stable},
+            aggregate=frozenset(name for name, _, is_aggregate in rows if is_aggregate),
+        )

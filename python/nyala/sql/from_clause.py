@@ -1,0 +1,143 @@
+"""Finds the tables of a FROM clause, and how its joins treat their rows."""
+
+import dataclasses
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from nyala.conditions import Untranslatable
+from nyala.sql.session import Session
+from nyala.sql.source import Source
+from nyala.sql.syntax import Node, fold_case, normalize_tree
+
+# For each join type: whether every output row has the values of a row of the left and of the right
+# side. A filter on such a side's columns can run before the join.
+PRESERVED_SIDES = {
+    "INNER": (True, True),
+    "LEFT": (True, False),
+    "SEMI": (True, False),
+    "ANTI": (True, False),
+    "RIGHT": (False, True),
+    "FULL": (False, False),
+}
+
+
+@dataclass(eq=False)
+class Leaf:
+    """A relation that is not a join."""
+
+    node: Node
+    is_preserved: bool  # By every join above it.
+    source: Source | None = None  # Set if the servers can evaluate a query over it.
+    column_names: set[str] | None = None
+
+    @property
+    def alias(self) -> str:
+        node = self.node
+        return str(
+            node["alias"]
+            or node.get("table_name")
+            or node.get("function", {}).get("function_name", "")
+        )
+
+    def replace_node(self, reference: Node) -> None:
+        self.node.clear()
+        self.node.update(reference)
+
+    def get_column_names(self, session: Session) -> set[str]:
+        """Returns them in lowercase. Raises Untranslatable if the relation refers to another."""
+        if self.column_names is None:
+            query = session.syntax.create_query("FROM t", from_table=self.node)
+            names = self.source.schema.names if self.source else session.bind_query(query).columns
+            self.column_names = set(map(fold_case, names))
+        return self.column_names
+
+
+@dataclass(frozen=True)
+class Join:
+    node: Node
+    left_leaves: list[Leaf]
+    right_leaves: list[Leaf]
+
+
+class FromClause:
+    """Raises Untranslatable for a NATURAL, ASOF, POSITIONAL or other special join."""
+
+    def __init__(self, session: Session, root: Node) -> None:
+        self.joins: list[Join] = []
+        self.leaves = self._list_leaves(root, is_preserved=True)
+        self.using_names = frozenset(
+            fold_case(name) for join in self.joins for name in join.node["using_columns"]
+        )
+        for leaf in self.leaves:
+            if source := _find_source(session, leaf.node):
+                # The result of USING is the leftmost column, unless a join adds nulls to that.
+                has_using_result = leaf is self.leaves[0] and leaf.is_preserved
+                shared_names = frozenset() if has_using_result else self.using_names
+                leaf.source = dataclasses.replace(
+                    source, alias=leaf.alias, shared_names=shared_names
+                )
+
+    def _list_leaves(self, node: Node, is_preserved: bool) -> list[Leaf]:
+        if node["type"] != "JOIN":
+            return [Leaf(node, is_preserved)]
+        if (
+            node["ref_type"] not in ("REGULAR", "CROSS")
+            or node["join_type"] not in PRESERVED_SIDES
+            or node["alias"]
+            or node["sample"]
+        ):
+            raise Untranslatable
+        preserves_left, preserves_right = PRESERVED_SIDES[node["join_type"]]
+        left_leaves = self._list_leaves(node["left"], is_preserved and preserves_left)
+        right_leaves = self._list_leaves(node["right"], is_preserved and preserves_right)
+        self.joins.append(Join(node, left_leaves, right_leaves))
+        return left_leaves + right_leaves
+
+
+def is_plain_star(session: Session, node: Node) -> bool:
+    return bool(normalize_tree(node) == normalize_tree(session.syntax.create_expression("*")))
+
+
+def _find_source(session: Session, reference: Node) -> Source | None:
+    """Also sees through a subquery or a common table that only filters and selects columns."""
+    if reference["sample"] or reference.get("column_name_alias"):
+        return None
+    match reference:
+        case {"type": "SUBQUERY", "subquery": {"node": query}}:
+            return _find_source_of_query(session, query)
+        case {"type": "BASE_TABLE", "qualified_name": {"path": [name]}, "at_clause": None}:
+            name = fold_case(name)
+        case _:
+            return None
+    if name in session.common_tables:
+        entry = session.common_tables[name]
+        if entry is None or entry["value"]["aliases"]:
+            return None
+        return _find_source_of_query(session, entry["value"]["query_node"])
+    source = session.tables.get(name) or session.sources.get(name)
+    return (
+        None if source is None or source.query.is_reduction or source.limit is not None else source
+    )
+
+
+def _find_source_of_query(session: Session, query: Node) -> Source | None:
+    if query["type"] != "SELECT_NODE" or query["aggregate_handling"] != "STANDARD_HANDLING":
+        return None
+    if any(
+        query[clause]
+        for clause in ("modifiers", "where_clause", "group_sets", "having", "sample", "qualify")
+    ):
+        return None
+    source = _find_source(session, query["from_table"])
+    items = query["select_list"]
+    if source is None or (len(items) == 1 and is_plain_star(session, items[0])):
+        return source
+    names = {
+        column.column: None
+        for item in items
+        if not item["alias"] and (column := source.resolve_column(item))
+    }
+    if len(names) < len(items):
+        return None
+    return dataclasses.replace(source, schema=pa.schema(map(source.schema.field, names)))

@@ -1,0 +1,127 @@
+"""One use of a table in a statement, and the query that the servers evaluate for it."""
+
+import dataclasses
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala.conditions import Untranslatable, list_terms
+from nyala.dataset import Dataset
+from nyala.errors import Error, InvalidArgument
+from nyala.expressions import Expression, Kind, Query
+from nyala.scan import LocalSteps, Scan
+from nyala.sql.syntax import Node, fold_case
+from nyala.table import Table
+
+
+@dataclass(eq=False)
+class Source:
+    table: Table
+    schema: pa.Schema  # The table's columns that the statement sees.
+    alias: str
+    query: Query = dataclasses.field(default_factory=Query)
+    limit: int | None = None
+    # Without a table's name, these lowercase names refer to the result of a USING join.
+    shared_names: frozenset[str] = frozenset()
+
+    def __post_init__(self) -> None:
+        self._fields = {fold_case(field.name): field for field in self.schema}
+
+    def find_field(self, name: str) -> pa.Field | None:
+        return self._fields.get(fold_case(name))
+
+    def resolve_column(self, node: Node) -> Expression | None:
+        """Returns the column if `node` is certain to refer to one of this source."""
+        match node.get("column_names"):
+            case [name] if fold_case(name) not in self.shared_names:
+                field = self.find_field(name)
+            case [alias, name] if fold_case(alias) == fold_case(self.alias):
+                field = self.find_field(name)
+            case _:
+                field = None
+        return None if field is None else Expression.from_field(field)
+
+    def add_condition(self, condition: Expression) -> None:
+        conditions = [*self.query.conditions, *list_terms(Kind.AND, [condition])]
+        if len(self.table._select_valid_conditions(conditions)) < len(conditions):
+            raise Untranslatable
+        self.query = dataclasses.replace(self.query, conditions=tuple(conditions))
+
+    def set_reduction(self, reduction: Query) -> None:
+        self.describe_result(reduction)
+        self.query = dataclasses.replace(reduction, conditions=self.query.conditions)
+
+    def describe_result(self, query: Query) -> pa.Schema:
+        try:
+            return self.table._describe_partial_result(dataclasses.replace(query, conditions=()))
+        except InvalidArgument:
+            raise Untranslatable from None
+
+
+@dataclass(frozen=True)
+class SourceScanner:
+    """All that DuckDB uses of a scanner."""
+
+    to_reader: Callable[[], pa.RecordBatchReader]
+
+
+class SourceDataset(Dataset):
+    """Gives DuckDB the result of a source's query.
+
+    That of an aggregation also declares the columns that are no group keys, so that each name in
+    the statement resolves as it did for the table. DuckDB turns exceptions into text, so those of
+    the scans are appended to `errors` as well.
+    """
+
+    def __init__(self, source: Source, timestamp: int, errors: list[Error]) -> None:
+        fields = list(source.schema)
+        if source.query.is_aggregation:
+            fields += [
+                each
+                for each in source.describe_result(source.query)
+                if source.find_field(each.name) is None
+            ]
+        super().__init__(source.table, pa.schema(fields), timestamp)
+        self._source = source
+        self._errors = errors
+
+    def scanner(
+        self,
+        columns: Sequence[str] | None = None,
+        filter: pc.Expression | None = None,
+        **tuning_options: Any,
+    ) -> Any:
+        names = self.schema.names if columns is None else list(columns)
+
+        def read_batches() -> Iterator[pa.RecordBatch]:
+            try:
+                scan = self._open_scan(names, filter)
+                self._check_column_types()
+                for batch in scan.to_batches():
+                    # The same types, but a group key is nullable even if its column is not.
+                    yield (
+                        pa.RecordBatch.from_arrays(batch.columns, schema=schema) if names else batch
+                    )
+            except Error as error:
+                self._errors.append(error)
+                raise
+
+        schema = pa.schema(map(self.schema.field, names))
+        return SourceScanner(lambda: pa.RecordBatchReader.from_batches(schema, read_batches()))
+
+    def _open_scan(self, names: list[str], filter: pc.Expression | None) -> Scan:
+        query = self._source.query
+        if not query.is_reduction:
+            return self._table._open_filtered_scan(
+                names, filter, query, self.timestamp, self._source.limit
+            )
+        server_columns = names if filter is None else self.schema.names
+        return self._table._open_scan(
+            [] if query.is_aggregation else server_columns,
+            query,
+            self.timestamp,
+            LocalSteps(filter, names),
+        )
