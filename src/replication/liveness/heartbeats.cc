@@ -43,7 +43,12 @@ void Liveness::Tick() {
 
   for (auto& [server_id, peer] : peers_) {
     UpdateAnnouncement(peer);
-    if (peer.connection.GetHeartbeatDeadline() < next_tick_time - tolerance) {
+    // An idle server's heartbeats fall on multiples of their interval too.
+    const bool is_aligned =
+        !HasTraffic() &&
+        (wall_time + tolerance) % peer.connection.announcement().heartbeat_interval <
+            tick_interval_;
+    if (is_aligned || peer.connection.GetHeartbeatDeadline() < next_tick_time - tolerance) {
       peer.connection.SendHeartbeat();
     }
     ScheduleDeadlineCheck(peer);

@@ -63,6 +63,7 @@ class PeerConnection {
 
   // Applies to the frames from now on.
   void SetAnnouncement(const LivenessAnnouncement& announcement) { announcement_ = announcement; }
+  const LivenessAnnouncement& announcement() const { return announcement_; }
 
   // When the interval that was last announced ends, or the current one if that is shorter.
   MonotonicTime GetHeartbeatDeadline() const;
