@@ -183,8 +183,8 @@ void Liveness::Suspect(Peer& peer, PeerState state, std::string_view reason) {
     environment_.runtime.logger.LogWarning("Peer %s %s", server_state_.GetAddress(peer.server_id),
                                            reason);
   }
-  UpdateReachability(peer);
   callbacks_.on_peer_suspected(peer.server_id);
+  UpdateReachability(peer);
 }
 
 void Liveness::UpdateReachability(Peer& peer) {

@@ -183,9 +183,13 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
 }
 
 void ReplicaSet::OnServerSuspected(ServerId server_id) {
+  std::vector<TabletId> tablet_ids;
   for (const auto& [tablet_id, replica] : replicas_) {
-    if (replica->GetLeaderId() == server_id) replica->GetGroupForInput().OnServerDown(server_id);
+    if (replica->GetLeaderId() != server_id) continue;
+    replica->GetGroupForInput().OnServerDown(server_id);
+    tablet_ids.push_back(tablet_id);
   }
+  failover_timer_.StartMeasurement(std::move(tablet_ids));
 }
 
 void ReplicaSet::AvoidLeaderships() {
@@ -229,6 +233,11 @@ void ReplicaSet::Flush() {
   dependencies_.transport.Flush();
   ScheduleDeadlineTimer();
   is_flush_scheduled_ = was_flush_scheduled;
+  failover_timer_.CheckCompletion([this](TabletId tablet_id) {
+    const HostedReplica* replica = FindReplica(tablet_id);
+    return replica == nullptr || replica->IsReadyLeader() ||
+           (replica->GetLeaderId() && !replica->group().is_leader());
+  });
 }
 
 // Applying an entry follows a chain of pointers, each of which misses the cache on a server with

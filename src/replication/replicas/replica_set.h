@@ -11,6 +11,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "replication/replicas/checkpointer.h"
+#include "replication/replicas/failover_timer.h"
 #include "replication/replicas/hosted_replica.h"
 #include "replication/replicas/outbox.h"
 #include "replication/transport/message_coding.h"
@@ -110,6 +111,7 @@ class ReplicaSet {
   Timer leader_check_timer_;
   bool is_flush_scheduled_ = false;
   bool is_stopping_ = false;
+  FailoverTimer failover_timer_{environment_.runtime};
 };
 
 }  // namespace nyala::replication
