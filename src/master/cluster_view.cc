@@ -298,9 +298,11 @@ std::string ClusterView::DescribeAcceptingServers(ServerId excluded_id) const {
   if (host_count < accepting_count) {
     absl::StrAppend(&text, ", on ", host_count, " hosts, and servers on one host share no tablet");
   }
-  if (low_count == 0) return text + "; start more tablet servers";
-  return absl::StrCat(text, ", and ", low_count,
-                      " are low on disk space; free disk space, or start more tablet servers");
+  const char* advice =
+      excluded_id ? "start another tablet server first" : "start more tablet servers";
+  if (low_count == 0) return absl::StrCat(text, "; ", advice);
+  return absl::StrCat(text, ", and ", low_count, " are low on disk space; free disk space, or ",
+                      advice);
 }
 
 TabletLeader ClusterView::GetLeader(TabletId tablet_id) const {

@@ -71,7 +71,8 @@ void DdlService::RedirectCalls() {
 }
 
 void DdlService::DecideRequest(const WaitingCall& waiting) {
-  const DdlEnvironment environment{context_.catalog, context_.view, context_.options};
+  const DdlEnvironment environment{context_.catalog, context_.view, context_.options,
+                                   context_.FindCatalogReplica()->CheckDiskSpace()};
   OperationPlan plan = std::visit(
       [&](const auto& request) { return PlanOperation(environment, request); }, waiting.request);
   if (absl::IsUnavailable(plan.status())) return;

@@ -53,6 +53,11 @@ absl::Status CheckNewName(const Catalog& catalog, const std::string& name) {
 absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::TableInfo& target,
                            uint64_t new_tablet_count) {
   if (new_tablet_count == 0) return absl::OkStatus();
+  if (!environment.disk_status.ok()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the masters cannot add tablets to table '%s': %s", target.name(),
+                        environment.disk_status.message()));
+  }
   const uint64_t tablet_count = environment.catalog.CountPlannedTablets();
   if (tablet_count + new_tablet_count > environment.options.max_tablet_count) {
     return absl::ResourceExhaustedError(absl::StrFormat(

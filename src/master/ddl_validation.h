@@ -12,6 +12,7 @@ struct DdlEnvironment {
   const Catalog& catalog;
   const ClusterView& view;
   const MasterOptions& options;
+  absl::Status disk_status;  // Replica::CheckDiskSpace() of the catalog.
 };
 
 // Unavailable means that the request cannot be decided yet: another operation holds the table or

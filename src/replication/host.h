@@ -40,6 +40,7 @@ class Host {
   virtual ClusterId GetClusterId() const = 0;  // Zero before JoinCluster().
   virtual HybridClock& GetHybridClock() = 0;
   virtual storage::ExtentStore& GetExtentStore() = 0;
+  virtual const space::SpaceStatus& GetSpaceStatus() const = 0;
 
   // Records the cluster ID, which never changes. The host accepts no peer before this.
   virtual void JoinCluster(ClusterId cluster_id) = 0;

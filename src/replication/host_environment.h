@@ -7,6 +7,7 @@
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/runtime.h"
+#include "space/space_monitor.h"
 
 namespace nyala::replication {
 
@@ -16,7 +17,8 @@ struct HostEnvironment {
   rpc::RpcServer& rpc_server;
   rpc::RpcClient& rpc_client;
   HybridClock hybrid_clock;
-  HostDelegate* delegate = nullptr;  // Null before Host::Start().
+  std::unique_ptr<space::SpaceMonitor> space;  // `runtime` is its log runtime.
+  HostDelegate* delegate = nullptr;            // Null before Host::Start().
 
   MonotonicTime GetTime() const { return runtime.clock.GetMonotonicTime(); }
 };

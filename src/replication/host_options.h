@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "raft/environment.h"
+#include "space/space_status.h"
 
 namespace nyala::replication {
 
@@ -84,6 +85,7 @@ struct HostOptions {
   uint64_t scrub_bytes_per_second = 2 * kMiB;
 
   raft::GroupOptions group;
+  space::SpaceOptions space;
   HostObserver* observer = nullptr;
 };
 

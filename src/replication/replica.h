@@ -99,6 +99,10 @@ class Replica {
   // answers a probe within its timeout.
   virtual void ProbeLeader() = 0;
 
+  // Gives ResourceExhausted if full disks leave no quorum for a command that adds data. Other
+  // commands are logged from the reserve.
+  virtual absl::Status CheckDiskSpace() = 0;
+
   // NOT_LEADER, with this replica's location hint.
   virtual proto::TabletError MakeNotLeaderError() const = 0;
 };

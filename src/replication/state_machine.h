@@ -69,6 +69,9 @@ class StateMachine {
   // (possibly inside this call) once the extents are durable. At most one runs at a time. The host
   // requests many snapshots in one loop iteration, so that they can share a file.
   virtual void CreateSnapshot(SnapshotCallback on_done) = 0;
+
+  // For ReplicaStatus.data_bytes.
+  virtual uint64_t GetDataBytes() const { return 0; }
 };
 
 class HostDelegate {
@@ -94,6 +97,9 @@ class HostDelegate {
 
   // While true, the host slows down the leaders that replicate to this server.
   virtual bool IsOverMemoryLimit() const { return false; }
+
+  // About the size of the extents that snapshots of all state machines would add.
+  virtual uint64_t GetUnflushedBytes() const { return 0; }
 };
 
 }  // namespace nyala::replication

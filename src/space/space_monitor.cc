@@ -27,8 +27,20 @@ SpaceMonitor::SpaceMonitor(const Runtime& runtime, std::string data_directory, S
           CreateReserveFileSystem(runtime.file_system, reserve_, WriteClass::kData, *this)),
       timer_(runtime.executor) {}
 
-void SpaceMonitor::Start(absl::AnyInvocable<SpaceUsage()> get_usage,
-                         absl::AnyInvocable<void(SpaceLevel)> on_measured) {
+Runtime SpaceMonitor::GetRuntime(WriteClass write_class) const {
+  FileSystem& file_system =
+      write_class == WriteClass::kLog ? *log_file_system_ : *data_file_system_;
+  return {runtime_.clock,   runtime_.executor, runtime_.network, file_system,       runtime_.random,
+          runtime_.process, runtime_.logger,   runtime_.metrics, runtime_.scheduler};
+}
+
+// Small commands, such as the seal of a dropped tablet, are accepted the longest.
+bool SpaceMonitor::CanLogCommands(uint64_t byte_count) const {
+  const uint64_t kept_bytes = reserve_.target_bytes() / (byte_count <= kDeviceBlockBytes ? 8 : 4);
+  return !is_full() || byte_count + kept_bytes <= GetWritableBytes(WriteClass::kLog);
+}
+
+void SpaceMonitor::Start(absl::AnyInvocable<SpaceUsage()> get_usage, Task on_measured) {
   get_usage_ = std::move(get_usage);
   on_measured_ = std::move(on_measured);
   const SpaceUsage usage = get_usage_();
@@ -108,7 +120,7 @@ void SpaceMonitor::UpdateStatus(const SpaceUsage& usage, uint64_t free_bytes) {
                             status_.level == SpaceLevel::kLow ? "full" : "low on space",
                             free_bytes / kMiB);
   }
-  on_measured_(previous_level);
+  on_measured_();
 }
 
 }  // namespace nyala::space

@@ -17,13 +17,11 @@ class SpaceMonitor final : private WriteObserver {
  public:
   SpaceMonitor(const Runtime& runtime, std::string data_directory, SpaceOptions options);
 
-  // The file systems through which the server writes. They work before Start().
-  FileSystem& log_file_system() const { return *log_file_system_; }
-  FileSystem& data_file_system() const { return *data_file_system_; }
+  // A runtime whose file system may use the reserve. It works before Start().
+  Runtime GetRuntime(WriteClass write_class) const;
 
-  // Blocks for the first measurement. `on_measured` runs after each one, with the previous level.
-  void Start(absl::AnyInvocable<SpaceUsage()> get_usage,
-             absl::AnyInvocable<void(SpaceLevel)> on_measured);
+  // Blocks for the first measurement. `on_measured` runs after each one.
+  void Start(absl::AnyInvocable<SpaceUsage()> get_usage, Task on_measured);
 
   const SpaceStatus& status() const { return status_; }
   bool is_full() const { return status_.level == SpaceLevel::kFull; }
@@ -32,6 +30,9 @@ class SpaceMonitor final : private WriteObserver {
   uint64_t GetWritableBytes(WriteClass write_class) const {
     return status_.free_bytes + reserve_.GetUsableBytes(write_class);
   }
+
+  // False if commands of this size would take the part of the reserve that elections need.
+  bool CanLogCommands(uint64_t byte_count) const;
 
  private:
   void OnBytesWritten(uint64_t byte_count) override;
@@ -49,7 +50,7 @@ class SpaceMonitor final : private WriteObserver {
   const std::unique_ptr<FileSystem> log_file_system_;
   const std::unique_ptr<FileSystem> data_file_system_;
   absl::AnyInvocable<SpaceUsage()> get_usage_;
-  absl::AnyInvocable<void(SpaceLevel)> on_measured_;
+  Task on_measured_;
   SpaceStatus status_;
   Timer timer_;
   std::atomic<bool> is_measuring_ = true;  // Also before Start().

@@ -52,17 +52,31 @@ bool HasDroppedColumn(const SegmentSummary& summary, const schema::Schema& schem
   return remaining_columns_end - schema.columns().begin() < summary.column_count;
 }
 
+// Returns the longest suffix that fits in half of `budget_bytes`, unless that leaves nothing to
+// merge. The other half is for flushes and other compactions.
+Segments LimitBytes(Segments segments, uint64_t budget_bytes) {
+  size_t count = 0;
+  for (uint64_t total_bytes = 0; count < segments.size(); ++count) {
+    total_bytes += segments.last(count + 1)[0]->GetSize();
+    if (total_bytes > budget_bytes / 2) return segments.last(count < 2 ? 0 : count);
+  }
+  return segments;
+}
+
 Segments ChooseLiveSegments(Segments live, const schema::Schema& schema, bool is_merge_amortized,
-                            const StorageOptions& options) {
-  const auto limit = [](Segments segments) {
-    return segments.last(std::min(segments.size(), kMaxMergedSegmentCount));
+                            const StorageOptions& options, const SpaceBudget& budget) {
+  const auto limit = [](Segments segments, uint64_t budget_bytes) {
+    return LimitBytes(segments.last(std::min(segments.size(), kMaxMergedSegmentCount)),
+                      budget_bytes);
   };
-  if (is_merge_amortized || HasMuchGarbage(live, options.min_tier_bytes)) return limit(live);
-  const Segments tier = FindTier(live, options.compaction_fan_in, options.min_tier_bytes);
+  if (HasMuchGarbage(live, options.min_tier_bytes)) return limit(live, budget.writable_bytes);
+  if (is_merge_amortized) return limit(live, budget.available_bytes);
+  const Segments tier = limit(FindTier(live, options.compaction_fan_in, options.min_tier_bytes),
+                              budget.available_bytes);
   if (!tier.empty()) return tier;
   const auto first_stale = std::ranges::find_if(
       live, [&](const SegmentRef& segment) { return HasDroppedColumn(segment->summary, schema); });
-  return limit({first_stale, live.end()});
+  return limit({first_stale, live.end()}, budget.writable_bytes);
 }
 
 // Only scans of old timestamps read history, so it is merged half as eagerly.
@@ -98,10 +112,14 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& 
                               uint64_t extra_visit_count, const StorageOptions& options,
                               const ExtentStore& extent_store) {
   CompactionPlan plan;
-  const Segments live = ChooseLiveSegments(
-      segments.live, schema, IsMergeAmortized(segments, extra_visit_count, options), options);
+  const SpaceBudget budget = extent_store.GetSpaceBudget();
+  const Segments live =
+      ChooseLiveSegments(segments.live, schema,
+                         IsMergeAmortized(segments, extra_visit_count, options), options, budget);
   if (live.empty()) {
-    plan.merged = ChooseHistorySegments(segments.history, options);
+    const std::vector<SegmentRef> history = ChooseHistorySegments(segments.history, options);
+    const Segments merged = LimitBytes(history, budget.available_bytes);
+    plan.merged.assign(merged.begin(), merged.end());
   } else {
     plan.merged.assign(live.begin(), live.end());
     plan.keeps_tombstones = live.size() < segments.live.size();
@@ -109,7 +127,8 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& 
   for (const auto* list : {&segments.live, &segments.history}) {
     for (const SegmentRef& segment : *list) {
       if (extent_store.IsInSparseFile(*segment->extent) &&
-          std::ranges::find(plan.merged, segment) == plan.merged.end()) {
+          std::ranges::find(plan.merged, segment) == plan.merged.end() &&
+          plan.GetInputBytes() + segment->GetSize() <= budget.writable_bytes) {
         plan.relocated.push_back(segment);
       }
     }

@@ -22,6 +22,8 @@ constexpr size_t kMaxOpenFiles = 64;
 constexpr size_t kWriteBufferBytes = 1 * kMiB;
 constexpr absl::string_view kFileSuffix = ".extents";
 
+struct PackedFile;
+
 // The state that files share with the store, which they may outlive.
 class Directory : public std::enable_shared_from_this<Directory> {
  public:
@@ -74,6 +76,10 @@ class Directory : public std::enable_shared_from_this<Directory> {
     }
     ScheduleRemoval();
   }
+
+  // The finished files.
+  std::mutex files_mutex;
+  std::map<uint64_t, PackedFile*> files;
 
   // The sums of the PackedFile members.
   std::atomic<uint64_t> total_file_bytes = 0;
@@ -138,6 +144,10 @@ struct PackedFile {
   PackedFile(std::shared_ptr<Directory> parent, uint64_t id)
       : directory(std::move(parent)), file_id(id) {}
   ~PackedFile() {
+    {
+      const std::lock_guard lock(directory->files_mutex);
+      directory->files.erase(file_id);
+    }
     directory->total_file_bytes -= size.value_or(0);
     directory->ReleaseFile(file_id);
   }
@@ -145,13 +155,34 @@ struct PackedFile {
   void SetSize(uint64_t byte_count) {
     size = byte_count;
     directory->total_file_bytes += byte_count;
+    const std::lock_guard lock(directory->files_mutex);
+    directory->files[file_id] = this;
   }
 
   const std::shared_ptr<Directory> directory;
   const uint64_t file_id;
   std::optional<uint64_t> size;  // Set before the first extent is created.
   std::atomic<uint64_t> referenced_bytes = 0;
+  std::atomic<bool> is_selected_for_relocation = false;
 };
+
+// Selects the sparsest files, among those of which at least an eighth is unreferenced.
+void SelectFilesForRelocation(Directory& directory, uint64_t budget_bytes) {
+  const std::lock_guard lock(directory.files_mutex);
+  std::multimap<double, PackedFile*> files_by_referenced_share;
+  for (const auto& [file_id, file] : directory.files) {
+    file->is_selected_for_relocation = false;
+    const double share = static_cast<double>(file->referenced_bytes + 1) /
+                         static_cast<double>(file->size.value_or(0) + 1);
+    if (share <= 7.0 / 8) files_by_referenced_share.emplace(share, file);
+  }
+  for (const auto& [share, file] : files_by_referenced_share) {
+    const uint64_t byte_count = file->referenced_bytes;
+    if (byte_count > budget_bytes) continue;
+    budget_bytes -= byte_count;
+    file->is_selected_for_relocation = true;
+  }
+}
 
 class PackedExtent final : public Extent {
  public:
@@ -185,7 +216,8 @@ class PackedExtent final : public Extent {
 
   // Most extents of a half-empty file are about to be merged anyway, so copying them is worthwhile
   // only once a third of all files' bytes is unreferenced. See journal/sustained-ingest.md.
-  bool IsInSparseFile() const {
+  bool IsInSparseFile(bool is_space_low) const {
+    if (is_space_low) return file_->is_selected_for_relocation;
     const Directory& directory = *file_->directory;
     const bool has_much_garbage =
         directory.total_referenced_bytes * 3 < directory.total_file_bytes * 2;
@@ -328,12 +360,31 @@ class PackedExtentStore final : public ExtentStore {
   }
 
   bool IsInSparseFile(const Extent& extent) const override {
-    return static_cast<const PackedExtent&>(extent).IsInSparseFile();
+    return static_cast<const PackedExtent&>(extent).IsInSparseFile(is_space_low_);
+  }
+
+  ExtentUsage GetUsage() const override {
+    const uint64_t file_bytes = directory_->total_file_bytes;
+    return {file_bytes, std::min(file_bytes, directory_->total_referenced_bytes.load())};
+  }
+
+  void SetSpaceBudget(SpaceBudget budget) override {
+    if (budget.is_low) SelectFilesForRelocation(*directory_, budget.writable_bytes);
+    writable_bytes_ = budget.writable_bytes;
+    available_bytes_ = budget.available_bytes;
+    is_space_low_ = budget.is_low;
+  }
+
+  SpaceBudget GetSpaceBudget() const override {
+    return {writable_bytes_, available_bytes_, is_space_low_};
   }
 
  private:
   const std::shared_ptr<Directory> directory_;
   std::atomic<uint64_t> next_file_id_;
+  std::atomic<uint64_t> writable_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> available_bytes_ = UINT64_MAX;
+  std::atomic<bool> is_space_low_ = false;
   std::mutex mutex_;
   std::map<uint64_t, std::shared_ptr<PackedFile>> listed_files_;  // Until FinishRecovery().
 };

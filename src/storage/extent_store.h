@@ -59,6 +59,17 @@ class ExtentFileWriter {
   virtual absl::StatusOr<std::vector<ExtentRef>> Finish() = 0;
 };
 
+struct ExtentUsage {
+  uint64_t file_bytes = 0;
+  uint64_t referenced_bytes = 0;
+};
+
+struct SpaceBudget {
+  uint64_t writable_bytes = UINT64_MAX;   // For compactions that free space.
+  uint64_t available_bytes = UINT64_MAX;  // For those that only speed up reads.
+  bool is_low = false;
+};
+
 // Thread-safe. The number of open descriptors is bounded, whatever the number of files. Destroying
 // the store, or an Extent after the executor has stopped, removes no file.
 class ExtentStore {
@@ -81,6 +92,13 @@ class ExtentStore {
 
   // Whether so little of the file of `extent` is still referenced that it should be rewritten.
   virtual bool IsInSparseFile(const Extent& extent) const = 0;
+
+  virtual ExtentUsage GetUsage() const = 0;
+
+  // Compactions stay within the budget. While it is low, the sparse files are the sparsest ones
+  // whose extents fit in it, because a file frees its space only once all of them have moved.
+  virtual void SetSpaceBudget(SpaceBudget budget) = 0;
+  virtual SpaceBudget GetSpaceBudget() const = 0;
 };
 
 }  // namespace nyala::storage

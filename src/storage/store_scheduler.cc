@@ -178,6 +178,8 @@ void StoreScheduler::StartCompactions() {
   while (!compaction_queue_.empty() && !is_compaction_paused_ &&
          running_compaction_count_ < options().max_concurrent_compactions) {
     std::vector<CompactionTask> tasks;
+    const uint64_t max_bytes =
+        std::min(options().packed_file_bytes, extent_store_.GetSpaceBudget().writable_bytes / 8);
     uint64_t bytes = 0;
     do {
       SegmentedStore* store = FindStore(compaction_queue_.front());
@@ -187,8 +189,7 @@ void StoreScheduler::StartCompactions() {
         bytes += task->plan.GetInputBytes();
         tasks.push_back(*std::move(task));
       }
-    } while (!compaction_queue_.empty() && bytes < options().packed_file_bytes &&
-             tasks.size() < kMaxTasksPerJob);
+    } while (!compaction_queue_.empty() && bytes < max_bytes && tasks.size() < kMaxTasksPerJob);
     if (tasks.empty()) continue;
     ++running_compaction_count_;
     ScheduleCompactionStep(
@@ -309,7 +310,9 @@ void StoreScheduler::PerformMaintenance() {
   set_gauge("storage_segments", total.segment_count);
   set_gauge("storage_memtable_bytes", GetMemtableBytes());
   set_gauge("storage_cache_bytes", caches.metadata.GetUsedBytes() + caches.pages.GetUsedBytes());
-  maintenance_timer_.Start(now + options().maintenance_interval, [this] { PerformMaintenance(); });
+  const Duration interval =
+      options().maintenance_interval / (extent_store_.GetSpaceBudget().is_low ? 10 : 1);
+  maintenance_timer_.Start(now + interval, [this] { PerformMaintenance(); });
 }
 
 }  // namespace nyala::storage

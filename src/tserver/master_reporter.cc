@@ -109,6 +109,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.set_location(options_.location);
   request.set_http_address(options_.http_address);
   request.set_version(options_.version);
+  *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
   request.set_is_active(link->has_reported_active = host_.IsActive());
   request.set_sequence_number(++link->sequence_number);
   *request.mutable_directory_version() = link->directory_version;

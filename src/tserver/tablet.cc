@@ -161,6 +161,15 @@ void Tablet::OnLeadershipChanged() {
   context_.tablets.OnLeadershipChanged(id_);
 }
 
+bool Tablet::UpdateDataBytes() {
+  const storage::TabletStoreStatistics statistics = store_->GetStatistics();
+  const uint64_t byte_count = statistics.stored_bytes + statistics.memtable_bytes;
+  const uint64_t step_bytes = std::max(byte_count / 8, 64 * kKiB);
+  if (byte_count < data_bytes_ + step_bytes && data_bytes_ < byte_count + step_bytes) return false;
+  data_bytes_ = byte_count;
+  return true;
+}
+
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
   std::string state =
       EncodeStateHeader(table_->EncodeWithSchema(schema().encoded()), partition_, is_sealed_);

@@ -38,6 +38,11 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   Task StageCommand(const replication::CommittedCommand& command) override;
   void OnLeadershipChanged() override;
   void CreateSnapshot(SnapshotCallback on_done) override;
+  uint64_t GetDataBytes() const override { return data_bytes_; }
+
+  // Returns whether GetDataBytes() has changed, which it does only in steps that are worth a
+  // report.
+  bool UpdateDataBytes();
 
   // Returns the error for a read or a new write in `schema_version`, if it cannot be served.
   std::optional<proto::TabletError> CheckAccess(schema::SchemaVersion schema_version) const;
@@ -90,6 +95,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   RetryRecords retry_records_;
   WritePipeline pipeline_;
   schema::KeyRange partition_;
+  uint64_t data_bytes_ = 0;
 };
 
 }  // namespace nyala::tserver

@@ -114,6 +114,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   }
 
   bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryReserve(); }
+  uint64_t GetUnflushedBytes() const override { return context_.storage->GetMemtableBytes(); }
 
   // A write with a timestamp that this server issues from now on is above its floor.
   void ObserveRetryFloor() {
@@ -145,6 +146,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.tablets.VisitTablets([&](Tablet& tablet) {
       total.AddTablet(tablet);
       record_count += tablet.retry_records().size();
+      if (tablet.UpdateDataBytes() && tablet.replica().IsReadyLeader())
+        OnReplicaChanged(tablet.id());
     });
     const auto set_gauge = [&](std::string_view name, uint64_t value) {
       context_.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));

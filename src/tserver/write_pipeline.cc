@@ -139,6 +139,11 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(*std::move(error));
     return true;
   }
+  if (const absl::Status status = tablet_.replica().CheckDiskSpace(); !status.ok()) {
+    context.runtime.metrics.CountEvent("writes_refused_for_disk_space_total");
+    RefuseFirstWrite(MakeOverloadedError(status.message(), context.runtime.random.AddJitter(20ms)));
+    return true;
+  }
   ValidateRows(write, tablet_.loop_key_scratch());
   if (write.batch_status.ok()) return false;
   RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));

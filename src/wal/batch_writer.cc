@@ -31,14 +31,18 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
     const bool is_small = batch.bytes.size() * kMinBatchesPerPrewrite <= prewrite_bytes;
     // The marker's space is allocated here, so that a full disk cannot refuse the marker.
     zeros.resize(kBatchHeaderBytes + (is_small ? prewrite_bytes : 0));
-    file_bytes_ = end_position + zeros.size();
   }
   NYALA_RETURN_IF_ERROR(file_->Write(position, {{batch.bytes, zeros}}));
-  NYALA_RETURN_IF_ERROR(file_->Sync());
+  file_bytes_ = std::max(file_bytes_, end_position + zeros.size());
+  if (const absl::Status status = file_->Sync(); !status.ok()) {
+    return absl::IsResourceExhausted(status) ? absl::InternalError(status.message()) : status;
+  }
 
   // Lets recovery tell damage to this batch from a torn write. The kernel writes it back later.
   const std::string marker = EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size());
-  return file_->Write(end_position, {{marker}});
+  const absl::Status status = file_->Write(end_position, {{marker}});
+  // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace nyala::wal

@@ -44,7 +44,9 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
 }
 
 absl::Status LogDirectory::CreateFile(const LogFile& file) const {
-  return FinishFile(OpenMode::kCreateNew, file);
+  absl::Status status = FinishFile(OpenMode::kCreateNew, file);
+  if (absl::IsResourceExhausted(status)) file_system_.Remove(GetUnfinishedPath()).IgnoreError();
+  return status;
 }
 
 absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& file) const {

@@ -21,6 +21,7 @@ namespace {
 // A batch buffer is reused if it is small, or if its last batch filled a good part of it.
 constexpr size_t kMaxIdleBufferBytes = 64 * kKiB;
 constexpr size_t kMaxBufferOversizeFactor = 8;
+constexpr Duration kDiskFullRetryInterval = 100ms;
 
 class FileLog final : public WriteAheadLog {
  public:
@@ -41,6 +42,11 @@ class FileLog final : public WriteAheadLog {
   void RequestSync() override;
   void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) override;
   void ReleaseBefore(LogOffset offset) override;
+
+  void SetFileLimits(uint64_t file_bytes, size_t max_spare_file_count) override {
+    options_.file_bytes = file_bytes;
+    options_.max_spare_file_count = max_spare_file_count;
+  }
 
   LogOffset GetAppendedOffset() const override { return appended_offset_; }
   LogOffset GetSyncedOffset() const override { return synced_offset_; }
@@ -71,13 +77,14 @@ class FileLog final : public WriteAheadLog {
 
   Batch& GetOpenBatch();
   void StartSync();
+  void WriteSyncingBatches();
   void FinishSync(Batch last_batch);
   void StartRead(PendingRead read);
   void MaintainFiles();
   void Fail(const absl::Status& status);
 
   const Runtime runtime_;
-  const LogOptions options_;
+  LogOptions options_;
   Task on_synced_;
   const LogDirectory directory_;
   BatchWriter writer_;  // Used on the log thread only.
@@ -89,11 +96,13 @@ class FileLog final : public WriteAheadLog {
   bool is_maintaining_files_ = false;
 
   std::vector<Batch> unsynced_batches_;  // One per file. Without those of the running sync.
+  std::vector<Batch> syncing_batches_;
   std::string reusable_buffer_;
   LogOffset appended_offset_ = 0;
   LogOffset synced_offset_ = 0;
   std::optional<MonotonicTime> sync_start_time_;  // Stays set after a failure.
   bool is_sync_requested_ = false;
+  Timer retry_timer_{runtime_.executor};
 
   std::vector<PendingRead> waiting_reads_;
   absl::btree_multiset<uint64_t> pinned_sequences_;  // The oldest file of each unfinished read.
@@ -170,18 +179,26 @@ void FileLog::RequestSync() {
 void FileLog::StartSync() {
   is_sync_requested_ = false;
   sync_start_time_ = runtime_.clock.GetMonotonicTime();
+  syncing_batches_ = std::exchange(unsynced_batches_, {});
+  WriteSyncingBatches();
+}
+
+void FileLog::WriteSyncingBatches() {
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kLog,
-      [this, batches = std::exchange(unsynced_batches_, {})]() mutable -> absl::StatusOr<Batch> {
-        for (Batch& batch : batches) NYALA_RETURN_IF_ERROR(writer_.WriteBatch(batch));
-        return std::move(batches.back());
-      },
-      [this](absl::StatusOr<Batch> last_batch) {
-        if (last_batch.ok()) {
-          FinishSync(*std::move(last_batch));
-        } else {
-          Fail(last_batch.status());
+      [this]() -> absl::Status {
+        // A retry must not overwrite a synced batch.
+        for (; syncing_batches_.size() > 1; syncing_batches_.erase(syncing_batches_.begin())) {
+          NYALA_RETURN_IF_ERROR(writer_.WriteBatch(syncing_batches_.front()));
         }
+        return writer_.WriteBatch(syncing_batches_.front());
+      },
+      [this](const absl::Status& status) {
+        if (status.ok()) return FinishSync(std::move(syncing_batches_.front()));
+        if (!absl::IsResourceExhausted(status)) return Fail(status);
+        runtime_.metrics.CountEvent("wal_disk_full_retries_total");
+        retry_timer_.Start(runtime_.clock.GetMonotonicTime() + kDiskFullRetryInterval,
+                           [this] { WriteSyncingBatches(); });
       });
 }
 
@@ -280,7 +297,8 @@ void FileLog::MaintainFiles() {
   ComputeOnWorker(
       runtime_.executor, WorkQueue::kRead,
       // Returns whether `spare` was added.
-      [this, released_sequence, spare, has_room]() -> absl::StatusOr<bool> {
+      [this, released_sequence, spare, has_room,
+       max_file_bytes = 2 * options_.file_bytes]() -> absl::StatusOr<bool> {
         if (!released_sequence) {
           NYALA_RETURN_IF_ERROR(directory_.CreateFile(spare));
           return true;
@@ -289,14 +307,18 @@ void FileLog::MaintainFiles() {
                                directory_.OpenFile(*released_sequence, OpenMode::kReadOnly));
         NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
         // An oversized file would keep its space for ever.
-        const bool is_recycled = has_room && file_bytes <= 2 * options_.file_bytes;
+        const bool is_recycled = has_room && file_bytes <= max_file_bytes;
         NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)
                                           : directory_.RemoveFile(*released_sequence));
         runtime_.metrics.CountEvent(is_recycled ? "wal_recycled_files_total"
                                                 : "wal_removed_files_total");
         return is_recycled;
       },
-      [this, spare](const absl::StatusOr<bool>& is_spare_added) {
+      [this, released_sequence, spare](const absl::StatusOr<bool>& is_spare_added) {
+        if (absl::IsResourceExhausted(is_spare_added.status()) && !released_sequence) {
+          is_maintaining_files_ = false;  // The next sync tries again.
+          return;
+        }
         if (!is_spare_added.ok()) {
           Fail(is_spare_added.status());
           return;

@@ -37,7 +37,7 @@ struct LogOptions {
 };
 
 // Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported
-// as synced afterwards.
+// as synced afterwards. Only a write that finds the disk full is repeated until it succeeds.
 class WriteAheadLog {
  public:
   using RecordVisitor = absl::FunctionRef<absl::Status(RecordLocation, std::string_view record)>;
@@ -73,6 +73,9 @@ class WriteAheadLog {
 
   // The number of retained files. Each Open() starts a new one, however little the last one holds.
   virtual size_t GetFileCount() const = 0;
+
+  // Replaces these two options.
+  virtual void SetFileLimits(uint64_t file_bytes, size_t max_spare_file_count) = 0;
 
   // How long the running sync has taken so far, or zero. Detects a hung disk.
   virtual Duration GetSyncDuration() const = 0;

@@ -35,6 +35,7 @@ void GetServerStatus(ReplicaSet& replicas, const proto::GetServerStatusRequest& 
   response.set_boot_id(state.boot_id().value());
   response.set_cluster_id(state.cluster_id().value());
   response.set_is_master(state.is_master());
+  *response.mutable_disk() = space::ToProto(replicas.dependencies().environment.space->status());
   response.set_is_active(replicas.dependencies().liveness.is_serving());
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   if (request.include_replicas()) {

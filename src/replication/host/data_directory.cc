@@ -31,8 +31,10 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
         absl::StrFormat("data directory %s belongs to a %s", environment.options.data_directory,
                         server.identity->is_master() ? "master" : "tablet server"));
   }
-  NYALA_ASSIGN_OR_RETURN(data.extent_store,
-                         storage::ExtentStore::Open(environment.runtime, directory + "/extents"));
+  NYALA_ASSIGN_OR_RETURN(
+      data.extent_store,
+      storage::ExtentStore::Open(environment.space->GetRuntime(space::WriteClass::kData),
+                                 directory + "/extents"));
   for (const auto& [tablet_id, replica] : data.replay.replicas()) {
     for (const proto::Checkpoint::Extent& extent : replica.checkpoint->extents()) {
       NYALA_ASSIGN_OR_RETURN(storage::ExtentRef recovered,

@@ -14,6 +14,7 @@
 #include "replication/host/leadership_handover.h"
 #include "replication/host/recovery_service.h"
 #include "replication/host/scrubber.h"
+#include "replication/host/space_controller.h"
 #include "replication/liveness/liveness.h"
 #include "replication/log/server_state.h"
 #include "replication/log/shared_log.h"
@@ -55,6 +56,7 @@ class AssembledHost final : public Host {
     liveness_.Start();
     replicas_.Start();
     scrubber_.ScheduleRound();
+    StartSpaceController(replicas_, *data_.extent_store);
     environment_.runtime.logger.LogInfo("Server %016x has %d replicas", GetServerId().value(),
                                         replicas_.replicas().size());
     return absl::OkStatus();
@@ -65,6 +67,7 @@ class AssembledHost final : public Host {
   ClusterId GetClusterId() const override { return server_state_.cluster_id(); }
   HybridClock& GetHybridClock() override { return environment_.hybrid_clock; }
   storage::ExtentStore& GetExtentStore() override { return *data_.extent_store; }
+  const space::SpaceStatus& GetSpaceStatus() const override { return environment_.space->status(); }
 
   void JoinCluster(ClusterId cluster_id) override {
     if (GetClusterId() == cluster_id) return;
@@ -292,8 +295,11 @@ absl::StatusOr<std::unique_ptr<Host>> Host::Open(const Runtime& runtime, HostOpt
                                                  rpc::RpcServer& rpc_server,
                                                  rpc::RpcClient& rpc_client) {
   if (options.advertised_address.empty()) options.advertised_address = rpc_server.GetAddress();
-  auto environment = std::make_unique<HostEnvironment>(HostEnvironment{
-      runtime, std::move(options), rpc_server, rpc_client, HybridClock(runtime.clock)});
+  auto monitor =
+      std::make_unique<space::SpaceMonitor>(runtime, options.data_directory, options.space);
+  auto environment = std::make_unique<HostEnvironment>(
+      HostEnvironment{monitor->GetRuntime(space::WriteClass::kLog), std::move(options), rpc_server,
+                      rpc_client, HybridClock(runtime.clock), std::move(monitor)});
   NYALA_ASSIGN_OR_RETURN(DataDirectory data, OpenDataDirectory(*environment));
   return std::make_unique<AssembledHost>(std::move(environment), std::move(data));
 }

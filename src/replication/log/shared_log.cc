@@ -34,6 +34,11 @@ absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
   return replay.CheckComplete();
 }
 
+void SharedLog::UpdateFileLimits() {
+  const wal::LogOptions options = GetLogOptions(environment_.options, {});
+  log_->SetFileLimits(options.file_bytes, options.max_spare_file_count);
+}
+
 wal::RecordLocation SharedLog::Append(std::string_view prefix, std::string_view body) {
   const wal::RecordLocation location = log_->Append({prefix, body});
   last_record_offset_ = location.offset;

@@ -63,6 +63,9 @@ class SharedLog {
   // The same for the slowest sync of the last few seconds.
   Duration GetPeakSyncLatency() const;
 
+  // Follows a change of the options' log limits.
+  void UpdateFileLimits();
+
   wal::WriteAheadLog& file_log() { return *log_; }
 
  private:

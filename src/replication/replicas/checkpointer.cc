@@ -143,6 +143,11 @@ void Checkpointer::OnLogSynced() {
   if (IsPlanDue()) ScheduleRound();
 }
 
+void Checkpointer::RequestPlan() {
+  planned_offset_ = 0;
+  ScheduleRound();
+}
+
 bool Checkpointer::IsPlanDue() const {
   const wal::LogOffset end_offset = log_.file_log().GetAppendedOffset();
   return end_offset - planned_offset_ >= environment_.options.log_file_bytes ||
@@ -177,6 +182,7 @@ void Checkpointer::PlanRelease() {
     entry_count += log.size();
     rewrite_bytes += replica->recovery().rewrite_bytes;
   }
+  rewrite_bytes_ = rewrite_bytes;
   environment_.runtime.metrics.GetMetric("log_bytes")
       .Set(static_cast<int64_t>(end_offset - start_offset));
 

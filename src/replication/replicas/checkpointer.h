@@ -43,6 +43,12 @@ class Checkpointer {
 
   void OnLogSynced();
 
+  // Applies lowered log limits without waiting for the log to grow.
+  void RequestPlan();
+
+  // The size of the records that the last plan would write again to release the whole log.
+  uint64_t rewrite_bytes() const { return rewrite_bytes_; }
+
  private:
   struct RunningSnapshot {
     uint64_t id = 0;
@@ -82,6 +88,7 @@ class Checkpointer {
   wal::LogOffset planned_offset_ = 0;  // The end of the log at the last PlanRelease().
   wal::LogOffset release_target_ = 0;  // Replicas are moving their records past this offset.
   wal::LogOffset released_offset_ = 0;
+  uint64_t rewrite_bytes_ = 0;
 };
 
 }  // namespace nyala::replication

@@ -16,6 +16,20 @@ constexpr uint64_t kOverheadBytesPerEntry = 1 * kKiB;
 
 absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
 
+// The leader sends the entries of a dropped message again after its next probe.
+bool CanLogMessage(const ReplicaDependencies& dependencies, const raft::Message& message) {
+  const auto* request = std::get_if<raft::AppendRequest>(&message);
+  if (request == nullptr) return true;
+  uint64_t byte_count = 0;
+  for (const raft::Entry& entry : request->entries) {
+    if (entry.type == raft::EntryType::kCommand) byte_count += entry.payload.size();
+  }
+  const wal::WriteAheadLog& log = dependencies.log.file_log();
+  const uint64_t unsynced_bytes = log.GetAppendedOffset() - log.GetSyncedOffset();
+  return byte_count == 0 ||
+         dependencies.environment.space->CanLogCommands(byte_count + unsynced_bytes);
+}
+
 }  // namespace
 
 HostedReplica::HostedReplica(ReplicaSet& replicas, TabletId tablet_id, LogIndex added_index,
@@ -55,6 +69,9 @@ raft::Group& HostedReplica::GetGroupForInput() {
 
 void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                    const raft::Message& message) {
+  if (environment_.space->is_full() && !CanLogMessage(dependencies_, message)) {
+    return CountEvent("appends_dropped_for_disk_space_total");
+  }
   const auto* vote_request = std::get_if<raft::VoteRequest>(&message);
   if ((vote_request != nullptr && vote_request->is_pre_vote) ||
       std::holds_alternative<raft::ElectionPrompt>(message)) {
@@ -318,6 +335,7 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
   status.set_added_index(group_.self().added_index);
   status.set_term(group_.term().value());
   status.set_is_leader(IsReadyLeader());
+  if (IsReadyLeader()) status.set_data_bytes(state_machine_->GetDataBytes());
   status.set_failed_voter_id(group_.FindFailedVoter().value());
   if (!is_configuration_unsynced_) {
     *status.mutable_committed_configuration() = ToProto(group_.applied_configuration());
@@ -326,6 +344,15 @@ proto::ReplicaStatus HostedReplica::GetStatus() const {
 }
 
 void HostedReplica::ProbeLeader() { dependencies_.liveness.ProbeServer(group_.leader_id()); }
+
+absl::Status HostedReplica::CheckDiskSpace() {
+  const ServerId server_id = group_.is_leader() ? group_.FindBlockingFullDisk() : ServerId();
+  if (!server_id) return absl::OkStatus();
+  GetGroupForInput();  // A leader with a full disk hands over when it is next flushed.
+  return absl::ResourceExhaustedError(
+      absl::StrCat("the disk of ", dependencies_.server_state.EncodeAddress(server_id).address(),
+                   " is full; free disk space, drop tables or ranges, or add servers"));
+}
 
 proto::TabletError HostedReplica::MakeNotLeaderError() const {
   proto::TabletError error;
@@ -356,6 +383,10 @@ bool HostedReplica::IsReachable(ServerId server_id) const {
 
 bool HostedReplica::IsRunning(ServerId server_id) const {
   return dependencies_.liveness.IsRunning(server_id);
+}
+
+bool HostedReplica::IsDiskFull(ServerId server_id) const {
+  return dependencies_.transport.IsDiskFull(server_id);
 }
 
 void HostedReplica::StoreHardState(raft::HardState hard_state) {

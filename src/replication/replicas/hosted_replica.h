@@ -99,6 +99,7 @@ class HostedReplica final : public Replica, private raft::Environment {
       const proto::ReplaceReplicaRequest::Replacement& replacement) override;
   proto::ReplicaStatus GetStatus() const override;
   void ProbeLeader() override;
+  absl::Status CheckDiskSpace() override;
   proto::TabletError MakeNotLeaderError() const override;
 
   // While set, GetStatus() omits the configuration, which a power loss could still undo.
@@ -135,6 +136,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   Timestamp IssueTimestamp() override { return environment_.hybrid_clock.IssueTimestamp(); }
   bool IsReachable(ServerId server_id) const override;
   bool IsRunning(ServerId server_id) const override;
+  bool IsDiskFull(ServerId server_id) const override;
   void StoreHardState(raft::HardState hard_state) override;
   void StoreEntry(LogIndex index, raft::Entry& entry) override;
   bool StoreFence(Timestamp fence) override;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "simulation/cluster/process_faults.h"
+#include "simulation/cluster/space_faults.h"
 
 namespace nyala::simulation {
 
@@ -45,8 +46,8 @@ absl::StatusOr<std::vector<Fault>> FaultInjector::SelectFaults(
     const std::optional<std::set<std::string>>& fault_names) {
   std::vector<Fault> faults;
   for (const std::vector<Fault>& group :
-       {ListProcessFaults(environment_), network_faults_.ListFaults(), disk_faults_.ListFaults(),
-        membership_faults_.ListFaults()}) {
+       {ListProcessFaults(environment_), ListSpaceFaults(environment_),
+        network_faults_.ListFaults(), disk_faults_.ListFaults(), membership_faults_.ListFaults()}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
   if (fault_names) {
