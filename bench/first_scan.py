@@ -9,7 +9,6 @@ import json
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -93,8 +92,8 @@ def measure_nyala(arguments: argparse.Namespace, timer: ScanTimer, directory: st
         pids = {each.name: each.pid for each in cluster.list_processes()}
 
         def get_cpu_seconds() -> float:
-            paths = (path for pid in pids.values() for path in Path(f"/proc/{pid}/task").iterdir())
-            return sum(int((path / "schedstat").read_text().split()[0]) for path in paths) / 1e9
+            # The clock ID that clock_getcpuclockid(3) returns. It includes threads that have ended.
+            return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids.values())
 
         def wait_until_idle() -> None:
             for _ in range(60):

@@ -43,9 +43,10 @@ void ReportLayout(benchmark::State& state, StorageServer& server, size_t tablet_
 
 // Apply, flush and compaction. The arguments are the tablet count and the memtable budget in MiB.
 void Ingest(benchmark::State& state, FreightTable table, bool merges_on_write) {
-  Fixture fixture(table, state.range(0), kIngestRowCount, MakeOptions(state.range(1)));
+  storage::StorageOptions options = MakeOptions(state.range(1));
+  options.computes_marks_at_flush = merges_on_write;
+  Fixture fixture(table, state.range(0), kIngestRowCount, options);
   StorageServer& server = fixture.server;
-  if (merges_on_write) server.EnableEagerMarks();
   for ([[maybe_unused]] const auto iteration : state) {
     server.WriteRows(kIngestRowCount, kBatchRowCount);
     server.FlushAndCompact();

@@ -29,7 +29,6 @@ class StorageServer::Tablet final : public storage::TabletStoreListener {
     store->CreateSnapshot([this](storage::StoreSnapshot snapshot) {
       snapshot_ = std::move(snapshot);
       is_flushing = false;
-      if (server_.computes_marks_eagerly_) ComputeMarks();
       if (is_requested_) RequestCheckpoint();
     });
   }
@@ -43,9 +42,6 @@ class StorageServer::Tablet final : public storage::TabletStoreListener {
   bool is_flushing = false;
 
  private:
-  // A lookup view has no memtables, so only the flushed rows are compared.
-  void ComputeMarks() { ScanAllPages(store->CreateLookupView(), {}); }
-
   StorageServer& server_;
   storage::StoreSnapshot snapshot_;
   bool is_requested_ = false;

@@ -30,9 +30,6 @@ class StorageServer {
   // Restores every store from its snapshot, so that nothing of it is cached.
   void ReopenStores();
 
-  // After each flush, computes the marks of all rows, which is the work of merge on write.
-  void EnableEagerMarks() { computes_marks_eagerly_ = true; }
-
   std::vector<storage::TabletView> CreateScanViews();
   std::vector<storage::TabletView> CreateLookupViews();
   storage::TabletStoreStatistics SumStatistics();
@@ -52,7 +49,6 @@ class StorageServer {
   std::vector<std::unique_ptr<Tablet>> tablets_;
   Timestamp timestamp_ = 1'800'000'000'000'000'000;
   size_t next_tablet_ = 0;
-  bool computes_marks_eagerly_ = false;
   std::thread loop_thread_;
 };
 

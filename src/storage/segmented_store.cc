@@ -4,7 +4,9 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "runtime/scheduler.h"
 #include "schema/row.h"
+#include "storage/compiled_scan.h"
 #include "storage/store_scheduler.h"
 
 namespace nyala::storage {
@@ -27,6 +29,11 @@ RowPresence ReadVersion(const Version& version, const schema::Schema& source,
 MemtablePrefix CaptureMemtable(const std::shared_ptr<Memtable>& memtable) {
   return {memtable, memtable->version_count(), memtable->memory_bytes(),
           memtable->last_timestamp()};
+}
+
+void ComputeMarks(const TabletView& view) {
+  schema::ColumnBatchBuilder row_counter(std::span<const schema::TypeKind>{});
+  view.ScanPage({{*view.schema(), {}}, "", kMiB}, row_counter).status().IgnoreError();
 }
 
 }  // namespace
@@ -202,6 +209,14 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
   SetSegments(std::move(segments));
   frozen_memtables_.erase(frozen_memtables_.begin(), frozen_memtables_.begin() + flushing_count_);
   if (is_memtable_full_) scheduler_.RequestCheckpointSoon(id_);
+  if (scheduler_.options().computes_marks_at_flush && segments_->live.size() > 1) {
+    std::shared_ptr<TabletContents> contents = CaptureSegments();
+    contents->last_timestamp = snapshot_timestamp_;  // Later versions are in no segment.
+    scheduler_.runtime().scheduler.RunOnWorker(
+        SchedulingGroup::kCompaction,
+        [view = TabletView(std::move(contents), snapshot_timestamp_)] { ComputeMarks(view); },
+        [] {});
+  }
   DeliverSnapshot(std::exchange(on_snapshot_, nullptr));
 }
 

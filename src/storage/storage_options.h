@@ -28,8 +28,14 @@ struct StorageOptions {
   // A tablet is flushed when its memtable reaches either limit.
   uint64_t max_memtable_bytes = 64 * kMiB;
   uint64_t max_memtable_version_count = 262'144;
-  // Bounds chunks, decoded pages, indexes, key filters and marks together.
-  uint64_t cache_bytes = 512 * kMiB;
+  // Bounds chunks, decoded pages, indexes, key filters and marks together. A server lowers it to a
+  // share of its memory limit.
+  uint64_t cache_bytes = 256 * kGiB;
+  // Merge on write: computes a tablet's marks after each flush instead of in its first scan. It is
+  // off because it reads the fingerprints of the whole tablet on every replica, and gains little.
+  // Turn it on only for small, overwritten tablets that are scanned after most flushes. See
+  // journal/first-scans.md.
+  bool computes_marks_at_flush = false;
 
   SegmentOptions segment;
   // A flush or compaction packs tablets into one file until their input has this size.

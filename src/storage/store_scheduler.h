@@ -39,6 +39,7 @@ class StoreScheduler final : public StorageEngine {
 
   // The methods below are for stores. None of them calls a store.
 
+  const Runtime& runtime() const { return runtime_; }
   const StorageOptions& options() const { return resources_->options; }
   const std::shared_ptr<SharedResources>& resources() const { return resources_; }
   const ExtentStore& extent_store() const { return extent_store_; }

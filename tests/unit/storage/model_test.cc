@@ -22,6 +22,7 @@ StorageOptions GenerateOptions(SeededRandom& random) {
   options.segment.stripe_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.segment.shared_chunk_bytes = random.GenerateLogUniform(1, 64 * kKiB);
   options.packed_file_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
+  options.computes_marks_at_flush = random.GenerateInRange(0, 3) == 0;
   options.flush_retry_interval = 20ms;
   options.compaction_fan_in = random.GenerateInRange(2, 8);
   options.min_tier_bytes = random.GenerateLogUniform(64, 64 * kKiB);
