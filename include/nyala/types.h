@@ -75,6 +75,12 @@ struct TableDescription {
     Timestamp timestamp = 0;
   };
 
+  struct FormerColumnName {
+    std::string name;
+    schema::ColumnId column_id = 0;
+    Timestamp end_timestamp = 0;
+  };
+
   TableId id;
   std::string name;
   uint64_t version = 0;
@@ -84,6 +90,10 @@ struct TableDescription {
   std::vector<DroppedRange> dropped_ranges;
   uint32_t replication_factor = 0;
   Duration history_retention{};
+  Timestamp min_scan_timestamp = 0;  // Usually that of the table's creation.
+  Timestamp name_timestamp = 0;      // Below it, `name` may have belonged to another table.
+  std::vector<FormerColumnName> former_column_names;
+  std::vector<std::string> reassigned_names;  // Former names that another table has taken.
 };
 
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;

@@ -101,8 +101,13 @@ void ClientCore::OpenTable(const std::string& name, Duration timeout,
 void ClientCore::AlterTable(const TableHandle& table, const TableAlteration& alteration,
                             Duration timeout, StatusCallback on_done) {
   Components& core = *components_;
-  core.catalog.AlterTable(core.GetTable(table), alteration, core.ComputeDeadline(timeout),
-                          core.Defer(std::move(on_done)));
+  core.catalog.AlterTable(
+      core.GetTable(table), alteration, core.ComputeDeadline(timeout),
+      [handle = table.shared_from_this(), new_name = alteration.new_name,
+       on_done = core.Defer(std::move(on_done))](const absl::Status& status) mutable {
+        if (status.ok() && !new_name.empty()) handle->SetName(new_name);
+        on_done(status);
+      });
 }
 
 void ClientCore::DropTable(const std::string& name, Duration timeout, StatusCallback on_done) {
@@ -138,7 +143,8 @@ void ClientCore::Write(std::shared_ptr<WriteOperation> operation, Duration timeo
                        WriteCallback on_done) {
   Components& core = *components_;
   CachedTable* table = operation ? core.catalog.FindTable(operation->table_id()) : nullptr;
-  if (table == nullptr || table->handle() != operation->table_handle()) {
+  if (table == nullptr ||
+      table->shared_description() != operation->table_handle()->shared_description()) {
     return core.Defer(std::move(on_done))({WriteOutcome::kUnknown, MakeForeignTableError()});
   }
   core.writers.try_emplace(operation->table_id(), core.write_services, *table)
@@ -199,7 +205,8 @@ void ClientCore::OpenScanToken(const std::string& token, Duration timeout,
     OpenTableScan(core.scan_services, core.GetTable(**table), std::move(query), std::move(on_done));
   };
   if (const CachedTable* table = core.catalog.FindTable(decoded->table_id)) {
-    return open_scan(table->handle());
+    return open_scan(
+        std::make_shared<TableHandle>(table->shared_description(), table->description()->name));
   }
   proto::GetTableRequest request;
   request.set_table_id(decoded->table_id.value());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "schema/pending_timestamp.h"
 
 namespace nyala::client {
 namespace {
@@ -50,7 +51,20 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   }
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());
+  table->min_scan_timestamp = info.version() == 1 ? info.timestamp() : info.min_scan_timestamp();
+  table->name_timestamp = info.name_timestamp();
+  for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
+    table->former_column_names.push_back(
+        {former.name(), former.column_id(), former.end_timestamp()});
+  }
+  table->reassigned_names.assign(info.reassigned_names().begin(), info.reassigned_names().end());
   return table;
+}
+
+bool HasPendingTimestamp(const TableDescription& table) {
+  return table.name_timestamp == schema::kPendingTimestamp ||
+         (!table.former_column_names.empty() &&
+          table.former_column_names.back().end_timestamp == schema::kPendingTimestamp);
 }
 
 absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(

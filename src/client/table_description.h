@@ -9,6 +9,9 @@ namespace nyala::client {
 
 absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info);
 
+// Whether the master will describe this version again, once its alteration has finished.
+bool HasPendingTimestamp(const TableDescription& table);
+
 // Both leave the request ID unset.
 absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(const TableDefinition& definition);
 absl::StatusOr<proto::AlterTableRequest> MakeAlterTableRequest(const TableDescription& table,

@@ -46,6 +46,9 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
     output.set_peer_count(static_cast<uint32_t>(load.shared_tablet_counts.size()));
   }
   response.set_repair_blocked_reason(repair_planner_.DescribeBlockedRepair());
+  for (std::string& line : operation_driver_.DescribeDelayedOperations()) {
+    response.add_delayed_operations(std::move(line));
+  }
   response.set_tablet_count(context_.catalog.tablets().size());
   response.set_under_replicated_count(repair_planner_.under_replicated_count());
   response.set_unavailable_count(repair_planner_.CountUnavailableTablets());

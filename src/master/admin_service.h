@@ -3,6 +3,7 @@
 
 #include "master/catalog_writer.h"
 #include "master/master_context.h"
+#include "master/operation_driver.h"
 #include "master/repair_planner.h"
 #include "rpc/rpc_server.h"
 
@@ -10,9 +11,12 @@ namespace nyala::master {
 
 class AdminService {
  public:
-  AdminService(MasterContext& context, CatalogWriter& catalog_writer,
-               const RepairPlanner& repair_planner)
-      : context_(context), catalog_writer_(catalog_writer), repair_planner_(repair_planner) {}
+  AdminService(MasterContext& context, const OperationDriver& operation_driver,
+               CatalogWriter& catalog_writer, const RepairPlanner& repair_planner)
+      : context_(context),
+        operation_driver_(operation_driver),
+        catalog_writer_(catalog_writer),
+        repair_planner_(repair_planner) {}
 
   void HandleGetClusterStatus(rpc::ServerCallPtr call);
   void HandleSetServerMode(const proto::SetServerModeRequest& request, rpc::ServerCallPtr call);
@@ -28,6 +32,7 @@ class AdminService {
       const proto::SetServerModeRequest& request) const;
 
   MasterContext& context_;
+  const OperationDriver& operation_driver_;
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
   CallbackGuard guard_;

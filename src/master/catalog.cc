@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
+#include "master/name_history.h"
 
 namespace nyala::master {
 namespace {
@@ -59,7 +60,7 @@ uint32_t Table::GetReplicationFactor() const {
 }
 
 bool Table::IsCreatingTablet(TabletId tablet_id) const {
-  return operation && operation->stage() == Operation::CREATING &&
+  return operation && (operation->stage() == Operation::CREATING || operation->is_drop()) &&
          tablet_id.value() >= operation->first_new_tablet_id();
 }
 
@@ -140,8 +141,13 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
     tables_[table_id].bucket_count = command.bucket_count();
   }
   const auto entry = tables_.find(table_id);
-  if (entry == tables_.end() || entry->second.operation) return;
+  if (entry == tables_.end()) return;
   Table& table = entry->second;
+  if (table.operation) {
+    if (command.is_drop() && table.info.version() == 0)
+      DropUnfinishedTable(table, command.request_id());
+    return;
+  }
 
   Operation& operation = table.operation.emplace();
   operation.set_request_id(command.request_id());
@@ -160,6 +166,26 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
     }
   }
   changing_table_ids_.insert(table_id);
+}
+
+// The creation and the drop take effect together. No client knows the tablets, so none is sealed.
+void Catalog::DropUnfinishedTable(Table& table, uint64_t request_id) {
+  Operation& operation = *table.operation;
+  proto::RequestRecord creation;
+  creation.set_request_id(operation.request_id());
+  creation.set_table_id(operation.target().table_id());
+  RecordRequest(std::move(creation));
+
+  operation.set_request_id(request_id);
+  operation.set_is_drop(true);
+  operation.set_stage(Operation::REMOVING);
+  for (const uint64_t tablet_id : operation.tablet_ids()) {
+    if (tablet_id != 0) operation.add_sealed_tablet_ids(tablet_id);
+  }
+  operation.clear_tablet_ids();
+  operation.mutable_target()->clear_ranges();
+  table.info = operation.target();
+  table.info.set_version(1);
 }
 
 Table* Catalog::FindTableInStage(uint64_t table_id, Operation::Stage stage) {
@@ -220,6 +246,7 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
       return;
     }
   }
+  CompleteNameHistory(timestamp, table->info);
   FinishOperation(TableId(command.table_id()));
 }
 
@@ -256,6 +283,7 @@ void Catalog::FinishOperation(TableId table_id) {
   changing_table_ids_.erase(table_id);
   if (table.operation->is_drop()) {
     table.info.clear_dropped_ranges();
+    table.info.clear_former_column_names();
     *record.mutable_dropped_table() = table.info;
     load_.RemoveTable(table_id);
     tables_.erase(table_id);
@@ -351,6 +379,23 @@ const Table* Catalog::FindVisibleTable(TableId table_id) const {
 const Table* Catalog::FindVisibleTable(std::string_view name) const {
   const auto entry = table_ids_by_name_.find(std::string(name));
   return entry == table_ids_by_name_.end() ? nullptr : &GetTable(entry->second);
+}
+
+const Table* Catalog::FindUnfinishedTable(std::string_view name) const {
+  for (const TableId table_id : changing_table_ids_) {
+    const Table& table = GetTable(table_id);
+    if (table.info.version() == 0 && table.GetLatestInfo().name() == name) return &table;
+  }
+  return nullptr;
+}
+
+bool Catalog::MayHaveHadTable(absl::FunctionRef<bool(const proto::TableInfo&)> matches) const {
+  return finished_request_ids_.size() >= kMaxRequestRecordCount ||
+         std::ranges::any_of(tables_,
+                             [&](const auto& entry) { return matches(entry.second.info); }) ||
+         std::ranges::any_of(finished_requests_, [&](const auto& entry) {
+           return matches(entry.second.dropped_table());
+         });
 }
 
 bool Catalog::IsNameLocked(std::string_view name) const {

@@ -10,6 +10,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
 #include "master/configuration.h"
 #include "master/replica_load.h"
@@ -31,6 +32,7 @@ struct Tablet {
 struct Table {
   bool IsVisible() const;
   uint32_t GetReplicationFactor() const;
+  const proto::TableInfo& GetLatestInfo() const { return operation ? operation->target() : info; }
 
   // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
   bool IsCreatingTablet(TabletId tablet_id) const;
@@ -84,6 +86,10 @@ class Catalog {
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
   const Table* FindVisibleTable(std::string_view name) const;
+  const Table* FindUnfinishedTable(std::string_view name) const;  // One that is being created.
+
+  // Whether a current or dropped table matches, or the record of one that did may have expired.
+  bool MayHaveHadTable(absl::FunctionRef<bool(const proto::TableInfo&)> matches) const;
 
   // Whether an unfinished operation creates, changes or renames to a table called `name`.
   bool IsNameLocked(std::string_view name) const;
@@ -110,6 +116,7 @@ class Catalog {
   void AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
                         Timestamp timestamp);
   void PublishTarget(Table& table, Timestamp timestamp);
+  void DropUnfinishedTable(Table& table, uint64_t request_id);
   void FinishOperation(TableId table_id);
   absl::Status UpdateConfigurations(std::string_view bytes);
   void DeclareLosses(const proto::Losses& losses);

@@ -75,6 +75,7 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
   }
   server.http_address = request.http_address();
   server.version = request.version();
+  server.memory_limit_bytes = request.memory_limit_bytes();
   address_holders_[address] = server.id;
 }
 
@@ -114,7 +115,7 @@ ServerState ClusterView::ComputeState(const ServerView& server) const {
   }
   const Duration silence = running_time_ - server.silence_start_time;
   if (silence < options_.liveness_timeout) {
-    if (server.is_active) return ServerState::kLive;
+    if (server.is_active && !unreachable_ids_.contains(server.id)) return ServerState::kLive;
     return server.state == ServerState::kUnknown ? ServerState::kUnknown : ServerState::kSilent;
   }
   return silence < options_.heartbeat_interval + options_.repair_delay ? ServerState::kSilent

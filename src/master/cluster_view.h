@@ -38,6 +38,7 @@ struct ServerView {
   std::string location;
   std::string http_address;
   std::string version;
+  uint64_t memory_limit_bytes = 0;
   proto::ServerMode mode = proto::SERVER_MODE_NORMAL;
 
   ServerState state = ServerState::kUnknown;
@@ -89,6 +90,9 @@ class ClusterView final : public CatalogObserver {
 
   // Returns false if the report is incremental and does not follow the previous one.
   bool ApplyHeartbeat(const proto::HeartbeatRequest& request);
+
+  // From the next AdvanceTime() on, these servers are silent although they send heartbeats.
+  void SetUnreachableServers(absl::btree_set<ServerId> ids) { unreachable_ids_ = std::move(ids); }
 
   const std::map<ServerId, ServerView>& servers() const { return servers_; }
   const ServerView* FindServer(ServerId server_id) const;
@@ -164,6 +168,7 @@ class ClusterView final : public CatalogObserver {
   std::map<ServerId, ServerView> servers_;
   absl::flat_hash_map<ServerId, ServerView*> server_index_;
   absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
+  absl::btree_set<ServerId> unreachable_ids_;
   absl::btree_map<uint64_t, ServerId> directory_;
   uint64_t directory_counter_ = 0;
   TabletMap<TabletLeader> leaders_;

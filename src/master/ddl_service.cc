@@ -38,6 +38,7 @@ void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
     SendResponse(request, *call, &error, nullptr);
     return;
   }
+  call->RespondPartially(proto::EncodedMessage());  // Tells the client that a leader has the call.
   waiting_calls_.push_back({request_id, std::move(request), std::move(call)});
   context_.request_step();
 }

@@ -6,6 +6,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "master/name_history.h"
+#include "master/table_limits.h"
 #include "schema/partition_schema.h"
 #include "schema/schema_alteration.h"
 
@@ -142,6 +144,12 @@ absl::Status SetTargetRanges(std::vector<PlannedRange> planned, const Ranges& ne
   return absl::OkStatus();
 }
 
+// The request is planned again once a reassignment has finished.
+OperationPlan ReassignAliasFirst(const Catalog& catalog, BeginOperation command) {
+  NYALA_ASSIGN_OR_RETURN(auto reassignment, PlanAliasReassignment(catalog, command.target()));
+  return std::move(reassignment).value_or(std::move(command));
+}
+
 }  // namespace
 
 OperationPlan PlanOperation(const DdlEnvironment& environment,
@@ -181,7 +189,9 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
       CheckCapacity(environment, target, uint64_t{command.bucket_count()} * ranges.size()));
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, ranges));
   NYALA_RETURN_IF_ERROR(SetTargetRanges({}, ranges, command));
-  return command;
+  NYALA_RETURN_IF_ERROR(
+      CheckTableSize(environment.catalog, environment.view, target, command.bucket_count()));
+  return ReassignAliasFirst(environment.catalog, std::move(command));
 }
 
 OperationPlan PlanOperation(const DdlEnvironment& environment,
@@ -197,8 +207,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   BeginOperation command;
   command.set_request_id(request.request_id());
   proto::TableInfo& target = *command.mutable_target();
-  target = table->info;
-  target.clear_dropped_ranges();
+  target = MakeAlterationTarget(table->info);
 
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(target.schema()));
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaAlteration alteration,
@@ -206,6 +215,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   if (!alteration.empty()) {
     NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef new_schema, alteration.ApplyTo(*schema));
     target.set_schema(new_schema->encoded());
+    RecordFormerColumnNames(*schema, *new_schema, target);
   }
 
   NYALA_ASSIGN_OR_RETURN(const schema::PartitionSchema partition_schema,
@@ -215,19 +225,25 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   NYALA_ASSIGN_OR_RETURN(std::vector<PlannedRange> kept,
                          ListKeptRanges(table->info, request.drop_ranges()));
   NYALA_RETURN_IF_ERROR(SetTargetRanges(std::move(kept), request.add_ranges(), command));
-  if (is_renamed) target.set_name(request.new_name());
-  return command;
+  NYALA_RETURN_IF_ERROR(
+      CheckTableSize(environment.catalog, environment.view, target, table->bucket_count));
+  if (!is_renamed) return command;
+  RenameTable(environment.catalog, request.new_name(), target);
+  return ReassignAliasFirst(environment.catalog, std::move(command));
 }
 
 OperationPlan PlanOperation(const DdlEnvironment& environment,
                             const proto::DropTableRequest& request) {
-  if (environment.catalog.IsNameLocked(request.name())) return MakeBusyError();
-  const Table* table = environment.catalog.FindVisibleTable(request.name());
+  const Table* table = environment.catalog.FindUnfinishedTable(request.name());
+  if (table == nullptr) {
+    if (environment.catalog.IsNameLocked(request.name())) return MakeBusyError();
+    table = environment.catalog.FindVisibleTable(request.name());
+  }
   if (table == nullptr) return MakeTableNotFoundError(request.name());
   BeginOperation command;
   command.set_request_id(request.request_id());
   command.set_is_drop(true);
-  *command.mutable_target() = table->info;
+  *command.mutable_target() = table->GetLatestInfo();
   command.mutable_target()->clear_ranges();
   command.mutable_target()->clear_dropped_ranges();
   return command;

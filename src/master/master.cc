@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "master/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
+#include "master/command_router.h"
 #include "master/heartbeat_service.h"
 #include "master/leader.h"
 #include "master/master_metrics.h"
@@ -28,8 +29,15 @@ class MasterServer final : public Master, public replication::HostDelegate {
         rpc_server_(std::move(rpc_server)),
         rpc_client_(std::move(rpc_client)),
         view_(catalog_, options_),
-        context_{
-            runtime_, options_, *host, *rpc_client_, catalog_, view_, [this] { RequestStep(); }},
+        command_router_(runtime_, options_, catalog_, view_, *rpc_client_),
+        context_{runtime_,
+                 options_,
+                 *host,
+                 *rpc_client_,
+                 command_router_.client(),
+                 catalog_,
+                 view_,
+                 [this] { RequestStep(); }},
         cluster_initializer_(context_, *rpc_server_),
         heartbeat_service_(context_, *rpc_server_),
         metadata_service_(context_, *rpc_server_),
@@ -38,6 +46,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
         host_(std::move(host)) {
     catalog_.SetObserver(view_);
     RegisterLeaderMethods();
+    rpc::RegisterRelayService(runtime_, *rpc_server_, *rpc_client_);
   }
 
   absl::Status StartHost() {
@@ -159,6 +168,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
 
   void RunTick() {
     const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+    command_router_.UpdateReachability();
     view_.AdvanceTime(now - std::exchange(last_tick_time_, now));
     if (!is_activation_allowed_ && heartbeat_service_.HaveWitnessesAnswered()) {
       is_activation_allowed_ = true;
@@ -187,6 +197,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   Catalog catalog_;
   ClusterView view_;
+  CommandRouter command_router_;
   MasterContext context_;
   ClusterInitializer cluster_initializer_;
   HeartbeatService heartbeat_service_;

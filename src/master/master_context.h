@@ -10,6 +10,7 @@
 #include "master/cluster_view.h"
 #include "master/master_options.h"
 #include "replication/host.h"
+#include "rpc/relay.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 
@@ -38,7 +39,7 @@ struct MasterContext {
                         const google::protobuf::MessageLite& request, OnReply on_reply) const {
     const rpc::CallOptions call_options{GetTabletServerAddress(server_id).address(),
                                         host.GetClusterId(), server_id, options.rpc_timeout};
-    rpc_client.Call<Response>(call_options, method, request, {}, std::move(on_reply));
+    command_client.Call<Response>(call_options, method, request, std::move(on_reply));
   }
 
   // Asks whichever server listens at `address` for its status. `on_done` takes an
@@ -64,6 +65,7 @@ struct MasterContext {
   const MasterOptions& options;
   replication::Host& host;
   rpc::RpcClient& rpc_client;
+  rpc::RelayingClient& command_client;
   const Catalog& catalog;
   ClusterView& view;
   Task request_step;           // Makes the leader's components run soon.

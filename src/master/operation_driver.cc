@@ -1,12 +1,41 @@
 #include "master/operation_driver.h"
 
+#include "absl/strings/str_cat.h"
 #include "master/tablet_alterer.h"
 #include "master/tablet_creator.h"
 
 namespace nyala::master {
 
+OperationDriver::OperationDriver(MasterContext& context) : context_(context) {
+  for (const TableId table_id : context.catalog.changing_table_ids()) {
+    due_times_[{table_id, context.catalog.GetTable(table_id).operation->request_id()}] = {};
+  }
+}
+
+std::vector<std::string> OperationDriver::DescribeDelayedOperations() const {
+  std::vector<std::string> lines;
+  for (const TableId table_id : context_.catalog.changing_table_ids()) {
+    const Table& table = context_.catalog.GetTable(table_id);
+    const proto::TableOperation& operation = *table.operation;
+    const auto due_time = due_times_.find({table_id, operation.request_id()});
+    if (due_time == due_times_.end() || context_.view.running_time() < due_time->second) continue;
+    const char* kind = table.info.version() == 0 ? "creation" : "alteration";
+    lines.push_back(absl::StrCat("the ", operation.is_drop() ? "drop" : kind, " of table '",
+                                 operation.target().name(), "' has not finished; it needs ",
+                                 operation.stage() == proto::TableOperation::CREATING
+                                     ? "a reachable server for each new replica"
+                                     : "a reachable leader for each of its tablets"));
+  }
+  return lines;
+}
+
 void OperationDriver::RunStep() {
   const Catalog& catalog = context_.catalog;
+  std::erase_if(due_times_, [&](const auto& entry) {
+    const auto& [table_id, request_id] = entry.first;
+    return !catalog.changing_table_ids().contains(table_id) ||
+           catalog.GetTable(table_id).operation->request_id() != request_id;
+  });
   std::erase_if(stages_, [&](const auto& entry) {
     const auto& [table_id, running] = entry;
     if (!catalog.changing_table_ids().contains(table_id)) return true;
@@ -21,6 +50,8 @@ void OperationDriver::RunStep() {
     const auto [entry, is_new] = stages_.try_emplace(table_id);
     RunningStage& running = entry->second;
     if (is_new) {
+      due_times_.try_emplace({table_id, table.operation->request_id()},
+                             context_.view.running_time() + context_.options.liveness_timeout);
       running = {table.operation->request_id(), table.operation->stage(),
                  table.operation->attempt_number(), CreateTask(table)};
     }

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "master/master_context.h"
 
@@ -19,9 +21,12 @@ class StageTask {
 
 class OperationDriver {
  public:
-  explicit OperationDriver(MasterContext& context) : context_(context) {}
+  explicit OperationDriver(MasterContext& context);
 
   void RunStep();
+
+  // One line for each operation that has outlasted the liveness timeout, or an earlier leader.
+  std::vector<std::string> DescribeDelayedOperations() const;
 
  private:
   struct RunningStage {
@@ -37,6 +42,8 @@ class OperationDriver {
 
   MasterContext& context_;
   std::map<TableId, RunningStage> stages_;
+  // By table and request ID, the running time from which an operation counts as delayed.
+  std::map<std::pair<TableId, uint64_t>, Duration> due_times_;
 };
 
 }  // namespace nyala::master

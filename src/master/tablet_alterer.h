@@ -29,7 +29,7 @@ class TabletAlterer final : public StageTask {
   std::vector<TabletId> ready_ids_;
   std::vector<TabletId> deferred_ids_;  // Failed, or without a known leader.
   Duration next_retry_time_{};
-  size_t open_call_count_ = 0;
+  size_t sent_tablet_count_ = 0;  // In calls that have not ended.
   CallbackGuard guard_;
 };
 

@@ -5,13 +5,13 @@
 #include "master/encoded_field.h"
 #include "master/locations.h"
 #include "master/placement.h"
+#include "master/table_limits.h"
 #include "proto/tserver.pb.h"
 
 namespace nyala::master {
 namespace {
 
-// Bounds the tablets that are placed but not complete, in units of the batch size.
-constexpr size_t kWindowBatchCount = 8;
+constexpr size_t kMaxWindowBatchCount = 8;
 constexpr size_t kServersPerBatch = 1200;
 
 TabletId GetSlotTablet(const Table& table, uint32_t slot) {
@@ -29,39 +29,43 @@ TabletCreator::TabletCreator(MasterContext& context, const Table& table)
     if (!tablet_id) {
       unplaced_slots_.push_back(slot);
     } else if (table.IsCreatingTablet(tablet_id)) {
-      if (resumed_batches_.empty() ||
-          resumed_batches_.back().size() >= context.options.batch_tablet_count) {
-        resumed_batches_.emplace_back();
-      }
-      resumed_batches_.back().push_back(slot);
+      resumed_slots_.push_back(slot);
     }
   }
 }
 
+void TabletCreator::SizeWindow(const Table& table) {
+  // A batch costs one request per server, so it grows with the cluster.
+  const size_t max_batch_count =
+      context_.options.batch_tablet_count * (1 + context_.view.servers().size() / kServersPerBatch);
+  window_tablet_count_ = std::min(ComputeTabletWindow(context_.view, table.GetLatestInfo()),
+                                  kMaxWindowBatchCount * max_batch_count);
+  batch_tablet_count_ = std::min(max_batch_count, window_tablet_count_ / 2);
+}
+
 bool TabletCreator::RunStep(const Table& table) {
   if (context_.view.HasUnknownServer()) return false;
+  if (batches_.empty() && placed_slots_.empty() && proposed_slots_.empty()) SizeWindow(table);
   size_t waiting_count = 0;
   for (const Batch& batch : batches_) waiting_count += batch.slots.size();
-  const bool is_window_open =
-      waiting_count < kWindowBatchCount * context_.options.batch_tablet_count;
+  const bool is_window_open = waiting_count < window_tablet_count_;
 
   if (!proposed_slots_.empty() && proposal_index_ <= context_.applied_index) {
     placed_slots_.insert(placed_slots_.end(), proposed_slots_.begin(), proposed_slots_.end());
     proposed_slots_.clear();
-    // A batch costs one request per server, so it grows with the cluster.
-    const size_t batch_size = context_.options.batch_tablet_count *
-                              (1 + context_.view.servers().size() / kServersPerBatch);
-    if (unplaced_slots_.empty() || placed_slots_.size() >= batch_size) {
+    if (unplaced_slots_.empty() || placed_slots_.size() >= batch_tablet_count_) {
       batches_.push_back({std::exchange(placed_slots_, {})});
     }
-  } else if (is_window_open && !resumed_batches_.empty()) {
-    batches_.push_back({std::move(resumed_batches_.front())});
-    resumed_batches_.pop_front();
+  } else if (is_window_open && !resumed_slots_.empty()) {
+    const auto end = resumed_slots_.begin() +
+                     static_cast<ptrdiff_t>(std::min(resumed_slots_.size(), batch_tablet_count_));
+    batches_.push_back({{resumed_slots_.begin(), end}});
+    resumed_slots_.erase(resumed_slots_.begin(), end);
     context_.request_step();
   }
   batches_.remove_if([&](Batch& batch) { return AdvanceBatch(table, batch); });
   if (is_window_open && proposed_slots_.empty() && !unplaced_slots_.empty()) PlaceNextBatch(table);
-  return unplaced_slots_.empty() && proposed_slots_.empty() && resumed_batches_.empty() &&
+  return unplaced_slots_.empty() && proposed_slots_.empty() && resumed_slots_.empty() &&
          batches_.empty();
 }
 
@@ -70,8 +74,8 @@ void TabletCreator::PlaceNextBatch(const Table& table) {
   proto::CatalogCommand command;
   proto::CatalogCommand::PlaceTablets& placements = *command.mutable_place_tablets();
   placements.set_table_id(table_id_.value());
-  const size_t max_count =
-      std::min<size_t>(unplaced_slots_.size(), context_.options.batch_tablet_count);
+  const size_t max_count = std::min<size_t>(
+      {unplaced_slots_.size(), context_.options.batch_tablet_count, batch_tablet_count_});
   for (size_t index = 0; index < max_count && !placer.HasUsedStepBudget(); ++index) {
     const ServerIds members = placer.PlaceTablet(table_id_, table.GetReplicationFactor(),
                                                  table.operation->tablet_ids_size());

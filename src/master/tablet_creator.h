@@ -33,6 +33,7 @@ class TabletCreator final : public StageTask {
   };
 
   void PlaceNextBatch(const Table& table);
+  void SizeWindow(const Table& table);
   // Returns whether the batch is finished.
   bool AdvanceBatch(const Table& table, Batch& batch);
   bool IsTabletComplete(const Batch& batch, TabletId tablet_id) const;
@@ -44,12 +45,14 @@ class TabletCreator final : public StageTask {
   MasterContext& context_;
   TableId table_id_;
   uint64_t request_id_;
+  size_t window_tablet_count_ = 0;  // Bounds the tablets that are placed but not complete.
+  size_t batch_tablet_count_ = 0;
   std::deque<Slot> unplaced_slots_;
   std::vector<Slot> proposed_slots_;
   std::vector<Slot> placed_slots_;  // Committed, and waiting for a full batch.
   LogIndex proposal_index_ = 0;
-  std::deque<std::vector<Slot>> resumed_batches_;  // Placed by an earlier leader.
-  std::list<Batch> batches_;  // A batch with an open call stays at its address.
+  std::deque<Slot> resumed_slots_;  // Placed by an earlier leader.
+  std::list<Batch> batches_;        // A batch with an open call stays at its address.
   CallbackGuard guard_;
 };
 

@@ -11,6 +11,8 @@ namespace nyala::tserver {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = 5s;
+// A lower memory limit shrinks the buffers, but does not describe a process.
+constexpr uint64_t kMinProcessMemoryBytes = 32 * kMiB;
 // Until the server is active, heartbeats are this many times more frequent.
 constexpr int kStartupSpeedup = 5;
 
@@ -29,6 +31,8 @@ MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions
       host_(host),
       rpc_client_(
           rpc::RpcClient::Create(runtime, MakeRpcOptions(options.master_heartbeat_interval))),
+      relaying_client_(runtime, *rpc_client_,
+                       [this](const auto& /*target*/) { return SelectRelay(); }),
       suspects_(suspects),
       heartbeat_timer_(runtime.executor),
       report_timer_(runtime.executor) {
@@ -110,6 +114,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.set_http_address(options_.http_address);
   request.set_version(options_.version);
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
+  request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
   request.set_is_active(link->has_reported_active = host_.IsActive());
   request.set_sequence_number(++link->sequence_number);
   *request.mutable_directory_version() = link->directory_version;
@@ -136,9 +141,9 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
 
   link->is_in_flight = true;
   link->is_heartbeat_due = false;
-  rpc_client_->Call<proto::HeartbeatResponse>(
+  relaying_client_.Call<proto::HeartbeatResponse>(
       {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
-      proto::METHOD_HEARTBEAT, request, {},
+      proto::METHOD_HEARTBEAT, request,
       [this, link](const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
         link->is_in_flight = false;
         if (reply.ok() && reply->message.is_rolled_back() &&
@@ -153,6 +158,32 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
         UpdateActivation();
         if (link->is_heartbeat_due || HasNews(*link)) ScheduleReport();
       });
+}
+
+// A master that answers directly, or a member of one of this server's tablets. Members are
+// preferred, so that the probes for a dead master do not all go to the surviving ones.
+std::string MasterReporter::SelectRelay() const {
+  constexpr int kSampledTabletCount = 4;
+  if (!options_.relays_heartbeats || !host_.GetClusterId()) return "";
+  std::vector<std::string> addresses;
+  for (const LinkRef& link : links_) {
+    if (link->state == Link::State::kConfirmed &&
+        !relaying_client_.routes().contains(link->address)) {
+      addresses.push_back(link->address);
+    }
+  }
+  const std::vector<TabletId> tablet_ids = host_.ListTablets();
+  for (int count = 0; count < kSampledTabletCount && !tablet_ids.empty(); ++count) {
+    const replication::Replica* replica =
+        host_.FindReplica(tablet_ids[runtime_.random.GenerateBelow(tablet_ids.size())]);
+    if (replica == nullptr) continue;
+    const proto::ReplicaStatus status = replica->GetStatus();
+    for (const proto::Member& member : status.committed_configuration().members()) {
+      const ServerId server_id(member.server_id());
+      if (server_id != host_.GetServerId()) addresses.push_back(host_.GetServerAddress(server_id));
+    }
+  }
+  return addresses.empty() ? "" : addresses[runtime_.random.GenerateBelow(addresses.size())];
 }
 
 void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& response) {

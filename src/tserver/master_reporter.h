@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "proto/master.pb.h"
 #include "replication/host.h"
+#include "rpc/relay.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 #include "tserver/suspect_list.h"
@@ -60,6 +61,7 @@ class MasterReporter {
   bool HasNews(const Link& link) const;
   bool IsAlias(const Link& link) const;
   void SendHeartbeat(const LinkRef& link);
+  std::string SelectRelay() const;
   void OnResponse(Link& link, const proto::HeartbeatResponse& response);
   void OnFailure(Link& link, const absl::Status& status);
   void UpdateLinks();
@@ -70,6 +72,7 @@ class MasterReporter {
   const TabletServerOptions& options_;
   replication::Host& host_;
   std::unique_ptr<rpc::RpcClient> rpc_client_;
+  rpc::RelayingClient relaying_client_;
   SuspectList& suspects_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
   Timer heartbeat_timer_;

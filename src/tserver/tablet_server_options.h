@@ -30,6 +30,9 @@ struct TabletServerOptions {
   uint64_t memory_limit_bytes = 4 * kGiB;
 
   Duration master_heartbeat_interval = 500ms;
+  // Without relays, a server that reaches only its peers looks dead to the masters. Tests need
+  // that.
+  bool relays_heartbeats = true;
   // After a replica changes, the next heartbeat waits this long in order to carry more changes.
   Duration report_delay = 10ms;
   // How long a write waits for memory before it is refused.

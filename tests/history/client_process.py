@@ -10,7 +10,7 @@ from random import Random
 
 import nyala
 from history.recording import Recorder
-from history.workloads import bulk, creation, rows
+from history.workloads import bulk, creation, names, rows
 from history.workloads.context import Context
 from history.workloads.ddl import DdlWorkload
 from history.workloads.typed import TypedWorkload
@@ -32,7 +32,7 @@ def run_workload(context: Context, workload, random: Random) -> None:
 def list_small_call_workloads(context: Context) -> list:
     functions = [rows.run_register_workload] * REGISTER_THREAD_COUNT
     functions += [rows.run_read_probe, rows.run_write_probe, rows.run_scan_workload]
-    functions += [bulk.run_bulk_workload, creation.run_creation_workload]
+    functions += [bulk.run_bulk_workload, creation.run_creation_workload, names.run_names_workload]
     for index in range(SEQUENCE_THREAD_COUNT):
         writer_index = context.process_index * SEQUENCE_THREAD_COUNT + index
         functions.append(functools.partial(rows.run_sequence_workload, writer_index=writer_index))

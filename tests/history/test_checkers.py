@@ -85,6 +85,14 @@ def make_valid_events():
         "creation": make_event("creation", 10, name="c", creator="client-0"),
         "refused_creation": make_event("creation", 10, name="c", creator="client-0")
         | {"process": "client-1", "outcome": "refused"},
+        "name_reuse": make_event(
+            "name_reuse",
+            10,
+            exchanged="table",
+            value=1,
+            write_outcome="refused",
+            scanned_values=None,
+        ),
         "final_creation": make_event("creation", 400, name=FINAL_TABLE_NAME, creator="client-0"),
         "typed_write": make_event("typed_write", 10, difference=None),
         "typed_read": make_event("typed_read", 400, call=FINAL_SCAN_NAME, difference=None),
@@ -171,6 +179,11 @@ ANOMALIES = {
     checkers.check_bulk_rows: [
         ("old_version", "bulk_scan", {"blocks": [[0, 6, 1], [0, 7, 99]]}),
         ("damaged_extra_row", "bulk_scan", {"row_count": 101}),
+    ],
+    checkers.check_reused_names: [
+        ("other_rows", "name_reuse", {"scanned_values": []}),
+        ("write_to_renamed_table", "name_reuse", {"write_outcome": "ok"}),
+        ("needless_refusal", "name_reuse", {"exchanged": "column"}),
     ],
     checkers.check_concurrent_creation: [
         ("two_successes", "refused_creation", {"outcome": "ok"}),

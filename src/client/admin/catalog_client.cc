@@ -58,13 +58,14 @@ absl::StatusOr<CachedTable*> CatalogClient::CacheTable(const proto::TableInfo& i
   return table.get();
 }
 
-void CatalogClient::FinishOpening(const proto::TableInfo& info, MonotonicTime deadline,
-                                  ResultCallback<TableHandleRef> on_done) {
+void CatalogClient::FinishOpening(const proto::TableInfo& info, const std::string& name,
+                                  MonotonicTime deadline, ResultCallback<TableHandleRef> on_done) {
   const absl::StatusOr<CachedTable*> table = CacheTable(info);
   if (!table.ok()) return on_done(table.status());
-  if ((*table)->HasCurrentLocations()) return on_done((*table)->handle());
+  const auto handle = std::make_shared<TableHandle>((*table)->shared_description(), name);
+  if ((*table)->HasCurrentLocations()) return on_done(handle);
   // The table is open even if the lookups fail or outlast the deadline.
-  auto finish = [handle = (*table)->handle(),
+  auto finish = [handle,
                  callback = std::make_shared<ResultCallback<TableHandleRef>>(std::move(on_done))] {
     if (*callback) std::exchange(*callback, nullptr)(handle);
   };
@@ -82,9 +83,10 @@ void CatalogClient::CreateTable(const TableDefinition& definition, MonotonicTime
   request->set_request_id(GenerateRequestId());
   masters_.Call<proto::CreateTableResponse>(
       proto::METHOD_CREATE_TABLE, *std::move(request), deadline,
-      [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
+      [this, deadline, name = definition.name,
+       on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
-        FinishOpening(response->table(), deadline, std::move(on_done));
+        FinishOpening(response->table(), name, deadline, std::move(on_done));
       });
 }
 
@@ -94,7 +96,7 @@ void CatalogClient::OpenTable(proto::GetTableRequest request, MonotonicTime dead
       proto::METHOD_GET_TABLE, std::move(request), deadline,
       [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
-        FinishOpening(response->table(), deadline, std::move(on_done));
+        FinishOpening(response->table(), response->table().name(), deadline, std::move(on_done));
       });
 }
 
@@ -108,7 +110,7 @@ void CatalogClient::AlterTable(CachedTable& table, const TableAlteration& altera
       proto::METHOD_ALTER_TABLE, *std::move(request), deadline,
       [this, deadline, on_done = std::move(on_done)](const auto& response) mutable {
         if (!response.ok()) return on_done(response.status());
-        FinishOpening(response->table(), deadline,
+        FinishOpening(response->table(), response->table().name(), deadline,
                       [on_done = std::move(on_done)](const auto& handle) mutable {
                         on_done(handle.status());
                       });

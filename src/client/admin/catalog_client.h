@@ -45,7 +45,7 @@ class CatalogClient {
 
   uint64_t GenerateRequestId() { return context_.runtime().random.GenerateUint64() | 1; }
   absl::StatusOr<CachedTable*> CacheTable(const proto::TableInfo& info);
-  void FinishOpening(const proto::TableInfo& info, MonotonicTime deadline,
+  void FinishOpening(const proto::TableInfo& info, const std::string& name, MonotonicTime deadline,
                      ResultCallback<TableHandleRef> on_done);
   template <typename Element>
   void FetchLocationPage(std::unique_ptr<TabletListing<Element>> listing);

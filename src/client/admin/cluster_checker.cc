@@ -200,6 +200,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     if (!health_.unhealthy_tablets.empty() && !cluster_.repair_blocked_reason().empty()) {
       health_.problems.push_back("repair waits: " + cluster_.repair_blocked_reason());
     }
+    for (const std::string& line : cluster_.delayed_operations()) health_.problems.push_back(line);
     health_.is_healthy = health_.problems.empty() && health_.unhealthy_tablets.empty();
     on_done_(std::move(health_));
   }

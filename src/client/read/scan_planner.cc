@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "absl/strings/str_cat.h"
+#include "client/read/snapshot_validation.h"
 #include "client/rows/value_format.h"
 
 namespace nyala::client {
@@ -133,7 +134,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     plan_.timestamp = query_.options.timestamp.value_or(
         std::max({plan_.timestamp, plan_.planning_timestamp, common_fence_}));
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
-      return CheckDroppedRanges();
+      return CheckSnapshot();
     }
     table_.FenceDescription(
         plan_.timestamp, deadline_,
@@ -146,21 +147,37 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   void HandleFence(const absl::Status& status) {
     if (status.ok()) {
       is_refreshed_ = true;
-      return table_.description() == plan_.table ? CheckDroppedRanges() : StartRound();
+      return table_.description() == plan_.table ? CheckSnapshot() : StartRound();
     }
     if (!absl::IsOutOfRange(status)) return Finish(status);
     if (query_.IsTimestampImplausible(context_.observed_timestamp())) {
       return Finish(AddTableName(*plan_.table, absl::InvalidArgumentError(status.message())));
     }
     // The master's clock has yet to follow a tablet server's.
-    query_.clock_refusal = status;
+    RetryRound(status);
+  }
+
+  void RetryRound(const absl::Status& cause) {
+    query_.clock_refusal = cause;
     context_.scheduler().RecordFailure(fence_retry_);
     context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this()] {
-      if (const auto self = weak.lock()) self->StartRound();
+      if (const auto self = weak.lock()) self->RefreshDescription();
     });
   }
 
-  void CheckDroppedRanges() {
+  void CheckSnapshot() {
+    if (query_.options.timestamp) {
+      // Neither a wrong local clock nor a server's clock jump expires a snapshot by itself.
+      const Timestamp current_timestamp = std::min<Timestamp>(
+          context_.observed_timestamp(), context_.runtime().clock.GetWallTimeNanos());
+      const absl::Status status = ValidateSnapshot(query_, plan_, current_timestamp);
+      if (absl::IsUnavailable(status)) return RetryRound(status);
+      if (!status.ok()) {
+        return is_refreshed_ || absl::IsOutOfRange(status)
+                   ? Finish(AddTableName(*plan_.table, status))
+                   : RefreshDescription();
+      }
+    }
     for (const TableDescription::DroppedRange& dropped : plan_.table->dropped_ranges) {
       if (dropped.timestamp <= plan_.timestamp || !MayMatchRange(dropped.range)) continue;
       return Finish(

@@ -50,13 +50,16 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
     : context_(context),
       masters_(masters),
       servers_(servers),
-      handle_(std::make_shared<TableHandle>(description)),
+      shared_description_(std::make_shared<Synchronized<TableDescriptionRef>>(description)),
       description_(std::move(description)) {}
 
 void CachedTable::UpdateDescription(TableDescriptionRef description) {
-  if (description->version <= description_->version) return;
+  if (std::pair(description->version, !HasPendingTimestamp(*description)) <=
+      std::pair(description_->version, !HasPendingTimestamp(*description_))) {
+    return;
+  }
   description_ = std::move(description);
-  handle_->SetDescription(description_);
+  shared_description_->SetValue(description_);
 }
 
 void CachedTable::RefreshDescription(StatusCallback on_done) {

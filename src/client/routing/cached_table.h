@@ -35,10 +35,10 @@ class CachedTable {
   CachedTable(CoreContext& context, MasterClient& masters, ServerDirectory& servers,
               TableDescriptionRef description);
 
-  const TableHandleRef& handle() const { return handle_; }
+  const SharedDescription& shared_description() const { return shared_description_; }
   const TableDescriptionRef& description() const { return description_; }
 
-  // Ignores a version that is not newer.
+  // Ignores a description that is not newer.
   void UpdateDescription(TableDescriptionRef description);
 
   // Reads the description from the confirmed leader, in a request that starts after this call.
@@ -116,7 +116,7 @@ class CachedTable {
   CoreContext& context_;
   MasterClient& masters_;
   ServerDirectory& servers_;
-  TableHandleRef handle_;
+  SharedDescription shared_description_;
   TableDescriptionRef description_;
   absl::Status master_status_;  // Of the last lookup or refresh.
 

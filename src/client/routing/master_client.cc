@@ -22,6 +22,12 @@ MasterClient::MasterClient(CoreContext& context)
 
 void MasterClient::StartAttempt(const CallRef& call) {
   const Duration remaining = call->deadline - context_.scheduler().GetTime();
+  if (remaining <= Duration::zero() && call->is_held_by_leader) {
+    return call->Fail(absl::UnavailableError(
+        absl::StrCat("the leader master ", addresses_[call->master_index],
+                     " has not finished the operation in time, and it may "
+                     "still take effect; `nyala cluster check` shows what it waits for")));
+  }
   if (remaining <= Duration::zero() || addresses_.empty()) {
     call->Fail(absl::UnavailableError(absl::StrCat("no leader among the masters ",
                                                    absl::StrJoin(addresses_, ","),
@@ -88,6 +94,8 @@ void MasterClient::HandleUninitializedMaster(const CallRef& call) {
 }
 
 void MasterClient::HandleStatus(const CallRef& call, const absl::Status& status) {
+  call->is_held_by_leader &= absl::IsDeadlineExceeded(status);
+  if (call->is_held_by_leader) return RetryCall(call, status.message());
   const MonotonicTime now = context_.scheduler().GetTime();
   const Duration silence_timeout = context_.options().rpc.silence_timeout;
   if (absl::IsUnavailable(status) && addresses_.size() > 1 &&
@@ -106,6 +114,7 @@ void MasterClient::HandleStatus(const CallRef& call, const absl::Status& status)
 }
 
 void MasterClient::HandleRedirect(const CallRef& call, const proto::TabletError& error) {
+  call->is_held_by_leader = false;
   const absl::string_view cause =
       error.message().empty() ? "it is not the leader" : absl::string_view(error.message());
   // After the first round, hints alternate with rotation: a hint may name an unreachable leader.

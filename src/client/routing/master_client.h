@@ -49,6 +49,7 @@ class MasterClient {
     std::unique_ptr<google::protobuf::MessageLite> fallback;
     MonotonicTime deadline;
     bool accepts_follower = false;
+    bool is_held_by_leader = false;  // A partial response has arrived, and no failure since.
     size_t master_index = 0;
     std::set<size_t> uninitialized_indexes;  // Of masters without a cluster, since the last error.
     MonotonicTime attempt_start_time;
@@ -70,6 +71,8 @@ class MasterClient {
               client.HandleRedirect(self, reply->message.error());
             } else if (reply->is_last) {
               on_done(std::move(reply->message));
+            } else {
+              is_held_by_leader = true;
             }
           });
     }

@@ -118,6 +118,13 @@ void TabletWriteQueue::RefreshSchema() {
 bool TabletWriteQueue::PrepareRun(RowRun& run) {
   WriteOperation& operation = *run.operation;
   if (operation.is_finished()) return false;
+  // A reassignment raises the schema version, so no tablet accepts a batch that missed this check.
+  if (const absl::Status status = operation.table_handle()->CheckName(*table_.description());
+      !status.ok()) {
+    for (const uint32_t row_index : run.row_indexes) operation.RecordFailed(row_index, status);
+    services_.tracker.FinishIfResolved(run.operation);
+    return false;
+  }
   operation.UpdateEncoding(table_.description());
   run.encoded_rows = operation.encoded_rows();
   if (!operation.was_encoded_again()) return true;

@@ -6,6 +6,7 @@ from history.checkers.creation import check_concurrent_creation
 from history.checkers.ddl import check_ddl_atomicity
 from history.checkers.linearizability import check_linearizability
 from history.checkers.minority import check_minority_refusal
+from history.checkers.names import check_reused_names
 from history.checkers.sequences import check_exactly_once_in_order
 from history.checkers.snapshots import check_snapshot_contents, check_snapshot_repetition
 from history.checkers.typed import check_typed_rows
@@ -21,6 +22,7 @@ CHECKERS = [
     check_availability,
     check_ddl_atomicity,
     check_concurrent_creation,
+    check_reused_names,
     check_bulk_rows,
     check_typed_rows,
     check_convergence,

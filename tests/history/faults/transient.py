@@ -24,6 +24,7 @@ NETWORK_FAULT_NAMES = [
     "drop_incoming",
     "block_port",
     "cut_links",
+    "cut_master_links",
     "reset_connections",
     "delay_commits",
     "drop_replies",
@@ -102,6 +103,12 @@ class TransientFaults:
         """Drops one direction between random pairs of hosts, so reachability is not transitive."""
         pairs = [self._random.sample(self._list_hosts(), 2) for _ in range(12)]
         return self._drop_packets([([source], [destination]) for source, destination in pairs])
+
+    def cut_master_links(self):
+        """One tablet server reaches the masters only through its peers."""
+        tservers = [self._random.choice(self._cluster.tserver_names)]
+        masters = self._cluster.master_names
+        return self._drop_packets([(tservers, masters), (masters, tservers)])
 
     def reset_connections(self):
         """Answers 2% of the packets with a TCP reset, which loses requests and replies."""

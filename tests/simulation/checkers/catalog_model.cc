@@ -90,7 +90,7 @@ bool CatalogOperation::Apply(CatalogState& state) const {
                            });
   if (table == tables.end() || is_not_found) return table == tables.end() && is_not_found;
   if (kind == Kind::kOpen) return *table == *result.tables.begin();
-  if (kind == Kind::kWrite) return true;
+  if (kind == Kind::kWrite) return table->first == name || !tables.contains(name);
   auto entry = tables.extract(table);
   if (kind == Kind::kDrop) return true;
   entry.mapped().column_tokens.insert(token);

@@ -48,7 +48,7 @@ struct CatalogOperation {
 
   OrderConstraints order;
   Kind kind = Kind::kList;
-  std::string name;            // For kAlter, the new name; empty keeps the name.
+  std::string name;            // For kAlter, the new name or empty. For kWrite, the handle's.
   int64_t token = 0;           // kCreate and kAlter.
   int64_t creation_token = 0;  // Identifies the table of kAlter and kWrite.
   bool is_not_found = false;

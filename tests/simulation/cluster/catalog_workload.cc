@@ -161,13 +161,17 @@ void CatalogWorkload::AlterTable(ClientSession& session, const client::TableHand
 void CatalogWorkload::WriteRow(ClientSession& session, const client::TableHandle& handle,
                                client::StatusCallback on_done) {
   const int64_t creation_token = GetCreationToken(handle);
-  OperationSlot& slot =
-      BeginOperation(session, {.kind = Kind::kWrite, .creation_token = creation_token});
+  OperationSlot& slot = BeginOperation(
+      session, {.kind = Kind::kWrite, .name = handle.GetName(), .creation_token = creation_token});
   RowBatch rows = RowBatchBuilder({"id"}).AddRow({Value(creation_token)}).Finish();
   session.core().Write(
       client::PrepareWrite(handle, Operation::kUpsert, std::move(rows)), session.GenerateTimeout(),
       [&session, &slot, on_done = std::move(on_done)](const WriteResult& result) mutable {
-        if (result.outcome != WriteOutcome::kUnknown) EndOperation(session, slot, result.status);
+        if (absl::StrContains(result.status.message(), "another table has taken the name")) {
+          session.context().CountEvent("writes_under_reassigned_names");
+        } else if (result.outcome != WriteOutcome::kUnknown) {
+          EndOperation(session, slot, result.status);
+        }
         on_done(result.status);
       });
 }

@@ -13,6 +13,7 @@ std::vector<Fault> NetworkFaults::ListFaults() {
       {"outgoing_partition", 3, [this] { return PartitionRandomSide(Direction::kOutgoing); }},
       {"incoming_partition", 3, [this] { return PartitionRandomSide(Direction::kIncoming); }},
       {"partial_partition", 8, [this] { return CutRandomLinks(); }},
+      {"cut_master_link", 4, [this] { return CutMasterLinks(); }},
       {"minority_with_client", 6, [this] { return IsolateClientWithMinority(); }},
       {"staggered_partitions", 2, [this] { return IsolateServersInSequence(); }},
       {"joint_partition", 8, [this] { return SplitNextJointConfiguration(); }},
@@ -36,6 +37,18 @@ std::string NetworkFaults::CutRandomLinks() {
     const std::string& target = environment_.ChooseNode().name();
     links.emplace_back(source, target);
     if (environment_.random().GenerateBool(70)) links.emplace_back(target, source);
+  }
+  return absl::StrJoin(links, ",", absl::PairFormatter(">")) + BlockLinks(links);
+}
+
+std::string NetworkFaults::CutMasterLinks() {
+  const SimulatedCluster& cluster = environment_.cluster();
+  const std::string& name = environment_.random().ChooseElement(cluster.tservers())->node.name();
+  std::vector<Link> links;
+  for (const SimulatedServer* master : cluster.masters()) {
+    if (environment_.random().GenerateBool(25)) continue;
+    links.emplace_back(name, master->node.name());
+    links.emplace_back(master->node.name(), name);
   }
   return absl::StrJoin(links, ",", absl::PairFormatter(">")) + BlockLinks(links);
 }

@@ -25,6 +25,7 @@ class NetworkFaults {
 
   std::string PartitionRandomSide(Direction direction);
   std::string CutRandomLinks();
+  std::string CutMasterLinks();
   std::string IsolateClientWithMinority();
   std::string IsolateServersInSequence();
   std::string SplitNextJointConfiguration();

@@ -284,7 +284,7 @@ absl::Status ScanWorkload::CompareResults(const Result& earlier, const Result& l
     const auto row = result.rows.find(key);
     if (row == result.rows.end()) return std::nullopt;
     RowCells cells = row->second.cells;
-    if (earlier.extra_generation != later.extra_generation) cells[kExtraColumn].reset();
+    if (earlier.extra_generation == 0 || later.extra_generation == 0) cells[kExtraColumn].reset();
     return cells;
   };
   for (size_t key = 0; key < table_.key_count(); ++key) {

@@ -80,7 +80,11 @@ TEST_F(RoutingTest, ClientLearnsOfASilentServerFromAnyOther) {
   EXPECT_LT(world().now() - start, 20ms);
 }
 
-TEST_F(RoutingTest, WrongSuspicionHintCostsOnlyARoundTrip) {
+class DirectHeartbeatRoutingTest : public RoutingTest {
+  bool ShouldRelayHeartbeats() const override { return false; }
+};
+
+TEST_F(DirectHeartbeatRoutingTest, WrongSuspicionHintCostsOnlyARoundTrip) {
   const std::string victim = GetNode(LocateId(0).leader_address).name();
   const int64_t other_id = FindIdWithOtherLeader(0);
   for (int index = 0; index < 3; ++index) {

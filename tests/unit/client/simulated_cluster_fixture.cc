@@ -121,6 +121,7 @@ void SimulatedClusterFixture::StartServers() {
       return tserver::TabletServer::Start(runtime, {.host = host,
                                                     .listen_address = host.advertised_address,
                                                     .master_addresses = master_addresses_,
+                                                    .relays_heartbeats = ShouldRelayHeartbeats(),
                                                     .retry_record_lifetime = kRetryRecordLifetime});
     });
   }

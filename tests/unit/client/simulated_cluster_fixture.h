@@ -93,6 +93,7 @@ class SimulatedClusterFixture : public testing::Test {
   // Starts three masters and five tablet servers, and initializes the cluster.
   void SetUp() override;
 
+  virtual bool ShouldRelayHeartbeats() const { return true; }
   void StartServers();
   TestClient& AddClient(CoreOptions options = {});
 

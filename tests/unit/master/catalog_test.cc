@@ -48,13 +48,24 @@ TEST_F(CatalogTest, NewTableIsInvisibleAndItsNameLockedUntilCreationEnds) {
   EXPECT_TRUE(catalog_.GetTable(table_id).IsCreatingTablet(tablet_ids[0]));
   EXPECT_TRUE(catalog_.IsRequestRunning(request_id));
   EXPECT_TRUE(absl::IsUnavailable(model_.BeginOperation(MakeCreateRequest("events", 4)).status()));
-  EXPECT_TRUE(absl::IsUnavailable(model_.BeginOperation(MakeDropRequest("events")).status()));
 
   model_.AdvanceOperation(table_id);
   EXPECT_EQ(catalog_.FindVisibleTable("events")->tablet_ids, tablet_ids);
   EXPECT_EQ(catalog_.FindFinishedRequest(request_id)->table_id(), table_id.value());
   EXPECT_TRUE(
       absl::IsAlreadyExists(model_.BeginOperation(MakeCreateRequest("events", 4)).status()));
+}
+
+TEST_F(CatalogTest, UnfinishedTableIsDroppedWithoutBecomingVisible) {
+  const TableId table_id = *model_.BeginOperation(MakeCreateRequest("events", 4));
+  const std::vector<TabletId> tablet_ids = model_.PlaceBatch(table_id);
+  ASSERT_TRUE(model_.BeginOperation(MakeDropRequest("events")).ok());
+  ASSERT_EQ(catalog_.RestoreSnapshot(catalog_.EncodeSnapshot()), absl::OkStatus());
+  EXPECT_EQ(catalog_.FindVisibleTable("events"), nullptr);
+  EXPECT_TRUE(catalog_.GetTable(table_id).IsCreatingTablet(tablet_ids[0]));
+  model_.AdvanceOperation(table_id);
+  EXPECT_TRUE(catalog_.IsTabletDropped(tablet_ids[0]));
+  EXPECT_FALSE(catalog_.IsNameLocked("events"));
 }
 
 TEST_F(CatalogTest, AlterationBecomesVisibleInOneStepAfterTheSeal) {

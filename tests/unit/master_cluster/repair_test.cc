@@ -14,7 +14,8 @@ constexpr uint32_t kTabletCount = 120;
 
 class RepairTest : public ::testing::Test {
  protected:
-  RepairTest() {
+  explicit RepairTest(bool relays_heartbeats = true)
+      : cluster_(5, 1, {.batch_tablet_count = 16}, {.relays_heartbeats = relays_heartbeats}) {
     cluster_.InitializeCluster();
     EXPECT_TRUE(cluster_.CreateTable(MakeCreateRequest("<b>events</b>", kTabletCount)).ok());
     EXPECT_TRUE(WaitUntilHealthy());
@@ -36,7 +37,7 @@ class RepairTest : public ::testing::Test {
 
   int64_t CountReplacements() const { return cluster_.SumMetric("replacements_started_total"); }
 
-  TestCluster cluster_{5, 1, {.batch_tablet_count = 16}};
+  TestCluster cluster_;
   TestServer& victim_ = cluster_.tservers[0];
   int64_t lost_count_ = 0;
 };
@@ -93,7 +94,12 @@ TEST_F(RepairTest, RestartOrPauseOfAllMastersStartsNoRepair) {
   EXPECT_EQ(cluster_.SumMetric("master_requested_repairs_total"), 0);
 }
 
-TEST_F(RepairTest, ServerThatOnlyTheMastersCannotHearKeepsItsReplicas) {
+class DirectHeartbeatRepairTest : public RepairTest {
+ protected:
+  DirectHeartbeatRepairTest() : RepairTest(/*relays_heartbeats=*/false) {}
+};
+
+TEST_F(DirectHeartbeatRepairTest, ServerThatOnlyTheMastersCannotHearKeepsItsReplicas) {
   for (const TestServer& master : cluster_.masters) {
     cluster_.world.network().SetLinkBlocked(victim_.node.name(), master.node.name(), true);
   }

@@ -23,8 +23,9 @@ void TestServer::RestartWithEmptyDisk() {
   node.Start();
 }
 
-TestCluster::TestCluster(size_t tserver_count, uint64_t seed, MasterOptions options)
-    : world(seed), options_(std::move(options)) {
+TestCluster::TestCluster(size_t tserver_count, uint64_t seed, MasterOptions options,
+                         tserver::TabletServerOptions tserver_options)
+    : world(seed), options_(std::move(options)), tserver_options_(std::move(tserver_options)) {
   simulation::SimulatedNode& client = world.AddNode("client");
   rpc_client_ = &client.Own(rpc::RpcClient::Create(client.runtime()));
   for (size_t index = 0; index < kMasterAddresses.size(); ++index) AddMaster();
@@ -51,8 +52,8 @@ TestServer& TestCluster::AddMaster() {
 TestServer& TestCluster::AddTabletServer() {
   TestServer& server =
       tservers.emplace_back(TestServer{world.AddNode(absl::StrCat("tserver", tservers.size()))});
-  const auto start = [&server] {
-    tserver::TabletServerOptions options;
+  const auto start = [this, &server] {
+    tserver::TabletServerOptions options = tserver_options_;
     options.host.data_directory = "/data";
     options.listen_address = server.GetAddress();
     options.master_addresses = kMasterAddresses;

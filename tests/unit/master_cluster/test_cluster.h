@@ -26,7 +26,8 @@ struct TestServer {
 class TestCluster final : private replication::HostObserver {
  public:
   // Starts three masters, which are not initialized yet.
-  explicit TestCluster(size_t tserver_count, uint64_t seed = 1, MasterOptions options = {});
+  explicit TestCluster(size_t tserver_count, uint64_t seed = 1, MasterOptions options = {},
+                       tserver::TabletServerOptions tserver_options = {});
 
   TestServer& AddMaster();
   TestServer& AddTabletServer();
@@ -111,6 +112,7 @@ class TestCluster final : private replication::HostObserver {
   bool HasHealthyGroups(std::deque<TestServer>& servers, size_t group_count, int voter_count);
 
   MasterOptions options_;
+  tserver::TabletServerOptions tserver_options_;
   rpc::RpcClient* rpc_client_ = nullptr;
   uint64_t last_request_id_ = 1000;
 };

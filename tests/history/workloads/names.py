@@ -1,0 +1,78 @@
+"""Each process repeatedly passes the name of a column, or of its table, to another one."""
+
+import functools
+import itertools
+
+import pyarrow as pa
+
+import nyala
+from history.recording import read_clock
+from history.workloads.context import (
+    RESOLUTION_TIMEOUT_SECONDS,
+    Context,
+    repeat_while_unavailable,
+    resolve_write,
+)
+from history.workloads.ddl import call_ddl
+
+SCHEMA = pa.schema([("key", pa.int64()), ("first", pa.int64()), ("second", pa.int64())])
+
+
+def run_names_workload(context: Context, random) -> None:
+    names = [f"names_{context.recorder.process_name}_{index}" for index in range(3)]
+    full_names = [context.table_prefix + name for name in names]
+    with nyala.connect(context.masters) as admin:
+
+        def alter_table(index: int, **steps) -> None:
+            table = repeat_while_unavailable(lambda: admin.open_table(full_names[index], timeout=5))
+            table.alter(**steps, timeout=RESOLUTION_TIMEOUT_SECONDS)
+
+        for name in full_names[:2]:
+            arguments = (admin.create_table, name, SCHEMA, ["key"])
+            while (
+                call_ddl(*arguments, hash_buckets=2, timeout=RESOLUTION_TIMEOUT_SECONDS)[0] is None
+            ):
+                if context.stop_event.wait(0.5):
+                    return
+        for value in itertools.count(1):
+            if not context.wait_for_next_call(random, pause_factor=20):
+                return
+            start, table = read_clock(), context.open_table(names[0])
+            write = functools.partial(table.upsert, [{"key": 0, "first": value, "second": -value}])
+            timestamp = resolve_write(write).get("timestamp")
+            if timestamp is None:
+                continue
+            kind = random.choice(["column", "table"])
+            if kind == "column":
+                alter_table(0, rename_columns={"first": "second", "second": "first"})
+            else:
+                for source_index, target_index in [(0, 2), (1, 0), (2, 1)]:
+                    alter_table(source_index, new_name=full_names[target_index])
+            context.recorder.record_event(
+                "name_reuse",
+                start,
+                exchanged=kind,
+                value=value,
+                write_outcome=_write_through_old_handle(write),
+                scanned_values=_scan_by_name(context, names[0], timestamp),
+            )
+
+
+def _write_through_old_handle(write) -> str:
+    try:
+        return resolve_write(write)["outcome"]
+    except nyala.Error as error:
+        if "another table has taken the name" not in str(error):
+            raise
+        return "refused"
+
+
+def _scan_by_name(context: Context, name: str, timestamp: int) -> list[int] | None:
+    table = context.open_table(name)
+    try:
+        rows = repeat_while_unavailable(lambda: table.scan(["first"], None, timestamp).to_arrow())
+    except nyala.Error as error:
+        if "has passed to another" not in str(error):
+            raise
+        return None
+    return rows["first"].to_pylist()

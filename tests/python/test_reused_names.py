@@ -1,0 +1,149 @@
+"""Scans and writes after a name has passed to another column or table."""
+
+import time
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+import nyala
+
+SCHEMA = pa.schema([("id", pa.int64()), ("value", pa.int64()), ("other", pa.int64())])
+ROWS = [{"id": index, "value": 1, "other": -1} for index in range(10)]
+
+
+def create_table(client, name):
+    return client.create_table(name, SCHEMA, ["id"], hash_buckets=2)
+
+
+def replace_column(client, name):
+    client.open_table(name).alter(drop_columns=["value"], add_columns=[SCHEMA.field("value")])
+
+
+def swap_columns(client, name):
+    client.open_table(name).alter(rename_columns={"value": "other", "other": "value"})
+
+
+def swap_columns_in_steps(client, name):
+    for renames in [{"value": "spare"}, {"other": "value"}, {"spare": "other"}]:
+        client.open_table(name).alter(rename_columns=renames)
+
+
+def recreate_table(client, name):
+    client.drop_table(name)
+    create_table(client, name)
+
+
+def rename_and_create_table(client, name):
+    client.open_table(name).alter(new_name=f"{name}_old")
+    create_table(client, name)
+
+
+def swap_tables(client, name):
+    client.open_table(name).alter(new_name=f"{name}_old")
+    client.open_table(f"{name}_new").alter(new_name=name)
+
+
+def drop_and_rename_table(client, name):
+    client.drop_table(name)
+    client.open_table(f"{name}_new").alter(new_name=name)
+
+
+@pytest.fixture
+def other_client(shared_cluster):
+    with shared_cluster.connect() as client:
+        yield client
+
+
+@pytest.mark.parametrize(
+    "reuse_name",
+    [
+        replace_column,
+        swap_columns,
+        swap_columns_in_steps,
+        recreate_table,
+        rename_and_create_table,
+        swap_tables,
+        drop_and_rename_table,
+    ],
+)
+def test_repeated_scan_gives_the_same_rows_or_an_error(
+    client, other_client, table_name, reuse_name
+):
+    create_table(client, f"{table_name}_new")
+    table = create_table(client, table_name)
+    timestamp = table.insert(ROWS).timestamp
+    arguments = (["id", "value"], pc.field("value") > 0, timestamp)
+    scan, dataset = table.scan(*arguments), table.to_dataset(timestamp)
+    tokens = scan.to_tokens()
+    statement = f"SELECT id, value FROM {table_name} WHERE value > 0"
+    readers = [
+        scan.to_arrow,
+        lambda: client.open_table(table_name).scan(*arguments).to_arrow(),
+        lambda: pa.concat_tables(client.open_scan_token(token).to_arrow() for token in tokens),
+        lambda: dataset.to_table(columns=arguments[0], filter=arguments[1]),
+        lambda: client.sql(statement, timestamp).read_all(),
+    ]
+    expected = [{"id": row["id"], "value": 1} for row in ROWS]
+    for read_rows in readers:
+        assert read_rows().sort_by("id").to_pylist() == expected
+
+    reuse_name(other_client, table_name)
+    error_count = 0
+    for read_rows in readers:
+        try:
+            assert read_rows().sort_by("id").to_pylist() == expected
+        except nyala.Error:
+            error_count += 1
+    assert error_count > 0
+    current = client.open_table(table_name)
+    assert current.scan(*arguments[:2], current.get_snapshot_timestamp()).count_rows() == 0
+
+
+def test_history_stays_readable_under_names_that_were_not_reused(client, table_name):
+    table = create_table(client, table_name)
+    timestamp = table.insert(ROWS).timestamp
+    replace_column(client, table_name)
+    table.alter(rename_columns={"other": "renamed"}, new_name=f"{table_name}_renamed")
+    scan = client.open_table(table.name).scan(["renamed"], timestamp=timestamp)
+    assert scan.to_arrow().to_pydict() == {"renamed": [-1] * len(ROWS)}
+
+
+@pytest.mark.parametrize(("age_seconds", "message"), [(60, "creation"), (10**9, "retention")])
+def test_export_before_the_history_keeps_the_old_file(
+    client, table_name, run_nyala, tmp_path, age_seconds, message
+):
+    table = create_table(client, table_name)
+    table.insert(ROWS)
+    timestamp = time.time_ns() - age_seconds * 10**9
+    with pytest.raises(nyala.SnapshotExpired, match=message):
+        table.scan(timestamp=timestamp)
+    path = tmp_path / "backup.csv"
+    path.write_text("earlier backup")
+    run_nyala("table", "export", table_name, path, "--timestamp", timestamp, exit_code=1)
+    assert path.read_text() == "earlier backup"
+
+
+@pytest.mark.parametrize("reuse_name", [rename_and_create_table, swap_tables])
+@pytest.mark.parametrize("is_same_client", [False, True])
+def test_write_fails_once_another_table_has_the_handles_name(
+    client, other_client, table_name, reuse_name, is_same_client
+):
+    create_table(client, f"{table_name}_new")
+    table = create_table(client, table_name)
+    table.insert(ROWS[:1])
+    reuse_name(client if is_same_client else other_client, table_name)
+    with pytest.raises(nyala.Error, match=f"another table has taken the name '{table_name}'"):
+        table.upsert(ROWS)
+    old_table = client.open_table(f"{table_name}_old")
+    old_table.insert(ROWS[1:])
+    assert client.open_table(table_name).scan().count_rows() == 0
+
+
+def test_handle_follows_its_own_rename_and_one_that_frees_its_name(client, table_name):
+    table, other_handle = create_table(client, table_name), client.open_table(table_name)
+    table.alter(new_name=f"{table_name}_old")
+    other_handle.insert(ROWS[:1])
+    create_table(client, table_name)
+    table.insert(ROWS[1:])
+    assert table.scan().count_rows() == len(ROWS)
