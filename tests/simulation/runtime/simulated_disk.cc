@@ -214,9 +214,10 @@ absl::StatusOr<DiskSpace> SimulatedDisk::GetDiskSpace(const std::string& /*path*
   return DiskSpace{capacity_bytes_, GetFreeBytes()};
 }
 
-absl::StatusOr<uint64_t> SimulatedDisk::ResizeReserveFile(const std::string& /*path*/,
+absl::StatusOr<uint64_t> SimulatedDisk::ResizeReserveFile(const std::string& path,
                                                           int64_t delta_bytes) {
   NYALA_RETURN_IF_ERROR(CheckAttached());
+  if (is_full_ && delta_bytes != 0) return MakeDiskFullError(path);
   return reserve_bytes_ += std::clamp(delta_bytes, -static_cast<int64_t>(reserve_bytes_),
                                       static_cast<int64_t>(GetFreeBytes()));
 }

@@ -57,7 +57,8 @@ class SimulatedDisk final : public FileSystem {
   // Inverts one bit of an existing file, in the page cache and on the device.
   void FlipBit(const std::string& path, uint64_t bit_index);
 
-  // While the disk is full, creating or extending a file gives ResourceExhausted.
+  // While the disk is full, creating or extending a file gives ResourceExhausted. So does shrinking
+  // the reserve, as on a copy-on-write file system.
   void SetFull(bool is_full) { is_full_ = is_full; }
   // A write that would make the files exceed the capacity gives ResourceExhausted.
   static constexpr uint64_t kDefaultCapacityBytes = uint64_t{1} << 40;
