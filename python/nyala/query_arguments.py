@@ -94,7 +94,7 @@ def _create_group_key(description: TableDescription, key: str | Bucket) -> Expre
         raise InvalidArgument(
             f"the bucket width of {key.column!r} must be a positive {expected}, not {key.width!r}"
         )
-    return Expression(Kind.BUCKET, (column,), (width,), column.type)
+    return Expression(Kind.BUCKET, (column,), (width,), column.type if is_temporal else pa.int64())
 
 
 def _create_aggregate(description: TableDescription, definition: str | Sequence[str]) -> Aggregate:

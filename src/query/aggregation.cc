@@ -30,7 +30,7 @@ std::unique_ptr<Accumulator> CreateAccumulator(const CompiledAggregate& aggregat
 class Aggregation final : public RowConsumer {
  public:
   Aggregation(const CompiledQuery& query, ExpressionEvaluator& expressions)
-      : query_(query), expressions_(expressions), groups_(query.GetGroupKeyKinds()) {
+      : query_(query), expressions_(expressions), groups_(query) {
     std::ranges::transform(query.aggregates, std::back_inserter(accumulators_), CreateAccumulator);
   }
 

@@ -146,6 +146,7 @@ absl::Status CompileDivisor(const Value& value, CompiledExpression& node) {
   const bool is_time = node.type.kind == TypeKind::kDate || node.type.kind == TypeKind::kTimestamp;
   if (!IsInteger(node.type.kind) && !(is_time && node.kind == Kind::kBucket))
     return MakeTypeError(node);
+  if (node.kind == Kind::kBucket && !is_time) node.type = {TypeKind::kInt64};
   const auto* divisor = std::get_if<int64_t>(&value);
   return divisor != nullptr && *divisor > 0
              ? absl::OkStatus()

@@ -168,11 +168,4 @@ absl::StatusOr<std::shared_ptr<const CompiledQuery>> CompiledQuery::Compile(
   return result;
 }
 
-std::vector<TypeKind> CompiledQuery::GetGroupKeyKinds() const {
-  std::vector<TypeKind> kinds;
-  kinds.reserve(group_column_indexes.size());
-  for (const size_t index : group_column_indexes) kinds.push_back(partial_kinds[index]);
-  return kinds;
-}
-
 }  // namespace nyala::query

@@ -34,8 +34,6 @@ struct CompiledQuery {
   static absl::StatusOr<std::shared_ptr<const CompiledQuery>> Compile(
       const QuerySpec& spec, std::span<const schema::DataType> input_types);
 
-  std::vector<schema::TypeKind> GetGroupKeyKinds() const;
-
   std::vector<schema::TypeKind> input_kinds;
   std::optional<CompiledExpression> condition;
   // The output columns, and then the group and sort keys that are not among those.

@@ -13,6 +13,7 @@ constexpr size_t kMinMeanRunLength = 16;
 constexpr uint64_t kMaxDenseIndexCount = 1 << 17;
 // Clearing this many dense indexes costs about as much as one lookup in the hash table.
 constexpr uint64_t kMaxDenseIndexesPerRow = 64;
+constexpr int64_t kMaxShiftedWord = int64_t{1} << 61;
 constexpr size_t kPrefetchDistance = 16;
 
 using Words = std::span<const int64_t>;
@@ -37,10 +38,10 @@ NYALA_VECTORIZED std::pair<int64_t, int64_t> FindBounds(Words words) {
   return {minimum, maximum};
 }
 
-NYALA_VECTORIZED void AddDenseDigit(Words words, int64_t minimum, uint32_t radix,
+NYALA_VECTORIZED void AddDenseDigit(Words words, int64_t minimum, int shift, uint32_t radix,
                                     uint32_t* __restrict indexes) {
   for (size_t row = 0; row < words.size(); ++row) {
-    indexes[row] = indexes[row] * radix + static_cast<uint32_t>(words[row] - minimum);
+    indexes[row] = indexes[row] * radix + static_cast<uint32_t>((words[row] - minimum) >> shift);
   }
 }
 
@@ -49,9 +50,14 @@ NYALA_VECTORIZED void CombineHashes(Words words, uint64_t* __restrict hashes) {
     hashes[row] = CombineHash(hashes[row], words[row]);
 }
 
-// Multiplies `count` by the number of words in [minimum, maximum], and saturates above the limit.
-uint64_t MultiplyByRange(uint64_t count, int64_t minimum, int64_t maximum) {
-  const uint64_t span = std::min(static_cast<uint64_t>(maximum) - minimum, kMaxDenseIndexCount);
+// Multiplies `count` by the number of dense indexes for the words in [minimum, maximum], and
+// saturates above the limit. Words near the limits of int64 need not be multiples of a bucket's
+// width.
+uint64_t MultiplyByRange(uint64_t count, int64_t minimum, int64_t maximum, int shift) {
+  if (shift != 0 && (minimum < -kMaxShiftedWord || maximum > kMaxShiftedWord))
+    return kMaxDenseIndexCount + 1;
+  const uint64_t span =
+      std::min((static_cast<uint64_t>(maximum) - minimum) >> shift, kMaxDenseIndexCount);
   return std::min(count * (span + 1), kMaxDenseIndexCount + 1);
 }
 
@@ -65,13 +71,16 @@ int64_t GroupTable::StringIndex::InternString(std::string_view string) {
   return indexes.lazy_emplace(absl::string_view(string.data(), string.size()), insert)->second;
 }
 
-GroupTable::GroupTable(std::span<const TypeKind> key_kinds) : keys_(key_kinds.size()), slots_(16) {
-  size_t word_count = 1;
+GroupTable::GroupTable(const CompiledQuery& query)
+    : keys_(query.group_column_indexes.size()), word_columns_(1), slots_(16) {
   for (size_t index = 0; index < keys_.size(); ++index) {
-    keys_[index].word_index = word_count;
-    word_count += key_kinds[index] == TypeKind::kDecimal128 ? 2 : 1;
+    const CompiledExpression& key = query.columns[query.group_column_indexes[index]];
+    keys_[index].word_index = word_columns_.size();
+    word_columns_.resize(word_columns_.size() + (key.type.kind == TypeKind::kDecimal128 ? 2 : 1));
+    if (key.kind != ExpressionKind::kBucket) continue;
+    const int64_t width = std::get<int64_t>(key.constant);
+    if (width <= kMaxShiftedWord) word_columns_.back().shift = std::bit_width<uint64_t>(width) - 1;
   }
-  word_columns_.resize(word_count);
 }
 
 size_t GroupTable::GetByteCount() const {
@@ -178,9 +187,9 @@ bool GroupTable::TryFitDenseRange() {
   for (const WordColumn& column : word_columns_) {
     const auto [minimum, maximum] = bounds.emplace_back(
         FindBounds({column.words, column.words == zero_words_.data() ? 1 : row_count_}));
-    batch_count = MultiplyByRange(batch_count, minimum, maximum);
+    batch_count = MultiplyByRange(batch_count, minimum, maximum, column.shift);
     union_count = MultiplyByRange(union_count, std::min(minimum, column.minimum),
-                                  std::max(maximum, column.maximum));
+                                  std::max(maximum, column.maximum), column.shift);
     if (batch_count > kMaxDenseIndexCount) return false;
   }
   if (union_count == dense_group_ids_.size()) return true;
@@ -200,8 +209,8 @@ void GroupTable::AssignByDenseIndex(uint32_t* group_ids) {
   std::fill_n(group_ids, row_count, 0);
   for (const WordColumn& column : word_columns_) {
     if (column.minimum == column.maximum) continue;
-    AddDenseDigit({column.words, row_count}, column.minimum, column.maximum - column.minimum + 1,
-                  group_ids);
+    AddDenseDigit({column.words, row_count}, column.minimum, column.shift,
+                  MultiplyByRange(1, column.minimum, column.maximum, column.shift), group_ids);
   }
   uint32_t* cached_ids = dense_group_ids_.data();
   for (size_t row = 0; row < row_count; ++row) {

@@ -1,4 +1,4 @@
-// Numbers the distinct values of a list of keys.
+// Numbers the distinct values of a query's group keys.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "query/compiled_query.h"
 #include "query/vector.h"
 
 namespace nyala::query {
@@ -27,7 +28,7 @@ struct GroupedRows {
 // null.
 class GroupTable {
  public:
-  explicit GroupTable(std::span<const TypeKind> key_kinds);
+  explicit GroupTable(const CompiledQuery& query);
 
   // New groups get the next IDs. The result is valid until the next call. `row_count` is not 0.
   const GroupedRows& AssignGroups(std::span<const Vector* const> keys, size_t row_count);
@@ -58,6 +59,7 @@ class GroupTable {
   struct WordColumn {
     const int64_t* words = nullptr;
     schema::ByteBuffer buffer;
+    int shift = 0;  // Distinct words of a bucket key stay distinct after this right shift.
     // The bounds of the words that `dense_group_ids_` covers.
     int64_t minimum = 0;
     int64_t maximum = 0;

@@ -52,14 +52,41 @@ NYALA_VECTORIZED double SumRun(const double* values, const uint8_t* mask, Run ru
   return sum;
 }
 
+NYALA_VECTORIZED void MaskGroup(std::span<const uint32_t> group_ids, uint32_t group_id,
+                                const uint8_t* mask, uint8_t* __restrict result) {
+  for (size_t row = 0; row < group_ids.size(); ++row)
+    result[row] = mask[row] & (group_ids[row] == group_id ? 1 : 0);
+}
+
+// Calls add_run(run, mask) or add_row(group_id, row) for all rows. With few groups, each update
+// would wait for the previous one of its group, so one vectorized pass per group is faster.
+template <typename AddRun, typename AddRow>
+void VisitRows(const GroupedRows& rows, size_t group_count, const uint8_t* mask,
+               schema::ByteBuffer& scratch, AddRun add_run, AddRow add_row) {
+  constexpr size_t kMaxPassCount = 12;
+  for (const Run run : rows.runs) add_run(run, mask);
+  const auto row_count = static_cast<uint32_t>(rows.group_ids.size());
+  if (group_count > kMaxPassCount || row_count == 0) {
+    for (size_t row = 0; const uint32_t group_id : rows.group_ids) add_row(group_id, row++);
+    return;
+  }
+  auto* group_mask = ResizeBuffer<uint8_t>(scratch, row_count);
+  for (uint32_t group_id = 0; group_id < group_count; ++group_id) {
+    MaskGroup(rows.group_ids, group_id, mask, group_mask);
+    add_run(Run{group_id, 0, row_count}, group_mask);
+  }
+}
+
 class CountAccumulator final : public Accumulator {
  public:
   void AddRows(const GroupedRows& rows, size_t group_count,
                std::span<const Vector* const> /*arguments*/, const uint8_t* mask) override {
     counts_.resize(group_count);
     int64_t* counts = counts_.data();
-    for (const Run run : rows.runs) counts[run.group_id] += CountRun(mask, run);
-    for (const uint32_t group_id : rows.group_ids) counts[group_id] += *mask++;
+    VisitRows(
+        rows, group_count, mask, scratch_,
+        [=](Run run, const uint8_t* run_mask) { counts[run.group_id] += CountRun(run_mask, run); },
+        [=](uint32_t group_id, size_t row) { counts[group_id] += mask[row]; });
   }
 
   size_t GetByteCount() const override { return counts_.size() * sizeof(int64_t); }
@@ -71,6 +98,7 @@ class CountAccumulator final : public Accumulator {
 
  private:
   std::vector<int64_t> counts_;
+  schema::ByteBuffer scratch_;
 };
 
 template <typename T, typename Sum>
@@ -81,28 +109,35 @@ class SumAccumulator final : public Accumulator {
     states_.resize(group_count);
     State* states = states_.data();
     const T* values = arguments[0]->GetValues<T>();
-    bool has_overflowed = false;
-    const auto add_row = [&](State& state, size_t row) {
-      const uint8_t flag = mask[row];
-      state.count += flag;
-      if constexpr (std::is_same_v<T, Int128>) {
+    if constexpr (std::is_same_v<T, Int128>) {
+      bool has_overflowed = false;
+      const auto add_row = [&](State& state, size_t row) {
+        state.count += mask[row];
         has_overflowed |=
-            __builtin_add_overflow(state.sum, MaskValue(values[row], flag), &state.sum);
-      } else {
-        state.sum += MaskValue(values[row], flag);
-      }
-    };
-    for (const Run run : rows.runs) {
-      State state = states[run.group_id];
-      if constexpr (std::is_same_v<T, Int128>) {
+            __builtin_add_overflow(state.sum, MaskValue(values[row], mask[row]), &state.sum);
+      };
+      for (const Run run : rows.runs) {
+        State state = states[run.group_id];
         for (size_t row = run.begin; row < run.end; ++row) add_row(state, row);
-      } else {
-        state = {state.sum + SumRun(values, mask, run), state.count + CountRun(mask, run)};
+        states[run.group_id] = state;
       }
-      states[run.group_id] = state;
+      for (size_t row = 0; const uint32_t group_id : rows.group_ids)
+        add_row(states[group_id], row++);
+      has_overflowed_ |= has_overflowed;
+    } else {
+      const auto add_sum = [=](uint32_t group_id, Sum sum, int64_t count) {
+        states[group_id].sum += sum;
+        states[group_id].count += count;
+      };
+      VisitRows(
+          rows, group_count, mask, scratch_,
+          [=](Run run, const uint8_t* run_mask) {
+            add_sum(run.group_id, SumRun(values, run_mask, run), CountRun(run_mask, run));
+          },
+          [=](uint32_t group_id, size_t row) {
+            add_sum(group_id, MaskValue(values[row], mask[row]), mask[row]);
+          });
     }
-    for (size_t row = 0; const uint32_t group_id : rows.group_ids) add_row(states[group_id], row++);
-    has_overflowed_ |= has_overflowed;
   }
 
   size_t GetByteCount() const override { return states_.size() * sizeof(State); }
@@ -128,6 +163,7 @@ class SumAccumulator final : public Accumulator {
   };
 
   std::vector<State> states_;
+  schema::ByteBuffer scratch_;
   bool has_overflowed_ = false;
 };
 

@@ -23,10 +23,7 @@ NYALA_VECTORIZED int64_t FindMinimum(const int64_t* prefixes, Run run) {
 class TopRows final : public RowConsumer {
  public:
   TopRows(const CompiledQuery& query, ExpressionEvaluator& expressions)
-      : query_(query),
-        expressions_(expressions),
-        groups_(query.GetGroupKeyKinds()),
-        store_(query.partial_kinds) {}
+      : query_(query), expressions_(expressions), groups_(query), store_(query.partial_kinds) {}
 
   std::optional<RowIndexes> SelectCandidates() override {
     const GroupedRows& rows = EvaluateGroups(query_, expressions_, groups_);

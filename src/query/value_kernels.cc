@@ -41,9 +41,9 @@ NYALA_VECTORIZED void WriteArithmetic(Kind kind, const Vector& left, const Vecto
   ApplyOperator<Int128, Uint128>(kind, left, right, output);
 }
 
-// `maximum` is that of the input's type. Processors divide vectors of doubles, but not of integers.
+// Processors divide vectors of doubles, but not of integers.
 NYALA_VECTORIZED void WriteDivisions(Kind kind, std::span<const int64_t> values, int64_t divisor,
-                                     int64_t maximum, int64_t* __restrict results) {
+                                     TypeKind type, int64_t* __restrict results) {
   uint64_t magnitude_bits = divisor;
   for (const int64_t value : values) magnitude_bits |= value ^ value >> 63;
   if (magnitude_bits < kMaxExactDividend) {
@@ -57,10 +57,12 @@ NYALA_VECTORIZED void WriteDivisions(Kind kind, std::span<const int64_t> values,
     for (size_t row = 0; row < values.size(); ++row)
       results[row] = values[row] - results[row] * divisor;
   } else if (kind == Kind::kBucket) {
+    const int64_t minimum = std::numeric_limits<int64_t>::min() >> (64 - 8 * GetFixedWidth(type));
+    const int64_t infinity = IsInteger(type) ? minimum : ~minimum;
     for (size_t row = 0; row < values.size(); ++row) {
       const int64_t value = values[row];
       const int64_t multiple =
-          value == maximum || value < divisor - maximum - 1 ? value : results[row] * divisor;
+          value == infinity || value < minimum + divisor ? value : results[row] * divisor;
       results[row] = multiple - (multiple > value ? divisor : 0);
     }
   }
@@ -102,9 +104,7 @@ void ComputeArithmetic(Kind kind, const Vector& left, const Vector& right, Vecto
 }
 
 void DivideByConstant(Kind kind, const Vector& input, int64_t divisor, Vector& output) {
-  const int64_t maximum =
-      std::numeric_limits<int64_t>::max() >> (64 - 8 * GetFixedWidth(input.kind()));
-  WriteDivisions(kind, {input.GetValues<int64_t>(), input.size()}, divisor, maximum,
+  WriteDivisions(kind, {input.GetValues<int64_t>(), input.size()}, divisor, output.kind(),
                  output.Extend<int64_t>(input.size()));
   output.AddNullsFrom(input);
 }

@@ -34,6 +34,8 @@ class QuerySink final : public storage::RowSink {
   // Also discards the rows of earlier pages.
   void Clear() override;
 
+  bool RetainsCells() const override { return clear_count_ > 0 || 4 * GetByteCount() > max_bytes_; }
+
   bool IsFull() const { return GetByteCount() >= max_bytes_; }
   size_t clear_count() const { return clear_count_; }
   query::QueryEvaluator& evaluator() { return *evaluator_; }

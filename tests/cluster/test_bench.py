@@ -72,6 +72,16 @@ def test_freight_survives_fault(run_nyala, tmp_path, name, overrides, expected_a
     assert "<svg" in (tmp_path / "a.svg").read_text()
 
 
+def test_sql_analysts_get_right_results_through_a_silent_loss(run_nyala, tmp_path):
+    overrides = {"sql_analysts.count": 2, "sql_analysts.interval": 0.3, "cluster.repair_delay": 1}
+    arguments = build_run_arguments(
+        "sql-analysts", tmp_path / "output", overrides | {"faults.0.delay": 1}
+    )
+    result = json.loads(run_nyala(*arguments, masters="").stdout)
+    assert result["passed"]
+    assert result["latency"]["during"]["query"]["request_count"] >= 7
+
+
 def test_sample_periods_reports_the_traffic(tmp_path):
     command = [sys.executable, WORKLOAD_DIRECTORY.parents[1] / "sample_periods.py"]
     command += [WORKLOAD_DIRECTORY / "freight.toml", "--period=2", f"--directory={tmp_path}"]

@@ -54,7 +54,7 @@ def print_timeline(result: dict[str, Any]) -> None:
     for row in rows:
         line = maxima[int(row["time"] // period)]
         line[row["operation"]] = max(line[row["operation"]], float(row["max_ms"]))
-    operations = [name for name in OPERATIONS if result["operations"][name]["request_count"]]
+    operations = [name for name in OPERATIONS if any(row["operation"] == name for row in rows)]
     events = result["fault"]["events"] if result["fault"] else []
     click.echo("Highest latency in milliseconds, by intended start", err=True)
     click.echo("   time" + "".join(f"{name:>18}" for name in operations), err=True)

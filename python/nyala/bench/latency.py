@@ -11,6 +11,7 @@ OPERATIONS = [
     "small_write",
     "point_read",
     "scan",
+    "query",
     "probe_write",
     "unaffected_write",
     "drop_range",

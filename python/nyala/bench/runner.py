@@ -16,6 +16,7 @@ from nyala.bench.faults import FaultDriver
 from nyala.bench.generator import GeneratorGroup
 from nyala.bench.resources import CPU_SECONDS, ResourceMonitor, read_process_usage
 from nyala.bench.result import add_totals, build_result, save_result
+from nyala.bench.sql_analysts import SqlAnalysts
 from nyala.bench.workload import Workload
 from nyala.errors import Error
 
@@ -143,6 +144,9 @@ class Runner:
         faults: FaultDriver | None,
         stack: ExitStack,
     ) -> dict[str, Any]:
+        analyst_count = self._workload.sql_analysts.count if shard.index == shard.count - 1 else 0
+        analysts = SqlAnalysts(self._workload, self._cluster.masters, analyst_count)
+        stack.enter_context(closing(analysts))
         unix_time = shard.start_time or time.time() + START_DELAY_SECONDS
         self._start_time = time.monotonic() + unix_time - time.time()
         # A late shard keeps the common time origin, and runs its whole warmup and duration.
@@ -153,6 +157,7 @@ class Runner:
             + (f", {late_seconds:.1f} s late" if late_seconds else "")
         )
         generators.call_all("start", unix_time=unix_time)
+        analysts.start(self._start_time)
         while self._get_time() < warmup_end_time:
             self._run_tick(generators, faults, warmup_end_time)
 
@@ -174,6 +179,7 @@ class Runner:
             resources.sample_processes()
         end_time, end_cpu_seconds = self._get_time(), _read_cpu_seconds(generators)
         end_totals = add_totals(generators.call_all("get_progress"))
+        analysts.stop()
         reports = generators.stop_all(self._output_directory)
         ddl_end_times = ddl_probe.stop() if ddl_probe else []
 
@@ -191,7 +197,7 @@ class Runner:
             "start_totals": start_totals,
             "end_totals": end_totals,
             "generator_cpu_seconds": end_cpu_seconds - start_cpu_seconds,
-            "processes": reports,
+            "processes": reports + analysts.verify_results(),
             "servers": resources.summarize_usage(end_time - start_time) if resources else None,
             "fault_events": sorted(faults.events, key=lambda e: e["time"]) if faults else [],
             "health_samples": faults.health_samples if faults else [],

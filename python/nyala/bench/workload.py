@@ -107,6 +107,12 @@ class AnalystSpec(Section):
     replicas: Literal["leader", "follower", "any"] = "leader"
 
 
+class SqlAnalystSpec(Section):
+    table: str = ""
+    count: Annotated[int, Field(ge=0, le=256)] = 0
+    interval: Positive = 1
+
+
 class ProbeSpec(Section):
     interval: Positive = 0.1
     rounds_per_cycle: PositiveCount = 1
@@ -141,6 +147,7 @@ class Workload(Section):
     writers: WriterSpec = WriterSpec()
     small_clients: SmallClientSpec = SmallClientSpec()
     analysts: AnalystSpec = AnalystSpec()
+    sql_analysts: SqlAnalystSpec = SqlAnalystSpec()
     probe: ProbeSpec = ProbeSpec()
     faults: list[FaultSpec] = []
 
@@ -149,12 +156,15 @@ class Workload(Section):
         for name, count, table_name, kind in [
             ("small_clients", self.small_clients.count, self.small_clients.table, "shipments"),
             ("analysts", self.analysts.count, self.analysts.table, "events"),
+            ("sql_analysts", self.sql_analysts.count, self.sql_analysts.table, "events"),
         ]:
             table = self.tables.get(table_name)
             if count and (table is None or table.kind != kind):
                 raise ValueError(f"{name}.table {table_name!r} is not a table of kind {kind!r}")
         for name, table in self.tables.items():
-            is_scanned = self.analysts.count and self.analysts.table == name
+            is_scanned = any(
+                each.count and each.table == name for each in (self.analysts, self.sql_analysts)
+            )
             if table.rows_per_range and (is_scanned or self.faults or self.process_count > 1):
                 raise ValueError(
                     f"tables.{name}.rows_per_range excludes analysts on that table, faults, "

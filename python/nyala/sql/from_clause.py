@@ -105,7 +105,7 @@ def _find_source(session: Session, reference: Node) -> Source | None:
         return None
     match reference:
         case {"type": "SUBQUERY", "subquery": {"node": query}}:
-            return _find_source_of_query(session, query)
+            return find_source_of_query(session, query)
         case {"type": "BASE_TABLE", "qualified_name": {"path": [name]}, "at_clause": None}:
             name = fold_case(name)
         case _:
@@ -114,14 +114,15 @@ def _find_source(session: Session, reference: Node) -> Source | None:
         entry = session.common_tables[name]
         if entry is None or entry["value"]["aliases"]:
             return None
-        return _find_source_of_query(session, entry["value"]["query_node"])
+        return find_source_of_query(session, entry["value"]["query_node"])
     source = session.tables.get(name) or session.sources.get(name)
     return (
         None if source is None or source.query.is_reduction or source.limit is not None else source
     )
 
 
-def _find_source_of_query(session: Session, query: Node) -> Source | None:
+def find_source_of_query(session: Session, query: Node) -> Source | None:
+    """Returns a source with the rows of `query`, if that only selects columns from one."""
     if query["type"] != "SELECT_NODE" or query["aggregate_handling"] != "STANDARD_HANDLING":
         return None
     if any(

@@ -16,6 +16,8 @@ from nyala.scan import LocalSteps, Scan
 from nyala.sql.syntax import Node, fold_case
 from nyala.table import Table
 
+MIN_BATCH_BYTES = 256 * 1024
+
 
 @dataclass(eq=False)
 class Source:
@@ -61,6 +63,23 @@ class Source:
             raise Untranslatable from None
 
 
+def _combine_small_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """Each batch wakes one of DuckDB's threads, which costs more than copying a small one."""
+    pending: list[pa.RecordBatch] = []
+    byte_count = 0
+    for batch in batches:
+        batch_bytes = batch.get_total_buffer_size()
+        if batch_bytes >= MIN_BATCH_BYTES or not batch.num_columns:
+            yield batch
+            continue
+        pending.append(batch)
+        if (byte_count := byte_count + batch_bytes) >= MIN_BATCH_BYTES:
+            yield pa.concat_batches(pending)
+            pending, byte_count = [], 0
+    if pending:
+        yield pa.concat_batches(pending)
+
+
 @dataclass(frozen=True)
 class SourceScanner:
     """All that DuckDB uses of a scanner."""
@@ -100,11 +119,9 @@ class SourceDataset(Dataset):
             try:
                 scan = self._open_scan(names, filter)
                 self._check_column_types()
-                for batch in scan.to_batches():
-                    # The same types, but a group key is nullable even if its column is not.
-                    yield (
-                        pa.RecordBatch.from_arrays(batch.columns, schema=schema) if names else batch
-                    )
+                for batch in _combine_small_batches(scan.to_batches()):
+                    # A group key is nullable even if its column is not.
+                    yield pa.record_batch(batch.columns, schema) if names else batch
             except Error as error:
                 self._errors.append(error)
                 raise

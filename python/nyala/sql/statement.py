@@ -14,8 +14,10 @@ from nyala.conditions import Untranslatable
 from nyala.dataset import check_distinct_names
 from nyala.description import TableDescription
 from nyala.errors import Error, InvalidArgument
+from nyala.scan import LocalSteps
 from nyala.sql.database import Database
 from nyala.sql.explanation import explain_source
+from nyala.sql.from_clause import find_source_of_query
 from nyala.sql.pushdown import rewrite_statement
 from nyala.sql.session import Session
 from nyala.sql.source import Source
@@ -105,9 +107,21 @@ def _start_statement(
         _register_tables(session, client, statement, root, timestamp)
         if root is not None:
             text = rewrite_statement(session, text, root)
+            if session.sources and not prefix and (source := find_source_of_query(session, root)):
+                return _read_source(source, session.timestamp)
         reader = connection.sql(prefix + text).to_arrow_reader(BATCH_ROW_COUNT)
         cleanup.pop_all()
     return reader.schema, read_batches()
+
+
+def _read_source(source: Source, timestamp: int) -> Result:
+    """Nothing is left for DuckDB to do, but the schema is the one that it would give."""
+    scan = source.table._open_scan(source.schema.names, source.query, timestamp, LocalSteps())
+    schema = pa.schema(
+        (each.name, pa.timestamp("us", "UTC") if getattr(each.type, "tz", None) else each.type)
+        for each in scan.schema
+    )
+    return schema, (batch.cast(schema) for batch in scan.to_batches())
 
 
 def _parse_statement(session: Session, statement: str) -> tuple[str, str, Node | None]:

@@ -1,0 +1,1 @@
+nyala_add_test(query nyala_query nyala_simulated_runtime)
