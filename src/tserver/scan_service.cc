@@ -1,6 +1,7 @@
 #include "tserver/scan_service.h"
 
 #include <algorithm>
+#include <atomic>
 #include <iterator>
 #include <memory>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "runtime/scheduler.h"
 #include "tserver/page_reader.h"
 #include "tserver/query_sink.h"
+#include "tserver/scan_admission.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
@@ -21,6 +23,8 @@ constexpr size_t kMaxTabletsPerTask = 128;
 constexpr uint64_t kStoredBytesPerTask = 32 * kMiB;
 // The tasks of a query share their results, so more of them cost no more responses.
 constexpr size_t kQueryTaskDivisor = 8;
+// Each waiting task keeps its tablets' memtables and segments alive.
+constexpr int64_t kMaxQueuedTaskCount = 1024;
 // One tablet may use this fraction of a request's byte budget, so that several run in parallel.
 constexpr int kBudgetShareCount = 4;
 
@@ -47,11 +51,13 @@ struct ScanMetrics {
 struct ScanService {
   explicit ScanService(ServerContext& context)
       : metrics(context.runtime.metrics),
+        admission(context.runtime, GetDivisibleBytes(context.options) / 8),
         // A compiled list takes about eight times its encoded size.
         prepared_scans(context.runtime, GetDivisibleBytes(context.options) / 128),
         query_memory(std::make_shared<QueryMemory>(GetDivisibleBytes(context.options) / 16)) {}
 
   ScanMetrics metrics;
+  ScanAdmission admission;
   PreparedScanCache prepared_scans;
   std::shared_ptr<QueryMemory> query_memory;
 };
@@ -76,11 +82,12 @@ struct ScanTask {
 
 class ScanCall : public TabletCall<proto::ScanResponse> {
  public:
-  ScanCall(ServerContext& context, const ScanService& service, proto::ScanRequest request,
+  ScanCall(ServerContext& context, ScanService& service, proto::ScanRequest request,
            std::shared_ptr<PreparedScan> prepared, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.scans_size()),
         context_(context),
         metrics_(service.metrics),
+        admission_(service.admission),
         shared_{context.runtime, std::move(request), std::move(prepared)},
         reader_(HasQuery() ? CreateQueryPageReader(shared_, service.query_memory)
                            : CreateRowPageReader(shared_)) {
@@ -94,6 +101,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     shared_.remaining_bytes =
         request_.ordered() && max_bytes != 0 ? 4 * static_cast<int64_t>(limit) : max_bytes;
     shared_.max_page_bytes = 1 + max_bytes / std::max(share_count, 1);
+    reserved_bytes_ = max_bytes / (HasQuery() ? kBudgetShareCount : 1);
   }
 
   void Start() {
@@ -153,8 +161,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
       return MakeTabletError(proto::TabletError::TIMESTAMP_IN_FUTURE, status.message());
     }
     if (!shared_.prepared) return MakeOverloadedError("the scan's specification is not cached", {});
-    // Each waiting task keeps its tablets' memtables and segments alive.
-    if (!context_.runtime.scheduler.IsQueueFull(SchedulingGroup::kScan)) return std::nullopt;
+    if (metrics_.queued_tasks.value() < kMaxQueuedTaskCount) return std::nullopt;
     context_.runtime.metrics.CountEvent("scan_requests_overloaded_total");
     return MakeOverloadedError("too many scans are waiting",
                                context_.runtime.random.AddJitter(100ms));
@@ -192,38 +199,45 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     pages_.push_back({scan_index, *std::move(view)});
     const storage::TabletStoreStatistics statistics = tablet->store().GetStatistics();
     stored_bytes_ += statistics.stored_bytes + statistics.memtable_bytes;
+    if (!std::exchange(is_adding_pages_, true)) {
+      ++unfinished_task_count_;
+      context_.runtime.executor.Post([self = GetSelf()] { self->FinishAddingPages(); });
+    }
     const size_t divisor = HasQuery() ? kQueryTaskDivisor : 1;
     if (pages_.size() >= kMaxTabletsPerTask / divisor ||
-        stored_bytes_ >= kStoredBytesPerTask / divisor) {
+        stored_bytes_ >= kStoredBytesPerTask / divisor)
       StartTask();
-    } else if (!std::exchange(is_task_scheduled_, true)) {
-      context_.runtime.executor.Post([self = GetSelf()] {
-        self->is_task_scheduled_ = false;
-        if (!self->pages_.empty()) self->StartTask();
-      });
-    }
   }
 
-  // A task without pages sends the results that the reader holds.
+  // If the other tasks have all ended, one without pages sends the results that the reader holds.
+  void FinishAddingPages() {
+    is_adding_pages_ = false;
+    if (!pages_.empty()) StartTask();
+    if (--unfinished_task_count_ == 0 && reader_->HoldsResults()) StartTask();
+  }
+
   void StartTask() {
-    ++running_task_count_;
+    ++unfinished_task_count_;
     stored_bytes_ = 0;
     auto task = std::make_shared<ScanTask>(ScanTask{std::exchange(pages_, {})});
-    SetServerFields(task->message);
     metrics_.queued_tasks.Add();
-    context_.runtime.scheduler.RunOnWorker(
-        SchedulingGroup::kScan, [self = GetSelf(), task] { self->ReadPages(*task); },
-        [self = GetSelf(), task] {
-          self->metrics_.queued_tasks.Add(-1);
-          self->metrics_.rows.Add(task->total_row_count);
-          self->metrics_.bytes.Add(task->total_byte_count);
-          for (TaskResponse& response : task->responses) {
-            self->SendPreparedResponse(std::move(response.encoded), response.tablet_count);
-          }
-          if (--self->running_task_count_ == 0 && self->pages_.empty() &&
-              self->reader_->HoldsResults())
-            self->StartTask();
-        });
+    admission_.AdmitTask(reserved_bytes_, [self = GetSelf(), task] {
+      self->SetServerFields(task->message);
+      self->context_.runtime.scheduler.RunOnWorker(
+          SchedulingGroup::kScan, [self, task] { self->ReadPages(*task); },
+          [self, task] { self->FinishTask(*task); });
+    });
+  }
+
+  void FinishTask(ScanTask& task) {
+    metrics_.queued_tasks.Add(-1);
+    metrics_.rows.Add(task.total_row_count);
+    metrics_.bytes.Add(task.total_byte_count);
+    for (TaskResponse& response : task.responses) {
+      admission_.TrackResponse(response.encoded.attachment);
+      SendPreparedResponse(std::move(response.encoded), response.tablet_count);
+    }
+    admission_.FinishTask(reserved_bytes_);
   }
 
   // This method and the next two run on a worker thread.
@@ -233,7 +247,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     if (const absl::Status& status = shared_.prepared->Compile(); !status.ok()) {
       for (const Page& page : task.pages) add_result({{page.scan_index}, status});
     } else {
-      task.pages.empty() ? reader_->Flush(add_result) : reader_->ReadPages(task.pages, add_result);
+      reader_->ReadPages(task.pages, add_result);
+      if (--unfinished_task_count_ == 0) reader_->Flush(add_result);
     }
     if (task.tablet_count > 0) FinishTaskResponse(task);
   }
@@ -277,14 +292,16 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   ServerContext& context_;
   ScanMetrics metrics_;
+  ScanAdmission& admission_;
   PageReaderContext shared_;
   const proto::ScanRequest& request_ = shared_.request;
   const std::unique_ptr<PageReader> reader_;
 
-  size_t running_task_count_ = 0;
-  std::vector<Page> pages_;  // For the next task.
+  int64_t reserved_bytes_ = 0;                     // For the responses of each task.
+  std::atomic<size_t> unfinished_task_count_ = 0;  // Plus 1 while `is_adding_pages_`.
+  std::vector<Page> pages_;                        // For the next task.
   uint64_t stored_bytes_ = 0;
-  bool is_task_scheduled_ = false;
+  bool is_adding_pages_ = false;
 };
 
 }  // namespace

@@ -8,12 +8,12 @@
 
 namespace nyala::client {
 
-// Each scan bounds its own bytes in flight.
+// All scans together ask one server for no more bytes at a time than one scan may.
 ScanDispatcher::ScanDispatcher(CoreContext& context, ServerDirectory& servers)
     : TabletDispatcher(context, servers,
                        {.request_bytes = context.options().scan_page_bytes,
                         .request_call_count = context.options().scan_request_tablet_count,
-                        .server_bytes = std::numeric_limits<uint64_t>::max()}) {}
+                        .server_bytes = context.options().scan_buffer_bytes}) {}
 
 // A large specification goes to each server once, and again with every retry.
 void ScanDispatcher::AddSpecification(const Request& request, ScanParameters& parameters,
