@@ -50,6 +50,8 @@ def make_valid_events():
         "get_after_upsert": make_get("registers", 70, [2, "b", 5]),
         "register_scan": make_scan("registers", 80, 1080, [2, "b", 5]),
         "repeated_scan": make_scan("registers", 90, 1080, [2, "b", 5], 1080),
+        "aggregate": make_scan("registers", 95, 1080, [])
+        | {"type": "aggregate", "rows": [[1, 1, 5, 2]]},
         "register_delete": make_write("registers", 100, "delete"),
         "get_after_delete": make_get("registers", 110, None),
         # The first three are pipelined.
@@ -137,6 +139,10 @@ ANOMALIES = {
         ("later_write_below_the_snapshot", "sequence_increment", {"timestamp": 1035}),
         ("lost_row", "final_scan", {"rows": []}),
         ("unavailable_write_applied", "final_scan", {"rows": [[1, 9, None, 5]]}),
+    ],
+    checkers.check_aggregates: [
+        ("row_counted_twice", "aggregate", {"rows": [[1, 2, 10, 2]]}),
+        ("missing_group", "aggregate", {"rows": []}),
     ],
     checkers.check_snapshot_repetition: [
         ("changed_value", "repeated_scan", {"rows": [[1, 2, "a", 5]]}),

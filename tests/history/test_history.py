@@ -38,6 +38,7 @@ def test_history_under_faults(tmp_path):
         assert call_counts[name] >= 20, call_counts
     for name in ("typed_write_ok", "typed_read_ok", "creation_ok", "creation_refused"):
         assert call_counts[name] >= 2, call_counts
+    assert call_counts["aggregate"] >= 2, call_counts
     for reader in ("sql", "duckdb", "polars", "export", "import"):
         assert call_counts[f"scan_by_{reader}"] >= 1, call_counts
     for name in ("ddl_ok", "ddl_scan_ok", "ddl_write_NO_RANGE", "catalog", "minority_call"):

@@ -1,5 +1,6 @@
 """Each checker takes a History, and yields one message per violation."""
 
+from history.checkers.aggregates import check_aggregates
 from history.checkers.availability import check_availability
 from history.checkers.convergence import check_bulk_rows, check_convergence, check_errors
 from history.checkers.creation import check_concurrent_creation
@@ -18,6 +19,7 @@ CHECKERS = [
     check_exactly_once_in_order,
     check_snapshot_contents,
     check_snapshot_repetition,
+    check_aggregates,
     check_minority_refusal,
     check_availability,
     check_ddl_atomicity,

@@ -19,6 +19,7 @@ def compute_statistics(history: History) -> dict:
     counts["write_retried"] = sum(write["retry_count"] > 0 for write in writes)
     scans = history.select_events("scan", outcome="ok")
     counts["scan_at_timestamp"] = sum(scan["requested_timestamp"] is not None for scan in scans)
+    counts["aggregate"] = len(history.select_events("aggregate"))
     counts["catalog"] = len(history.select_events("catalog"))
     counts["minority_call"] = len(list_minority_calls(history))
     counts.update(f"scan_by_{scan['reader']}" for scan in scans if "reader" in scan)

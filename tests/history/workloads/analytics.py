@@ -19,6 +19,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 import nyala
+from history.checkers.aggregates import KEY_GROUP_COUNT
 from history.recording import read_clock
 from history.row_model import COLUMN_NAMES
 from history.workloads.context import (
@@ -42,7 +43,8 @@ class AnalyticsWorkload:
 
     def run_queries(self, random) -> None:
         context = self._context
-        for read_rows in itertools.cycle([self._read_sql, self._read_duckdb, self._read_polars]):
+        readers = [self._read_sql, self._read_duckdb, self._read_polars, self._read_aggregates]
+        for read_rows in itertools.cycle(readers):
             if not context.wait_for_next_call(random, 30):
                 return
             key_range = get_key_range(choose_generation(context, random))
@@ -103,6 +105,22 @@ class AnalyticsWorkload:
         for each in self._tables:
             table_rows = rows.filter(pc.field("source") == each.name)
             self._record_scan("sql", each, start, key_range, timestamp, table_rows, each is table)
+
+    def _read_aggregates(self, table: RecordedTable, key_range) -> None:
+        """Repeats the statement, so that faults begin in the middle of some."""
+        start, timestamp = read_clock(), table.table.get_snapshot_timestamp()
+        if table.scan_rows(key_range, timestamp, 3)["outcome"] != "ok":
+            return
+        statement = (
+            f"SELECT key % {KEY_GROUP_COUNT}, count(*), sum(counter)::BIGINT, max(number) FROM "
+            f"{table.table.name} WHERE key >= {key_range[0]} AND key < {key_range[1]} "
+            "GROUP BY 1 ORDER BY 1"
+        )
+        snapshot = {"table": table.name, "key_range": key_range, "timestamp": timestamp}
+        for _ in range(5):
+            result = self._context.client.sql(statement, timestamp).read_all()
+            rows = [list(row.values()) for row in result.to_pylist()]
+            self._context.recorder.record_event("aggregate", start, rows=rows, **snapshot)
 
     def _read_duckdb(self, table: RecordedTable, key_range) -> None:
         start, dataset = read_clock(), table.table.to_dataset()
