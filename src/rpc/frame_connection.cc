@@ -114,6 +114,7 @@ void FrameConnection::OnBytesRead(size_t byte_count) {
   }
   const std::shared_ptr<FrameConnection*> self = self_;
   while (*self != nullptr) {
+    executor_.ReportProgress();
     absl::StatusOr<std::optional<Frame>> frame = decoder_.TakeFrame();
     if (frame.ok() && frame->has_value() && (*frame)->type == FrameType::kReceipt) {
       const absl::Status status = HandleReceipt((*frame)->body.view());

@@ -69,6 +69,18 @@ class Executor {
   // not block or call the executor.
   virtual void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                              absl::FunctionRef<void(size_t)> task) = 0;
+
+  // `hook`, which may be null, runs at each ReportProgress(), so even a long iteration of the loop
+  // does not delay it. It must be cheap, and must not affect the work that it interrupts.
+  void SetProgressHook(Task hook) { progress_hook_ = std::move(hook); }
+
+  // Called between the tasks of a real loop, and between the steps of a long task.
+  void ReportProgress() {
+    if (progress_hook_) progress_hook_();
+  }
+
+ private:
+  Task progress_hook_;
 };
 
 // Runs `work` on a worker thread, and passes its result to `on_done` on the loop. The first two

@@ -15,6 +15,9 @@ constexpr int kIdleIntervalFactor = 10;  // An idle server's other peers.
 // One burst, such as that of the followers' leader checks, is not traffic.
 constexpr size_t kMinTrafficPeriodCount = 2;
 
+// The extra half lets any frame in the second half of a tick replace the next heartbeat.
+Duration GetMonitorInterval(Duration tick_interval) { return tick_interval * 3 / 2; }
+
 }  // namespace
 
 void Liveness::Tick() {
@@ -23,6 +26,7 @@ void Liveness::Tick() {
   const Duration wall_time(environment_.runtime.clock.GetWallTimeNanos());
   DiscountLocalPause(now);
   loop_detector_.OnMessageReceived(now);
+  last_poll_time_ = std::max(last_poll_time_, tick_timer_.deadline());
   if (now + tick_interval_ / 2 >= next_periodic_check_time_) RunPeriodicChecks(now);
 
   tick_interval_ = options.heartbeat_interval;
@@ -39,7 +43,7 @@ void Liveness::Tick() {
   const MonotonicTime next_tick_time =
       now + tolerance + tick_interval_ - (wall_time + tolerance) % tick_interval_;
   tick_timer_.Start(next_tick_time, [this] { Tick(); });
-  loop_detector_.ExpectMessage(next_tick_time);
+  ExpectLoopProgress(now);
 
   for (auto& [server_id, peer] : peers_) {
     UpdateAnnouncement(peer);
@@ -52,6 +56,27 @@ void Liveness::Tick() {
       peer.connection.SendHeartbeat();
     }
     ScheduleDeadlineCheck(peer);
+  }
+}
+
+void Liveness::ExpectLoopProgress(MonotonicTime now) {
+  overdue_heartbeat_time_.reset();
+  if (HasTraffic()) overdue_heartbeat_time_ = now + GetMonitorInterval(tick_interval_);
+  loop_detector_.ExpectMessage(overdue_heartbeat_time_.value_or(tick_timer_.deadline()));
+}
+
+// A long iteration of the loop delays the tick. It also delays the reading of probes, so every peer
+// gets a heartbeat.
+void Liveness::SendOverdueHeartbeats() {
+  if (!overdue_heartbeat_time_) return;
+  const MonotonicTime now = environment_.GetTime();
+  if (now < *overdue_heartbeat_time_ || !environment_.runtime.executor.IsRunning()) return;
+  DiscountLocalPause(now);
+  loop_detector_.OnMessageReceived(now);
+  ExpectLoopProgress(now);
+  environment_.runtime.metrics.CountEvent("late_liveness_ticks_total");
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.is_reachable) peer.connection.SendHeartbeat();
   }
 }
 
@@ -111,13 +136,12 @@ void Liveness::UpdateAnnouncement(Peer& peer) {
   const bool has_traffic = HasTraffic();
   const int factor = has_traffic || peer.is_monitor ? kSlowIntervalFactor : kIdleIntervalFactor;
   const bool is_frequent = has_traffic && peer.is_monitor && peer.is_reachable;
-  // The extra half lets any frame in the second half of a tick replace the next heartbeat.
   peer.connection.SetAnnouncement(
       {.is_serving = is_serving_,
        .has_blocked_peer = port_prober_.has_blocked_port(),
        .has_traffic = has_traffic,
-       .heartbeat_interval =
-           is_frequent ? tick_interval_ * 3 / 2 : environment_.options.heartbeat_interval * factor,
+       .heartbeat_interval = is_frequent ? GetMonitorInterval(tick_interval_)
+                                         : environment_.options.heartbeat_interval * factor,
        .min_timeout = loop_detector_.GetTimeout()});
 }
 

@@ -28,6 +28,7 @@ void Liveness::Start() {
   const MonotonicTime now = environment_.GetTime();
   for (auto& [server_id, peer] : peers_) peer.monitor.OnBytesReceived(now);
   tick_timer_.Start(now, [this] { Tick(); });
+  environment_.runtime.executor.SetProgressHook([this] { SendOverdueHeartbeats(); });
 }
 
 void Liveness::SetActive(bool is_active) {
@@ -161,9 +162,8 @@ void Liveness::OnConnectionRefused(ServerId server_id) {
 }
 
 void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
-  DiscountLocalPause(frame.arrival_time);
   Peer& peer = peers_.at(server_id);
-  peer.monitor.OnFrameReceived(frame);
+  peer.monitor.OnFrameReceived(frame, last_poll_time_);
   const PeerState previous_state = std::exchange(peer.state, PeerState::kLive);
   if (previous_state == PeerState::kSuspect) {
     environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
@@ -195,13 +195,15 @@ void Liveness::UpdateReachability(Peer& peer) {
   (is_reachable ? callbacks_.on_server_up : callbacks_.on_server_down)(peer.server_id);
 }
 
-// What delays this server's tick, such as a pause of the whole machine, may delay its peers too.
+// What stops this server, such as a pause of the whole machine, may stop its peers too. A loop that
+// is merely busy still sends its heartbeats, and discounts nothing.
 void Liveness::DiscountLocalPause(MonotonicTime now) {
-  const Duration pause = now - std::max(tick_timer_.deadline(), last_pause_end_time_);
-  if (pause < environment_.options.suspicion_timeout / 2) return;
+  const Duration pause =
+      now - std::max(loop_detector_.due_time().value_or(now), last_pause_end_time_);
+  if (pause < environment_.options.suspicion_timeout / 3) return;
   last_pause_end_time_ = now;
-  // The pause may have begun at any time since the previous tick.
   for (auto& [server_id, peer] : peers_) {
+    // The pause may have begun at any time since the previous tick.
     peer.monitor.DiscountLocalPause(pause + tick_interval_, now);
   }
 }
@@ -224,6 +226,7 @@ void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
 
 // Whatever had arrived by `poll_time` has been read.
 void Liveness::CheckDeadlines(MonotonicTime poll_time) {
+  last_poll_time_ = std::max(last_poll_time_, poll_time);
   proto::LivenessMessage report;
   for (auto& [server_id, peer] : peers_) {
     PeerMonitor& monitor = peer.monitor;

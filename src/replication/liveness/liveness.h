@@ -7,6 +7,7 @@
 
 #include <bitset>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/failure_detector.h"
@@ -29,6 +30,7 @@ class Liveness {
 
   Liveness(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
            PeerTransport& transport, Callbacks callbacks);
+  ~Liveness() { environment_.runtime.executor.SetProgressHook(nullptr); }
 
   void Start();
 
@@ -95,6 +97,8 @@ class Liveness {
 
   // heartbeats.cc
   void Tick();
+  void ExpectLoopProgress(MonotonicTime now);
+  void SendOverdueHeartbeats();
   void RunPeriodicChecks(MonotonicTime now);
   bool HasTraffic() const;
   void ChooseMonitors();
@@ -112,7 +116,9 @@ class Liveness {
   Duration tick_interval_;
   MonotonicTime next_periodic_check_time_;
   MonotonicTime last_pause_end_time_;
-  FailureDetector loop_detector_;  // Measures the delays of this server's own ticks.
+  MonotonicTime last_poll_time_;   // What had arrived by then has been read.
+  FailureDetector loop_detector_;  // Measures how late this server's own heartbeats are.
+  std::optional<MonotonicTime> overdue_heartbeat_time_;  // Only with traffic.
   uint64_t traffic_byte_count_ = 0;
   std::bitset<kTrafficPeriodCount>
       traffic_periods_;  // The recent heartbeat intervals with traffic.

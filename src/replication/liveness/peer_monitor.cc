@@ -18,8 +18,8 @@ PeerMonitor::PeerMonitor(const HostOptions& options, MonotonicTime now)
   EndSilence(now);
 }
 
-void PeerMonitor::OnFrameReceived(const ReceivedFrame& frame) {
-  detector_.OnMessageReceived(frame.arrival_time);
+void PeerMonitor::OnFrameReceived(const ReceivedFrame& frame, MonotonicTime poll_time) {
+  detector_.OnMessageReceived(poll_time);
   if (frame.round_trip_time) detector_.RecordRoundTrip(*frame.round_trip_time, frame.arrival_time);
   announcement_ = frame.announcement;
   EndSilence(frame.arrival_time);

@@ -20,7 +20,8 @@ class PeerMonitor {
  public:
   PeerMonitor(const HostOptions& options, MonotonicTime now);
 
-  void OnFrameReceived(const ReceivedFrame& frame);
+  // The frame had not arrived at `poll_time`. Its wait since then may be this server's fault.
+  void OnFrameReceived(const ReceivedFrame& frame, MonotonicTime poll_time);
 
   // Restarts the timeouts if `time` is after the last frame. A hello or part of a frame has
   // arrived.

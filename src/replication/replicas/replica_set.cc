@@ -220,7 +220,10 @@ void ReplicaSet::Flush() {
     // Processing a replica may schedule more.
     // NOLINTNEXTLINE(modernize-loop-convert)
     for (size_t position = 0; position < scheduled_tablet_ids_.size(); ++position) {
-      if (position % kPrefetchedReplicaCount == 0) PrefetchScheduledReplicas(position);
+      if (position % kPrefetchedReplicaCount == 0) {
+        environment_.runtime.executor.ReportProgress();
+        PrefetchScheduledReplicas(position);
+      }
       if (HostedReplica* replica = FindReplica(scheduled_tablet_ids_[position])) {
         ProcessReplica(*replica);
       }

@@ -187,7 +187,9 @@ bool EventLoop::PollForReply() {
 void EventLoop::RunTasks(std::vector<Task>& tasks) {
   for (Task& queued_task : tasks) {
     Task task = std::move(queued_task);
-    if (!is_stopped_) task();
+    if (is_stopped_) continue;
+    ReportProgress();
+    task();
   }
   tasks.clear();
 }
