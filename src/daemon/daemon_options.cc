@@ -185,7 +185,7 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   NYALA_ASSIGN_OR_RETURN(
       host.heartbeat_interval,
       AnnotateWithFlag("--heartbeat-interval", ParseDuration(flags.heartbeat_interval)));
-  host.suspicion_timeout = std::max(host.suspicion_timeout, host.heartbeat_interval * 3 / 10);
+  host.suspicion_timeout = std::max(host.suspicion_timeout, host.heartbeat_interval / 5);
   if (!flags.suspicion_timeout.empty()) {
     NYALA_ASSIGN_OR_RETURN(
         host.suspicion_timeout,

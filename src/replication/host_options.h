@@ -48,7 +48,7 @@ struct HostOptions {
   Duration heartbeat_interval = 100ms;
   // A peer is suspect when a frame is overdue by this time. Measured delays raise it, up to the
   // maximum. A server with traffic sends its monitors three heartbeats in this time.
-  Duration suspicion_timeout = 30ms;
+  Duration suspicion_timeout = 20ms;
   Duration max_suspicion_timeout = 1500ms;
   // A peer is down when a frame is overdue by this time, and by twice its suspicion timeout.
   Duration down_timeout = 300ms;

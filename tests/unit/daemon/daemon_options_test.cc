@@ -56,7 +56,7 @@ TEST(DaemonOptionsTest, PassesFlagsToATabletServer) {
   EXPECT_EQ(tserver.host.data_directory, "data");
   EXPECT_EQ(tserver.host.advertised_address, "host:9");
   EXPECT_EQ(tserver.host.copy_bytes_per_second, 50 * kMiB);
-  EXPECT_EQ(tserver.host.suspicion_timeout, 300ms);
+  EXPECT_EQ(tserver.host.suspicion_timeout, 200ms);
   EXPECT_EQ(tserver.host.down_timeout, 3s);
   EXPECT_EQ(options->runtime.scan_thread_count, 6);
   EXPECT_EQ(options->runtime.offload_thread_count, 5);
