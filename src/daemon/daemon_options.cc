@@ -43,7 +43,7 @@ struct Flags {
   int core_count = 1;
   std::optional<int> offload_thread_count;
   std::string log_level = "info";
-  std::string copy_rate = "200MiB";
+  std::optional<std::string> copy_rate;
   std::string heartbeat_interval = "100ms";
   std::string suspicion_timeout;
   std::string repair_delay = "30s";
@@ -114,7 +114,10 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
       .add_option("--offload-threads", flags.offload_thread_count,
                   "Threads that take work from a busy event loop; by default from --threads")
       ->check(CLI::Range(0, kMaxOffloadThreadCount));
-  command.add_option("--copy-rate", flags.copy_rate, "Bytes per second for replica copies")
+  command
+      .add_option(
+          "--copy-rate", flags.copy_rate,
+          "Upper bound of the bytes per second of replica copies, which find their own rate")
       ->type_name("SIZE");
   command
       .add_option("--heartbeat-interval", flags.heartbeat_interval,
@@ -180,8 +183,10 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   host.data_directory = flags.data_directory;
   host.advertised_address = flags.advertised_address;
   host.trusts_copied_data = flags.trusts_copied_data;
-  NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
-                         AnnotateWithFlag("--copy-rate", ParseByteSize(flags.copy_rate)));
+  if (flags.copy_rate) {
+    NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
+                           AnnotateWithFlag("--copy-rate", ParseByteSize(*flags.copy_rate)));
+  }
   NYALA_ASSIGN_OR_RETURN(
       host.heartbeat_interval,
       AnnotateWithFlag("--heartbeat-interval", ParseDuration(flags.heartbeat_interval)));

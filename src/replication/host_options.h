@@ -71,15 +71,13 @@ struct HostOptions {
   uint32_t max_parallel_thread_count = 1;
   uint64_t parallel_bytes_per_thread = 128 * kKiB;
 
-  // Applies separately to the copies that this server sends and to those that it receives.
-  uint64_t copy_bytes_per_second = 200 * kMiB;
+  // An upper bound, separately for the copies that this server sends and those that it receives.
+  uint64_t copy_bytes_per_second = UINT64_MAX;
   uint64_t copy_chunk_bytes = 512 * kKiB;  // A copy has up to 8 chunks in flight.
   uint32_t max_concurrent_copies = 8;
   // Small tablets share one copy, up to these limits.
   uint32_t max_tablets_per_copy = 128;
   uint64_t max_bytes_per_copy = 64 * kMiB;
-  // A server whose loop is at least this busy starts copies at a limited rate of tablets.
-  double min_busy_percent_for_paced_copies = 50;
 
   // The rate at which stored extents are read back and verified.
   uint64_t scrub_bytes_per_second = 2 * kMiB;

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "replication/log/server_state.h"
 #include "replication/transport/peer_transport.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -13,7 +14,10 @@ namespace {
 // A silent source fails much sooner. This bounds a source that answers pings but makes no progress.
 constexpr Duration kCallTimeout = 60s;
 // Chunks that are requested or not yet written.
-constexpr uint64_t kWindowChunkCount = 8;
+constexpr uint64_t kMaxWindowChunkCount = 8;
+// While a fetch takes longer, fewer are in progress, so that none times out on a slow link.
+constexpr Duration kSlowFetchDuration = 500ms;
+constexpr uint64_t kMinWindowChunkCount = 2;
 
 // Fetches overlap with each other and with one write. Their callbacks keep the download alive.
 class Download : public std::enable_shared_from_this<Download> {
@@ -28,11 +32,11 @@ class Download : public std::enable_shared_from_this<Download> {
                       .cluster_id = dependencies.server_state.cluster_id(),
                       .server_id = source_id,
                       .timeout = kCallTimeout,
-                      .lane = rpc::Lane::kBulk},
+                      .lane = rpc::Lane::kBackground},
         // At a low rate, a window of full chunks would wait beyond the timeouts.
         chunk_bytes_(
-            std::clamp<uint64_t>(environment_.options.copy_bytes_per_second / kWindowChunkCount, 1,
-                                 environment_.options.copy_chunk_bytes)),
+            std::clamp<uint64_t>(environment_.options.copy_bytes_per_second / kMaxWindowChunkCount,
+                                 1, environment_.options.copy_chunk_bytes)),
         on_done_(std::move(on_done)) {}
 
   void Begin(const proto::BeginCopyRequest& request) {
@@ -61,13 +65,13 @@ class Download : public std::enable_shared_from_this<Download> {
       return;
     }
     writer_ = extent_store_.CreateFileWriter();
-    OnChunksWritten(0, WriteChunk({}));
+    OnChunkWritten(0, WriteChunk({}));
   }
 
   // One reservation of the rate is pending at a time, so that the downloads share it evenly.
   void ScheduleFetch() {
     if (is_fetch_scheduled_ || requested_bytes_ == total_bytes_ ||
-        requested_bytes_ - written_bytes_ >= kWindowChunkCount * chunk_bytes_) {
+        requested_bytes_ - written_bytes_ >= window_chunk_count_ * chunk_bytes_) {
       return;
     }
     is_fetch_scheduled_ = true;
@@ -86,12 +90,13 @@ class Download : public std::enable_shared_from_this<Download> {
     request.set_size(size);
     environment_.rpc_client.Call<proto::FetchCopyResponse>(
         call_options_, proto::METHOD_FETCH_COPY, request, {},
-        std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size));
+        std::bind_front(&Download::OnChunkFetched, shared_from_this(), requested_bytes_, size,
+                        environment_.GetTime()));
     requested_bytes_ += size;
     ScheduleFetch();
   }
 
-  void OnChunkFetched(uint64_t offset, uint64_t size,
+  void OnChunkFetched(uint64_t offset, uint64_t size, MonotonicTime request_time,
                       absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
     if (!on_done_) return;
     if (!reply.ok() || reply->attachment.size() != size) {
@@ -100,28 +105,25 @@ class Download : public std::enable_shared_from_this<Download> {
     }
     environment_.runtime.metrics.GetMetric("copy_bytes_received_total")
         .Add(static_cast<int64_t>(size));
+    const bool is_slow = environment_.GetTime() - request_time > kSlowFetchDuration;
+    window_chunk_count_ = std::clamp(is_slow ? window_chunk_count_ - 1 : window_chunk_count_ + 1,
+                                     kMinWindowChunkCount, kMaxWindowChunkCount);
     fetched_chunks_.emplace(offset, std::move(reply->attachment));
-    if (!is_writing_) WriteFetchedChunks();
+    if (!is_writing_) WriteNextChunk();
   }
 
-  void WriteFetchedChunks() {
-    std::vector<SharedBuffer> chunks;
-    uint64_t end_offset = written_bytes_;
-    while (auto chunk = fetched_chunks_.extract(end_offset)) {
-      end_offset += chunks.emplace_back(std::move(chunk.mapped())).size();
-    }
-    if (chunks.empty()) return;
+  void WriteNextChunk() {
+    auto entry = fetched_chunks_.extract(written_bytes_);
+    if (!entry) return;
     is_writing_ = true;
+    const uint64_t end_offset = written_bytes_ + entry.mapped().size();
     ComputeOnWorker(
-        environment_.runtime.executor, WorkQueue::kBackground,
-        [this, chunks = std::move(chunks)] {
-          for (const SharedBuffer& chunk : chunks) NYALA_RETURN_IF_ERROR(WriteChunk(chunk.view()));
-          return absl::OkStatus();
-        },
-        std::bind_front(&Download::OnChunksWritten, shared_from_this(), end_offset));
+        environment_.runtime.scheduler, SchedulingGroup::kRepair,
+        [this, chunk = std::move(entry.mapped())] { return WriteChunk(chunk.view()); },
+        std::bind_front(&Download::OnChunkWritten, shared_from_this(), end_offset));
   }
 
-  void OnChunksWritten(uint64_t end_offset, const absl::Status& status) {
+  void OnChunkWritten(uint64_t end_offset, const absl::Status& status) {
     if (!on_done_) return;
     is_writing_ = false;
     written_bytes_ = end_offset;
@@ -129,11 +131,11 @@ class Download : public std::enable_shared_from_this<Download> {
       Finish(status);
     } else if (written_bytes_ == total_bytes_) {
       ComputeOnWorker(
-          environment_.runtime.executor, WorkQueue::kBackground,
+          environment_.runtime.scheduler, SchedulingGroup::kRepair,
           [this] { return writer_->Finish(); },
           std::bind_front(&Download::Finish, shared_from_this()));
     } else {
-      WriteFetchedChunks();
+      WriteNextChunk();
       ScheduleFetch();
     }
   }
@@ -202,6 +204,7 @@ class Download : public std::enable_shared_from_this<Download> {
   std::unique_ptr<storage::ExtentFileWriter> writer_;
   std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
   size_t extent_index_ = 0;
+  uint64_t window_chunk_count_ = kMinWindowChunkCount;
   uint64_t total_bytes_ = 0;
   uint64_t requested_bytes_ = 0;
   uint64_t written_bytes_ = 0;

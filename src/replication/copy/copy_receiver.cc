@@ -6,6 +6,7 @@
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -13,10 +14,10 @@ namespace {
 // Lets the orders of one repair round gather, so that their tablets share a stream and a sync.
 constexpr Duration kBatchingDelay = 5ms;
 // However small a tablet is, its copy costs a flush, an installation and two configuration changes.
-// A busy server spreads those over time. See journal/repair-latency.md.
-constexpr Duration kPacedIntervalPerTablet = 4ms;
-constexpr uint32_t kMaxTabletsPerPacedCopy = 16;
-constexpr Duration kMaxRecoveredTimerDelay = 20ms;
+// So the number of tablets in a copy follows the worker limit too.
+constexpr double kTabletsPerCopyPerWorker = 16;
+// The second keeps the connection busy while the first begins or ends.
+constexpr size_t kMaxDownloadsPerSource = 2;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr uint32_t kMaxRetryDelayFactor = 25;
 // An order that has not been repeated for this many probe intervals has been withdrawn.
@@ -120,24 +121,19 @@ void CopyReceiver::StartDownloads() {
     ++position;
   }
 
-  const bool is_paced =
-      environment_.runtime.executor.GetBusyPercent() >= options.min_busy_percent_for_paced_copies;
-  const uint32_t max_tablet_count =
-      is_paced ? std::min(options.max_tablets_per_copy, kMaxTabletsPerPacedCopy)
-               : options.max_tablets_per_copy;
-  // Sources are drawn at random, so that the receivers of one repair do not all start on the same.
-  while (download_count_ < options.max_concurrent_copies && !tablets_by_source.empty()) {
-    if (next_paced_start_time_ > now) return ScheduleStart(next_paced_start_time_);
-    const auto source = std::next(tablets_by_source.begin(),
-                                  static_cast<ptrdiff_t>(environment_.runtime.random.GenerateBelow(
-                                      tablets_by_source.size())));
+  const auto max_tablet_count = static_cast<ptrdiff_t>(std::clamp<double>(
+      kTabletsPerCopyPerWorker *
+          environment_.runtime.scheduler.GetWorkerLimit(SchedulingGroup::kRepair),
+      1, options.max_tablets_per_copy));
+  while (active_source_ids_.size() < options.max_concurrent_copies && !tablets_by_source.empty()) {
+    // Ties are broken at random, so that the receivers of one repair do not all choose one source.
+    const uint64_t salt = environment_.runtime.random.GenerateUint64();
+    const auto source = std::ranges::min_element(tablets_by_source, {}, [&](const auto& entry) {
+      return std::pair(active_source_ids_.count(entry.first), entry.first.value() * salt);
+    });
+    if (active_source_ids_.count(source->first) >= kMaxDownloadsPerSource) return;
     std::vector<TabletId>& waiting = source->second;
-    const ptrdiff_t tablet_count = std::min<ptrdiff_t>(std::ssize(waiting), max_tablet_count);
-    const auto batch_end = waiting.begin() + tablet_count;
-    if (is_paced) {
-      next_paced_start_time_ = std::max(next_paced_start_time_, now - kMaxRecoveredTimerDelay) +
-                               tablet_count * kPacedIntervalPerTablet;
-    }
+    const auto batch_end = waiting.begin() + std::min(std::ssize(waiting), max_tablet_count);
     StartDownload(source->first, {waiting.begin(), batch_end});
     waiting.erase(waiting.begin(), batch_end);
     if (waiting.empty()) tablets_by_source.erase(source);
@@ -159,15 +155,16 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
     tablet.set_tablet_id(tablet_id.value());
     tablet.set_minimum_index(minimum_index);
   }
-  ++download_count_;
+  active_source_ids_.insert(source_id);
   environment_.runtime.metrics.CountEvent("copies_started_total");
-  DownloadCopy(replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
-               std::bind_front(&CopyReceiver::OnDownloaded, this, std::move(tablet_ids)));
+  DownloadCopy(
+      replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
+      std::bind_front(&CopyReceiver::OnDownloaded, this, source_id, std::move(tablet_ids)));
 }
 
-void CopyReceiver::OnDownloaded(const std::vector<TabletId>& tablet_ids,
+void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                                 absl::StatusOr<DownloadedCopy> copy) {
-  --download_count_;
+  active_source_ids_.erase(active_source_ids_.find(source_id));
   ScheduleStart(environment_.GetTime());
   absl::Status status = copy.status();
   if (status.ok() && !copy->checkpoints.empty()) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -53,7 +54,8 @@ class CopyReceiver {
   void ScheduleStart(MonotonicTime time);
   void StartDownloads();
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
-  void OnDownloaded(const std::vector<TabletId>& tablet_ids, absl::StatusOr<DownloadedCopy> copy);
+  void OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
+                    absl::StatusOr<DownloadedCopy> copy);
   void RetryLater(TabletId tablet_id, Request& request, bool has_failed);
   void NotifyLeader(TabletId tablet_id, const Request& request, const raft::Message& message);
   absl::Status Install(TabletId tablet_id, const Request& request, StoredCheckpoint checkpoint);
@@ -65,8 +67,7 @@ class CopyReceiver {
   ByteRateLimiter rate_limiter_;
   absl::btree_map<TabletId, Request> requests_;
   Timer start_timer_;
-  MonotonicTime next_paced_start_time_;
-  uint32_t download_count_ = 0;
+  std::multiset<ServerId> active_source_ids_;  // One for each download in progress.
 };
 
 }  // namespace nyala::replication

@@ -5,6 +5,7 @@
 #include "absl/container/btree_set.h"
 #include "base/check.h"
 #include "replication/log/server_state.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -119,16 +120,16 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   }
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
-  Executor& executor = environment_.runtime.executor;
-  executor.ScheduleTimer(start_time, [&executor, request, extents = found->second.extents,
-                                      call = std::move(call)]() mutable {
+  const Runtime& runtime = environment_.runtime;
+  runtime.executor.ScheduleTimer(start_time, [&runtime, request, extents = found->second.extents,
+                                              call = std::move(call)]() mutable {
     auto read_chunk = [request, extents = std::move(extents),
                        &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
       NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes,
                              ReadExtents(extents, request.offset(), request.size()));
       return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
     };
-    ComputeOnWorker(executor, WorkQueue::kBackground, std::move(read_chunk),
+    ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
                     [call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
                       if (!response.ok()) return call->RespondWithError(response.status());
                       call->SendResponse(*std::move(response), /*is_last=*/true);

@@ -42,18 +42,13 @@ TEST(CopyTest, QueuedCopiesRunOneAtATimeAndOutlastTheLearnerTimeout) {
   EXPECT_EQ(cluster.GetCounter("replacements_cancelled_total"), 0);
 }
 
-TEST(CopyTest, OnlyABusyServerSpreadsTheCopiesOfSmallTablets) {
-  // A simulated loop is never busy.
-  for (const double min_busy_percent : {0.0, 50.0}) {
-    SCOPED_TRACE(min_busy_percent);
-    ListCluster cluster(4, {.min_busy_percent_for_paced_copies = min_busy_percent});
-    cluster.CreateTablets(250);
-    StartMoves(cluster, 2, 3);
-    cluster.world().RunFor(500ms);
-    EXPECT_NEAR(cluster.GetCounter("copies_installed_total"), min_busy_percent == 0 ? 125 : 250,
-                16);
-    EXPECT_TRUE(WaitForConvergence(cluster, 1s));
-  }
+TEST(CopyTest, IdleServerCopiesSmallTabletsWithoutPauses) {
+  ListCluster cluster(4, {});
+  cluster.CreateTablets(250);
+  StartMoves(cluster, 2, 3);
+  cluster.world().RunFor(500ms);
+  EXPECT_EQ(cluster.GetCounter("copies_installed_total"), 250);
+  EXPECT_TRUE(WaitForConvergence(cluster, 1s));
 }
 
 TEST(CopyTest, SourceWithoutAFreeSlotRefusesAtOnceAndIsAskedAgain) {
