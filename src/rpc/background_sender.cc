@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/scheduler.h"
-
 namespace nyala::rpc {
 
 void BackgroundSender::QueueBuffers(std::vector<SharedBuffer> buffers) {
@@ -15,13 +13,13 @@ void BackgroundSender::QueueBuffers(std::vector<SharedBuffer> buffers) {
 }
 
 std::vector<SharedBuffer> BackgroundSender::TakeDueBuffers() {
-  const uint64_t window_bytes = window_.byte_count();
+  const uint64_t window_bytes = window_.GetByteCount();
   const uint64_t free_bytes = window_bytes - std::min(window_bytes, sent_bytes_ - received_bytes_);
   if (queued_bytes_ <= free_bytes) return TakeAllBuffers();
   window_.RecordBlockedSend();
   // Each write costs a packet and a receipt, so it waits for a quarter of the window.
   if (free_bytes < window_bytes / 4) return {};
-  return TakeBuffers(free_bytes + scheduler_.TakeBytePermits(queued_bytes_ - free_bytes));
+  return TakeBuffers(free_bytes);
 }
 
 std::vector<SharedBuffer> BackgroundSender::TakeBuffers(uint64_t byte_count) {
@@ -45,7 +43,7 @@ bool BackgroundSender::RecordReceipt(uint64_t received_bytes) {
   if (received_bytes <= received_bytes_ || received_bytes > sent_bytes_) return false;
   received_bytes_ = received_bytes;
   while (writes_in_flight_.front().end_offset < received_bytes) writes_in_flight_.pop_front();
-  window_.RecordRoundTrip(writes_in_flight_.front().time, clock_.GetMonotonicTime());
+  window_.RecordRoundTrip(writes_in_flight_.front().time);
   return true;
 }
 

@@ -18,8 +18,7 @@ class BackgroundSender {
   // The receiver sends a receipt once this many bytes have arrived since its last one.
   static constexpr uint64_t kReceiptIntervalBytes = DelayWindow::kMinBytes / 2;
 
-  BackgroundSender(const Clock& clock, Scheduler& scheduler)
-      : clock_(clock), scheduler_(scheduler) {}
+  explicit BackgroundSender(const Clock& clock) : clock_(clock) {}
 
   void QueueBuffers(std::vector<SharedBuffer> buffers);
 
@@ -38,13 +37,10 @@ class BackgroundSender {
     MonotonicTime time;
   };
 
-  static constexpr uint64_t kMaxWindowBytes = 64 * kMiB;
-
   std::vector<SharedBuffer> TakeBuffers(uint64_t byte_count);
 
   const Clock& clock_;
-  Scheduler& scheduler_;
-  DelayWindow window_{kMaxWindowBytes};
+  DelayWindow window_{clock_};
   std::deque<SharedBuffer> queue_;
   uint64_t queued_bytes_ = 0;
   uint64_t sent_bytes_ = 0;

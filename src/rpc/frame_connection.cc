@@ -4,7 +4,6 @@
 
 #include "base/coding.h"
 #include "rpc/background_sender.h"
-#include "runtime/scheduler.h"
 
 namespace nyala::rpc {
 
@@ -16,7 +15,6 @@ std::unique_ptr<FrameConnection> FrameConnection::Create(const Runtime& runtime,
 FrameConnection::FrameConnection(const Runtime& runtime, std::unique_ptr<Stream> stream)
     : clock_(runtime.clock),
       executor_(runtime.executor),
-      scheduler_(runtime.scheduler),
       metrics_(runtime.metrics),
       stream_(std::move(stream)) {}
 
@@ -41,7 +39,6 @@ void FrameConnection::Flush() {
     background_sender_->QueueBuffers(encoder_.TakeBuffers());
     WriteBackgroundBytes();
   } else {
-    scheduler_.RecordForegroundBytes(encoder_.GetByteCount());
     stream_->Write(encoder_.TakeBuffers());
   }
 }
@@ -71,7 +68,7 @@ absl::Status FrameConnection::HandleReceipt(std::string_view body) {
   ByteReader reader(body);
   const auto byte_count = reader.ReadFixed<uint64_t>();
   if (reader.ok() && byte_count == 0 && flushed_byte_count_ == 0) {
-    background_sender_ = std::make_unique<BackgroundSender>(clock_, scheduler_);
+    background_sender_ = std::make_unique<BackgroundSender>(clock_);
   } else if (reader.ok() && background_sender_ && background_sender_->RecordReceipt(byte_count)) {
     WriteBackgroundBytes();
   } else {
@@ -105,10 +102,8 @@ uint64_t FrameConnection::GetSentByteCount() const {
 void FrameConnection::OnBytesRead(size_t byte_count) {
   received_byte_count_ += byte_count;
   decoder_.CommitRead(byte_count);
-  if (!reported_byte_count_) {
-    scheduler_.RecordForegroundBytes(byte_count);
-  } else if (received_byte_count_ - *reported_byte_count_ >=
-             BackgroundSender::kReceiptIntervalBytes) {
+  if (reported_byte_count_ &&
+      received_byte_count_ - *reported_byte_count_ >= BackgroundSender::kReceiptIntervalBytes) {
     QueueReceipt();
     Flush();
   }

@@ -85,7 +85,6 @@ class FrameConnection final : private StreamHandler {
 
   const Clock& clock_;
   Executor& executor_;
-  Scheduler& scheduler_;
   Metrics& metrics_;
   std::unique_ptr<Stream> stream_;  // Null once closed.
   // Shared, so that a running callback outlives its replacement and the connection.

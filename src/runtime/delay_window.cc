@@ -8,49 +8,66 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kMinTargetDelay = 1500us;
-// The jitter of a long path grows with its length.
-constexpr int kRoundTripsPerTargetDelay = 8;
+constexpr uint64_t kMaxBytes = 64 * kMiB;
+// The transfer may lengthen round trips by this delay, or by this fraction of the base.
+constexpr Duration kMinTargetDelay = 1ms;
+constexpr int kTargetDelayDivisor = 3;
 constexpr uint32_t kSamplesPerRound = 4;
 // Added in each round, which evens out the windows of the transfers that share a link.
-constexpr uint64_t kIncrementBytes = 2 * kKiB;
-// A delay that a shrinking window does not reduce for this long is that of a new path.
-constexpr Duration kPathChangeTimeout = 10s;
+constexpr uint64_t kMaxIncrementBytes = 6 * kKiB;
+constexpr uint64_t kIncrementDivisor = 6;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeDuration = 40ms;
+// A probe takes several round trips, so on a long path it is not made in every interval.
+constexpr int kTransferTimePerProbeTime = 4;
 
 }  // namespace
 
-void DelayWindow::RecordRoundTrip(MonotonicTime send_time, MonotonicTime now) {
+void DelayWindow::RecordRoundTrip(MonotonicTime send_time) {
+  const MonotonicTime now = clock_.GetMonotonicTime();
   const Duration round_trip = std::max<Duration>(now - send_time, 1us);
-  base_round_trip_ = std::min(base_round_trip_, round_trip);
-  if (send_time < round_start_time_) return;
-  round_min_round_trip_ = std::min(round_min_round_trip_, round_trip);
-  if (++round_sample_count_ < kSamplesPerRound && !is_slow_start_) return;
-  FinishRound(std::exchange(round_min_round_trip_, Duration::max()), now);
-  round_start_time_ = now;
-  round_sample_count_ = 0;
-  was_blocked_ = false;
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  if (send_time < round_.start_time) return;
+  round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
+  // One short round trip already shows that there is no queue.
+  const bool may_double = is_slow_start_ && round_trip < min_round_trip_ + kMinTargetDelay / 2;
+  if (++round_.sample_count < kSamplesPerRound && !may_double) return;
+
+  const Round round = std::exchange(round_, {now});
+  if (probe_) return ContinueProbe(round.min_round_trip, now);
+  is_slow_start_ = may_double;
+  Resize(round);
+  if (!round.was_blocked) return;
+  time_until_probe_ -= round.min_round_trip;
+  const Duration phase = Duration(clock_.GetWallTimeNanos()) % kProbeInterval;
+  if (time_until_probe_ <= 0s && phase < std::max(kProbeDuration, 2 * round.min_round_trip)) {
+    probe_ = Probe{now - phase};
+    is_slow_start_ = false;
+  }
 }
 
-void DelayWindow::FinishRound(Duration round_trip, MonotonicTime now) {
-  const Duration target_delay =
-      std::max(kMinTargetDelay, base_round_trip_ / kRoundTripsPerTargetDelay);
-  const Duration delay = round_trip - base_round_trip_;
-  if (delay <= 2 * target_delay) {
-    excess_start_time_.reset();
-  } else if (!excess_start_time_ || now - round_start_time_ > kPathChangeTimeout / 2) {
-    excess_start_time_ = now;
-  } else if (now - *excess_start_time_ > kPathChangeTimeout) {
-    base_round_trip_ = round_trip;
-  }
+void DelayWindow::ContinueProbe(Duration round_trip, MonotonicTime now) {
+  probe_->round_trip_sum += round_trip;
+  const Duration mean = probe_->round_trip_sum / ++probe_->round_count;
+  if (now - probe_->start_time < kProbeDuration) return;
+  const Duration previous = probed_round_trip_.value_or(mean);
+  // A process that was paused during the probe must not raise the base arbitrarily.
+  probed_round_trip_ = std::min((previous + mean) / 2,
+                                2 * probed_round_trip_.value_or(min_round_trip_) + kMinTargetDelay);
+  time_until_probe_ =
+      std::min<Duration>(now - probe_->start_time, kProbeInterval) * kTransferTimePerProbeTime;
+  probe_.reset();
+}
 
-  if (delay > target_delay / 2) is_slow_start_ = false;
-  // Half of the change that would bring the delay to the target.
-  const double ratio = (1 + Seconds(base_round_trip_ + target_delay) / round_trip) / 2;
-  const double factor = is_slow_start_ ? 2 : std::min(ratio, 2.0);
-  const uint64_t byte_count =
-      static_cast<uint64_t>(static_cast<double>(byte_count_) * factor) + kIncrementBytes;
-  if (was_blocked_ || byte_count < byte_count_) {
-    byte_count_ = std::max(std::min(byte_count, max_bytes_), kMinBytes);
+void DelayWindow::Resize(const Round& round) {
+  const Duration base = probed_round_trip_.value_or(min_round_trip_);
+  const Seconds target = base + std::max(kMinTargetDelay, base / kTargetDelayDivisor);
+  // Half of the change that would bring the round trip to the target.
+  const double factor = is_slow_start_ ? 2 : std::min((1 + target / round.min_round_trip) / 2, 2.0);
+  const uint64_t byte_count = static_cast<uint64_t>(static_cast<double>(byte_count_) * factor) +
+                              std::min(byte_count_ / kIncrementDivisor, kMaxIncrementBytes);
+  if (round.was_blocked || byte_count < byte_count_) {
+    byte_count_ = std::clamp(byte_count, kMinBytes, kMaxBytes);
   }
 }
 

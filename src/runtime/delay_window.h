@@ -1,46 +1,63 @@
-// The number of bytes that a background transfer may have in flight. See journal/scheduler.md.
+// The number of bytes that a background transfer may have in flight. See journal/delay-window.md.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
 #include "base/units.h"
+#include "runtime/runtime.h"
 
 namespace nyala {
 
-// Like LEDBAT (RFC 6817), it grows until round trips take a small, fixed delay longer than the
-// shortest one. So it fills a path of any speed, and shrinks when other traffic starts to queue.
+// Like LEDBAT (RFC 6817), it grows until round trips take a little longer than they do without the
+// transfer. So it fills a path of any speed, and shrinks when other traffic starts to queue.
+//
+// That base is measured in probes, during which the window is minimal. They begin with a second of
+// the wall clock, so all transfers that share a link drain its queue together. Skewed clocks only
+// lengthen that queue. A queue that other traffic keeps up becomes part of the base, which
+// guarantees the transfer a share of the link.
 class DelayWindow {
  public:
   static constexpr uint64_t kMinBytes = 8 * kKiB;
 
-  explicit DelayWindow(uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  explicit DelayWindow(const Clock& clock) : clock_(clock) {}
 
-  uint64_t byte_count() const { return byte_count_; }
+  uint64_t GetByteCount() const { return probe_ ? kMinBytes : byte_count_; }
 
   // The window grows only while it holds bytes back.
-  void RecordBlockedSend() { was_blocked_ = true; }
+  void RecordBlockedSend() { round_.was_blocked = true; }
 
-  // Bytes that were sent at `send_time` have been acknowledged.
-  void RecordRoundTrip(MonotonicTime send_time, MonotonicTime now);
+  // Bytes that were sent at `send_time` have just been acknowledged.
+  void RecordRoundTrip(MonotonicTime send_time);
 
  private:
-  void FinishRound(Duration round_trip, MonotonicTime now);
+  // Several samples, all of bytes that were sent after the window last changed. The shortest one
+  // shows the standing queue, without most of the jitter.
+  struct Round {
+    MonotonicTime start_time;
+    Duration min_round_trip = Duration::max();
+    uint32_t sample_count = 0;
+    bool was_blocked = false;
+  };
 
-  const uint64_t max_bytes_;
-  uint64_t byte_count_ = 64 * kKiB;
+  struct Probe {
+    MonotonicTime start_time;
+    Duration round_trip_sum{};
+    int round_count = 0;
+  };
+
+  void ContinueProbe(Duration round_trip, MonotonicTime now);
+  void Resize(const Round& round);
+
+  const Clock& clock_;
+  uint64_t byte_count_ = 2 * kMinBytes;
   bool is_slow_start_ = true;
-  Duration base_round_trip_ = Duration::max();
-
-  // A round has several samples, all of bytes that were sent after the window last changed. Its
-  // shortest one shows the standing queue, without the jitter.
-  MonotonicTime round_start_time_;
-  Duration round_min_round_trip_ = Duration::max();
-  uint32_t round_sample_count_ = 0;
-  bool was_blocked_ = false;
-
-  // Since when every round has been far above the target.
-  std::optional<MonotonicTime> excess_start_time_;
+  Round round_;
+  Duration min_round_trip_ = Duration::max();  // The base until the first probe.
+  std::optional<Duration> probed_round_trip_;
+  std::optional<Probe> probe_;
+  // Of rounds in which the window held bytes back. So short transfers are rarely interrupted.
+  Duration time_until_probe_ = 50ms;
 };
 
 }  // namespace nyala

@@ -39,8 +39,6 @@ constexpr Duration kMinSliceDuration = 1ms;
 constexpr Duration kMaxSliceDuration = 4ms;
 // A hung disk or a paused process lengthens one piece of work arbitrarily.
 constexpr Seconds kMaxWorkPause = 1s;
-constexpr uint64_t kForegroundBytesPerPermit = 8;
-constexpr uint64_t kMaxBytePermits = 256 * kKiB;
 
 struct Work {
   Task work;
@@ -110,17 +108,6 @@ class GroupScheduler final : public Scheduler {
     UpdateWorkerLimits();
   }
 
-  void RecordForegroundBytes(uint64_t byte_count) override {
-    state_.byte_permits =
-        std::min(state_.byte_permits + byte_count / kForegroundBytesPerPermit, kMaxBytePermits);
-  }
-
-  uint64_t TakeBytePermits(uint64_t max_byte_count) override {
-    const uint64_t byte_count = std::min(max_byte_count, state_.byte_permits);
-    state_.byte_permits -= byte_count;
-    return byte_count;
-  }
-
   void Reset() override {
     // The destructor of a task may queue another one.
     for (bool had_tasks = true; had_tasks;) {
@@ -141,7 +128,6 @@ class GroupScheduler final : public Scheduler {
     MonotonicTime period_start_time;
     double sync_seconds = 0;
     double squared_sync_seconds = 0;
-    uint64_t byte_permits = 0;
   };
 
   Group& GetGroup(SchedulingGroup group_id) { return state_.groups[static_cast<size_t>(group_id)]; }

@@ -2,7 +2,7 @@
 // journal/scheduler.md.
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <memory>
 
 #include "runtime/runtime.h"
@@ -59,12 +59,6 @@ class Scheduler {
   // The worker limits follow this latency. Measured on the loop, it includes the queues of the
   // disk, of the CPUs and of the loop itself.
   virtual void RecordLogSync(Duration latency) = 0;
-
-  // Background transfers are guaranteed a share of the network: the bytes that the foreground sends
-  // and receives earn permits, with which a transfer may exceed its DelayWindow.
-  virtual void RecordForegroundBytes(uint64_t byte_count) = 0;
-  // Returns the number of bytes granted, which is at most `max_byte_count`.
-  virtual uint64_t TakeBytePermits(uint64_t max_byte_count) = 0;
 
   // For the owner of the executor, once that has stopped. Destroys the queued tasks.
   virtual void Reset() = 0;
