@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kBatchingDelay = 5ms;
 // However small a tablet is, its copy costs a flush, an installation and two configuration changes.
 // So the number of tablets in a copy follows the worker limit too.
-constexpr double kTabletsPerCopyPerWorker = 16;
+constexpr double kTabletsPerCopyPerWorker = 32;
 // The second keeps the connection busy while the first begins or ends.
 constexpr size_t kMaxDownloadsPerSource = 2;
 constexpr Duration kMinRetryDelay = 20ms;
@@ -74,8 +74,8 @@ bool CopyReceiver::IsNeeded(TabletId tablet_id, const Request& request) const {
          !replicas_.IsDeleted(tablet_id, request.added_index);
 }
 
-// Returns zero if no source is known.
-ServerId CopyReceiver::ChooseSource(TabletId tablet_id, const Request& request) const {
+// The source whose turn it is comes first.
+std::vector<ServerId> CopyReceiver::ListSources(TabletId tablet_id, const Request& request) const {
   std::vector<ServerId> source_ids;
   if (request.order) {
     source_ids = {request.order->details.preferred_source_id, request.order->leader.id.server_id};
@@ -87,7 +87,11 @@ ServerId CopyReceiver::ChooseSource(TabletId tablet_id, const Request& request) 
   }
   std::erase_if(source_ids,
                 [&](ServerId server_id) { return server_state_.GetAddress(server_id).empty(); });
-  return source_ids.empty() ? ServerId() : source_ids[request.attempt_count % source_ids.size()];
+  if (!source_ids.empty()) {
+    std::ranges::rotate(source_ids,
+                        source_ids.begin() + request.attempt_count % std::ssize(source_ids));
+  }
+  return source_ids;
 }
 
 void CopyReceiver::ScheduleStart(MonotonicTime time) {
@@ -95,11 +99,14 @@ void CopyReceiver::ScheduleStart(MonotonicTime time) {
   start_timer_.Start(time, [this] { StartDownloads(); });
 }
 
-void CopyReceiver::StartDownloads() {
-  const HostOptions& options = environment_.options;
+// A tablet that has not been tried is also listed last for its leader. So a leader that has run out
+// of other copies takes over from a slow follower.
+std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() {
   const MonotonicTime now = environment_.GetTime();
-  const Duration order_lifetime = kOrderLifetimeProbeCount * options.group.probe_interval;
-  std::map<ServerId, std::vector<TabletId>> tablets_by_source;
+  const Duration order_lifetime =
+      kOrderLifetimeProbeCount * environment_.options.group.probe_interval;
+  std::map<ServerId, std::deque<TabletId>> tablets_by_source;
+  std::vector<std::pair<ServerId, TabletId>> alternatives;
   for (auto position = requests_.begin(); position != requests_.end();) {
     auto& [tablet_id, request] = *position;
     if (!request.is_running) {
@@ -112,16 +119,30 @@ void CopyReceiver::StartDownloads() {
       }
       if (request.retry_time > now) {
         ScheduleStart(request.retry_time);
-      } else if (const ServerId source_id = ChooseSource(tablet_id, request)) {
-        tablets_by_source[source_id].push_back(tablet_id);
+      } else if (const std::vector<ServerId> source_ids = ListSources(tablet_id, request);
+                 !source_ids.empty() && !environment_.space->is_full()) {
+        tablets_by_source[source_ids[0]].push_back(tablet_id);
+        if (request.order && request.attempt_count == 0 && source_ids.size() > 1 &&
+            source_ids[1] != source_ids[0]) {
+          alternatives.emplace_back(source_ids[1], tablet_id);
+        }
       } else {
         RetryLater(tablet_id, request, true);
       }
     }
     ++position;
   }
+  for (const auto& [source_id, tablet_id] : alternatives) {
+    tablets_by_source[source_id].push_back(tablet_id);
+  }
+  return tablets_by_source;
+}
 
-  const auto max_tablet_count = static_cast<ptrdiff_t>(std::clamp<double>(
+void CopyReceiver::StartDownloads() {
+  const HostOptions& options = environment_.options;
+  if (active_source_ids_.size() >= options.max_concurrent_copies) return;
+  std::map<ServerId, std::deque<TabletId>> tablets_by_source = ListDueTabletsBySource();
+  const auto max_tablet_count = static_cast<size_t>(std::clamp<double>(
       kTabletsPerCopyPerWorker *
           environment_.runtime.scheduler.GetWorkerLimit(SchedulingGroup::kRepair),
       1, options.max_tablets_per_copy));
@@ -132,10 +153,12 @@ void CopyReceiver::StartDownloads() {
       return std::pair(active_source_ids_.count(entry.first), entry.first.value() * salt);
     });
     if (active_source_ids_.count(source->first) >= kMaxDownloadsPerSource) return;
-    std::vector<TabletId>& waiting = source->second;
-    const auto batch_end = waiting.begin() + std::min(std::ssize(waiting), max_tablet_count);
-    StartDownload(source->first, {waiting.begin(), batch_end});
-    waiting.erase(waiting.begin(), batch_end);
+    std::deque<TabletId>& waiting = source->second;
+    std::vector<TabletId> tablet_ids;
+    for (; !waiting.empty() && tablet_ids.size() < max_tablet_count; waiting.pop_front()) {
+      if (!requests_.at(waiting.front()).is_running) tablet_ids.push_back(waiting.front());
+    }
+    if (!tablet_ids.empty()) StartDownload(source->first, std::move(tablet_ids));
     if (waiting.empty()) tablets_by_source.erase(source);
   }
 }

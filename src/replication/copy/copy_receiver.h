@@ -2,6 +2,7 @@
 // A copy creates a new replica, or replaces the state of one that is too far behind or corrupt.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -50,8 +51,9 @@ class CopyReceiver {
   HostedReplica* FindReplica(TabletId tablet_id, const Request& request) const;
   std::optional<Leader> FindLeader(TabletId tablet_id, const Request& request) const;
   bool IsNeeded(TabletId tablet_id, const Request& request) const;
-  ServerId ChooseSource(TabletId tablet_id, const Request& request) const;
+  std::vector<ServerId> ListSources(TabletId tablet_id, const Request& request) const;
   void ScheduleStart(MonotonicTime time);
+  std::map<ServerId, std::deque<TabletId>> ListDueTabletsBySource();
   void StartDownloads();
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
   void OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
