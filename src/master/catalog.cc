@@ -157,13 +157,14 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   operation.set_has_new_schema(table.IsVisible() &&
                                table.info.schema() != command.target().schema());
   operation.set_first_new_tablet_id(next_tablet_id_);
+  auto& slots = *operation.mutable_tablet_ids();
+  slots.Resize(command.source_range_indexes_size() * static_cast<int>(table.bucket_count), 0);
+  auto first_slot = slots.begin();
   for (const int64_t source_index : command.source_range_indexes()) {
-    for (uint32_t bucket = 0; bucket < table.bucket_count; ++bucket) {
-      operation.add_tablet_ids(
-          source_index < 0
-              ? 0
-              : table.tablet_ids.at(source_index * table.bucket_count + bucket).value());
+    for (uint32_t bucket = 0; source_index >= 0 && bucket < table.bucket_count; ++bucket) {
+      first_slot[bucket] = table.tablet_ids.at(source_index * table.bucket_count + bucket).value();
     }
+    first_slot += table.bucket_count;
   }
   changing_table_ids_.insert(table_id);
 }
@@ -221,12 +222,9 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
       std::ranges::count(operation.tablet_ids(), 0U) != 0) {
     return;
   }
-  if (operation.stage() == Operation::CREATING) {
-    for (const uint64_t tablet_id : operation.tablet_ids()) {
-      if (table->IsCreatingTablet(TabletId(tablet_id))) {
-        observer_->OnTabletCreated(TabletId(tablet_id));
-      }
-    }
+  if (operation.stage() == Operation::CREATING &&
+      operation.first_new_tablet_id() < next_tablet_id_) {
+    observer_->OnTabletsCreated(TabletId(operation.first_new_tablet_id()));
   }
 
   if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
@@ -302,8 +300,8 @@ absl::Status Catalog::UpdateConfigurations(std::string_view bytes) {
     if (!reader.ok()) return absl::DataLossError("catalog command has a malformed configuration");
     Tablet* tablet = tablets_.Find(tablet_id);
     if (tablet == nullptr || configuration.index <= tablet->configuration.index) continue;
-    load_.RemoveTablet(tablet->table_id, tablet->configuration);
-    load_.AddTablet(tablet->table_id, configuration);
+    load_.RemoveTablet(tablet_id, tablet->table_id, tablet->configuration);
+    load_.AddTablet(tablet_id, tablet->table_id, configuration);
     if (CountLostMembers(configuration) == 0) survivor_ids_.erase(tablet_id);
     std::swap(tablet->configuration, configuration);
     observer_->OnTabletChanged(tablet_id, configuration, &tablet->configuration);
@@ -349,7 +347,7 @@ void Catalog::RepeatTabletChanges(const proto::Losses& losses) {
 }
 
 void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {
-  load_.AddTablet(tablet.table_id, tablet.configuration);
+  load_.AddTablet(tablet_id, tablet.table_id, tablet.configuration);
   tablets_.FindOrInsert(tablet_id) = std::move(tablet);
 }
 
@@ -357,7 +355,7 @@ void Catalog::RemoveTablet(TabletId tablet_id) {
   const Tablet tablet = std::move(*tablets_.Find(tablet_id));
   tablets_.Erase(tablet_id);
   survivor_ids_.erase(tablet_id);
-  load_.RemoveTablet(tablet.table_id, tablet.configuration);
+  load_.RemoveTablet(tablet_id, tablet.table_id, tablet.configuration);
   observer_->OnTabletChanged(tablet_id, tablet.configuration, nullptr);
 }
 

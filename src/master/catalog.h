@@ -10,6 +10,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/any_invocable.h"
 #include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
 #include "master/configuration.h"
@@ -56,8 +57,8 @@ class CatalogObserver {
   virtual void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                                const Configuration* new_configuration) = 0;
   virtual void OnServerRecordChanged(ServerId server_id) = 0;
-  // Table::IsCreatingTablet() is false from this command on.
-  virtual void OnTabletCreated(TabletId tablet_id) = 0;
+  // From this command on, Table::IsCreatingTablet() is false for some tablets from `first_id` on.
+  virtual void OnTabletsCreated(TabletId first_id) = 0;
   virtual void OnCatalogRestored() = 0;
 };
 
@@ -70,7 +71,10 @@ class Catalog {
   // Fails only if the command is malformed or has an unknown format version.
   absl::Status ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp);
 
-  std::string EncodeSnapshot() const;
+  // Captures the state without a copy of each tablet. The result may run on another thread while
+  // commands are applied, and is destroyed on this one.
+  absl::AnyInvocable<std::string()> CreateSnapshotEncoder() const;
+  std::string EncodeSnapshot() const { return CreateSnapshotEncoder()(); }
   // Replaces the whole state, or nothing on failure.
   absl::Status RestoreSnapshot(std::string_view bytes);
 

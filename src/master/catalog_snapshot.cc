@@ -1,4 +1,4 @@
-// Catalog::EncodeSnapshot() and Catalog::RestoreSnapshot(); see docs/formats/catalog.md.
+// Catalog::CreateSnapshotEncoder() and Catalog::RestoreSnapshot(); see docs/formats/catalog.md.
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
@@ -33,7 +33,7 @@ bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
 
 }  // namespace
 
-std::string Catalog::EncodeSnapshot() const {
+absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
   proto::CatalogSnapshot snapshot;
   snapshot.set_format_version(kCatalogFormatVersion);
   snapshot.set_next_table_id(next_table_id_);
@@ -46,7 +46,11 @@ std::string Catalog::EncodeSnapshot() const {
     proto::CatalogSnapshot::Table& output = *snapshot.add_tables();
     *output.mutable_info() = table.info;
     output.set_bucket_count(table.bucket_count);
-    for (const TabletId tablet_id : table.tablet_ids) output.add_tablet_ids(tablet_id.value());
+    const auto tablet_count = static_cast<int>(table.tablet_ids.size());
+    output.mutable_tablet_ids()->Reserve(tablet_count);
+    std::ranges::transform(table.tablet_ids,
+                           output.mutable_tablet_ids()->AddNAlreadyReserved(tablet_count),
+                           [](TabletId tablet_id) { return tablet_id.value(); });
     if (table.operation) *output.mutable_operation() = *table.operation;
   }
 
@@ -62,15 +66,18 @@ std::string Catalog::EncodeSnapshot() const {
     survivor.set_server_id(server_id.value());
   }
 
-  std::string& output = *snapshot.mutable_tablets();
-  ConfigurationEncoder encoder;
-  TabletId previous_id;
-  tablets_.VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
-    AppendVarint(output, tablet_id.value() - previous_id.value(), tablet.table_id.value());
-    encoder.AppendConfiguration(output, tablet.configuration);
-    previous_id = tablet_id;
-  });
-  return snapshot.SerializeAsString();
+  return
+      [snapshot = std::move(snapshot), tablets = TabletMap<Tablet>::Snapshot(tablets_)]() mutable {
+        std::string& output = *snapshot.mutable_tablets();
+        ConfigurationEncoder encoder;
+        TabletId previous_id;
+        tablets.VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
+          AppendVarint(output, tablet_id.value() - previous_id.value(), tablet.table_id.value());
+          encoder.AppendConfiguration(output, tablet.configuration);
+          previous_id = tablet_id;
+        });
+        return std::exchange(snapshot, {}).SerializeAsString();
+      };
 }
 
 absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {

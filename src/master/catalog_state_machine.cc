@@ -25,7 +25,12 @@ void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
 
 void CatalogStateMachine::CreateSnapshot(SnapshotCallback on_done) {
   bytes_since_checkpoint_ = 0;
-  on_done({catalog_.EncodeSnapshot(), {}});
+  // The host ignores the result if it has replaced this state machine meanwhile.
+  ComputeOnWorker(context_.runtime.executor, WorkQueue::kBackground,
+                  catalog_.CreateSnapshotEncoder(),
+                  [on_done = std::move(on_done)](std::string state) mutable {
+                    on_done({std::move(state), {}});
+                  });
 }
 
 }  // namespace nyala::master

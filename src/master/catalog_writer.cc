@@ -52,7 +52,7 @@ void CatalogWriter::WriteConfigurations() {
   ConfigurationEncoder encoder;
   size_t count = 0;
   for (const auto& [tablet_id, configuration] : context_.view.newer_configurations()) {
-    if (count++ == context_.options.batch_tablet_count) break;
+    if (count++ == context_.options.GetTabletsPerCatalogCommand()) break;
     if (context_.catalog.tablets().Find(tablet_id) == nullptr) continue;
     AppendVarint(bytes, tablet_id.value());
     encoder.AppendConfiguration(bytes, configuration);

@@ -54,6 +54,7 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
   for (const uint64_t tablet_id : request.deleted_tablet_ids()) {
     ClearLeader(server, TabletId(tablet_id));
     server.inventory.erase(TabletId(tablet_id));
+    server.unlisted_ids.erase(TabletId(tablet_id));
   }
   for (const proto::ReplicaStatus& status : request.replicas()) ApplyReplicaStatus(server, status);
   return true;
@@ -67,11 +68,11 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
     directory_[server.directory_counter] = server.id;
     server.address = address;
     server.host = GetHostName(address);
-    changes_.has_server_changed = true;
+    RecordServerChange(server.id);
   }
   if (server.location != request.location()) {
     server.location = request.location();
-    changes_.has_server_changed = true;
+    RecordServerChange(server.id);
   }
   server.http_address = request.http_address();
   server.version = request.version();
@@ -81,7 +82,11 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
 
 void ClusterView::UpdateDisk(ServerView& server, const proto::DiskStatus& disk) {
   if (!server.disk || MayAffectBalance(*server.disk, disk)) changes_.has_space_changed = true;
+  const bool was_low = server.IsLowOnSpace();
   server.disk = disk;
+  if (server.IsLowOnSpace() == was_low) return;
+  changes_.server_ids.insert(server.id);
+  ++server_version_;
 }
 
 void ClusterView::CountPendingChange(TabletId tablet_id, const Configuration& configuration) {
@@ -127,7 +132,7 @@ void ClusterView::UpdateState(ServerView& server) {
   if (state == server.state) return;
   server.state = state;
   server.state_start_time = running_time_;
-  changes_.has_server_changed = true;
+  RecordServerChange(server.id);
   changes_.inventory_server_ids.insert(server.id);
 }
 
@@ -137,9 +142,8 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
   const Tablet* tablet = catalog_.tablets().Find(tablet_id);
   if (is_new || entry->second != status.added_index()) {
     entry->second = status.added_index();
-    const Member* member =
-        tablet == nullptr ? nullptr : tablet->configuration.FindMember(server.id);
-    if (member == nullptr || member->added_index != status.added_index()) {
+    if (!IsListedReplica(server.id, tablet_id, status.added_index())) {
+      server.unlisted_ids.insert(tablet_id);
       changes_.inventory_server_ids.insert(server.id);
     }
   }
@@ -178,6 +182,7 @@ void ClusterView::RemoveMissingReplicas(ServerView& server,
       ++entry;
     } else {
       ClearLeader(server, entry->first);
+      server.unlisted_ids.erase(entry->first);
       entry = server.inventory.erase(entry);
     }
   }
@@ -221,9 +226,31 @@ ServerView& ClusterView::FindOrAddServer(ServerId server_id) {
     server = &servers_[server_id];
     server->id = server_id;
     server->state_start_time = server->silence_start_time = running_time_;
-    changes_.has_server_changed = true;
+    RecordServerChange(server_id);
   }
   return *server;
+}
+
+void ClusterView::RecordServerChange(ServerId server_id) {
+  changes_.has_server_changed = true;
+  changes_.server_ids.insert(server_id);
+  ++server_version_;
+}
+
+bool ClusterView::IsListedReplica(ServerId server_id, TabletId tablet_id,
+                                  LogIndex added_index) const {
+  const Tablet* tablet = catalog_.tablets().Find(tablet_id);
+  const Member* member = tablet == nullptr ? nullptr : tablet->configuration.FindMember(server_id);
+  return member != nullptr && member->added_index == added_index;
+}
+
+void ClusterView::PruneUnlistedReplicas(ServerId server_id) {
+  ServerView& server = *server_index_.at(server_id);
+  for (auto next = server.unlisted_ids.begin();
+       next != server.unlisted_ids.end() &&
+       IsListedReplica(server_id, *next, server.inventory.at(*next));) {
+    next = server.unlisted_ids.erase(next);
+  }
 }
 
 void ClusterView::RemoveServer(ServerId server_id) {
@@ -335,9 +362,14 @@ void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_c
         new_configuration == nullptr ? nullptr : new_configuration->FindMember(member.server_id);
     if (new_member == nullptr || new_member->added_index != member.added_index) {
       changes_.inventory_server_ids.insert(member.server_id);
+      const auto server = server_index_.find(member.server_id);
+      if (server != server_index_.end() && server->second->inventory.contains(tablet_id)) {
+        server->second->unlisted_ids.insert(tablet_id);
+      }
     }
   }
   changes_.tablet_ids.push_back(tablet_id);
+  changes_.has_placement_changed = true;
   UncountPendingChange(tablet_id);
   if (new_configuration == nullptr) {
     ForgetTablet(tablet_id);
@@ -353,7 +385,7 @@ void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_c
 }
 
 void ClusterView::OnServerRecordChanged(ServerId server_id) {
-  changes_.has_server_changed = true;
+  RecordServerChange(server_id);
   const auto record = catalog_.servers().find(server_id);
   if (record == catalog_.servers().end()) {
     RemoveServer(server_id);
@@ -368,7 +400,19 @@ void ClusterView::OnServerRecordChanged(ServerId server_id) {
   }
 }
 
+void ClusterView::OnTabletsCreated(TabletId first_id) {
+  changes_.first_created_id =
+      changes_.first_created_id ? std::min(changes_.first_created_id, first_id) : first_id;
+  changes_.has_placement_changed = true;
+}
+
 void ClusterView::OnCatalogRestored() {
+  for (auto& [server_id, server] : servers_) {
+    for (const auto& [tablet_id, added_index] : server.inventory) {
+      if (!IsListedReplica(server_id, tablet_id, added_index))
+        server.unlisted_ids.insert(tablet_id);
+    }
+  }
   for (const auto& [server_id, record] : catalog_.servers()) OnServerRecordChanged(server_id);
   while (!counted_changes_.empty()) UncountPendingChange(counted_changes_.begin()->first);
   catalog_.tablets().VisitAll([&](TabletId tablet_id, const Tablet& tablet) {

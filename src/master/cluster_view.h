@@ -49,6 +49,8 @@ struct ServerView {
   BootId boot_id;  // Zero until the first full report.
   uint64_t sequence_number = 0;
   absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
+  // Includes every replica of `inventory` that the catalog does not list as a member.
+  absl::btree_set<TabletId> unlisted_ids;
   uint32_t leader_count = 0;
   uint64_t directory_counter = 0;
 
@@ -66,14 +68,19 @@ struct TabletLeader {
 
 struct ClusterChanges {
   bool empty() const {
-    return tablet_ids.empty() && inventory_server_ids.empty() && !has_server_changed &&
-           !has_space_changed;
+    return tablet_ids.empty() && !first_created_id && server_ids.empty() &&
+           inventory_server_ids.empty() && !has_space_changed;
   }
 
-  std::vector<TabletId> tablet_ids;  // New, or with a new leader or configuration; may repeat.
+  std::vector<TabletId> tablet_ids;  // Removed, or with a new leader or configuration; may repeat.
+  TabletId
+      first_created_id;  // Unless zero, tablets from this ID on may have finished their creation.
+  absl::btree_set<ServerId>
+      server_ids;  // With a new state, mode, address, location or space level.
   absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
-  bool has_server_changed = false;                 // A state, mode, address or location.
+  bool has_server_changed = false;                 // In more than its space level.
   bool has_space_changed = false;                  // A server's space level or utilization.
+  bool has_placement_changed = false;  // A tablet was created or removed, or has other members.
 };
 
 // Times are measured in the master's running time, which does not advance while its process is
@@ -121,6 +128,8 @@ class ClusterView final : public CatalogObserver {
   // the catalog has yet to show.
   bool IsTabletStable(TabletId tablet_id, const Configuration& configuration) const;
 
+  bool HasLearners() const { return !counted_changes_.empty(); }
+
   // The reported configurations that are newer than the catalog's.
   const absl::btree_map<TabletId, Configuration>& newer_configurations() const {
     return newer_configurations_;
@@ -130,13 +139,20 @@ class ClusterView final : public CatalogObserver {
   // change.
   const absl::btree_map<uint64_t, ServerId>& directory() const { return directory_; }
 
+  // Rises with each addition to ClusterChanges::server_ids.
+  uint64_t server_version() const { return server_version_; }
+
+  // Removes the replicas that the catalog has come to list from the server's `unlisted_ids`. It
+  // stops at the first one that it keeps.
+  void PruneUnlistedReplicas(ServerId server_id);
+
   bool has_changes() const { return !changes_.empty(); }
   ClusterChanges TakeChanges() { return std::exchange(changes_, {}); }
 
   void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                        const Configuration* new_configuration) override;
   void OnServerRecordChanged(ServerId server_id) override;
-  void OnTabletCreated(TabletId tablet_id) override { changes_.tablet_ids.push_back(tablet_id); }
+  void OnTabletsCreated(TabletId first_id) override;
   void OnCatalogRestored() override;
 
  private:
@@ -149,6 +165,8 @@ class ClusterView final : public CatalogObserver {
 
   ServerView& FindOrAddServer(ServerId server_id);
   void RemoveServer(ServerId server_id);
+  void RecordServerChange(ServerId server_id);
+  bool IsListedReplica(ServerId server_id, TabletId tablet_id, LogIndex added_index) const;
   void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
   void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
   void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
@@ -176,6 +194,7 @@ class ClusterView final : public CatalogObserver {
   absl::btree_map<TabletId, CountedChange> counted_changes_;
   absl::btree_map<TabletId, Configuration> newer_configurations_;
   ClusterChanges changes_;
+  uint64_t server_version_ = 0;
 };
 
 }  // namespace nyala::master

@@ -3,11 +3,17 @@
 #include <algorithm>
 
 namespace nyala::master {
+namespace {
+
+// A call takes as long as the check of this many replicas.
+constexpr size_t kReplicasPerCall = 64;
+
+}  // namespace
 
 InventoryVerdict FindGarbageReplicas(const Catalog& catalog, const ServerView& server,
                                      size_t max_deletion_count) {
   InventoryVerdict verdict;
-  for (const auto& [tablet_id, added_index] : server.inventory) {
+  for (const TabletId tablet_id : server.unlisted_ids) {
     if (std::cmp_equal(verdict.request.deletions_size(), max_deletion_count)) break;
     const Tablet* tablet = catalog.tablets().Find(tablet_id);
     if (tablet == nullptr) {
@@ -16,6 +22,7 @@ InventoryVerdict FindGarbageReplicas(const Catalog& catalog, const ServerView& s
       }
       continue;
     }
+    const LogIndex added_index = server.inventory.at(tablet_id);
     const Configuration& configuration = tablet->configuration;
     const Member* member = configuration.FindMember(server.id);
     if (member != nullptr && member->added_index == added_index) continue;
@@ -44,7 +51,7 @@ void GarbageCollector::RunStep() {
   next_step_time_ = now + context_.options.tick_interval / 2;
 
   // Servers take turns, so that one with a changing inventory delays no other.
-  size_t budget = size_t{4} * context_.options.batch_tablet_count;
+  size_t budget = context_.options.batch_tablet_count;
   for (size_t count = scan_times_.size(); count > 0 && budget > 0; --count) {
     auto entry = scan_times_.upper_bound(last_scanned_id_);
     if (entry == scan_times_.end()) entry = scan_times_.begin();
@@ -55,7 +62,9 @@ void GarbageCollector::RunStep() {
       scan_times_.erase(entry);  // Its return is a change.
       continue;
     }
-    budget -= std::min(budget, server->inventory.size());
+    context_.view.PruneUnlistedReplicas(server->id);
+    if (!server->unlisted_ids.empty())
+      budget -= std::min(budget, server->unlisted_ids.size() + kReplicasPerCall);
 
     const size_t max_count = context_.options.batch_tablet_count;
     const InventoryVerdict verdict = FindGarbageReplicas(context_.catalog, *server, max_count);
@@ -71,6 +80,10 @@ void GarbageCollector::RunStep() {
         .Add(static_cast<int64_t>(deletion_count));
     context_.CallTabletServer<proto::DeleteReplicasResponse>(
         server->id, proto::METHOD_DELETE_REPLICAS, verdict.request, [](const auto& /*reply*/) {});
+  }
+  if (budget == 0) {
+    next_step_time_ = now;
+    context_.request_step();
   }
 }
 

@@ -15,68 +15,57 @@ int64_t GetTolerance(size_t tablet_count, size_t server_count) {
 }  // namespace
 
 void LeaderBalancer::NoteChanges(const ClusterChanges& changes) {
-  needs_round_ = needs_round_ || !changes.empty();
+  counts_.NoteChanges(changes);
+  changed_server_ids_.insert(changes.server_ids.begin(), changes.server_ids.end());
 }
 
 std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
-  if (!IsInRound()) {
-    if (!needs_round_ || view_.running_time() < next_round_time_) return {};
-    StartRound();
-  }
-  if (count_cursor_) CountLeaders();
-  if (count_cursor_) return {};
+  const bool is_round_due = !sampler_ && view_.running_time() >= next_round_time_;
+  if (is_round_due) counts_.RecountAssumedLeaders();
+  counts_.CountChangedTablets(options_.batch_tablet_count, changed_server_ids_);
+  if (is_round_due && counts_.IsCurrent() && !changed_server_ids_.empty()) StartRound();
+  if (!sampler_) return {};
 
   std::vector<LeadershipTransfer> transfers;
-  for (size_t count = 0; count < options_.batch_tablet_count && !sampler_->IsFinished(); ++count) {
+  for (size_t count = 0; count <= options_.batch_tablet_count / 2 && !sampler_->IsFinished();
+       ++count) {
     const TabletId tablet_id = sampler_->TakeTablet();
     const Tablet* tablet = catalog_.tablets().Find(tablet_id);
     const ServerView* leader = view_.FindServer(view_.FindLiveLeader(tablet_id));
     if (tablet == nullptr || leader == nullptr) continue;
     const bool is_balancing = leader->AcceptsReplicas();
-    if (is_balancing && (tablet->configuration.HasPendingChange() ||
-                         balancing_transfer_count_ >= options_.max_balancing_transfer_count)) {
-      continue;
-    }
+    if (is_balancing && tablet->configuration.HasPendingChange()) continue;
     const ServerId new_leader_id = ChooseNewLeader(*tablet, *leader);
-    if (!new_leader_id) continue;
-    if (is_balancing) ++balancing_transfer_count_;
-    --total_counts_[leader->id];
-    --table_counts_[{tablet->table_id, leader->id}];
-    ++total_counts_[new_leader_id];
-    ++table_counts_[{tablet->table_id, new_leader_id}];
+    if (!new_leader_id || counts_.GetLeader(tablet_id) != leader->id) continue;
+    if (is_balancing && windows_[new_leader_id].transfer_count++ == 0) {
+      windows_[new_leader_id].initial_leader_count = view_.FindServer(new_leader_id)->leader_count;
+    }
+    counts_.AssumeLeader(tablet_id, tablet->table_id, new_leader_id);
+    changed_server_ids_.insert({leader->id, new_leader_id});
     transfers.push_back({tablet_id, leader->id, new_leader_id});
-    needs_round_ = true;
   }
   if (sampler_->IsFinished()) {
     sampler_.reset();
-    total_counts_.clear();
-    table_counts_.clear();
     next_round_time_ = view_.running_time() + options_.command_retry_interval;
   }
   return transfers;
 }
 
 void LeaderBalancer::StartRound() {
-  needs_round_ = false;
-  balancing_transfer_count_ = 0;
-  count_cursor_ = kCatalogTabletId;
   server_count_ = std::max<size_t>(1, view_.CountServersAcceptingReplicas());
-}
-
-void LeaderBalancer::CountLeaders() {
-  count_cursor_ = catalog_.tablets().VisitFrom(
-      count_cursor_, size_t{4} * options_.batch_tablet_count,
-      [&](TabletId tablet_id, const Tablet& tablet) {
-        const ServerId leader_id = view_.GetLeader(tablet_id).server_id;
-        ++total_counts_[leader_id];
-        ++table_counts_[{tablet.table_id, leader_id}];
-      });
-  if (!count_cursor_) sampler_.emplace(catalog_, random_);
+  sampler_.emplace(catalog_, std::exchange(changed_server_ids_, {}), random_);
+  for (const auto& [server_id, window] : std::exchange(windows_, {})) {
+    const ServerView* server = view_.FindServer(server_id);
+    if (server != nullptr && window.transfer_count == window.limit &&
+        server->leader_count >= window.initial_leader_count + window.limit / 2) {
+      windows_[server_id].limit = 2 * window.limit;
+    }
+  }
 }
 
 ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView& leader) {
   const auto get_counts = [&](ServerId server_id) {
-    return std::pair(table_counts_[{tablet.table_id, server_id}], total_counts_[server_id]);
+    return counts_.GetCounts(tablet.table_id, server_id);
   };
   const auto leader_counts = get_counts(leader.id);
   const int64_t table_tolerance =
@@ -99,9 +88,12 @@ ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView&
         continue;
       }
       if (view_.running_time() - server->state_start_time < options_.leader_balance_delay) {
-        needs_round_ = true;
+        changed_server_ids_.insert(server->id);
         continue;
       }
+      const auto window = windows_.find(server->id);
+      if (window != windows_.end() && window->second.transfer_count == window->second.limit)
+        continue;
     }
     if (!best_id || counts < best_counts) {
       best_id = server->id;

@@ -1,12 +1,13 @@
 // Plans the leadership transfers that even out leaders, per table and overall, and that take them
-// off servers in maintenance or draining mode. Has no I/O.
+// off servers that should not lead. Has no I/O.
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/btree_map.h"
 #include "master/cluster_view.h"
+#include "master/leader_counts.h"
 #include "master/tablet_sampler.h"
 
 namespace nyala::master {
@@ -17,41 +18,51 @@ struct LeadershipTransfer {
   ServerId new_leader_id;
 };
 
-// A round counts the leaders of each table, and then examines each tablet. The next round starts
-// after the retry interval, when reports show the transfers. Every transfer between servers in
-// normal mode lowers (sum of squared per-table counts, sum of squared totals), so the rounds end.
+// A round examines the tablets of the servers whose state or leader count has changed. The next
+// round starts after the retry interval, when reports show the transfers. Every transfer for
+// balance lowers (sum of squared per-table counts, sum of squared totals), so the rounds end.
 class LeaderBalancer {
  public:
   LeaderBalancer(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
                  Random& random)
-      : catalog_(catalog), view_(view), options_(options), random_(random) {}
+      : catalog_(catalog),
+        view_(view),
+        options_(options),
+        random_(random),
+        counts_(catalog, view) {}
 
   void NoteChanges(const ClusterChanges& changes);
 
   // Does a bounded amount of work.
   std::vector<LeadershipTransfer> PlanTransfers();
 
-  bool IsInRound() const { return count_cursor_ || sampler_; }
-  bool IsIdle() const { return !needs_round_ && !IsInRound(); }
+  // Whether PlanTransfers() should be called again at once.
+  bool IsInRound() const { return !counts_.IsCurrent() || sampler_; }
+  bool IsIdle() const { return changed_server_ids_.empty() && !IsInRound(); }
 
  private:
+  // The leaderships that a server may get for balance in one round. The limit doubles after each
+  // round that has reached it with success, so a server that returns takes its load gradually.
+  struct TransferWindow {
+    uint32_t limit = 16;
+    uint32_t transfer_count = 0;
+    uint32_t initial_leader_count = 0;
+  };
+
   void StartRound();
-  void CountLeaders();
   ServerId ChooseNewLeader(const Tablet& tablet, const ServerView& leader);
 
   const Catalog& catalog_;
   const ClusterView& view_;
   const MasterOptions& options_;
   Random& random_;
-  bool needs_round_ = true;
+  LeaderCounts counts_;
+  absl::btree_set<ServerId> changed_server_ids_;  // For the next round.
   Duration next_round_time_{};
 
-  TabletId count_cursor_;  // Nonzero while the round counts.
   std::optional<TabletSampler> sampler_;
   size_t server_count_ = 1;
-  size_t balancing_transfer_count_ = 0;  // In this round.
-  absl::flat_hash_map<ServerId, int64_t> total_counts_;
-  absl::flat_hash_map<std::pair<TableId, ServerId>, int64_t> table_counts_;
+  absl::btree_map<ServerId, TransferWindow> windows_;
 };
 
 }  // namespace nyala::master

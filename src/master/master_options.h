@@ -11,6 +11,9 @@
 namespace nyala::master {
 
 struct MasterOptions {
+  // Each master applies a command in one step, and a tablet costs it more than in other batches.
+  uint32_t GetTabletsPerCatalogCommand() const { return (batch_tablet_count + 3) / 4; }
+
   // Master::Start() sets `is_master`. A new leader master has more to rebuild than a tablet's
   // leader, and no write waits for it, so suspicion comes later.
   replication::HostOptions host{.suspicion_timeout = 150ms};
@@ -34,22 +37,19 @@ struct MasterOptions {
   // 0 places replicas without that bound; see journal/placement.md.
   uint32_t max_peer_count = 32;
 
-  // The number of repairs in progress in the cluster. More can saturate the network, so that their
-  // commands and learners time out; see journal/scale-runs.md.
-  uint32_t max_concurrent_repairs = 10'000;
+  // The number of repairs in progress at first. It then follows their success, since too many can
+  // saturate the network; see journal/master-change-cost.md.
+  uint32_t initial_repair_window = 4096;
 
   // A server is given leaderships once it has been live for this long.
   Duration leader_balance_delay = 3s;
-  // The number of transfers that one round, of which there is at most one per retry interval, may
-  // make for balance. More can saturate the network; see journal/scale-runs.md.
-  uint32_t max_balancing_transfer_count = 1000;
   // Replicas are rebalanced once no server has joined, returned or gone silent for this long.
   Duration replica_balance_delay = 10s;
   // The number of replicas that rebalancing or a drain moves to or from one server at a time.
   uint32_t max_moves_per_server = 16;
 
   uint64_t max_tablet_count = 2'000'000;
-  // The number of tablets in one command, catalog write, response or step of background work.
+  // The number of tablets in one command, response or step of background work.
   uint32_t batch_tablet_count = 4096;
   // The number of DDL calls that may wait for their outcome, and of reads that may wait for the
   // loop.

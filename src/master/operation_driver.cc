@@ -59,7 +59,8 @@ void OperationDriver::RunStep() {
     proto::CatalogCommand command;
     command.mutable_advance_operation()->set_table_id(table_id.value());
     command.mutable_advance_operation()->set_stage(running.stage);
-    command.mutable_advance_operation()->set_max_removal_count(context_.options.batch_tablet_count);
+    command.mutable_advance_operation()->set_max_removal_count(
+        context_.options.GetTabletsPerCatalogCommand());
     command.mutable_advance_operation()->set_attempt_number(running.attempt_number);
     running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));

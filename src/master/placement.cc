@@ -19,25 +19,24 @@ constexpr uint64_t kCopiesPerExcessPeer = 32;
 // A shared host outweighs any number of shared locations, which score 1 each.
 constexpr uint64_t kHostConflictScore = kMaxReplicationFactor + 1;
 
-constexpr size_t kMaxVisitsPerStep = 600'000;
-// Every step counts the pending replacements anew, at about this cost each. It may spend as much on
-// its choices, or a long queue would make the steps ever less productive.
-constexpr size_t kVisitsPerPendingReplacement = 100;
+// The unit of work is the visit to one candidate, which takes about 10 ns.
+constexpr size_t kMaxVisitsPerStep = 150'000;
+constexpr size_t kVisitsPerChoice = 50;
+constexpr size_t kVisitsPerLoadedCount = 4;
 
 // Packs three counts below 2^21 so that they compare lexicographically.
 uint64_t PackCounts(uint64_t first, uint64_t second, uint64_t third) {
   return (first << 42) + (second << 21) + third;
 }
 
-int32_t GetTolerance(int32_t mean_count, int32_t minimum) {
-  return std::max(minimum, mean_count * kBalanceTolerancePercent / 100);
-}
-
 }  // namespace
 
-size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options) {
-  return std::min<size_t>(options.batch_tablet_count,
-                          kMaxVisitsPerStep / (view.servers().size() + 1) + 1);
+int32_t GetTableTolerance(int32_t mean_count) {
+  return std::max(kMinTableSlack, GetTotalTolerance(mean_count));
+}
+
+int32_t GetTotalTolerance(int32_t mean_count) {
+  return std::max(1, mean_count * kBalanceTolerancePercent / 100);
 }
 
 Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingReplacements& pending,
@@ -46,12 +45,14 @@ Placer::Placer(const Catalog& catalog, const ClusterView& view, const PendingRep
       view_(view),
       options_(options),
       random_(random),
-      visit_budget_(kMaxVisitsPerStep + kVisitsPerPendingReplacement * pending.size()),
+      server_version_(view.server_version()),
+      creation_time_(view.running_time()),
       space_(view) {
   absl::flat_hash_map<std::string_view, uint32_t> location_indexes;
   absl::flat_hash_map<std::string_view, uint32_t> host_indexes;
   const bool has_several_hosts = view.HasSeveralHosts();
   nodes_.reserve(view.servers().size());
+  node_indexes_.reserve(view.servers().size());
   for (const auto& [server_id, server] : view.servers()) {
     const auto node_index = static_cast<uint32_t>(nodes_.size());
     node_indexes_[server_id] = node_index;
@@ -172,9 +173,11 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
 
 std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
   const Tablet& tablet = *catalog_.tablets().Find(tablet_id);
-  const TableCounts& table = GetTableCounts(tablet.table_id);
-  const int32_t table_tolerance = GetTolerance(table.mean_replica_count, kMinTableSlack);
-  const int32_t total_tolerance = GetTolerance(all_tables_.mean_replica_count, 1);
+  TableCounts& table = GetTableCounts(tablet.table_id);
+  const std::vector<uint32_t>& underloaded_nodes = ListUnderloadedNodes(table);
+  const int32_t table_tolerance = GetTableTolerance(table.mean_replica_count);
+  const int32_t total_tolerance = GetTotalTolerance(all_tables_.mean_replica_count);
+  visit_count_ += 2 * kVisitsPerChoice;
   const auto move_limit = static_cast<int32_t>(options_.max_moves_per_server);
   const uint64_t data_bytes = view_.GetLeader(tablet_id).data_bytes;
 
@@ -194,9 +197,11 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
     // Empty tablets leave a server that is low on space too, since it cannot store their writes.
     const bool is_low = source.server->IsLowOnSpace();
     const bool frees_space = space_.HasExcessBytes(source_index) && (is_low || data_bytes > 0);
+    const bool is_for_counts = source_conflict_score == 0 && !frees_space;
     if (source.outgoing_count >= move_limit ||
-        (source_conflict_score == 0 && !frees_space &&
-         !is_improvement(table.min_replica_count, all_tables_.min_replica_count))) {
+        (is_for_counts &&
+         (underloaded_nodes.empty() ||
+          !is_improvement(table.min_replica_count, all_tables_.min_replica_count)))) {
       continue;
     }
 
@@ -220,7 +225,8 @@ std::optional<BalancingMove> Placer::FindBalancingMove(TabletId tablet_id) {
     };
     const std::optional<Candidate> target = FindCheapestNode(
         tablet_id, ListNodes(tablet.configuration, source.server->id), get_cost,
-        [](uint64_t excess_peer_count) { return PackCounts(0, excess_peer_count, 0); });
+        [](uint64_t excess_peer_count) { return PackCounts(0, excess_peer_count, 0); },
+        is_for_counts ? &underloaded_nodes : nullptr);
     if (!target) continue;
     const bool exceeds_peer_bound = target->excess_peer_count != 0 && !(frees_space && is_low);
     const std::tuple rank(!frees_space, exceeds_peer_bound,
@@ -243,7 +249,11 @@ void Placer::CountReplacement(const Replacement& replacement) {
   }
   TableCounts& table = GetTableCounts(tablet->table_id);
   AddReplica(table, ListNodes(tablet->configuration, replacement.old_server_id), target->second);
-  ++nodes_[target->second].incoming_count;
+  if (std::cmp_greater_equal(++nodes_[target->second].incoming_count,
+                             options_.max_moves_per_server) &&
+      table.underloaded_nodes) {
+    std::erase(*table.underloaded_nodes, target->second);
+  }
   const uint64_t data_bytes = view_.GetLeader(replacement.tablet_id).data_bytes;
   space_.AddIncomingBytes(target->second, data_bytes);
   if (const auto source = node_indexes_.find(replacement.old_server_id);
@@ -255,7 +265,15 @@ void Placer::CountReplacement(const Replacement& replacement) {
   }
 }
 
-bool Placer::HasUsedStepBudget() const { return visit_count_ >= visit_budget_; }
+bool Placer::HasUsedStepBudget() const { return visit_count_ >= kMaxVisitsPerStep; }
+
+bool Placer::StartNextStep(Duration max_age) {
+  visit_count_ = 0;
+  // With an outdated minimum, every choice would visit all servers.
+  for (auto& [table_id, table] : tables_) SummarizeCounts(table);
+  return view_.server_version() == server_version_ &&
+         view_.running_time() - creation_time_ <= max_age;
+}
 
 uint32_t Placer::FindCheapestLeader(TableCounts& table) {
   const auto get_cost = [&](uint32_t node_index) {
@@ -283,9 +301,10 @@ uint32_t Placer::FindCheapestLeader(TableCounts& table) {
 }
 
 template <typename GetCost, typename GetMinCost>
-std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
-                                                          const NodeIndexes& kept, GetCost get_cost,
-                                                          GetMinCost get_min_cost) {
+std::optional<Placer::Candidate> Placer::FindCheapestNode(
+    TabletId tablet_id, const NodeIndexes& kept, GetCost get_cost, GetMinCost get_min_cost,
+    const std::vector<uint32_t>* node_indexes) {
+  visit_count_ += kVisitsPerChoice;
   size_t saturated_kept_count = 0;
   absl::InlinedVector<uint32_t, 128> peer_indexes;
   for (const uint32_t kept_index : kept) {
@@ -324,12 +343,16 @@ std::optional<Placer::Candidate> Placer::FindCheapestNode(TabletId tablet_id,
       }
     }
   };
-  // Any other node would be an excess peer of every saturated member.
-  if (saturated_kept_count > 0 && !peer_indexes.empty()) {
-    visit_nodes(peer_indexes.size(), [&](size_t position) { return peer_indexes[position]; });
-  }
-  if (best_cost.first >= get_min_cost(saturated_kept_count)) {
-    visit_nodes(nodes_.size(), std::identity());
+  if (node_indexes != nullptr) {
+    visit_nodes(node_indexes->size(), [&](size_t position) { return (*node_indexes)[position]; });
+  } else {
+    // Any other node would be an excess peer of every saturated member.
+    if (saturated_kept_count > 0 && !peer_indexes.empty()) {
+      visit_nodes(peer_indexes.size(), [&](size_t position) { return peer_indexes[position]; });
+    }
+    if (best_cost.first >= get_min_cost(saturated_kept_count)) {
+      visit_nodes(nodes_.size(), std::identity());
+    }
   }
 
   for (const uint32_t kept_index : kept) {
@@ -355,6 +378,7 @@ std::vector<uint32_t>& Placer::GetLivePeers(uint32_t node_index) {
       peers.push_back(peer->second);
     }
   }
+  visit_count_ += kVisitsPerLoadedCount * peers.size();
   std::ranges::sort(peers);  // The hash map's order must not break ties.
   return peers;
 }
@@ -363,6 +387,7 @@ Placer::TableCounts& Placer::GetTableCounts(TableId table_id) {
   const auto [entry, is_new] = tables_.try_emplace(table_id);
   TableCounts& table = entry->second;
   if (is_new) {
+    visit_count_ += nodes_.size();
     table.counts.resize(nodes_.size());
     for (const auto& [server_id, counts] : catalog_.load().GetTableLoad(table_id)) {
       const auto node = node_indexes_.find(server_id);
@@ -373,11 +398,30 @@ Placer::TableCounts& Placer::GetTableCounts(TableId table_id) {
   return table;
 }
 
+const std::vector<uint32_t>& Placer::ListUnderloadedNodes(TableCounts& table) {
+  if (table.underloaded_nodes) return *table.underloaded_nodes;
+  std::vector<uint32_t>& node_indexes = table.underloaded_nodes.emplace();
+  const int32_t table_limit = table.max_replica_count - GetTableTolerance(table.mean_replica_count);
+  const int32_t total_limit =
+      all_tables_.max_replica_count - GetTotalTolerance(all_tables_.mean_replica_count);
+  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = nodes_[index];
+    if (node.accepts_replicas &&
+        std::cmp_less(node.incoming_count, options_.max_moves_per_server) &&
+        (table.counts[index].replica_count < table_limit ||
+         node.counts.replica_count < total_limit)) {
+      node_indexes.push_back(index);
+    }
+  }
+  return node_indexes;
+}
+
 void Placer::SummarizeCounts(TableCounts& table) const {
   if (accepting_node_count_ == 0) return;
   size_t sum = 0;
   table.min_replica_count = std::numeric_limits<int32_t>::max();
   for (size_t index = 0; index < nodes_.size(); ++index) {
+    table.max_replica_count = std::max(table.max_replica_count, table.counts[index].replica_count);
     if (!nodes_[index].accepts_replicas) continue;
     sum += table.counts[index].replica_count;
     table.min_replica_count = std::min(table.min_replica_count, table.counts[index].replica_count);

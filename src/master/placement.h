@@ -16,8 +16,9 @@
 
 namespace nyala::master {
 
-// The number of tablets for which one step may visit all servers.
-size_t GetPlacementBatchSize(const ClusterView& view, const MasterOptions& options);
+// The difference between two servers' replica counts, of one table or of all, that causes no move.
+int32_t GetTableTolerance(int32_t mean_count);
+int32_t GetTotalTolerance(int32_t mean_count);
 
 // A move that improves the balance.
 struct BalancingMove {
@@ -61,6 +62,10 @@ class Placer {
   // Whether the choices so far have taken as long as one step of the master may.
   bool HasUsedStepBudget() const;
 
+  // Renews the budget. Returns false if this copy is outdated, and must be replaced: a server has
+  // changed, or it is older than `max_age`.
+  bool StartNextStep(Duration max_age);
+
   int32_t GetIncomingCount(ServerId server_id) const {
     return nodes_[node_indexes_.at(server_id)].incoming_count;
   }
@@ -98,6 +103,8 @@ class Placer {
     // Among the nodes that accept replicas, when the counts were loaded.
     int32_t min_replica_count = 0;
     int32_t mean_replica_count = 0;
+    int32_t max_replica_count = 0;                           // Among all nodes.
+    std::optional<std::vector<uint32_t>> underloaded_nodes;  // Listed on first use.
     std::priority_queue<LeaderCandidate, std::vector<LeaderCandidate>, std::greater<>> leader_queue;
   };
 
@@ -110,14 +117,17 @@ class Placer {
 
   // `get_cost` maps a Candidate to a std::optional<Cost>. A node that still holds an old replica of
   // `tablet_id` is skipped. `get_min_cost` maps a number of excess peers to a lower bound on the
-  // first part of a Cost.
+  // first part of a Cost. If `node_indexes` is given, only those nodes are visited.
   template <typename GetCost, typename GetMinCost>
   std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
-                                            GetCost get_cost, GetMinCost get_min_cost);
+                                            GetCost get_cost, GetMinCost get_min_cost,
+                                            const std::vector<uint32_t>* node_indexes = nullptr);
   uint32_t FindCheapestLeader(TableCounts& table);
   std::vector<uint32_t>& GetLivePeers(uint32_t node_index);
 
   TableCounts& GetTableCounts(TableId table_id);
+  // The nodes that can take another move, and have a count far enough below some other node's.
+  const std::vector<uint32_t>& ListUnderloadedNodes(TableCounts& table);
   void SummarizeCounts(TableCounts& table) const;
   NodeIndexes ListNodes(const Configuration& configuration, ServerId excluded_id) const;
   uint64_t GetConflictScore(const NodeIndexes& kept, uint32_t node_index) const;
@@ -128,7 +138,8 @@ class Placer {
   const ClusterView& view_;
   const MasterOptions& options_;
   Random& random_;
-  const size_t visit_budget_;
+  const uint64_t server_version_;
+  const Duration creation_time_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<ServerId, uint32_t> node_indexes_;
   std::vector<uint8_t> kept_counts_by_location_;

@@ -5,8 +5,15 @@
 namespace nyala::master {
 namespace {
 
-// Inspecting a tablet is much cheaper than planning for it.
-constexpr size_t kInspectionsPerPlannedTablet = 4;
+// Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
+constexpr size_t kMaxPendingCount = 1024;
+// The smallest repair window, as a divisor of the initial one.
+constexpr size_t kMinWindowDivisor = 8;
+
+bool NeedsRetry(TabletCondition condition) {
+  return condition == TabletCondition::kNoTarget || condition == TabletCondition::kNoSpace ||
+         condition == TabletCondition::kRefused || condition == TabletCondition::kMoving;
+}
 
 }  // namespace
 
@@ -39,8 +46,17 @@ const char* DescribeCondition(TabletCondition condition) {
 }
 
 void RepairPlanner::NoteChanges(const ClusterChanges& changes) {
-  needs_sweep_ = needs_sweep_ || changes.has_server_changed;
-  changed_ids_.insert(changed_ids_.end(), changes.tablet_ids.begin(), changes.tablet_ids.end());
+  worklist_.NoteChanges(changes);
+  // A new server has no tablets, but it may be the target that others lack.
+  if (changes.has_server_changed) next_retry_time_ = {};
+}
+
+void RepairPlanner::NoteLostReplacement(const Replacement& replacement) {
+  worklist_.AddTablet(replacement.tablet_id);
+  if (!replacement.is_repair || view_.running_time() < next_window_reduction_time_) return;
+  next_window_reduction_time_ = view_.running_time() + options_.command_retry_interval;
+  repair_window_ =
+      std::max(repair_window_ / 2, options_.initial_repair_window / kMinWindowDivisor + 1);
 }
 
 void RepairPlanner::NoteRefusal(TabletId tablet_id) {
@@ -48,46 +64,49 @@ void RepairPlanner::NoteRefusal(TabletId tablet_id) {
 }
 
 std::vector<Replacement> RepairPlanner::PlanReplacements() {
-  const size_t inspection_limit = kInspectionsPerPlannedTablet * options_.batch_tablet_count;
-  if (changed_ids_.empty() && view_.running_time() >= next_retry_time_) QueueRetries();
-  for (size_t count = 0; count < inspection_limit && !changed_ids_.empty(); ++count) {
-    QueueTablet(changed_ids_.back());
-    changed_ids_.pop_back();
-  }
-  if (needs_sweep_ && !sweep_cursor_ && !CanStartQueuedRepair()) {
-    needs_sweep_ = false;
-    sweep_cursor_ = kCatalogTabletId;
-  }
-  if (sweep_cursor_) {
-    sweep_cursor_ = catalog_.tablets().VisitFrom(
-        sweep_cursor_, inspection_limit, [&](TabletId id, const Tablet&) { QueueTablet(id); });
-    if (sweep_cursor_) return {};  // The order of the repairs is known only after the sweep.
-  }
+  if (repair_queue_.empty()) QueueRetries();
+  if (!IsRepairActive()) repair_window_ = options_.initial_repair_window;
+  if (repair_queue_.empty())
+    max_sweep_wait_time_ = view_.running_time() + options_.command_retry_interval;
+  worklist_.VisitTablets(options_.batch_tablet_count,
+                         [this](TabletId tablet_id) { QueueTablet(tablet_id); });
+  // The order of the repairs is known only after a sweep, but endless sweeps must not block them.
+  if (worklist_.IsSweeping() && view_.running_time() < max_sweep_wait_time_) return {};
 
   std::vector<Replacement> replacements;
-  std::optional<Placer> placer;
+  if (placer_ && !placer_->StartNextStep(options_.tick_interval)) placer_.reset();
   size_t budget = options_.batch_tablet_count;
-  const auto has_budget = [&] { return budget > 0 && !(placer && placer->HasUsedStepBudget()); };
+  const auto has_budget = [&] { return budget > 0 && !(placer_ && placer_->HasUsedStepBudget()); };
   for (; has_budget() && CanStartQueuedRepair(); --budget) {
     const TabletId tablet_id = repair_queue_.begin()->second;
     repair_queue_.erase(repair_queue_.begin());
-    PlanReplacement(tablet_id, /*is_repair=*/true, placer, replacements);
+    PlanReplacement(tablet_id, /*is_repair=*/true, replacements);
   }
   for (; has_budget() && !move_queue_.empty() && !IsRepairActive(); --budget) {
     const TabletId tablet_id = *move_queue_.begin();
-    if (!PlanReplacement(tablet_id, /*is_repair=*/false, placer, replacements)) break;
+    if (!PlanReplacement(tablet_id, /*is_repair=*/false, replacements)) break;
     move_queue_.erase(tablet_id);
   }
+  if (!CanStartQueuedRepair()) placer_.reset();
   return replacements;
 }
 
 bool RepairPlanner::HasBacklog() const {
-  return needs_sweep_ || sweep_cursor_ || !changed_ids_.empty() || CanStartQueuedRepair();
+  return !worklist_.empty() || CanStartQueuedRepair() || (retry_cursor_ && repair_queue_.empty());
+}
+
+size_t RepairPlanner::CountRunningRepairs() const {
+  return pending_.size() + CountTablets(TabletCondition::kRepairing);
 }
 
 bool RepairPlanner::CanStartQueuedRepair() const {
-  return !repair_queue_.empty() && pending_.size() + CountTablets(TabletCondition::kRepairing) <
-                                       options_.max_concurrent_repairs;
+  return !repair_queue_.empty() && pending_.size() < kMaxPendingCount &&
+         CountRunningRepairs() < repair_window_;
+}
+
+ProblemCounts RepairPlanner::GetProblemCounts(TableId table_id) const {
+  const auto entry = counts_by_table_.find(table_id);
+  return entry == counts_by_table_.end() ? ProblemCounts() : entry->second;
 }
 
 bool RepairPlanner::IsRepairActive() const {
@@ -134,7 +153,7 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
   if (table.IsCreatingTablet(tablet_id)) return {};
   const Configuration& configuration = tablet.configuration;
 
-  Diagnosis diagnosis;
+  Diagnosis diagnosis{.table_id = tablet.table_id};
   size_t voter_count = 0;
   size_t live_count = 0;
   ServerId lost_id;
@@ -213,62 +232,75 @@ void RepairPlanner::QueueTablet(TabletId tablet_id) {
 }
 
 void RepairPlanner::RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis) {
-  auto entry = problems_.find(tablet_id);
-  if (entry != problems_.end()) {
-    --condition_counts_[static_cast<size_t>(entry->second.condition)];
-    if (entry->second.is_under_replicated) --under_replicated_count_;
-    if (!diagnosis.condition) problems_.erase(entry);
+  if (const auto entry = problems_.find(tablet_id); entry != problems_.end()) {
+    CountProblem(tablet_id, entry->second, -1);
+    if (!diagnosis.condition) {
+      if (entry->second.last_target_id && !repair_queue_.empty()) ++repair_window_;
+      problems_.erase(entry);
+    }
   }
   if (!diagnosis.condition) return;
   TabletProblem& problem = problems_[tablet_id];
   problem.condition = *diagnosis.condition;
   problem.is_under_replicated = diagnosis.is_under_replicated;
+  problem.table_id = diagnosis.table_id;
   if (diagnosis.learner_id) problem.last_target_id = diagnosis.learner_id;
-  ++condition_counts_[static_cast<size_t>(problem.condition)];
-  if (problem.is_under_replicated) ++under_replicated_count_;
+  CountProblem(tablet_id, problem, 1);
+}
+
+void RepairPlanner::CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta) {
+  condition_counts_[static_cast<size_t>(problem.condition)] += delta;
+  if (NeedsRetry(problem.condition) && delta > 0) retry_ids_.insert(tablet_id);
+  if (NeedsRetry(problem.condition) && delta < 0) retry_ids_.erase(tablet_id);
+  ProblemCounts& counts = counts_by_table_[problem.table_id];
+  if (problem.is_under_replicated) {
+    under_replicated_count_ += delta;
+    counts.under_replicated_count += delta;
+  }
+  if (problem.IsUnavailable()) counts.unavailable_count += delta;
+  if (counts.under_replicated_count + counts.unavailable_count == 0)
+    counts_by_table_.erase(problem.table_id);
 }
 
 void RepairPlanner::SetCondition(TabletId tablet_id, TabletCondition condition) {
   TabletProblem& problem = problems_.at(tablet_id);
-  --condition_counts_[static_cast<size_t>(problem.condition)];
+  CountProblem(tablet_id, problem, -1);
   problem.condition = condition;
-  ++condition_counts_[static_cast<size_t>(condition)];
+  CountProblem(tablet_id, problem, 1);
 }
 
+// Queues one batch. The interval starts after the last one.
 void RepairPlanner::QueueRetries() {
-  next_retry_time_ = view_.running_time() + options_.command_retry_interval;
-  // Inspecting a long queue again every interval would leave no time to work through it.
-  const bool has_queued_repairs = !repair_queue_.empty();
-  for (const auto& [tablet_id, problem] : problems_) {
-    if (problem.condition == TabletCondition::kNoTarget ||
-        problem.condition == TabletCondition::kNoSpace ||
-        problem.condition == TabletCondition::kRefused ||
-        (problem.condition == TabletCondition::kRepairRequested && !has_queued_repairs) ||
-        problem.condition == TabletCondition::kMoving) {
-      changed_ids_.push_back(tablet_id);
-    }
+  if (view_.running_time() < next_retry_time_) return;
+  auto next = retry_ids_.lower_bound(std::exchange(retry_cursor_, {}));
+  for (size_t count = 0; count < options_.batch_tablet_count && next != retry_ids_.end(); ++count) {
+    worklist_.AddTablet(*next++);
+  }
+  if (next == retry_ids_.end()) {
+    next_retry_time_ = view_.running_time() + options_.command_retry_interval;
+  } else {
+    retry_cursor_ = *next;
   }
 }
 
 bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
-                                    std::optional<Placer>& placer,
                                     std::vector<Replacement>& output) {
   const Diagnosis diagnosis = InspectTablet(tablet_id);
   if (!diagnosis.needs_replacement) return true;
   if (diagnosis.is_repair != is_repair) {
-    changed_ids_.push_back(tablet_id);
+    worklist_.AddTablet(tablet_id);
     return true;
   }
-  if (!placer) placer.emplace(catalog_, view_, pending_, options_, random_);
+  if (!placer_) placer_.emplace(catalog_, view_, pending_, options_, random_);
   TabletProblem& problem = problems_.at(tablet_id);
   const auto [target_id, lacks_space] =
-      placer->ChooseReplacementTarget(tablet_id, diagnosis.old_server_id, problem.last_target_id);
+      placer_->ChooseReplacementTarget(tablet_id, diagnosis.old_server_id, problem.last_target_id);
   if (!target_id) {
     SetCondition(tablet_id, lacks_space ? TabletCondition::kNoSpace : TabletCondition::kNoTarget);
     return true;
   }
   if (!is_repair) {
-    if (std::cmp_greater_equal(placer->GetIncomingCount(target_id),
+    if (std::cmp_greater_equal(placer_->GetIncomingCount(target_id),
                                options_.max_moves_per_server)) {
       return false;
     }
@@ -278,7 +310,7 @@ bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
   const Replacement replacement{tablet_id, catalog_.tablets().Find(tablet_id)->configuration.index,
                                 diagnosis.old_server_id, target_id, is_repair};
   problem.last_target_id = target_id;
-  placer->CountReplacement(replacement);
+  placer_->CountReplacement(replacement);
   pending_[tablet_id] = replacement;
   output.push_back(replacement);
   return true;

@@ -13,6 +13,7 @@
 #include "master/cluster_view.h"
 #include "master/pending_replacements.h"
 #include "master/placement.h"
+#include "master/tablet_worklist.h"
 
 namespace nyala::master {
 
@@ -42,7 +43,13 @@ struct TabletProblem {
 
   TabletCondition condition = TabletCondition::kNoLeader;
   bool is_under_replicated = false;
+  TableId table_id;
   ServerId last_target_id;  // Avoided if the tablet needs another target.
+};
+
+struct ProblemCounts {
+  int64_t under_replicated_count = 0;
+  int64_t unavailable_count = 0;
 };
 
 class RepairPlanner {
@@ -53,6 +60,9 @@ class RepairPlanner {
       : catalog_(catalog), view_(view), pending_(pending), options_(options), random_(random) {}
 
   void NoteChanges(const ClusterChanges& changes);
+
+  // A command has had no effect within its time, which may be a sign of overload.
+  void NoteLostReplacement(const Replacement& replacement);
 
   // The tablet's leader has refused a replacement; it is planned again after the retry interval.
   void NoteRefusal(TabletId tablet_id);
@@ -72,6 +82,7 @@ class RepairPlanner {
     return condition_counts_[static_cast<size_t>(condition)];
   }
   size_t under_replicated_count() const { return under_replicated_count_; }
+  ProblemCounts GetProblemCounts(TableId table_id) const;
   size_t CountUnavailableTablets() const;
   size_t CountChangingTablets() const;
   size_t CountBlockedTablets() const;
@@ -86,6 +97,7 @@ class RepairPlanner {
     bool needs_replacement = false;
     bool is_repair = false;
     int spare_voter_count = 0;  // Live voters beyond the majority.
+    TableId table_id;
     ServerId old_server_id;
     ServerId learner_id;
   };
@@ -94,12 +106,13 @@ class RepairPlanner {
   Diagnosis InspectTablet(TabletId tablet_id);
   void QueueTablet(TabletId tablet_id);
   void RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis);
+  void CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta);
   void SetCondition(TabletId tablet_id, TabletCondition condition);
   void QueueRetries();
+  size_t CountRunningRepairs() const;
   bool CanStartQueuedRepair() const;
   // Returns false if a move must wait for its target.
-  bool PlanReplacement(TabletId tablet_id, bool is_repair, std::optional<Placer>& placer,
-                       std::vector<Replacement>& output);
+  bool PlanReplacement(TabletId tablet_id, bool is_repair, std::vector<Replacement>& output);
 
   const Catalog& catalog_;
   const ClusterView& view_;
@@ -107,17 +120,24 @@ class RepairPlanner {
   const MasterOptions& options_;
   Random& random_;
 
-  // A server's change starts a sweep over all tablets, in bounded steps.
-  bool needs_sweep_ = true;
-  TabletId sweep_cursor_;  // Zero between sweeps.
-  std::vector<TabletId> changed_ids_;
+  TabletWorklist worklist_{catalog_, view_};
+  Duration max_sweep_wait_time_{};
+  std::optional<Placer> placer_;                            // Kept while repairs can start.
   absl::btree_set<std::pair<int, TabletId>> repair_queue_;  // By spare voter count.
   absl::btree_set<TabletId> move_queue_;
+  absl::btree_set<TabletId> retry_ids_;  // Whose condition may end without a change.
+  TabletId retry_cursor_;
   Duration next_retry_time_{};
+
+  // The number of repairs that may be in progress. As in TCP's slow start, it grows by one with
+  // each finished repair while others wait, and is halved when commands are lost.
+  size_t repair_window_ = options_.initial_repair_window;
+  Duration next_window_reduction_time_{};
 
   absl::btree_map<TabletId, TabletProblem> problems_;
   std::array<size_t, kTabletConditionCount> condition_counts_{};
   size_t under_replicated_count_ = 0;
+  absl::flat_hash_map<TableId, ProblemCounts> counts_by_table_;
 };
 
 }  // namespace nyala::master

@@ -18,7 +18,8 @@ ReplicaBalancer::ReplicaBalancer(const Catalog& catalog, const ClusterView& view
       next_batch_time_(view.running_time() + options.replica_balance_delay) {}
 
 void ReplicaBalancer::NoteChanges(const ClusterChanges& changes) {
-  needs_round_ = needs_round_ || !changes.empty();
+  needs_round_ = needs_round_ || changes.has_server_changed || changes.has_space_changed ||
+                 changes.has_placement_changed;
   if (changes.has_server_changed) {
     next_batch_time_ = view_.running_time() + options_.replica_balance_delay;
   }
@@ -26,13 +27,26 @@ void ReplicaBalancer::NoteChanges(const ClusterChanges& changes) {
 
 std::vector<Replacement> ReplicaBalancer::PlanMoves() {
   if (IsIdle() || view_.running_time() < next_batch_time_) return {};
-  next_batch_time_ = view_.running_time() + options_.tick_interval / 2;
-  if (!sampler_) {
-    sampler_.emplace(catalog_, random_);
+  if (!survey_ && !sampler_) {
+    survey_.emplace(catalog_, view_, random_);
     needs_round_ = !pending_.empty();
     is_stalled_ = !std::exchange(has_round_moved_, false);
   }
+  if (survey_) {
+    if (!survey_->RunStep()) return {};
+    sampler_.emplace(catalog_, survey_->server_ids(), random_);
+    survey_.reset();
+  }
+  std::vector<Replacement> moves;
+  if (!sampler_->IsFinished()) moves = ExamineBatch(*sampler_);
+  if (sampler_->IsFinished()) sampler_.reset();
+  if (!sampler_ || !pending_.empty() || view_.HasLearners()) {
+    next_batch_time_ = view_.running_time() + options_.tick_interval / 2;
+  }
+  return moves;
+}
 
+std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
   Placer placer(catalog_, view_, pending_, options_, random_);
   std::vector<Replacement> moves;
   absl::flat_hash_set<ServerId> busy_server_ids;
@@ -47,9 +61,10 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
   };
 
   std::vector<std::pair<TabletId, BalancingMove>> deferred_moves;
-  const size_t batch_size = GetPlacementBatchSize(view_, options_);
-  for (size_t count = 0; count < batch_size && !sampler_->IsFinished(); ++count) {
-    const TabletId tablet_id = sampler_->TakeTablet();
+  for (size_t count = 0;
+       count < options_.batch_tablet_count && !placer.HasUsedStepBudget() && !sampler.IsFinished();
+       ++count) {
+    const TabletId tablet_id = sampler.TakeTablet();
     const Tablet* tablet = catalog_.tablets().Find(tablet_id);
     if (tablet == nullptr || pending_.contains(tablet_id) ||
         catalog_.GetTable(tablet->table_id).operation ||
@@ -78,7 +93,6 @@ std::vector<Replacement> ReplicaBalancer::PlanMoves() {
     has_round_moved_ = true;
     is_stalled_ = false;
   }
-  if (sampler_->IsFinished()) sampler_.reset();
   return moves;
 }
 

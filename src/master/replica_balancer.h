@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "master/cluster_view.h"
+#include "master/imbalance_survey.h"
 #include "master/pending_replacements.h"
 #include "master/tablet_sampler.h"
 
 namespace nyala::master {
 
-// Works in rounds over all tablets, and rests after a round without a change or a move.
+// A round surveys the servers' counts, and then examines the tablets of the servers that it found.
+// The balancer rests after a round without a change or a move.
 class ReplicaBalancer {
  public:
   ReplicaBalancer(const Catalog& catalog, const ClusterView& view, PendingReplacements& pending,
@@ -18,13 +20,20 @@ class ReplicaBalancer {
 
   void NoteChanges(const ClusterChanges& changes);
 
-  // Examines one batch of tablets per tick, and adds the moves to `pending`. The caller does not
+  // Does a bounded amount of work, and adds the moves to `pending`. The caller does not
   // call it while repairs run.
   std::vector<Replacement> PlanMoves();
 
-  bool IsIdle() const { return !needs_round_ && !sampler_; }
+  bool IsIdle() const { return !needs_round_ && !survey_ && !sampler_; }
+
+  // Whether PlanMoves() should be called again at once. While moves run, it works once per tick.
+  bool HasBacklog() const {
+    return (survey_ || sampler_) && view_.running_time() >= next_batch_time_;
+  }
 
  private:
+  std::vector<Replacement> ExamineBatch(TabletSampler& sampler);
+
   const Catalog& catalog_;
   const ClusterView& view_;
   PendingReplacements& pending_;
@@ -33,6 +42,7 @@ class ReplicaBalancer {
   bool needs_round_ = true;
   bool has_round_moved_ = true;
   bool is_stalled_ = false;  // No move since the start of the previous round.
+  std::optional<ImbalanceSurvey> survey_;
   std::optional<TabletSampler> sampler_;
   Duration next_batch_time_;
 };

@@ -14,12 +14,18 @@ const ReplicaLoad::TableLoad& ReplicaLoad::GetTableLoad(TableId table_id) const 
   return entry == tables_.end() ? empty_table_load_ : entry->second;
 }
 
-void ReplicaLoad::CountTablet(TableId table_id, const Configuration& configuration, int32_t delta) {
+void ReplicaLoad::CountTablet(TabletId tablet_id, TableId table_id,
+                              const Configuration& configuration, int32_t delta) {
   const ServerIds final_ids = configuration.ListFinalServers();
   TableLoad& table_load = tables_[table_id];
   for (const Member& member : configuration.members) {
     ServerLoad& load = servers_[member.server_id];
     load.member_count += delta;
+    if (delta > 0) {
+      load.tablet_ids.insert(load.tablet_ids.end(), tablet_id);
+    } else {
+      load.tablet_ids.erase(tablet_id);
+    }
     if (!member.IsVoter()) load.incoming_count += delta;
     if (std::ranges::find(final_ids, member.server_id) == final_ids.end()) {
       load.outgoing_count += delta;

@@ -1,6 +1,7 @@
 // Per-server counts that are derived from the catalog's configurations and updated with them.
 #pragma once
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "master/configuration.h"
 
@@ -18,6 +19,7 @@ struct ServerLoad {
   int32_t incoming_count = 0;  // Learners.
   int32_t outgoing_count = 0;  // Voters that a pending change replaces.
   absl::flat_hash_map<ServerId, int32_t> shared_tablet_counts;  // By peer; never zero.
+  absl::btree_set<TabletId> tablet_ids;                         // Current memberships.
 };
 
 // The iteration order of the hash maps must not affect any decision.
@@ -25,11 +27,11 @@ class ReplicaLoad {
  public:
   using TableLoad = absl::flat_hash_map<ServerId, ReplicaCounts>;
 
-  void AddTablet(TableId table_id, const Configuration& configuration) {
-    CountTablet(table_id, configuration, 1);
+  void AddTablet(TabletId tablet_id, TableId table_id, const Configuration& configuration) {
+    CountTablet(tablet_id, table_id, configuration, 1);
   }
-  void RemoveTablet(TableId table_id, const Configuration& configuration) {
-    CountTablet(table_id, configuration, -1);
+  void RemoveTablet(TabletId tablet_id, TableId table_id, const Configuration& configuration) {
+    CountTablet(tablet_id, table_id, configuration, -1);
   }
   void RemoveTable(TableId table_id) { tables_.erase(table_id); }
 
@@ -37,7 +39,8 @@ class ReplicaLoad {
   const TableLoad& GetTableLoad(TableId table_id) const;
 
  private:
-  void CountTablet(TableId table_id, const Configuration& configuration, int32_t delta);
+  void CountTablet(TabletId tablet_id, TableId table_id, const Configuration& configuration,
+                   int32_t delta);
 
   absl::flat_hash_map<ServerId, ServerLoad> servers_;
   absl::flat_hash_map<TableId, TableLoad> tables_;

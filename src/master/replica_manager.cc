@@ -39,6 +39,7 @@ void ReplicaManager::RunStep() {
   if (!repair_planner_.HasBacklog() && !repair_planner_.IsRepairActive() &&
       repair_planner_.CountTablets(TabletCondition::kMoveQueued) == 0) {
     SendReplacements(replica_balancer_.PlanMoves());
+    if (replica_balancer_.HasBacklog()) context_.request_step();
   }
   SendTransfers(leader_balancer_.PlanTransfers());
   if (repair_planner_.HasBacklog() || leader_balancer_.IsInRound()) context_.request_step();
@@ -98,14 +99,12 @@ void ReplicaManager::ExpireReplacements() {
   const Duration now = context_.view.running_time();
   if (now < next_expiry_time_) return;
   next_expiry_time_ = now + context_.options.tick_interval;
-  ClusterChanges expired;
   absl::erase_if(pending_, [&](const auto& entry) {
     if (entry.second.expiry_time > now) return false;
     context_.runtime.metrics.CountEvent("master_lost_replacements_total");
-    expired.tablet_ids.push_back(entry.first);
+    repair_planner_.NoteLostReplacement(entry.second);
     return true;
   });
-  repair_planner_.NoteChanges(expired);
 }
 
 void ReplicaManager::SendTransfers(const std::vector<LeadershipTransfer>& transfers) {

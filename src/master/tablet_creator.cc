@@ -4,7 +4,6 @@
 
 #include "master/encoded_field.h"
 #include "master/locations.h"
-#include "master/placement.h"
 #include "master/table_limits.h"
 #include "proto/tserver.pb.h"
 
@@ -64,26 +63,36 @@ bool TabletCreator::RunStep(const Table& table) {
     context_.request_step();
   }
   batches_.remove_if([&](Batch& batch) { return AdvanceBatch(table, batch); });
-  if (is_window_open && proposed_slots_.empty() && !unplaced_slots_.empty()) PlaceNextBatch(table);
+  if (is_window_open && !unplaced_slots_.empty()) PlaceNextBatch(table);
   return unplaced_slots_.empty() && proposed_slots_.empty() && resumed_slots_.empty() &&
          batches_.empty();
 }
 
 void TabletCreator::PlaceNextBatch(const Table& table) {
-  Placer placer(context_.catalog, context_.view, {}, context_.options, context_.runtime.random);
-  proto::CatalogCommand command;
-  proto::CatalogCommand::PlaceTablets& placements = *command.mutable_place_tablets();
-  placements.set_table_id(table_id_.value());
-  const size_t max_count = std::min<size_t>(
-      {unplaced_slots_.size(), context_.options.batch_tablet_count, batch_tablet_count_});
-  for (size_t index = 0; index < max_count && !placer.HasUsedStepBudget(); ++index) {
-    const ServerIds members = placer.PlaceTablet(table_id_, table.GetReplicationFactor(),
-                                                 table.operation->tablet_ids_size());
-    if (members.empty()) return;
-    placements.add_slots(unplaced_slots_[index]);
-    for (const ServerId server_id : members) placements.add_server_ids(server_id.value());
+  // A placer counts its own choices, so only a change of a server outdates it.
+  if (!placer_ || !placer_->StartNextStep(Duration::max())) {
+    placer_.emplace(context_.catalog, context_.view, PendingReplacements(), context_.options,
+                    context_.runtime.random);
   }
-  const int count = placements.slots_size();
+  const size_t max_count =
+      std::min<size_t>({unplaced_slots_.size(), context_.options.GetTabletsPerCatalogCommand(),
+                        batch_tablet_count_});
+  for (size_t index = placements_.slots_size(); index < max_count; ++index) {
+    if (placer_->HasUsedStepBudget()) return context_.request_step();
+    const ServerIds members = placer_->PlaceTablet(table_id_, table.GetReplicationFactor(),
+                                                   table.operation->tablet_ids_size());
+    if (members.empty()) return;
+    placements_.add_slots(unplaced_slots_[index]);
+    for (const ServerId server_id : members) placements_.add_server_ids(server_id.value());
+  }
+  if (proposed_slots_.empty()) ProposePlacements();
+}
+
+void TabletCreator::ProposePlacements() {
+  const int count = placements_.slots_size();
+  proto::CatalogCommand command;
+  placements_.set_table_id(table_id_.value());
+  *command.mutable_place_tablets() = std::exchange(placements_, {});
   proposal_index_ = context_.ProposeCommand(std::move(command));
   if (proposal_index_ == 0) return;
   const auto end = unplaced_slots_.begin() + count;

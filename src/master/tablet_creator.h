@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "master/operation_driver.h"
+#include "master/placement.h"
 
 namespace nyala::master {
 
@@ -33,6 +34,7 @@ class TabletCreator final : public StageTask {
   };
 
   void PlaceNextBatch(const Table& table);
+  void ProposePlacements();
   void SizeWindow(const Table& table);
   // Returns whether the batch is finished.
   bool AdvanceBatch(const Table& table, Batch& batch);
@@ -48,6 +50,9 @@ class TabletCreator final : public StageTask {
   size_t window_tablet_count_ = 0;  // Bounds the tablets that are placed but not complete.
   size_t batch_tablet_count_ = 0;
   std::deque<Slot> unplaced_slots_;
+  // Placing overlaps the commit of the previous command, whose tablets only `placer_` counts.
+  std::optional<Placer> placer_;
+  proto::CatalogCommand::PlaceTablets placements_;  // For the first of `unplaced_slots_`.
   std::vector<Slot> proposed_slots_;
   std::vector<Slot> placed_slots_;  // Committed, and waiting for a full batch.
   LogIndex proposal_index_ = 0;

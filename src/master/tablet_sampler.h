@@ -1,4 +1,4 @@
-// Visits every visible tablet once, in a scattered order.
+// Visits a set of tablets, in a scattered order.
 #pragma once
 
 #include <utility>
@@ -14,7 +14,9 @@ namespace nyala::master {
 // incompletely.
 class TabletSampler {
  public:
-  TabletSampler(const Catalog& catalog, Random& random);
+  // Visits at least the visible tablets of `server_ids`, and all visible tablets if those are many.
+  TabletSampler(const Catalog& catalog, const absl::btree_set<ServerId>& server_ids,
+                Random& random);
 
   bool IsFinished() const { return remaining_count_ == 0; }
 
@@ -23,6 +25,7 @@ class TabletSampler {
 
  private:
   const Catalog& catalog_;
+  std::vector<TabletId> tablet_ids_;                        // Empty if all tablets are visited.
   std::vector<std::pair<uint64_t, TableId>> table_starts_;  // The position of each first tablet.
   uint64_t tablet_count_ = 0;
   uint64_t stride_ = 1;  // Coprime to `tablet_count_`.

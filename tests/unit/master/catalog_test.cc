@@ -229,5 +229,21 @@ TEST_F(CatalogTest, RejectsDamagedSnapshotsAndUnknownVersions) {
   EXPECT_TRUE(absl::IsFailedPrecondition(catalog_.ApplyCommand(command, 1)));
 }
 
+TEST(CatalogSnapshotTest, EncoderIgnoresLaterCommands) {
+  ClusterModel model;
+  model.AddServers(3);
+  const TabletId tablet_id = model.catalog.GetTable(model.CreateTable("events", 200)).tablet_ids[0];
+  model.CreateTable("shipments", 200);
+  const std::string expected_snapshot = model.catalog.EncodeSnapshot();
+  auto encode_snapshot = model.catalog.CreateSnapshotEncoder();
+
+  model.AddLearner({tablet_id, 0, ServerId(1), model.AddServer()});
+  model.CreateTable("sensors", 10);
+  proto::DropTableRequest drop;
+  drop.set_name("shipments");
+  model.FinishOperation(model.BeginOperation(drop).value());
+  EXPECT_EQ(encode_snapshot(), expected_snapshot);
+}
+
 }  // namespace
 }  // namespace nyala::master

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "master/imbalance_survey.h"
 #include "master/leader_balancer.h"
 #include "unit/master/model/cluster_model.h"
 
@@ -133,24 +134,47 @@ TEST(BalancingTest, RestartedServerGetsItsLeadershipsBack) {
 }
 
 TEST(BalancingTest, RoundLimitsTransfersForBalanceButNotThoseForMaintenance) {
-  ClusterModel model({.max_balancing_transfer_count = 10});
-  model.AddServers(6);
-  model.CreateTable("events", 600);
+  ClusterModel model;
+  model.AddServers(3);
+  model.CreateTable("events", 900);
   model.StopServer(ServerId(1));
   model.AdvanceTime(5s);
   model.ResumeServer(ServerId(1));
   model.AdvanceTime(5s);
-  const auto count_transfers = [&] {
-    return LeaderBalancer(model.catalog, model.view, model.options, model.random)
-        .PlanTransfers()
-        .size();
+  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  const auto run_round = [&] {
+    model.AdvanceTime(model.options.command_retry_interval);
+    balancer.NoteChanges(model.view.TakeChanges());
+    for (const LeadershipTransfer& transfer : balancer.PlanTransfers()) {
+      model.ElectLeader(transfer.tablet_id, transfer.new_leader_id);
+    }
   };
-  EXPECT_EQ(count_transfers(), 10);
+  for (const uint32_t expected_count : {16, 16 + 32, 16 + 32 + 64}) {
+    run_round();
+    EXPECT_EQ(model.view.FindServer(ServerId(1))->leader_count, expected_count);
+  }
 
   model.SetServerMode(ServerId(2), proto::SERVER_MODE_MAINTENANCE);
-  EXPECT_EQ(count_transfers(), 10 + model.view.FindServer(ServerId(2))->leader_count);
+  run_round();
+  EXPECT_EQ(model.view.FindServer(ServerId(2))->leader_count, 0);
   BalanceLeaders(model);
-  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 10);
+  EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 450 * 4 / 100);
+}
+
+TEST(BalancingTest, SurveyListsOnlyTheServersThatAMoveMayInvolve) {
+  ClusterModel model({.max_peer_count = 8});
+  model.AddServers(100);
+  model.CreateTable("events", 5000);
+  const auto count_listed_servers = [&] {
+    ImbalanceSurvey survey(model.catalog, model.view, model.random);
+    while (!survey.RunStep()) {
+    }
+    return survey.server_ids().size();
+  };
+  EXPECT_EQ(count_listed_servers(), 0);
+  model.AddServer();
+  EXPECT_GT(count_listed_servers(), 0);
+  EXPECT_LE(count_listed_servers(), 8);
 }
 
 TEST(BalancingTest, ServerInMaintenanceLeadsNothingAndKeepsItsReplicas) {

@@ -49,19 +49,50 @@ TEST_F(RepairPlannerTest, WaitsForTheDelayThenSpreadsAllRepairsAtOnce) {
   EXPECT_EQ(planner_.under_replicated_count(), 0);
 }
 
-TEST_F(RepairPlannerTest, RepairsBeyondTheLimitStartAsOthersFinish) {
-  model_.options.max_concurrent_repairs = 200;
+TEST_F(RepairPlannerTest, RepairWindowDoublesAsRepairsFinish) {
+  model_.options.initial_repair_window = 50;
   model_.AddServers(6);
   model_.CreateTable("events", 1000);
   model_.StopServer(kVictimId);
   std::vector<Replacement> repairs = PlanAfter(31s);
-  for (const size_t expected_count : {200, 200, 100}) {
+  for (const size_t expected_count : {50, 100, 200, 150}) {
     ASSERT_EQ(repairs.size(), expected_count);
     EXPECT_TRUE(PlanAfter(2s).empty());
     for (const Replacement& repair : repairs) model_.CompleteReplacement(repair);
     repairs = PlanAfter(100ms);
   }
   EXPECT_TRUE(planner_.problems().empty());
+}
+
+TEST_F(RepairPlannerTest, LostCommandsHalveTheRepairWindowOnce) {
+  model_.options.initial_repair_window = 200;
+  model_.AddServers(6);
+  model_.CreateTable("events", 1000);
+  model_.StopServer(kVictimId);
+  for (const Replacement& repair : PlanAfter(31s)) planner_.NoteLostReplacement(repair);
+  model_.pending.clear();
+  EXPECT_EQ(PlanAfter(100ms).size(), 100);
+}
+
+TEST(TabletWorklistTest, VisitsOnlyTheTabletsThatAChangeAffects) {
+  ClusterModel model;
+  model.AddServers(30);
+  model.CreateTable("events", 3000);
+  model.view.TakeChanges();
+  TabletWorklist worklist(model.catalog, model.view);
+  const auto count_visits = [&] {
+    worklist.NoteChanges(model.view.TakeChanges());
+    std::set<TabletId> tablet_ids;
+    while (!worklist.empty())
+      worklist.VisitTablets(64, [&](TabletId tablet_id) { tablet_ids.insert(tablet_id); });
+    return tablet_ids.size();
+  };
+  EXPECT_EQ(count_visits(), 3000);
+  model.StopServer(kVictimId);
+  model.AdvanceTime(5s);
+  EXPECT_EQ(count_visits(), model.catalog.load().GetServerLoad(kVictimId).member_count);
+  model.CreateTable("shipments", 7);
+  EXPECT_EQ(count_visits(), 7);
 }
 
 TEST_F(RepairPlannerTest, EmptyDiskIsRepairedAtOnceAndNotOnlyOntoTheNewServer) {

@@ -3,18 +3,26 @@
 #include <malloc.h>
 
 #include <chrono>
+#include <ctime>
 #include <set>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
-#include "master/garbage_collector.h"
 #include "master/locations.h"
+#include "master/replica_balancer.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
 namespace {
 
 constexpr uint32_t kBucketCount = 400;
+
+// Other programs on the machine do not lengthen this.
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 class StepTimer {
  public:
@@ -28,9 +36,9 @@ class StepTimer {
 
   template <typename Step>
   void RunStep(Step step) {
-    const auto start = std::chrono::steady_clock::now();
+    const Duration start = GetThreadCpuTime();
     step();
-    const Duration elapsed = std::chrono::steady_clock::now() - start;
+    const Duration elapsed = GetThreadCpuTime() - start;
     ++step_count_;
     total_ += elapsed;
     longest_ = std::max(longest_, elapsed);
@@ -58,37 +66,61 @@ void PrintBalance(const ClusterModel& model, const char* moment) {
       peers.maximum, 100.0 * static_cast<double>(peer_sum) / server_count / (server_count - 1));
 }
 
+void MeasurePlacement(ClusterModel& model, TableId table_id) {
+  const uint32_t slot_count = model.catalog.GetTable(table_id).operation->tablet_ids_size();
+  Placer placer(model.catalog, model.view, {}, model.options, model.random);
+  StepTimer apply_timer("apply placements");
+  StepTimer place_timer("place");
+  for (uint32_t slot = 0; slot < slot_count;) {
+    proto::CatalogCommand command;
+    auto& placements = *command.mutable_place_tablets();
+    placements.set_table_id(table_id.value());
+    const uint32_t end_slot =
+        std::min(slot_count, slot + model.options.GetTabletsPerCatalogCommand());
+    while (slot < end_slot) {
+      place_timer.RunStep([&] {
+        for (placer.StartNextStep(Duration::max()); slot < end_slot && !placer.HasUsedStepBudget();
+             ++slot) {
+          placements.add_slots(slot);
+          for (const ServerId server_id : placer.PlaceTablet(table_id, 3, slot_count))
+            placements.add_server_ids(server_id.value());
+        }
+      });
+    }
+    apply_timer.RunStep([&] { model.ApplyCommand(command); });
+  }
+}
+
+void MeasureReports(ClusterModel& model) {
+  StepTimer timer("parse and apply reports");
+  for (const auto& [id, server] : model.view.servers()) {
+    const auto& tablet_ids = model.catalog.load().GetServerLoad(id).tablet_ids;
+    for (auto next = tablet_ids.begin(); next != tablet_ids.end();) {
+      proto::HeartbeatRequest heartbeat = model.MakeHeartbeat(id);
+      for (; next != tablet_ids.end() &&
+             std::cmp_less(heartbeat.replicas_size(), model.options.GetTabletsPerCatalogCommand());
+           ++next) {
+        proto::ReplicaStatus& status = *heartbeat.add_replicas();
+        status.set_tablet_id(next->value());
+        status.set_term(1);
+        status.set_is_leader(model.GetConfiguration(*next).members[0].server_id == id);
+      }
+      const std::string bytes = heartbeat.SerializeAsString();
+      timer.RunStep([&] {
+        proto::HeartbeatRequest parsed;
+        NYALA_CHECK(parsed.ParseFromString(bytes) && model.view.ApplyHeartbeat(parsed));
+      });
+    }
+  }
+}
+
 TableId MeasureCreation(ClusterModel& model, size_t tablet_count) {
   const proto::CreateTableRequest request =
       MakeCreateRequest("events", kBucketCount, static_cast<int>(tablet_count / kBucketCount));
   TableId table_id;
   StepTimer("validate and begin").RunStep([&] { table_id = *model.BeginOperation(request); });
-  std::map<ServerId, std::vector<TabletId>> tablet_ids_by_server;
-  {
-    StepTimer timer("place and apply");
-    for (std::vector<TabletId> batch(1); !batch.empty();) {
-      timer.RunStep([&] { batch = model.PlaceBatch(table_id); });
-      for (const TabletId tablet_id : batch) {
-        for (const Member& member : model.GetConfiguration(tablet_id).members) {
-          tablet_ids_by_server[member.server_id].push_back(tablet_id);
-        }
-      }
-    }
-  }
-  {
-    StepTimer timer("full report");
-    for (const auto& [server_id, tablet_ids] : tablet_ids_by_server) {
-      proto::HeartbeatRequest heartbeat = model.MakeHeartbeat(server_id);
-      heartbeat.set_is_full_report(true);
-      for (const TabletId tablet_id : tablet_ids) {
-        proto::ReplicaStatus& status = *heartbeat.add_replicas();
-        status.set_tablet_id(tablet_id.value());
-        status.set_term(1);
-        status.set_is_leader(model.GetConfiguration(tablet_id).members[0].server_id == server_id);
-      }
-      timer.RunStep([&] { model.view.ApplyHeartbeat(heartbeat); });
-    }
-  }
+  MeasurePlacement(model, table_id);
+  MeasureReports(model);
   StepTimer("publish").RunStep([&] { model.AdvanceOperation(table_id); });
   model.view.TakeChanges();
   return table_id;
@@ -111,34 +143,54 @@ void MeasureLookups(ClusterModel& model, const Table& table) {
 
 void MeasureRepair(ClusterModel& model, uint32_t lost_server_count) {
   RepairPlanner planner(model.catalog, model.view, model.pending, model.options, model.random);
+  for (StepTimer timer("sweep of a new leader"); planner.HasBacklog();) {
+    timer.RunStep([&] { planner.PlanReplacements(); });
+  }
   for (uint32_t number = 1; number <= lost_server_count; ++number)
     model.StopServer(ServerId(number));
-  model.AdvanceTime(model.options.heartbeat_interval + model.options.repair_delay);
-  planner.NoteChanges(model.view.TakeChanges());
-  std::vector<Replacement> repairs;
-  Duration unapplied_time{};
-  for (StepTimer timer("sweep and plan repairs"); planner.HasBacklog();) {
-    const auto start_time = std::chrono::steady_clock::now();
-    timer.RunStep(
-        [&] { std::ranges::copy(planner.PlanReplacements(), std::back_inserter(repairs)); });
-    // The planner's retries follow the master's time.
-    for (unapplied_time += std::chrono::steady_clock::now() - start_time; unapplied_time >= 1s;
-         unapplied_time -= 1s) {
-      model.AdvanceTime(1s);
-    }
-  }
-  std::set<ServerId> source_ids;
+  model.AdvanceTime(model.options.repair_delay + 2s);
   std::map<ServerId, size_t> counts_by_target;
+  size_t repair_count = 0;
   size_t max_count = 0;
-  for (const Replacement& repair : repairs) {
-    for (const Member& member : model.GetConfiguration(repair.tablet_id).members) {
-      if (member.server_id != repair.old_server_id) source_ids.insert(member.server_id);
+  planner.NoteChanges(model.view.TakeChanges());
+  for (StepTimer timer("plan repairs"); planner.HasBacklog();
+       planner.NoteChanges(model.view.TakeChanges())) {
+    while (planner.HasBacklog()) timer.RunStep([&] { planner.PlanReplacements(); });
+    for (const auto& [tablet_id, repair] : PendingReplacements(model.pending)) {
+      ++repair_count;
+      max_count = std::max(max_count, ++counts_by_target[repair.new_server_id]);
+      model.CompleteReplacement(repair);
     }
-    max_count = std::max(max_count, ++counts_by_target[repair.new_server_id]);
-    model.CompleteReplacement(repair);
   }
-  absl::PrintF("%d repairs from %d sources to %d targets, at most %d to one\n", repairs.size(),
-               source_ids.size(), counts_by_target.size(), max_count);
+  absl::PrintF("%d repairs to %d targets, at most %d to one\n", repair_count,
+               counts_by_target.size(), max_count);
+}
+
+void MeasureReplicaBalancing(ClusterModel& model) {
+  ReplicaBalancer balancer(model.catalog, model.view, model.pending, model.options, model.random);
+  const Duration start_time = model.view.running_time() + model.options.replica_balance_delay;
+  size_t move_count = 0;
+  for (StepTimer timer("balance replicas"); !balancer.IsIdle();
+       balancer.NoteChanges(model.view.TakeChanges())) {
+    if (!balancer.HasBacklog()) model.AdvanceTime(model.options.tick_interval);
+    std::vector<Replacement> moves;
+    timer.RunStep([&] { moves = balancer.PlanMoves(); });
+    for (const Replacement& move : moves) model.CompleteReplacement(move);
+    move_count += moves.size();
+  }
+  absl::PrintF("%d moves, with %d s of waiting for ticks\n", move_count,
+               (model.view.running_time() - start_time) / 1s);
+}
+
+void MeasureLeaderBalancing(ClusterModel& model, LeaderBalancer& balancer, const char* name) {
+  balancer.NoteChanges(model.view.TakeChanges());
+  for (StepTimer timer(name); !balancer.IsIdle(); balancer.NoteChanges(model.view.TakeChanges())) {
+    if (!balancer.IsInRound()) model.AdvanceTime(model.options.tick_interval);
+    std::vector<LeadershipTransfer> transfers;
+    timer.RunStep([&] { transfers = balancer.PlanTransfers(); });
+    for (const LeadershipTransfer& transfer : transfers)
+      model.ElectLeader(transfer.tablet_id, transfer.new_leader_id);
+  }
 }
 
 void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_count,
@@ -150,23 +202,30 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
   PrintBalance(model, "created");
 
   std::string snapshot;
-  StepTimer("encode snapshot").RunStep([&] { snapshot = model.catalog.EncodeSnapshot(); });
+  absl::AnyInvocable<std::string()> encode_snapshot;
+  StepTimer("capture snapshot").RunStep([&] {
+    encode_snapshot = model.catalog.CreateSnapshotEncoder();
+  });
+  StepTimer("encode snapshot (on a worker)").RunStep([&] { snapshot = encode_snapshot(); });
+  StepTimer("release snapshot").RunStep([&] { encode_snapshot = nullptr; });
   StepTimer("restore snapshot").RunStep([&] {
     NYALA_CHECK(model.catalog.RestoreSnapshot(snapshot).ok());
   });
   absl::PrintF("snapshot: %d KiB\n", snapshot.size() / kKiB);
-  StepTimer("scan one inventory").RunStep([&] {
-    FindGarbageReplicas(model.catalog, *model.view.FindServer(ServerId(1)), 1);
-  });
 
   MeasureLookups(model, model.catalog.GetTable(table_id));
   MeasureRepair(model, lost_server_count);
   PrintBalance(model, "repaired");
   model.AddServer(location_count == 0 ? "" : "zone0");
-  const size_t move_count = BalanceReplicas(model);
-  absl::PrintF("one new server: %d moves, %d transfers\n", move_count, BalanceLeaders(model));
+  MeasureReplicaBalancing(model);
+  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  MeasureLeaderBalancing(model, balancer, "count and balance leaders");
+  const TabletId tablet_id = model.catalog.GetTable(table_id).tablet_ids.back();
+  model.ElectLeader(tablet_id, model.GetConfiguration(tablet_id).members.back().server_id);
+  MeasureLeaderBalancing(model, balancer, "balance after one election");
   PrintBalance(model, "balanced");
 
+  model.options.batch_tablet_count = model.options.GetTabletsPerCatalogCommand();
   proto::DropTableRequest drop;
   drop.set_name("events");
   NYALA_CHECK(model.BeginOperation(drop).ok());

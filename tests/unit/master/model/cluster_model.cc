@@ -278,7 +278,7 @@ size_t BalanceReplicas(ClusterModel& model) {
   size_t move_count = 0;
   for (int tick = 0; !balancer.IsIdle(); ++tick) {
     NYALA_CHECK(tick < 100'000, "replica balancing does not settle");
-    model.AdvanceTime(model.options.tick_interval);
+    if (!balancer.HasBacklog()) model.AdvanceTime(model.options.tick_interval);
     for (const Replacement& move : balancer.PlanMoves()) {
       model.CompleteReplacement(move);
       ++move_count;

@@ -1,0 +1,66 @@
+#include "master/tablet_worklist.h"
+
+#include <algorithm>
+
+namespace nyala::master {
+namespace {
+
+constexpr size_t kPrefetchDistance = 8;
+
+}  // namespace
+
+void TabletWorklist::NoteChanges(const ClusterChanges& changes) {
+  tablet_ids_.insert(tablet_ids_.end(), changes.tablet_ids.begin(), changes.tablet_ids.end());
+  if (changes.first_created_id) AddRange(changes.first_created_id);
+  for (const ServerId server_id : changes.server_ids) AddServer(server_id);
+}
+
+void TabletWorklist::AddServer(ServerId server_id) {
+  if (next_cursor_ == kCatalogTabletId) return;
+  server_cursors_[server_id] = {};
+  // Each tablet has several servers, and a range is read sequentially.
+  if (server_cursors_.size() > view_.servers().size() / 4 + 1) {
+    server_cursors_.clear();
+    AddRange(kCatalogTabletId);
+  }
+}
+
+void TabletWorklist::AddRange(TabletId first_id) {
+  next_cursor_ = next_cursor_ ? std::min(next_cursor_, first_id) : first_id;
+}
+
+void TabletWorklist::VisitTablets(size_t max_count, absl::FunctionRef<void(TabletId)> visit) {
+  std::vector<TabletId> batch;
+  if (!cursor_) cursor_ = std::exchange(next_cursor_, {});
+  TakeTabletsOfServers(cursor_ ? max_count / 2 : max_count, batch);
+  if (cursor_) {
+    cursor_ = catalog_.tablets().VisitFrom(
+        cursor_, max_count - batch.size(),
+        [&](TabletId tablet_id, const Tablet&) { batch.push_back(tablet_id); });
+  }
+  for (size_t count = 0; count < max_count && !tablet_ids_.empty(); ++count) {
+    batch.push_back(tablet_ids_.front());
+    tablet_ids_.pop_front();
+  }
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (index + kPrefetchDistance < batch.size()) {
+      catalog_.tablets().Prefetch(batch[index + kPrefetchDistance]);
+      view_.PrefetchLeader(batch[index + kPrefetchDistance]);
+    }
+    visit(batch[index]);
+  }
+}
+
+void TabletWorklist::TakeTabletsOfServers(size_t max_count, std::vector<TabletId>& output) {
+  while (!server_cursors_.empty()) {
+    auto& [server_id, last_id] = *server_cursors_.begin();
+    const auto& tablet_ids = catalog_.load().GetServerLoad(server_id).tablet_ids;
+    for (auto next = tablet_ids.upper_bound(last_id); next != tablet_ids.end(); ++next) {
+      if (output.size() == max_count) return;
+      output.push_back(last_id = *next);
+    }
+    server_cursors_.erase(server_cursors_.begin());
+  }
+}
+
+}  // namespace nyala::master
