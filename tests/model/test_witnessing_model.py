@@ -1,0 +1,68 @@
+"""Checks witnessing.pml exhaustively with Spin, and shows that each of its rules is needed."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+MODEL_PATH = Path(__file__).with_name("witnessing.pml")
+DEFAULT_PARAMETERS = {
+    "BOOT_COUNT": 3,
+    "VOTER_COUNT": 3,
+    "WITNESS_COUNT": 3,
+    "OLD_SET": 0b111,
+    "NEW_SET": "OLD_SET",
+    "PAIR": 0,
+    "WITNESS_FAULTS": 0,
+}
+CLUSTERS = {
+    "three_machines": {"WITNESS_COUNT": 2, "OLD_SET": 0b11, "WITNESS_FAULTS": 1},
+    "four_machines": {"WITNESS_FAULTS": 1},
+    "four_voters": {"VOTER_COUNT": 4},
+    "five_voters": {"BOOT_COUNT": 2, "VOTER_COUNT": 5, "WITNESS_COUNT": 4, "OLD_SET": 0b1111},
+    "both_roles": {"BOOT_COUNT": 2, "WITNESS_COUNT": 5, "OLD_SET": 0b11111, "PAIR": 0b11},
+    "changing_witnesses": {"BOOT_COUNT": 2, "OLD_SET": 0b011, "NEW_SET": 0b110},
+}
+DURABILITY, REPAIR = "is_acknowledged", "is_probed"
+
+
+def find_violation(directory, cluster_name, **macros):
+    """Returns the text of the violated assertion, or None after a complete search."""
+    parameters = DEFAULT_PARAMETERS | CLUSTERS[cluster_name] | macros
+    definitions = [f"-D{name}={value}" for name, value in parameters.items()]
+    for command in (
+        ["spin", *definitions, "-a", MODEL_PATH],
+        ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],
+        ["./pan", "-w22"],
+    ):
+        output = subprocess.check_output(command, cwd=directory, text=True)
+    if violation := re.search(r"pan:1: (.*)", output):
+        return violation[1]
+    assert "errors: 0" in output and "too small" not in output and "not completed" not in output
+    print(re.search(r"\d+ states, stored", output)[0])
+    return None
+
+
+@pytest.mark.parametrize("cluster_name", CLUSTERS)
+def test_rule_holds(tmp_path, cluster_name):
+    assert find_violation(tmp_path, cluster_name) is None
+
+
+@pytest.mark.parametrize(
+    ("weakening", "cluster_name", "expected_assertion"),
+    [
+        ("PLAIN_MAJORITY", "four_machines", DURABILITY),
+        ("ANSWER_BEFORE_SYNC", "three_machines", DURABILITY),
+        ("EARLIER_BOOT_ACCEPTED", "four_machines", DURABILITY),
+        ("REPLACEMENT_ANSWERS", "four_machines", DURABILITY),
+        ("POSITION_NOT_RESENT", "four_machines", DURABILITY),
+        ("WITNESS_ON_SAME_MACHINE", "four_machines", DURABILITY),
+        ("MATCH_INDEX_KEPT", "four_machines", REPAIR),
+        ("OLD_SET_NOT_INFORMED", "changing_witnesses", DURABILITY),
+        ("PAIR_NOT_REQUIRED", "both_roles", DURABILITY),
+    ],
+)
+def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_assertion):
+    violation = find_violation(tmp_path, cluster_name, **{f"WEAKENED_{weakening}": 1})
+    assert violation is not None and expected_assertion in violation

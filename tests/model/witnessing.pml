@@ -1,0 +1,239 @@
+/* The acknowledgement rule of docs/witnesses.md, for one record (an entry, a vote or a fence).
+ *
+ * One voter, the victim, may restart from any earlier state of its disk. The other voters keep
+ * theirs, so only whether they hold the record matters. Every step is optional and every message
+ * may arrive at any later time, which covers crashes, pauses and partitions. An earlier boot keeps
+ * collecting answers, as a paused process would.
+ *
+ * test_witnessing_model.py sets the parameters, and each WEAKENED_* macro, which removes one rule.
+ */
+#define MAJORITY (VOTER_COUNT / 2 + 1)
+#define BLOCKING_COUNT (VOTER_COUNT - MAJORITY + 1) /* Intersects every majority. */
+
+#define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1) + ((mask) >> 4 & 1))
+/* PAIR holds the two witnesses of the victim's own role in a small cluster, or is 0. */
+#define MEETS_PAIR(mask) (PAIR == 0 || ((mask) & PAIR) != 0)
+#define IS_CONFIRMATION_QUORUM(mask, set) \
+  ((2 * COUNT((mask) & (set)) > COUNT(set) && MEETS_PAIR(mask)) || (PAIR != 0 && ((mask) & PAIR) == PAIR))
+#ifdef WEAKENED_PAIR_NOT_REQUIRED
+#define IS_POSITION_QUORUM(mask, set) (2 * COUNT((mask) & (set)) >= COUNT(set))
+#else
+#define IS_POSITION_QUORUM(mask, set) (2 * COUNT((mask) & (set)) >= COUNT(set) && MEETS_PAIR(mask))
+#endif
+
+/* The witness sets that a disk names. */
+#define OLD 0
+#define JOINT 1
+#define NEW 2
+#define HAS_QUORUM(IS_QUORUM, mask, stage) \
+  ((stage == NEW || IS_QUORUM(mask, OLD_SET)) && (stage == OLD || IS_QUORUM(mask, NEW_SET)))
+
+typedef Disk {
+  byte offsets[BOOT_COUNT]; /* The boot history: the last offset of each boot, or 0. */
+  byte end_offset;
+  byte record_offset; /* 0 if the disk lacks the record. */
+  byte joint_offset;
+  byte stage
+}
+
+typedef Boot {
+  Disk disk; /* As this boot last saw it. */
+  byte answered_offsets[WITNESS_COUNT];
+  bool is_confirmed
+}
+
+Boot boots[BOOT_COUNT];
+byte current;
+Disk snapshot;
+bool has_rolled_back;
+
+/* What each witness has synced about the victim. */
+byte recorded_boots[WITNESS_COUNT];
+byte recorded_offsets[WITNESS_COUNT];
+bool has_witness_failed;
+bool is_witness_outdated; /* Witness 0 was rolled back, and has not heard from the victim since. */
+bool is_witness_replaced; /* A new server with an empty disk runs at the address of witness 0. */
+
+byte other_holder_count;
+bool has_victim_acknowledged;
+bool is_victim_witnessed;
+bool is_acknowledged;
+bool is_probed; /* The leader has compared its log with that of the current boot. */
+
+hidden byte loop_index;
+hidden byte answer_mask;
+
+inline copy_disk(target, source) {
+  for (loop_index : 0 .. BOOT_COUNT - 1) { target.offsets[loop_index] = source.offsets[loop_index] }
+  target.end_offset = source.end_offset;
+  target.record_offset = source.record_offset;
+  target.joint_offset = source.joint_offset;
+  target.stage = source.stage
+}
+
+inline sync_record() {
+  boots[current].disk.end_offset++;
+  boots[current].disk.offsets[current] = boots[current].disk.end_offset
+}
+
+/* Sets `answer_mask` to the witnesses that have answered `boot` for `offset`. */
+inline collect_answers(boot, offset) {
+  answer_mask = 0;
+  for (loop_index : 0 .. WITNESS_COUNT - 1) {
+    answer_mask = answer_mask | (boots[boot].answered_offsets[loop_index] >= offset) << loop_index
+  }
+}
+
+inline count_answers(boot) {
+  collect_answers(boot, 1);
+  boots[boot].is_confirmed =
+      boots[boot].is_confirmed || HAS_QUORUM(IS_CONFIRMATION_QUORUM, answer_mask, boots[boot].disk.stage);
+  collect_answers(boot, boots[boot].disk.record_offset);
+  is_victim_witnessed = is_victim_witnessed ||
+      (boots[boot].is_confirmed && boots[boot].disk.record_offset != 0 &&
+       HAS_QUORUM(IS_POSITION_QUORUM, answer_mask, boots[boot].disk.stage))
+}
+
+#define CONTAINS_RECORDED_POSITION(boot, witness) \
+  (boots[boot].disk.offsets[recorded_boots[witness]] >= recorded_offsets[witness])
+/* A confirmed boot overrides a position that no quorum had, unless a later boot descends from it. */
+#ifdef WEAKENED_EARLIER_BOOT_ACCEPTED
+#define OVERRIDES(boot, witness) boots[boot].is_confirmed
+#else
+#define OVERRIDES(boot, witness) \
+  (boots[boot].is_confirmed && boots[recorded_boots[witness]].disk.offsets[boot] == 0)
+#endif
+#ifdef WEAKENED_REPLACEMENT_ANSWERS
+#define ANSWERS(witness) true
+#else
+#define ANSWERS(witness) (witness != 0 || !is_witness_replaced)
+#endif
+
+inline call_witness(boot, witness) {
+  d_step {
+    boot <= current && witness < WITNESS_COUNT && ANSWERS(witness) &&
+        (CONTAINS_RECORDED_POSITION(boot, witness) || OVERRIDES(boot, witness));
+    recorded_boots[witness] = boot;
+    recorded_offsets[witness] = boots[boot].disk.end_offset;
+    boots[boot].answered_offsets[witness] = boots[boot].disk.end_offset;
+    is_witness_outdated = is_witness_outdated && (witness != 0 || boot != current);
+    count_answers(boot)
+  }
+}
+
+inline call_any_witness(boot) {
+  if
+  :: call_witness(boot, 0)
+  :: call_witness(boot, 1)
+  :: call_witness(boot, 2)
+  :: call_witness(boot, 3)
+  :: call_witness(boot, 4)
+  fi
+}
+
+inline start_boot(source) {
+  copy_disk(boots[current + 1].disk, source);
+  current++;
+  is_probed = false;
+  sync_record()
+}
+
+inline erase_witness_record() {
+  recorded_boots[0] = 0;
+  recorded_offsets[0] = 0
+}
+
+#define HAS_RECORD (boots[current].disk.record_offset != 0)
+#define IS_CONTRADICTED_BY(witness) (witness < WITNESS_COUNT && !CONTAINS_RECORDED_POSITION(current, witness))
+
+init {
+  d_step { sync_record(); boots[0].is_confirmed = true }
+  do
+  /* Replication. */
+  :: d_step { other_holder_count < VOTER_COUNT - 1; other_holder_count++ }
+  :: d_step {
+       boots[current].is_confirmed && !HAS_RECORD && !has_victim_acknowledged;
+       sync_record();
+       boots[current].disk.record_offset = boots[current].disk.end_offset;
+       has_victim_acknowledged = true
+     }
+  :: d_step {
+#ifdef WEAKENED_PLAIN_MAJORITY
+       other_holder_count + has_victim_acknowledged >= MAJORITY;
+#else
+       other_holder_count + has_victim_acknowledged > BLOCKING_COUNT ||
+           other_holder_count + is_victim_witnessed >= MAJORITY;
+#endif
+       is_acknowledged = true
+     }
+  :: d_step {
+       boots[current].is_confirmed && has_rolled_back;
+#ifndef WEAKENED_MATCH_INDEX_KEPT
+       has_victim_acknowledged = HAS_RECORD;
+#endif
+       is_probed = true
+     }
+
+  /* Witnessing. */
+  :: call_any_witness(0)
+  :: call_any_witness(1)
+  :: call_any_witness(2)
+  :: d_step {
+       OLD_SET != NEW_SET && boots[current].is_confirmed && boots[current].disk.stage == OLD;
+       sync_record();
+       boots[current].disk.joint_offset = boots[current].disk.end_offset;
+       boots[current].disk.stage = JOINT
+     }
+  :: d_step {
+       boots[current].is_confirmed && boots[current].disk.stage == JOINT;
+       collect_answers(current, boots[current].disk.joint_offset);
+#ifdef WEAKENED_OLD_SET_NOT_INFORMED
+       answer_mask = answer_mask | OLD_SET;
+#endif
+       if
+       :: HAS_QUORUM(IS_POSITION_QUORUM, answer_mask, JOINT) -> sync_record(); boots[current].disk.stage = NEW
+       :: else
+       fi
+     }
+
+  /* Faults. The victim is rolled back only once an earlier rollback of a witness is repaired. */
+  :: d_step { snapshot.end_offset == 0; copy_disk(snapshot, boots[current].disk) }
+  :: d_step { current + 1 < BOOT_COUNT; start_boot(boots[current].disk) }
+  :: d_step {
+       current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && !is_witness_outdated;
+#if defined(WEAKENED_WITNESS_ON_SAME_MACHINE) || defined(WEAKENED_ANSWER_BEFORE_SYNC)
+       /* The witness shares the rollback, or loses power with the position still in memory. */
+       erase_witness_record();
+#endif
+       has_rolled_back = true;
+       start_boot(snapshot)
+     }
+#if WITNESS_FAULTS
+  :: d_step {
+       !has_witness_failed && !has_rolled_back;
+       has_witness_failed = true;
+#ifndef WEAKENED_POSITION_NOT_RESENT
+       is_witness_outdated = true;
+#endif
+       erase_witness_record()
+     }
+  :: d_step {
+       !has_witness_failed;
+       has_witness_failed = true;
+       is_witness_replaced = true;
+       erase_witness_record()
+     }
+#endif
+
+  :: d_step {
+       /* Durability: every majority of voters that may vote includes a holder of the record. */
+       assert(!is_acknowledged || !boots[current].is_confirmed ||
+              other_holder_count + HAS_RECORD >= BLOCKING_COUNT);
+       /* Repair: the leader sends the record again to a voter that has forgotten it. */
+       assert(!is_probed || HAS_RECORD == has_victim_acknowledged);
+       /* Recovery: no witness contradicts an intact disk, so any quorum of them confirms it. */
+       assert(has_rolled_back || !(IS_CONTRADICTED_BY(0) || IS_CONTRADICTED_BY(1) ||
+              IS_CONTRADICTED_BY(2) || IS_CONTRADICTED_BY(3) || IS_CONTRADICTED_BY(4)))
+     }
+  od
+}
