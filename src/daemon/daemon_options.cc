@@ -39,7 +39,7 @@ struct Flags {
   std::string masters;
   std::string certificate_directory;
   bool is_insecure = false;
-  bool trusts_copied_data = false;
+  std::vector<std::string> lost_witness_ids;
   int core_count = 1;
   std::optional<int> offload_thread_count;
   std::string log_level = "info";
@@ -105,9 +105,13 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
           ->type_name("DIR");
   command.add_flag("--insecure", flags.is_insecure, "Allow non-loopback addresses without TLS")
       ->excludes(certificates);
-  command.add_flag("--trust-copied-data", flags.trusts_copied_data,
-                   "Serve from a copied data directory although a peer is down; an old copy can "
-                   "lose acknowledged writes");
+  command
+      .add_option(
+          "--lost-witnesses", flags.lost_witness_ids,
+          "Start without these witnesses, which are lost for good; a restored disk can then "
+          "lose acknowledged writes")
+      ->delimiter(',')
+      ->type_name("ID,...");
   command.add_option("--threads", flags.core_count, "Number of cores that this server may use")
       ->check(CLI::Range(1, 1024));
   command
@@ -182,10 +186,17 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   replication::HostOptions& host = options.host;
   host.data_directory = flags.data_directory;
   host.advertised_address = flags.advertised_address;
-  host.trusts_copied_data = flags.trusts_copied_data;
   if (flags.copy_rate) {
     NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
                            AnnotateWithFlag("--copy-rate", ParseByteSize(*flags.copy_rate)));
+  }
+  for (const std::string& text : flags.lost_witness_ids) {
+    uint64_t server_id = 0;
+    if (!absl::SimpleHexAtoi(text, &server_id)) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("--lost-witnesses: '", text, "' is not a hexadecimal server ID"));
+    }
+    host.lost_witness_ids.emplace_back(server_id);
   }
   NYALA_ASSIGN_OR_RETURN(
       host.heartbeat_interval,

@@ -11,6 +11,12 @@ constexpr size_t kMinLargeReportBytes = 1 * kKiB;
 // A report that waits until its timeout causes a full report, which is larger still.
 constexpr Duration kMaxPacedDuration = 1s;
 
+absl::Status MakeDivergenceError() {
+  return absl::FailedPreconditionError(
+      "one of the two servers runs on an older disk than the other has seen; if the cluster was "
+      "restored from a backup, start this tablet server with an empty --data-dir");
+}
+
 }  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
@@ -58,6 +64,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
 
   const uint64_t boot_id = context_.host.GetBootId().value();
   if (request.rolled_back_master_boot_id() == boot_id) {
+    if (context_.host.IsBootConfirmed()) return MakeDivergenceError();
     context_.host.RejoinAsNewServer(
         absl::StrFormat("tablet server %s has witnessed a log position that this disk lacks",
                         request.server().address()));
@@ -69,11 +76,20 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   response.set_master_id(context_.host.GetServerId().value());
   *response.mutable_boot_history() = context_.host.GetBootHistory();
 
-  if (context_.catalog.lost_server_ids().contains(server_id) ||
-      !context_.host.WitnessServer(server_id, request.boot_history())) {
+  const proto::HistoryVerdict verdict =
+      context_.catalog.lost_server_ids().contains(server_id)
+          ? proto::HISTORY_ROLLED_BACK
+          : context_.host.CheckBootHistory(server_id, request.boot_history());
+  if (verdict == proto::HISTORY_DIVERGED) return MakeDivergenceError();
+  if (verdict != proto::HISTORY_ACCEPTED) {
     context_.runtime.metrics.CountEvent("master_rolled_back_heartbeats_total");
     response.set_is_rolled_back(true);
     return response;
+  }
+  context_.host.SetServerAddress(server_id, request.server().address());
+  for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
+    context_.host.DeclareServerLost(lost_id);
+    response.add_lost_server_ids(lost_id.value());
   }
   replication::HybridClock& clock = context_.host.GetHybridClock();
   clock.ObserveTimestamp(request.timestamp());

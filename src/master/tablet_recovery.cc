@@ -90,7 +90,8 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     context_.CallTabletServer<proto::GetServerStatusResponse>(
         server_id, proto::METHOD_GET_SERVER_STATUS, request,
         guard_.Wrap([this, recovery, server_id](const auto& reply) {
-          if (reply.ok() && reply->message.is_active()) {
+          // A survivor may be inactive until its witnesses are declared lost.
+          if (reply.ok()) {
             auto& replicas = recovery->surveyed_replicas[server_id];
             for (const proto::ReplicaStatus& status : reply->message.replicas()) {
               const TabletId tablet_id(status.tablet_id());

@@ -60,26 +60,53 @@ struct Configuration {
   // position in `members`.
   template <typename GetValue>
   uint64_t GetQuorumValue(GetValue get_value) const {
-    const uint64_t old_half = GetMajorityValue(Role::kOutgoing, get_value);
-    return IsJoint() ? std::min(old_half, GetMajorityValue(Role::kIncoming, get_value)) : old_half;
+    return GetLowestOfHalves([&](Role half) { return GetHalfValue(half, kMajority, get_value); });
   }
 
   template <typename Predicate>
   bool HasQuorum(Predicate is_counted) const {
-    return GetQuorumValue([&](size_t position) { return is_counted(position) ? 1U : 0U; }) != 0;
+    return GetQuorumValue(is_counted) != 0;
+  }
+
+  // A large quorum intersects every majority even after one voter has forgotten its answer: 3 of 3
+  // or 4 voters, and 4 of 5. A sole voter is one too, since nothing could replace its data.
+  template <typename Predicate>
+  bool HasLargeQuorum(Predicate is_counted) const {
+    return GetLowestOfHalves([&](Role half) { return GetHalfValue(half, kLarge, is_counted); }) !=
+           0;
+  }
+
+  // The highest value that survives the rollback of one machine's disks: in each half, a large
+  // quorum has synced it, or a majority has had it witnessed. Entries, votes and fences need this.
+  // A round that only reads the voters' terms needs a majority, which intersects what survives.
+  template <typename GetSynced, typename GetWitnessed>
+  uint64_t GetDurableQuorumValue(GetSynced get_synced, GetWitnessed get_witnessed) const {
+    return GetLowestOfHalves([&](Role half) {
+      return std::max(GetHalfValue(half, kLarge, get_synced),
+                      GetHalfValue(half, kMajority, get_witnessed));
+    });
   }
 
  private:
+  enum QuorumSize : uint8_t { kMajority, kLarge };
+
+  template <typename GetValueOfHalf>
+  uint64_t GetLowestOfHalves(GetValueOfHalf get_value_of_half) const {
+    const uint64_t old_half = get_value_of_half(Role::kOutgoing);
+    return IsJoint() ? std::min(old_half, get_value_of_half(Role::kIncoming)) : old_half;
+  }
+
   template <typename GetValue>
-  uint64_t GetMajorityValue(Role half, GetValue& get_value) const {
+  uint64_t GetHalfValue(Role half, QuorumSize size, GetValue& get_value) const {
     uint64_t values[kMaxMemberCount];
     size_t count = 0;
     for (size_t position = 0; position < members.size(); ++position) {
       const Role role = members[position].role;
       if (role == Role::kVoter || role == half) values[count++] = get_value(position);
     }
-    std::nth_element(values, values + count / 2, values + count, std::greater());
-    return values[count / 2];
+    const size_t rank = size == kMajority ? count / 2 : std::min((count + 1) / 2, count - 1);
+    std::nth_element(values, values + rank, values + count, std::greater());
+    return values[rank];
   }
 };
 

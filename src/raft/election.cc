@@ -83,19 +83,13 @@ void Group::StartPreVote() {
   Handle(self_, VoteGrant{.is_pre_vote = true});
 }
 
-// After a start or the loss of a majority, a voter's disk may be an old copy that no witness can
-// yet tell from the current one. So the first attempts let the longest log of all running voters
-// win, and not only of a majority. Later ones do not, since a voter that cannot answer must not
-// block the group.
-bool Group::AwaitsRunningVoter() const {
-  constexpr uint8_t kUnanimousAttemptCount = 3;
-  if (has_known_leader_ || !term() || election_attempt_count_ > kUnanimousAttemptCount)
-    return false;
-  return std::ranges::any_of(GetActiveConfiguration().members, [&](const Member& member) {
-    const ServerId server_id = member.id.server_id;
-    return member.can_vote() && (election_.pre_votes >> GetPosition(server_id) & 1U) == 0 &&
-           environment_.IsRunning(server_id);
-  });
+// Another election would need the same witnesses. Later attempts start one anyway, since a vote may
+// have been lost.
+bool Group::AwaitsWitnessedVotes() const {
+  constexpr uint8_t kMaxWaitingAttemptCount = 3;
+  return election_.is_candidate && election_attempt_count_ <= kMaxWaitingAttemptCount &&
+         GetActiveConfiguration().HasQuorum(
+             [&](size_t position) { return election_.votes >> position & 1U; });
 }
 
 void Group::StartElection() {
@@ -107,11 +101,17 @@ void Group::StartElection() {
   ScheduleElectionRetry();
   for (const Member& member : GetActiveConfiguration().members) {
     if (member.id == self_) {
-      environment_.SendAfterSync(self_, VoteGrant{.is_pre_vote = false});
+      SendVote(self_);
     } else if (member.can_vote()) {
       environment_.SendAfterSync(member.id, MakeVoteRequest(false));
     }
   }
+}
+
+// Most elections lack a voter, so the witnesses are asked at once.
+void Group::SendVote(const ReplicaId& candidate) {
+  environment_.SendAfterSync(candidate, VoteGrant{});
+  environment_.SendAfterWitnessing(candidate, VoteGrant{.is_witnessed = true});
 }
 
 void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
@@ -122,6 +122,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     if (progress != nullptr) progress->state = Progress::State::kProbeDue;
     return;
   }
+  if (request.is_pre_vote && AwaitsWitnessedVotes()) return;
 
   const auto comparison = std::pair(request.last_term, request.last_index) <=>
                           std::pair(log_.last_term(), log_.last_index());
@@ -147,7 +148,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     hard_state_.has_voted = true;
     election_.has_granted_vote = true;
     environment_.StoreHardState(hard_state_);
-    environment_.SendAfterSync(sender, VoteGrant{.is_pre_vote = false});
+    SendVote(sender);
   }
   election_.is_pre_candidate = false;
   ScheduleElectionRetry();
@@ -156,15 +157,22 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
 void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
   if (!(grant.is_pre_vote ? election_.is_pre_candidate : election_.is_candidate)) return;
   const Configuration& configuration = GetActiveConfiguration();
-  uint16_t& grants = grant.is_pre_vote ? election_.pre_votes : election_.votes;
-  if (configuration.Contains(sender)) grants |= 1U << GetPosition(sender.server_id);
-  if (!configuration.HasQuorum([&](size_t position) { return (grants >> position & 1U) != 0; })) {
+  const unsigned voter_bit =
+      configuration.Contains(sender) ? 1U << GetPosition(sender.server_id) : 0;
+  const auto make_bit_reader = [](uint16_t bits) {
+    return [bits](size_t position) { return bits >> position & 1U; };
+  };
+  if (grant.is_pre_vote) {
+    if (AwaitsWitnessedVotes()) return;
+    election_.pre_votes |= voter_bit;
+    if (configuration.HasQuorum(make_bit_reader(election_.pre_votes))) StartElection();
     return;
   }
-  if (!grant.is_pre_vote) {
+  election_.votes |= voter_bit;
+  if (grant.is_witnessed) election_.witnessed_votes |= voter_bit;
+  if (configuration.GetDurableQuorumValue(make_bit_reader(election_.votes),
+                                          make_bit_reader(election_.witnessed_votes)) != 0) {
     BecomeLeader();
-  } else if (!AwaitsRunningVoter()) {
-    StartElection();
   }
 }
 

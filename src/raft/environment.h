@@ -10,6 +10,8 @@
 
 namespace nyala::raft {
 
+class StragglerTracker;
+
 struct HardState {
   Term term;
   bool has_voted = false;
@@ -51,9 +53,6 @@ class Environment {
   // Group::OnServerDown().
   virtual bool IsReachable(ServerId server_id) const = 0;
 
-  // Whether the server's process answers, even if it may not vote yet.
-  virtual bool IsRunning(ServerId server_id) const = 0;
-
   // Whether the server, which may be this one, has announced that its disk is full.
   virtual bool IsDiskFull(ServerId /*server_id*/) const { return false; }
 
@@ -70,6 +69,14 @@ class Environment {
   // Sends `message`, with the current term, once everything stored so far is durable. The recipient
   // may be the group's own replica.
   virtual void SendAfterSync(const ReplicaId& recipient, const Message& message) = 0;
+
+  // The same, once this server's witnesses have also synced its log position.
+  virtual void SendAfterWitnessing(const ReplicaId& recipient, const Message& message) = 0;
+
+  virtual StragglerTracker& GetStragglerTracker() = 0;
+
+  // Calls StragglerTracker::BeginWait(). If it expires, Group::OnStragglerWaitExpired() follows.
+  virtual uint64_t BeginStragglerWait() = 0;
 
   // How many more entry bytes may be sent to the server now.
   virtual uint64_t GetSendWindow(ServerId server_id) const = 0;

@@ -12,7 +12,6 @@ void Group::FollowLeader(ServerId leader_id) {
   ClearLeadership();
   leader_id_ = leader_id;
   election_attempt_count_ = 0;
-  has_known_leader_ = true;
 }
 
 void Group::TruncateLogFrom(LogIndex index) {

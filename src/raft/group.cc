@@ -103,8 +103,9 @@ void Group::OnServerUp(ServerId server_id) {
     Progress& progress = *FindProgress(server_id);
     progress.state = Progress::State::kProbeDue;
     progress.is_deferred = false;
+    progress.witness_request = {};
     progress.stalled_tick_count = 0;
-    if (leader_->confirmed_round < leader_->started_round) leader_->is_round_requested = true;
+    if (HasUnfinishedRound()) leader_->is_round_requested = true;
   } else if (leader_id_) {
     if (leader_id_ == server_id) CheckLeader();
   } else if (member != nullptr || server_id == self_.server_id) {
@@ -120,10 +121,7 @@ void Group::OnServerUp(ServerId server_id) {
 
 void Group::OnServerDown(ServerId server_id) {
   const bool is_quorum_lost = !IsQuorumReachable();
-  if (is_quorum_lost) {
-    has_known_leader_ = false;
-    election_attempt_count_ = 0;
-  }
+  if (is_quorum_lost) election_attempt_count_ = 0;
   if (is_leader()) {
     if (is_quorum_lost) {
       environment_.CountEvent("quorum_losses_total");

@@ -5,6 +5,7 @@
 // a deadline only while it has pending work.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -72,6 +73,7 @@ class Group {
 
   void Receive(const ReplicaId& sender, Term term, const Message& message);
   void OnDeadline();
+  void OnStragglerWaitExpired(uint64_t wait_id);
 
   // The server, which may be this one, has become reachable, or messages to or from it were lost.
   void OnServerUp(ServerId server_id);
@@ -123,10 +125,11 @@ class Group {
   const Entry& Propose(SharedBuffer payload, bool is_compressed = false);
 
   // Returns the number of a round that starts after this call. Leadership at the time of this call
-  // is proven once GetConfirmedRound() reaches it (6.4), and so is `fence`: every later leader's
-  // timestamps are above it.
+  // is proven once GetConfirmedRound() reaches it (6.4). Once GetFencedRound() does, every later
+  // leader's timestamps are above `fence`, unless that is zero.
   uint64_t RequestConfirmation(Timestamp fence);
   uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
+  uint64_t GetFencedRound() const { return leader_->fenced_round; }
 
   // Sends the commit index now to the followers that would otherwise get it with the next tick.
   void BroadcastCommitIndex();
@@ -156,6 +159,17 @@ class Group {
   void ResumeSending(ServerId server_id, LogIndex first_index, std::span<const Entry> entries);
 
  private:
+  // The entries up to `index`, and the fences of the rounds up to `round`.
+  struct Milestone {
+    LogIndex index = 0;
+    uint64_t round = 0;
+
+    bool Covers(Milestone other) const { return index >= other.index && round >= other.round; }
+    void Include(Milestone other) {
+      *this = {std::max(index, other.index), std::max(round, other.round)};
+    }
+  };
+
   // What a leader knows about one member, which may be itself.
   struct Progress {
     enum class State : uint8_t { kProbeDue, kProbeSent, kStreaming };
@@ -166,6 +180,8 @@ class Group {
     LogIndex sent_commit_index = 0;
     LogIndex sent_replicated_index = 0;
     uint64_t confirmed_round = 0;
+    Milestone witness_request;  // What the member has been asked to have witnessed.
+    Milestone witnessed;
     // A missing replica is ordered to copy once `copy_round` is confirmed.
     uint64_t copy_round = 0;
     BootId copy_boot_id;
@@ -183,6 +199,13 @@ class Group {
     uint64_t started_round = 0;
     uint64_t confirmed_round = 0;
     Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
+    uint64_t last_fence_round = 0;  // The last round that was requested with a fence.
+    uint64_t fenced_round = 0;
+    uint64_t wait_id =
+        0;  // Non-zero while a majority has `awaited_milestone`, and no large quorum.
+    Milestone awaited_milestone;
+    uint32_t witness_tick_count = 0;
+    bool is_witnessing = false;
     bool is_round_requested = false;
     absl::InlinedVector<Progress, 3> progress;  // Parallel to the active members.
   };
@@ -192,6 +215,7 @@ class Group {
   struct Election {
     uint16_t pre_votes = 0;
     uint16_t votes = 0;
+    uint16_t witnessed_votes = 0;
     bool is_pre_candidate = false;
     bool has_granted_vote = false;
     bool is_candidate = false;
@@ -216,8 +240,9 @@ class Group {
   void OnLeaderLost();
   void StartPreVote();
   void SendPreVoteMessage(const ReplicaId& recipient, const Message& message);
-  bool AwaitsRunningVoter() const;
+  bool AwaitsWitnessedVotes() const;
   void StartElection();
+  void SendVote(const ReplicaId& candidate);
   VoteRequest MakeVoteRequest(bool is_pre_vote) const;
   void Handle(const ReplicaId& sender, const VoteRequest& request);
   void Handle(const ReplicaId& sender, const VoteGrant& grant);
@@ -245,8 +270,21 @@ class Group {
   void AdvanceCommitIndex();
   void Handle(const ReplicaId& sender, const AppendAck& ack);
   void Handle(const ReplicaId& sender, const AppendRejection& rejection);
+  bool HasUnfinishedRound() const;
   void StartConfirmationRound();
   void Handle(const ReplicaId& sender, const ConfirmAck& ack);
+
+  // witnessing.cc
+  Milestone GetDurableMilestone() const;
+  bool AwaitsDurableQuorum() const;
+  void UpdateWitnessing();
+  void BeginStragglerWait();
+  void MarkOverdueVoters(Milestone milestone);
+  void SendWitnessRequests();
+  void Handle(const ReplicaId& sender, const WitnessRequest& request);
+  void Handle(const ReplicaId& sender, const WitnessAck& ack);
+  void RecordAnswer(ServerId server_id, Milestone answer);
+  void TickWitnessing();
 
   // membership.cc
   void AppendConfiguration(Configuration configuration, std::string_view annotation = {});
@@ -281,7 +319,6 @@ class Group {
   std::unique_ptr<LeaderState> leader_;
   Election election_;
   uint8_t election_attempt_count_ = 0;
-  bool has_known_leader_ = false;  // Since this process started, or a majority was last down.
   bool avoids_leadership_ = false;
   bool is_removed_ = false;
 };

@@ -10,7 +10,6 @@ void Group::BecomeLeader() {
   ClearLeadership();
   leader_id_ = self_.server_id;
   election_attempt_count_ = 0;
-  has_known_leader_ = true;
   leader_ = std::make_unique<LeaderState>();
   leader_->term_start_index = log_.last_index() + 1;
   RebuildProgress();
@@ -68,11 +67,12 @@ void Group::FlushLeader() {
   AdvanceMembership();
   if (!is_leader()) return;
   if (leader_->is_round_requested) StartConfirmationRound();
-  bool has_pending_work = avoids_leadership_ || leader_->confirmed_round < leader_->started_round;
+  bool has_pending_work = avoids_leadership_ || HasUnfinishedRound() || AwaitsDurableQuorum();
   for (Progress& progress : leader_->progress) {
     Replicate(progress);
     has_pending_work |= deadline_ == kNoDeadline && HasPendingWork(progress);
   }
+  UpdateWitnessing();
   if (has_pending_work && deadline_ == kNoDeadline) {
     // Ticks fall on multiples of the interval, so that all groups share one wake-up and one frame.
     const Duration interval = environment_.GetOptions().leader_tick_interval;
@@ -93,7 +93,8 @@ bool Group::HasPendingWork(const Progress& progress) const {
 
 void Group::TickLeader() {
   const GroupOptions& options = environment_.GetOptions();
-  if (leader_->confirmed_round < leader_->started_round) leader_->is_round_requested = true;
+  if (HasUnfinishedRound()) leader_->is_round_requested = true;
+  TickWitnessing();
   for (Progress& progress : leader_->progress) {
     if (!HasPendingWork(progress)) continue;
     const Duration stall = ++progress.stalled_tick_count * options.leader_tick_interval;
@@ -125,6 +126,7 @@ void Group::Replicate(Progress& progress) {
   }
   if (!is_streaming || progress.next_index <= log_.base_index()) {
     progress.state = Progress::State::kProbeSent;
+    progress.witness_request = {};
     progress.next_index = std::max(progress.next_index, log_.base_index() + 1);
     SendAppend(progress, {});
     return;
@@ -207,6 +209,7 @@ bool Group::IsCaughtUp(ServerId server_id) const {
 void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
   Progress* progress = FindProgress(sender);
   if (progress == nullptr || ack.match_index > log_.last_index()) return;
+  RecordAnswer(sender.server_id, {.index = ack.match_index});
   progress->match_index = std::max(progress->match_index, ack.match_index);
   progress->stalled_tick_count = 0;
   progress->avoids_leadership = ack.avoids_leadership;
@@ -229,8 +232,9 @@ void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
 
 void Group::AdvanceCommitIndex() {
   const auto& progress = leader_->progress;
-  const LogIndex quorum_index = GetActiveConfiguration().GetQuorumValue(
-      [&](size_t position) { return progress[position].match_index; });
+  const LogIndex quorum_index = GetActiveConfiguration().GetDurableQuorumValue(
+      [&](size_t position) { return progress[position].match_index; },
+      [&](size_t position) { return progress[position].witnessed.index; });
   // Only an entry of the current term commits by counting replicas (3.6.2).
   if (quorum_index >= leader_->term_start_index) {
     commit_index_ = std::max(commit_index_, quorum_index);
@@ -241,9 +245,13 @@ void Group::AdvanceCommitIndex() {
 void Group::Handle(const ReplicaId& sender, const AppendRejection& rejection) {
   Progress* progress = FindProgress(sender);
   if (progress == nullptr) return;
-  const bool is_stale = progress->state == Progress::State::kStreaming
-                            ? rejection.previous_index <= progress->match_index
-                            : rejection.previous_index != progress->next_index - 1;
+  // No acknowledgement overtakes a rejection, so the sender's disk was rolled back.
+  if (rejection.previous_index <= progress->match_index) {
+    environment_.CountEvent("match_index_resets_total");
+    progress->match_index = 0;
+  }
+  const bool is_stale = progress->state != Progress::State::kStreaming &&
+                        rejection.previous_index != progress->next_index - 1;
   if (is_stale || rejection.hint_index >= progress->next_index) return;
   if (rejection.previous_index <= log_.base_index() &&
       progress->state == Progress::State::kProbeSent) {
@@ -259,7 +267,13 @@ void Group::Handle(const ReplicaId& sender, const AppendRejection& rejection) {
 uint64_t Group::RequestConfirmation(Timestamp fence) {
   leader_->fence = std::max(leader_->fence, fence);
   leader_->is_round_requested = true;
+  if (fence != 0) leader_->last_fence_round = leader_->started_round + 1;
   return leader_->started_round + 1;
+}
+
+bool Group::HasUnfinishedRound() const {
+  return leader_->confirmed_round < leader_->started_round ||
+         leader_->fenced_round < leader_->last_fence_round;
 }
 
 void Group::StartConfirmationRound() {
@@ -278,10 +292,20 @@ void Group::StartConfirmationRound() {
 void Group::Handle(const ReplicaId& sender, const ConfirmAck& ack) {
   Progress* acknowledger = FindProgress(sender);
   if (acknowledger == nullptr || ack.round > leader_->started_round) return;
+  RecordAnswer(sender.server_id, {.round = std::min(ack.round, leader_->last_fence_round)});
   acknowledger->confirmed_round = std::max(acknowledger->confirmed_round, ack.round);
-  const uint64_t quorum_round = GetActiveConfiguration().GetQuorumValue(
-      [&](size_t position) { return leader_->progress[position].confirmed_round; });
-  leader_->confirmed_round = std::max(leader_->confirmed_round, quorum_round);
+  const Configuration& configuration = GetActiveConfiguration();
+  const auto get_round = [&](size_t position) {
+    return leader_->progress[position].confirmed_round;
+  };
+  leader_->confirmed_round =
+      std::max(leader_->confirmed_round, configuration.GetQuorumValue(get_round));
+  if (leader_->fenced_round < leader_->last_fence_round) {
+    leader_->fenced_round = std::max(
+        leader_->fenced_round, configuration.GetDurableQuorumValue(get_round, [&](size_t position) {
+          return leader_->progress[position].witnessed.round;
+        }));
+  }
 
   for (Progress& progress : leader_->progress) {
     if (progress.copy_round != 0 && progress.copy_round <= leader_->confirmed_round &&

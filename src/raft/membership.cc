@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_format.h"
 #include "raft/group.h"
+#include "raft/straggler_tracker.h"
 
 namespace nyala::raft {
 namespace {
@@ -162,6 +163,11 @@ bool Group::TransferLeadership(ServerId server_id) {
   if (!avoids_leadership_ && environment_.IsDiskFull(server_id)) return false;
   Replicate(*progress);
   if (!IsCaughtUp(server_id) || progress->next_index <= log_.last_index()) return false;
+  // A server that has gone silent is overdue long before it is down.
+  if (progress->match_index < commit_index_ &&
+      environment_.GetStragglerTracker().IsOverdue(server_id)) {
+    return false;
+  }
   environment_.CountEvent("leadership_transfers_total");
   environment_.Send(progress->id, CampaignOrder{});
   ClearLeadership();

@@ -19,9 +19,11 @@ struct VoteRequest {
   auto GetFields() { return std::tie(is_pre_vote, last_index, last_term); }
 };
 
+// A vote is sent twice: once it is synced, and once it is witnessed.
 struct VoteGrant {
   bool is_pre_vote = false;
-  auto GetFields() { return std::tie(is_pre_vote); }
+  bool is_witnessed = false;
+  auto GetFields() { return std::tie(is_pre_vote, is_witnessed); }
 };
 
 // The sender has no leader now, so a pre-vote that it refused or missed is worth repeating.
@@ -102,10 +104,25 @@ struct CopyStartNotice {};
 // The sender's copy has failed repeatedly.
 struct CopyFailureNotice {};
 
+// Acts as a ConfirmRequest, and asks for an answer once the recipient's whole log is witnessed.
+struct WitnessRequest {
+  uint64_t round = 0;
+  Timestamp fence = 0;
+  auto GetFields() { return std::tie(round, fence); }
+};
+
+// An AppendAck and a ConfirmAck that no rollback of the sender's disk can undo unnoticed.
+struct WitnessAck {
+  LogIndex match_index = 0;
+  uint64_t round = 0;
+  auto GetFields() { return std::tie(match_index, round); }
+};
+
 // The position of a type in this list is its wire tag.
-using Message = std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck,
-                             AppendRejection, ConfirmRequest, ConfirmAck, CampaignOrder,
-                             StepDownNotice, LeaderCheck, TermNotice, RemovalNotice,
-                             MissingReplicaNotice, CopyOrder, CopyFailureNotice, CopyStartNotice>;
+using Message =
+    std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck, AppendRejection,
+                 ConfirmRequest, ConfirmAck, CampaignOrder, StepDownNotice, LeaderCheck, TermNotice,
+                 RemovalNotice, MissingReplicaNotice, CopyOrder, CopyFailureNotice, CopyStartNotice,
+                 WitnessRequest, WitnessAck>;
 
 }  // namespace nyala::raft

@@ -81,27 +81,35 @@ class Host {
   // The least time between two frames to a peer. Zero unless small frames queue on their way.
   virtual Duration GetFrameInterval() const = 0;
 
-  // The rejoin check. After a start, a server neither votes nor answers until every reachable peer
-  // has confirmed its boot history and the role has called AllowActivation(). A server whose log
-  // files were copied or restored waits for its unreachable peers too.
+  // The rejoin check; see docs/witnesses.md. After a start, a server neither votes nor answers
+  // until its witnesses and every reachable peer have accepted its boot history, and the role has
+  // called AllowActivation().
 
   // Called when the other role has confirmed the boot history: a majority of the masters that of a
   // tablet server, and the reachable tablet servers that of a master.
   virtual void AllowActivation() = 0;
 
-  // Until then an unreachable peer may be the only witness of a rollback, so the server waits until
-  // all of its peers have confirmed its boot history.
+  // Until then an unreachable peer may be the only one that knows of a ban, so the server waits for
+  // all of its peers.
   virtual void AllowActivationByAllPeers() = 0;
   virtual bool IsActive() const = 0;
   virtual std::string DescribeInactivity() const = 0;  // For the operator. Requires !IsActive().
   virtual proto::BootHistory GetBootHistory() const = 0;
 
-  // Acts as a witness for `server_id`. Returns false if a position witnessed earlier is missing
-  // from `history`; otherwise remembers the latest position.
-  virtual bool WitnessServer(ServerId server_id, const proto::BootHistory& history) = 0;
+  // From then on a contradiction of the boot history is no reason for RejoinAsNewServer().
+  virtual bool IsBootConfirmed() const = 0;
 
-  // Makes WitnessServer() and every handshake refuse `server_id` for good, so that it rejoins as a
-  // new server if it returns.
+  // Checks that `history` contains the last witnessed position that `server_id` has announced, and
+  // if so, remembers the new one.
+  virtual proto::HistoryVerdict CheckBootHistory(ServerId server_id,
+                                                 const proto::BootHistory& history) = 0;
+
+  // An operator has declared the server lost for good, so this boot does not wait for it as a
+  // witness. A rollback that only such witnesses could expose then goes unnoticed.
+  virtual void DeclareServerLost(ServerId server_id) = 0;
+
+  // Makes CheckBootHistory() and every handshake refuse `server_id` for good, so that it rejoins as
+  // a new server if it returns.
   virtual void BanServer(ServerId server_id) = 0;
 
   // Whether data that RejoinAsNewServer() moved aside is still on disk.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "raft/environment.h"
@@ -39,10 +40,9 @@ struct HostOptions {
   std::string data_directory;
   std::string advertised_address;
   bool is_master = false;  // A data directory opens only in the role that created it.
-  // Lets a server whose files were copied start without all of its peers. That loses acknowledged
-  // writes if the copy is old, so it is only for a peer that is lost for good, or for a system that
-  // changes the files' attributes at every start. See journal/restored-files.md.
-  bool trusts_copied_data = false;
+  std::string location;    // The failure domain, if it is known.
+  // Witnesses that an operator has declared lost for good. See Host::DeclareServerLost().
+  std::vector<ServerId> lost_witness_ids;
 
   // The unit of the slow heartbeats' intervals. See liveness/heartbeats.cc.
   Duration heartbeat_interval = 100ms;

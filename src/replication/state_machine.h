@@ -92,9 +92,6 @@ class HostDelegate {
   virtual std::string EncodeSharedState() { return {}; }
   virtual absl::Status MergeSharedState(std::string_view /*state*/) { return absl::OkStatus(); }
 
-  // Asks the other role to witness Host::GetBootHistory() now, if this role can call it.
-  virtual void PublishLogPosition() {}
-
   // While true, the host slows down the leaders that replicate to this server.
   virtual bool IsOverMemoryLimit() const { return false; }
 

@@ -51,12 +51,6 @@ class File {
 
 enum class OpenMode { kReadOnly, kReadWrite, kCreateNew };
 
-// A write sets both times. A rename, or a change of any attribute, sets only the change time.
-struct FileTimes {
-  uint64_t modification_nanos = 0;
-  uint64_t change_nanos = 0;
-};
-
 struct DiskSpace {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;  // For an unprivileged process.
@@ -82,12 +76,6 @@ class FileSystem {
   virtual absl::Status Remove(const std::string& path) = 0;
 
   virtual absl::Status SyncDirectory(const std::string& path) = 0;
-
-  // A power loss may revert the times that a write has set, even after File::Sync().
-  virtual absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) = 0;
-
-  // Sets both times of an existing file to the current time, durably.
-  virtual absl::Status TouchFile(const std::string& path) = 0;
 
   // Of the file system that holds `path`.
   virtual absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) = 0;

@@ -44,10 +44,6 @@ class ReserveFileSystem final : public FileSystem {
   absl::Status SyncDirectory(const std::string& path) override {
     return file_system_.SyncDirectory(path);
   }
-  absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) override {
-    return file_system_.GetFileTimes(path);
-  }
-  absl::Status TouchFile(const std::string& path) override { return file_system_.TouchFile(path); }
   absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override {
     return file_system_.GetDiskSpace(path);
   }

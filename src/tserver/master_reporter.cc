@@ -50,11 +50,6 @@ void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
   ScheduleReport();
 }
 
-void MasterReporter::PublishLogPosition() {
-  for (const LinkRef& link : links_) link->is_position_urgent = true;
-  SendHeartbeats();
-}
-
 // One timer serves all masters, so an idle server wakes once per interval.
 void MasterReporter::OnHeartbeatTimer() {
   for (const LinkRef& link : links_) link->is_heartbeat_due = true;
@@ -84,7 +79,7 @@ void MasterReporter::SendHeartbeats() {
 // A master that did not answer is tried again only at the regular interval.
 bool MasterReporter::HasNews(const Link& link) const {
   return link.state == Link::State::kConfirmed &&
-         (link.needs_full_report || link.is_position_urgent || !link.changed_tablet_ids.empty() ||
+         (link.needs_full_report || !link.changed_tablet_ids.empty() ||
           link.has_reported_active != host_.IsActive());
 }
 
@@ -108,7 +103,6 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.mutable_server()->set_server_id(host_.GetServerId().value());
   request.mutable_server()->set_address(options_.host.advertised_address);
   *request.mutable_boot_history() = host_.GetBootHistory();
-  request.mutable_boot_history()->set_is_urgent(std::exchange(link->is_position_urgent, false));
   request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
   request.set_location(options_.location);
   request.set_http_address(options_.http_address);
@@ -120,11 +114,12 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   *request.mutable_directory_version() = link->directory_version;
   request.set_rolled_back_master_boot_id(link->rolled_back_boot_id);
 
-  // An unreachable master is probed without a report, and asks for a full one when it is back.
+  // An unreachable master is probed without a report, and asks for a full one when it is back. So
+  // is one whose history is unchecked: the tablet IDs of a restored cluster may mean other tablets.
   std::vector<TabletId> tablet_ids(link->changed_tablet_ids.begin(),
                                    link->changed_tablet_ids.end());
   link->changed_tablet_ids.clear();
-  if (link->state == Link::State::kFailed) {
+  if (link->state != Link::State::kConfirmed) {
     request.set_sequence_number(++link->sequence_number);
   } else if (std::exchange(link->needs_full_report, false)) {
     runtime_.metrics.CountEvent("full_reports_sent_total");
@@ -200,7 +195,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
                                "it belongs to cluster ", absl::Hex(cluster_id.value()))));
   }
   if (response.has_boot_history() &&
-      !host_.WitnessServer(ServerId(response.master_id()), response.boot_history())) {
+      host_.CheckBootHistory(ServerId(response.master_id()), response.boot_history()) !=
+          proto::HISTORY_ACCEPTED) {
     const uint64_t boot_id = response.directory_version().master_boot_id();
     link.is_heartbeat_due |= std::exchange(link.rolled_back_boot_id, boot_id) != boot_id;
     return OnFailure(link, absl::DataLossError("its disk is rolled back"));
@@ -222,6 +218,12 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   link.listed_addresses.clear();
   for (const proto::ServerAddress& master : response.masters()) {
     if (!master.address().empty()) link.listed_addresses.push_back(master.address());
+    if (master.server_id() == response.master_id()) {
+      host_.SetServerAddress(ServerId(master.server_id()), master.address());
+    }
+  }
+  for (const uint64_t server_id : response.lost_server_ids()) {
+    host_.DeclareServerLost(ServerId(server_id));
   }
 }
 

@@ -30,9 +30,6 @@ class MasterReporter {
   // Reports the replica's status, or its deletion, with the next heartbeat and brings that forward.
   void OnReplicaChanged(TabletId tablet_id);
 
-  // See HostDelegate::PublishLogPosition().
-  void PublishLogPosition();
-
  private:
   // The connection to one master address.
   struct Link {
@@ -43,7 +40,6 @@ class MasterReporter {
     bool is_in_another_cluster = false;
     bool is_in_flight = false;
     bool is_heartbeat_due = true;
-    bool is_position_urgent = false;
     bool needs_full_report = true;
     bool has_reported_active = false;
     uint64_t sequence_number = 0;

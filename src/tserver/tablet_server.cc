@@ -104,8 +104,6 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
 
   void OnReplicaChanged(TabletId tablet_id) override { reporter_->OnReplicaChanged(tablet_id); }
 
-  void PublishLogPosition() override { reporter_->PublishLogPosition(); }
-
   std::string EncodeSharedState() override { return context_.writers.Encode(); }
 
   absl::Status MergeSharedState(std::string_view state) override {
@@ -190,6 +188,7 @@ absl::StatusOr<std::unique_ptr<TabletServer>> TabletServer::Start(const Runtime&
       std::unique_ptr<rpc::RpcServer> rpc_server,
       rpc::RpcServer::Listen(runtime, options.listen_address, options.rpc_server));
   options.host.is_master = false;
+  options.host.location = options.location;
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();
   }

@@ -44,15 +44,16 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
 }
 
 absl::Status LogDirectory::CreateFile(const LogFile& file) const {
-  absl::Status status = FinishFile(OpenMode::kCreateNew, file);
+  absl::Status status = WriteHeader(GetUnfinishedPath(), OpenMode::kCreateNew, file);
+  if (status.ok()) status = RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
   if (absl::IsResourceExhausted(status)) file_system_.Remove(GetUnfinishedPath()).IgnoreError();
   return status;
 }
 
 absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& file) const {
-  NYALA_RETURN_IF_ERROR(file_system_.Rename(GetFilePath(oldest_sequence), GetUnfinishedPath()));
-  NYALA_RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  return FinishFile(OpenMode::kReadWrite, file);
+  NYALA_RETURN_IF_ERROR(RenameDurably(GetFilePath(oldest_sequence), GetUnfinishedPath()));
+  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kReadWrite, file));
+  return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
 }
 
 absl::Status LogDirectory::RemoveFile(uint64_t oldest_sequence) const {
@@ -74,11 +75,9 @@ absl::Status LogDirectory::WriteHeader(const std::string& path, OpenMode mode,
   return opened->Sync();
 }
 
-absl::Status LogDirectory::FinishFile(OpenMode mode, const LogFile& file) const {
-  const std::string path = GetFilePath(file.sequence);
-  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), mode, file));
-  NYALA_RETURN_IF_ERROR(file_system_.Rename(GetUnfinishedPath(), path));
-  NYALA_RETURN_IF_ERROR(file_system_.TouchFile(path));
+absl::Status LogDirectory::RenameDurably(const std::string& old_path,
+                                         const std::string& new_path) const {
+  NYALA_RETURN_IF_ERROR(file_system_.Rename(old_path, new_path));
   return file_system_.SyncDirectory(path_);
 }
 

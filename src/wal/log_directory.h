@@ -15,7 +15,6 @@ namespace nyala::wal {
 
 // After any crash, the log files have consecutive sequence numbers and valid headers: a file gets
 // its name after its header is synced, and each change of names is synced before the next.
-// Every file but the newest also has equal FileTimes, on which RecoverDirectoryStamp() relies.
 // All methods block, and those that change the directory run one at a time.
 class LogDirectory {
  public:
@@ -42,8 +41,7 @@ class LogDirectory {
  private:
   std::string GetUnfinishedPath() const;
   absl::Status WriteHeader(const std::string& path, OpenMode mode, const LogFile& file) const;
-  // Writes the header of the unfinished file, and gives the file its name.
-  absl::Status FinishFile(OpenMode mode, const LogFile& file) const;
+  absl::Status RenameDurably(const std::string& old_path, const std::string& new_path) const;
 
   FileSystem& file_system_;
   const std::string path_;

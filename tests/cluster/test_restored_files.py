@@ -1,5 +1,6 @@
-"""A data directory is replaced by a copy, and no reachable witness can tell whether it is old."""
+"""A data directory is replaced by a copy, which only witnesses can tell from the original."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -65,8 +66,9 @@ def test_restored_server_waits_for_the_replica_with_the_write(
     master_names = [each.name for each in cluster.list_processes("master")]
     cluster.kill("tserver-2")
     table.update([{"id": 1, "count": 1}])
-    time.sleep(1.5)  # Until the log is idle.
+    cluster.pause(restored.name)
     subprocess.check_call(["cp", "--archive", restored.data_directory, tmp_path / "copy"])
+    cluster.resume(restored.name)
     table.update([{"id": 1, "count": 2}])
     kill_together(cluster, [*master_names, "tserver-0", "tserver-1"])
     restore_files(tmp_path / "copy", restored.data_directory)
@@ -100,7 +102,7 @@ def test_moved_server_keeps_its_identity_and_later_restarts_without_a_peer(start
     assert table.get({"id": 1})["count"] == 2
 
 
-def test_operator_trusts_a_copy_whose_peer_is_lost(start_cluster, tmp_path):
+def test_copied_directory_starts_while_a_peer_is_down(start_cluster, tmp_path):
     cluster = start_cluster(tserver_count=3)
     table = create_counter(cluster)
     moved = cluster.find_process("tserver-1")
@@ -108,12 +110,32 @@ def test_operator_trusts_a_copy_whose_peer_is_lost(start_cluster, tmp_path):
     moved.data_directory.rename(tmp_path / "old")
     shutil.copytree(tmp_path / "old", moved.data_directory)
     cluster.restart(moved.name)
-    wait_until(lambda: "--trust-copied-data" in moved.log_path.read_text())
-    assert cluster.find_process("tserver-0").address in get_readiness(moved)
+    assert table.get({"id": 1})["count"] == 1
 
-    cluster.kill(moved.name)
-    moved.arguments.append("--trust-copied-data")
-    moved.spawn(find_executable("nyalad"), cluster.masters)
-    assert table.get({"id": 1})["count"] == 1
-    cluster.restart(moved.name)  # Without the flag.
-    assert table.get({"id": 1})["count"] == 1
+
+def test_two_servers_alone_acknowledge_nothing(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    table = create_counter(cluster)
+    time.sleep(2)  # A heartbeat brings the last addresses within 0.5 s.
+    kill_together(cluster, ["master-0", "tserver-0"])
+    with pytest.raises((nyala.Unavailable, nyala.OutcomeUnknown)):
+        table.update([{"id": 1, "count": 2}], timeout=2)
+    cluster.restart("master-0")
+    table.update([{"id": 1, "count": 3}])
+
+
+def test_operator_starts_a_server_whose_witnesses_are_lost(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    create_counter(cluster)
+    master = cluster.find_process("master-0")
+    time.sleep(2)  # The master probes new servers within 1 s.
+    kill_together(cluster, ["tserver-0", "tserver-1", master.name])
+    cluster.restart(master.name)
+    wait_until(lambda: "--lost-witnesses" in master.log_path.read_text())
+    witness_ids = re.findall(r"([0-9a-f]{16}) at ", get_readiness(master))
+    assert len(witness_ids) == 2
+
+    cluster.kill(master.name)
+    master.arguments.append(f"--lost-witnesses={','.join(witness_ids)}")
+    master.spawn(find_executable("nyalad"), cluster.masters)
+    assert cluster.connect().list_tables() == ["counter"]

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "raft/group.h"
+#include "raft/straggler_tracker.h"
 #include "replication/command_compression.h"
 #include "replication/transport/message_coding.h"
 
@@ -22,7 +23,8 @@ class NullEnvironment final : public raft::Environment {
   MonotonicTime GetTime() const override { return {}; }
   Duration ScaleElectionTimeout(Duration mean) override { return mean; }
   Timestamp IssueTimestamp() override { return 1; }
-  bool IsRunning(ServerId /*server_id*/) const override { return true; }
+  raft::StragglerTracker& GetStragglerTracker() override { return stragglers_; }
+  uint64_t BeginStragglerWait() override { return stragglers_.BeginWait({}, GetTime()); }
   bool IsReachable(ServerId /*server_id*/) const override { return true; }
   void StoreHardState(raft::HardState /*hard_state*/) override {}
   void StoreEntry(LogIndex /*index*/, raft::Entry& /*entry*/) override {}
@@ -30,12 +32,15 @@ class NullEnvironment final : public raft::Environment {
   void Send(const raft::ReplicaId& /*recipient*/, const raft::Message& /*message*/) override {}
   void SendAfterSync(const raft::ReplicaId& /*recipient*/,
                      const raft::Message& /*message*/) override {}
+  void SendAfterWitnessing(const raft::ReplicaId& /*recipient*/,
+                           const raft::Message& /*message*/) override {}
   uint64_t GetSendWindow(ServerId /*server_id*/) const override { return kMiB; }
   void DeferSending(ServerId /*server_id*/) override {}
   void CountEvent(std::string_view /*name*/) override {}
 
  private:
   raft::GroupOptions options_;
+  raft::StragglerTracker stragglers_;
 };
 
 // Encodes the messages that precede the first malformed one.
@@ -79,6 +84,7 @@ void DeliverMessages(std::string_view input, bool starts_as_leader) {
     // A second leader in one term breaks an invariant, which aborts on purpose.
     if (group.is_leader() && header.term == group.term() &&
         (std::holds_alternative<raft::AppendRequest>(message) ||
+         std::holds_alternative<raft::WitnessRequest>(message) ||
          std::holds_alternative<raft::ConfirmRequest>(message))) {
       continue;
     }

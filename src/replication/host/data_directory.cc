@@ -5,7 +5,6 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "replication/proto_conversion.h"
-#include "wal/directory_stamp.h"
 
 namespace nyala::replication {
 namespace {
@@ -22,8 +21,6 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
   const std::string directory = GetStateDirectory(environment.options);
   NYALA_RETURN_IF_ERROR(environment.runtime.file_system.CreateDirectories(directory));
   const std::string log_directory = directory + "/log";
-  NYALA_ASSIGN_OR_RETURN(data.directory_stamp, wal::RecoverDirectoryStamp(
-                                                   environment.runtime.file_system, log_directory));
   NYALA_RETURN_IF_ERROR(data.log->Open(log_directory, data.replay));
   const RecoveredServer& server = data.replay.server();
   if (server.identity && server.identity->is_master() != environment.options.is_master) {

@@ -18,7 +18,6 @@ namespace nyala::replication {
 struct DataDirectory {
   std::unique_ptr<storage::ExtentStore> extent_store;
   std::unique_ptr<SharedLog> log;
-  uint64_t directory_stamp = 0;
   std::vector<std::string> discarded_paths;  // Left by MoveStateAside().
 
   // Host::Start() consumes these.

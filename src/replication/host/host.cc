@@ -22,7 +22,7 @@
 #include "replication/replicas/replica_set.h"
 #include "replication/transport/peer_transport.h"
 #include "replication/witness/activation.h"
-#include "replication/witness/witness.h"
+#include "replication/witness/witness_service.h"
 
 namespace nyala::replication {
 namespace {
@@ -54,6 +54,9 @@ class AssembledHost final : public Host {
     copy_source_.emplace(replicas_);
     transport_.Start();
     liveness_.Start();
+    witness_service_.Start();
+    publisher_.Start();
+    recruiter_.ScheduleCheck();
     replicas_.Start();
     scrubber_.ScheduleRound();
     StartSpaceController(replicas_, *data_.extent_store);
@@ -126,6 +129,7 @@ class AssembledHost final : public Host {
   }
 
   void SetServerAddress(ServerId server_id, const std::string& address) override {
+    if (server_state_.GetAddress(server_id).empty()) recruiter_.ScheduleCheck();
     transport_.SetAddress(server_id, address);
   }
 
@@ -143,11 +147,17 @@ class AssembledHost final : public Host {
   std::string DescribeInactivity() const override { return activation_.DescribeInactivity(); }
   proto::BootHistory GetBootHistory() const override { return server_state_.GetBootHistory(); }
 
-  bool WitnessServer(ServerId server_id, const proto::BootHistory& history) override {
-    return witness_.WitnessHistory(server_id, history);
+  bool IsBootConfirmed() const override { return server_state_.is_boot_confirmed(); }
+
+  proto::HistoryVerdict CheckBootHistory(ServerId server_id,
+                                         const proto::BootHistory& history) override {
+    return history_checker_.CheckBootHistory(server_id, history);
   }
 
-  void BanServer(ServerId server_id) override { witness_.BanServer(server_id); }
+  void DeclareServerLost(ServerId server_id) override {
+    history_checker_.DeclareServerLost(server_id);
+  }
+  void BanServer(ServerId server_id) override { history_checker_.BanServer(server_id); }
 
   bool HasDiscardedData() const override { return !data_.discarded_paths.empty(); }
 
@@ -201,10 +211,10 @@ class AssembledHost final : public Host {
 
   SharedLog::Callbacks MakeLogCallbacks() {
     return {.schedule_flush = [this] { replicas_.ScheduleFlush(); },
-            .on_sync_starting = [this] { witness_.AppendWitnessedPositions(); },
-            .on_position_advanced = [this] { witness_.OnPositionAdvanced(); },
+            .on_sync_starting = [this] { history_checker_.AppendNewPositions(); },
             .on_synced =
                 [this] {
+                  witness_service_.OnLogSynced();
                   replicas_.checkpointer().OnLogSynced();
                   replicas_.Flush();
                 }};
@@ -212,7 +222,8 @@ class AssembledHost final : public Host {
 
   TransportCallbacks MakeTransportCallbacks() {
     return {
-        .check_hello = [this](const proto::PeerHello& hello) { return witness_.CheckHello(hello); },
+        .check_hello =
+            [this](const proto::PeerHello& hello) { return history_checker_.CheckHello(hello); },
         .on_history_refused =
             [this](const proto::PeerHello& hello) {
               RejoinAsNewServer(
@@ -222,13 +233,14 @@ class AssembledHost final : public Host {
         .on_peer_added = [this](ServerId server_id) { liveness_.OnPeerAdded(server_id); },
         .on_session_started =
             [this](ServerId server_id, bool is_new_boot) {
+              if (is_new_boot) replicas_.outbox().DropMessagesTo(server_id);
               liveness_.OnSessionStarted(server_id, is_new_boot);
             },
         .on_connection_refused =
             [this](ServerId server_id) { liveness_.OnConnectionRefused(server_id); },
         .on_frame_received =
             [this](ServerId server_id, const ReceivedFrame& frame) {
-              witness_.OnFrameReceived(server_id, frame);
+              history_checker_.OnFrameReceived(server_id, frame);
               liveness_.OnFrameReceived(server_id, frame);
               activation_.OnFrameReceived(server_id);
             },
@@ -255,6 +267,16 @@ class AssembledHost final : public Host {
                 }};
   }
 
+  PositionPublisher::Callbacks MakePublisherCallbacks() {
+    return {
+        .on_progress =
+            [this] {
+              activation_.UpdateActivation();
+              replicas_.ScheduleFlush();
+            },
+        .on_rollback_detected = [this](const std::string& reason) { RejoinAsNewServer(reason); }};
+  }
+
   ReplicaSet::Callbacks MakeReplicaCallbacks() {
     return {
         .on_copy_order =
@@ -272,14 +294,22 @@ class AssembledHost final : public Host {
   HostEnvironment& environment_ = *owned_environment_;
   DataDirectory data_;
   SharedLog& log_ = *data_.log;
-  ServerState server_state_{environment_, log_, data_.replay.server(), data_.directory_stamp};
+  ServerState server_state_{environment_, log_, data_.replay.server()};
   PeerTransport transport_{environment_, log_, server_state_, MakeTransportCallbacks()};
   Liveness liveness_{environment_, log_, server_state_, transport_, MakeLivenessCallbacks()};
-  Witness witness_{environment_, log_,      server_state_,
-                   transport_,   liveness_, std::move(data_.replay.server().witnessed_positions)};
-  Activation activation_{environment_, server_state_, transport_, liveness_,
-                         [this] { return replicas_.ListVoters(); }};
-  ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, witness_},
+  HistoryChecker history_checker_{environment_, log_, transport_,
+                                  std::move(data_.replay.server().announced_positions)};
+  WitnessService witness_service_{environment_, log_, server_state_, history_checker_,
+                                  std::move(data_.replay.server().witness_records)};
+  PositionPublisher publisher_{environment_, log_, server_state_, history_checker_,
+                               MakePublisherCallbacks()};
+  WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_};
+  Activation activation_{
+      environment_, server_state_, transport_, liveness_, publisher_, recruiter_, [this] {
+        return replicas_.ListVoters();
+      }};
+  ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, history_checker_,
+                        witness_service_, publisher_},
                        MakeReplicaCallbacks()};
   CatchUpSender catch_up_sender_{
       replicas_, [this](const absl::Status& status) { RejoinAsNewServer(status.ToString()); }};

@@ -102,6 +102,11 @@ void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
 void RecoverReplicas(ReplicaSet& replicas, const proto::RecoverReplicasRequest& request,
                      rpc::ServerCallPtr call) {
   const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
+  // This server may have waited for the lost ones as its witnesses.
+  for (const uint64_t server_id : request.lost_server_ids()) {
+    replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
+  }
+  replicas.dependencies().publisher.UpdateWitnessedOffset();
   for (const uint64_t tablet_id : request.tablet_ids()) {
     TabletResult& result = *recovery->response.add_results();
     result.set_tablet_id(tablet_id);
@@ -110,7 +115,7 @@ void RecoverReplicas(ReplicaSet& replicas, const proto::RecoverReplicasRequest& 
     if (!result.refusal().empty()) continue;
     if (recovery->pending_count == 1) {
       for (const uint64_t server_id : request.lost_server_ids()) {
-        replicas.dependencies().witness.BanServer(ServerId(server_id));
+        replicas.dependencies().history_checker.BanServer(ServerId(server_id));
       }
     }
     RecoverReplica(replicas, *replica, recovery, result);

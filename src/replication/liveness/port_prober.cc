@@ -42,6 +42,7 @@ void PortProber::OnSilenceEnded(ServerId server_id) {
 
 void PortProber::ProbePort(ServerId server_id) {
   if (!probed_server_ids_.insert(server_id).second) return;
+  environment_.runtime.metrics.CountEvent("peer_port_probes_total");
   const bool needs_retries = environment_.GetTime() < retry_period_end_time_;
   StartCall(server_id, needs_retries ? kRetryCount : 0);
 }

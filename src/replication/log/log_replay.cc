@@ -15,6 +15,16 @@ void ReadMessage(ByteReader& reader, google::protobuf::MessageLite& message) {
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) reader.MarkFailed();
 }
 
+void MergeWitnessRecord(const proto::WitnessRecord& update, WitnessRecordMap& records) {
+  proto::WitnessRecord& record = records[ServerId(update.server_id())];
+  if (record.has_position() && record.position().boot_id() == update.position().boot_id() &&
+      update.earlier_boot_ids().empty()) {
+    *record.mutable_position() = update.position();
+  } else {
+    record = update;
+  }
+}
+
 // Keeps only the entries in [first_index, last_index].
 void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_index) {
   std::vector<raft::Entry>& entries = replica.entries;
@@ -78,8 +88,14 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
   for (const proto::ServerAddress& address : record.addresses()) {
     server_.addresses[ServerId(address.server_id())] = address.address();
   }
-  for (const proto::HostRecord::Witness& witness : record.witnesses()) {
-    server_.witnessed_positions[ServerId(witness.server_id())] = witness.position();
+  for (const proto::WitnessRecord& position : record.announced_positions()) {
+    MergeWitnessRecord(position, server_.announced_positions);
+  }
+  if (record.has_witness_configuration()) {
+    server_.witness_configuration = record.witness_configuration();
+  }
+  for (const proto::WitnessRecord& witness_record : record.witness_records()) {
+    MergeWitnessRecord(witness_record, server_.witness_records);
   }
   if (record.has_shared_state()) server_.shared_state = std::move(*record.mutable_shared_state());
   return absl::OkStatus();

@@ -16,12 +16,16 @@
 
 namespace nyala::replication {
 
+using WitnessRecordMap = absl::btree_map<ServerId, proto::WitnessRecord>;
+
 struct RecoveredServer {
   std::optional<proto::HostRecord::Identity> identity;
   Timestamp clock = 0;  // Above every stored timestamp and fence.
   Timestamp clock_bound = 0;
   absl::btree_map<ServerId, std::string> addresses;
-  absl::btree_map<ServerId, proto::LogPosition> witnessed_positions;
+  WitnessRecordMap announced_positions;
+  proto::WitnessConfiguration witness_configuration;
+  WitnessRecordMap witness_records;
   std::optional<std::string> shared_state;
 };
 

@@ -14,11 +14,10 @@ constexpr Timestamp kClockBoundLead = Duration(1s).count();
 
 }  // namespace
 
-ServerState::ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered,
-                         uint64_t directory_stamp)
+ServerState::ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered)
     : environment_(environment),
       log_(log),
-      directory_stamp_(directory_stamp),
+      witness_configuration_(std::move(recovered.witness_configuration)),
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
       addresses_(std::move(recovered.addresses)) {
@@ -31,11 +30,8 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
     identity_.set_format_version(kFormatVersion);
     identity_.set_is_master(environment.options.is_master);
     identity_.set_server_id(random.GenerateId<ServerId>().value());
+    identity_.set_confirmed_boot_count(1);
   }
-  if (identity_.directory_stamp() == 0 || environment.options.trusts_copied_data) {
-    identity_.set_directory_stamp(directory_stamp_);
-  }
-  if (is_data_copied()) environment.runtime.metrics.CountEvent("copied_data_starts_total");
   identity_.set_boot_id(random.GenerateId<BootId>().value());
   addresses_[server_id()] = environment.options.advertised_address;
   environment.hybrid_clock.ObserveTimestamp(recovered.clock);
@@ -46,17 +42,32 @@ void ServerState::SetClusterId(ClusterId cluster_id) {
   AppendFullRecord();
 }
 
-void ServerState::AcceptCopiedData() {
-  identity_.set_directory_stamp(directory_stamp_);
+void ServerState::ConfirmBoot() {
+  identity_.set_confirmed_boot_count(identity_.earlier_boots_size() + 1);
   AppendFullRecord();
+}
+
+void ServerState::SetWitnessConfiguration(proto::WitnessConfiguration configuration) {
+  witness_configuration_ = std::move(configuration);
+  AppendFullRecord();
+}
+
+bool ServerState::IsAddressDurable(ServerId server_id) const {
+  const auto is_server = [&](const auto& member) {
+    return member.server_id() == server_id.value();
+  };
+  return peer_ids_.contains(server_id) ||
+         std::ranges::any_of(witness_configuration_.members(), is_server) ||
+         std::ranges::any_of(witness_configuration_.previous_members(), is_server);
 }
 
 void ServerState::AppendFullRecord() {
   proto::HostRecord record;
   *record.mutable_identity() = identity_;
+  *record.mutable_witness_configuration() = witness_configuration_;
   record.set_clock_bound(appended_clock_bound_);
   for (const auto& [server_id, address] : addresses_) {
-    if (peer_ids_.contains(server_id)) {
+    if (IsAddressDurable(server_id)) {
       *record.add_addresses() = MakeServerAddress(server_id, address);
     }
   }
@@ -98,7 +109,7 @@ bool ServerState::SetAddress(ServerId server_id, const std::string& address) {
     return false;
   }
   addresses_[server_id] = address;
-  if (peer_ids_.contains(server_id)) AppendAddress(server_id);
+  if (IsAddressDurable(server_id)) AppendAddress(server_id);
   return true;
 }
 
@@ -118,6 +129,8 @@ proto::BootHistory ServerState::GetBootHistory() const {
   proto::BootHistory history;
   *history.mutable_positions() = identity_.earlier_boots();
   *history.add_positions() = MakeLogPosition(identity_.boot_id(), log_.GetPosition());
+  history.set_confirmed_boot_count(identity_.confirmed_boot_count());
+  history.set_witnessed_offset(witnessed_offset_);
   return history;
 }
 

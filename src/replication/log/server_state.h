@@ -1,8 +1,10 @@
 // The durable facts about a server that belong to no replica: its identity and boot history, the
-// bound of its clock and its peers' addresses.
+// bound of its clock, its witnesses and its peers' addresses.
 #pragma once
 
+#include <algorithm>
 #include <string>
+#include <utility>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
@@ -16,8 +18,7 @@ namespace nyala::replication {
 class ServerState {
  public:
   // Begins a new boot, as a new server if `recovered` has no identity. Stores nothing yet.
-  ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered,
-              uint64_t directory_stamp);
+  ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered);
 
   ServerId server_id() const { return ServerId(identity_.server_id()); }
   BootId boot_id() const { return BootId(identity_.boot_id()); }
@@ -26,10 +27,23 @@ class ServerState {
 
   void SetClusterId(ClusterId cluster_id);
 
-  // Whether the log files were copied or restored since the server was last active. Such a copy may
-  // lack writes that only one other server has, and that no witness has seen.
-  bool is_data_copied() const { return identity_.directory_stamp() != directory_stamp_; }
-  void AcceptCopiedData();
+  // From then on, a server that contradicts this boot is itself out of date. The first boot of an
+  // identity is confirmed from its start.
+  bool is_boot_confirmed() const {
+    return std::cmp_greater(identity_.confirmed_boot_count(), identity_.earlier_boots_size());
+  }
+  void ConfirmBoot();
+
+  // The position of this boot that a quorum of witnesses has synced, or zero.
+  wal::LogOffset witnessed_offset() const { return witnessed_offset_; }
+  void AdvanceWitnessedOffset(wal::LogOffset offset) {
+    witnessed_offset_ = std::max(witnessed_offset_, offset);
+  }
+
+  const proto::WitnessConfiguration& witness_configuration() const {
+    return witness_configuration_;
+  }
+  void SetWitnessConfiguration(proto::WitnessConfiguration configuration);
 
   // Logs all of the state, so that earlier records of it can be released.
   void AppendFullRecord();
@@ -47,19 +61,24 @@ class ServerState {
   // Returns whether the address changed.
   bool SetAddress(ServerId server_id, const std::string& address);
 
-  // Only the addresses of peers are durable.
+  const absl::btree_map<ServerId, std::string>& addresses() const { return addresses_; }
+
+  // Only the addresses of peers and witnesses are durable.
+  const absl::btree_set<ServerId>& peer_ids() const { return peer_ids_; }
   void AddPeer(ServerId server_id);
   void RemovePeer(ServerId server_id) { peer_ids_.erase(server_id); }
 
   proto::BootHistory GetBootHistory() const;
 
  private:
+  bool IsAddressDurable(ServerId server_id) const;
   void AppendAddress(ServerId server_id);
 
   HostEnvironment& environment_;
   SharedLog& log_;
   proto::HostRecord::Identity identity_;
-  const uint64_t directory_stamp_;
+  proto::WitnessConfiguration witness_configuration_;
+  wal::LogOffset witnessed_offset_ = 0;
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;

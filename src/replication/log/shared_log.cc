@@ -109,7 +109,6 @@ void SharedLog::StartSync() {
 void SharedLog::OnSynced() {
   if (last_record_offset_ >= position_) {
     position_ = log_->GetSyncedOffset();
-    callbacks_.on_position_advanced();
     const MonotonicTime now = environment_.GetTime();
     last_sync_duration_ = now - std::exchange(sync_start_time_, now);
     if (last_sync_duration_ >= peak_sync_duration_ || now >= peak_expiry_time_) {

@@ -21,7 +21,6 @@ class SharedLog {
   struct Callbacks {
     Task schedule_flush;    // The host's flush must follow.
     Task on_sync_starting;  // Records that it appends are part of that sync.
-    Task on_position_advanced;
     Task on_synced;
   };
 

@@ -231,7 +231,7 @@ void Checkpointer::ReleaseLog() {
   released_offset_ = offset;
   environment_.runtime.metrics.CountEvent("log_releases_total");
   server_state_.AppendFullRecord();
-  witness_.AppendFullRecord();
+  witness_service_.AppendFullRecord();
   log_.RunAfterSync([this, offset] { log_.file_log().ReleaseBefore(offset); });
 }
 

@@ -25,7 +25,7 @@ class Checkpointer {
       : environment_(dependencies.environment),
         log_(dependencies.log),
         server_state_(dependencies.server_state),
-        witness_(dependencies.witness),
+        witness_service_(dependencies.witness_service),
         replicas_(replicas) {}
 
   // Takes a snapshot after this call. `on_done` may be null, and never runs inside this call.
@@ -78,7 +78,7 @@ class Checkpointer {
   HostEnvironment& environment_;
   SharedLog& log_;
   ServerState& server_state_;
-  Witness& witness_;
+  WitnessService& witness_service_;
   ReplicaSet& replicas_;
   absl::btree_map<TabletId, std::vector<Callback>> requested_;
   absl::btree_map<TabletId, RunningSnapshot> running_;

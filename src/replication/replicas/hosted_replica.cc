@@ -292,7 +292,9 @@ void HostedReplica::CompleteWaiters() {
     if (needs_leadership && (!IsReadyLeader() || waiter.term != group_.term())) {
       waiter.on_done(MakeNotLeaderStatus());
     } else if (waiter.index <= group_.applied_index() &&
-               (!needs_leadership || waiter.round <= group_.GetConfirmedRound())) {
+               (!needs_leadership ||
+                waiter.round <=
+                    (waiter.fence != 0 ? group_.GetFencedRound() : group_.GetConfirmedRound()))) {
       environment_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
       fenced_timestamp_ = std::max(fenced_timestamp_, waiter.fence);
       waiter.on_done(waiter.index);
@@ -372,17 +374,14 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
   return error;
 }
 
-// An election takes three syncs in a row: the candidate's, the voter's and the first entry's.
+// An election takes four syncs in a row: the candidate's, the voter's, its witnesses' and the first
+// entry's.
 Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
-  return environment_.runtime.random.AddJitter(mean) + 4 * dependencies_.log.GetPeakSyncLatency();
+  return environment_.runtime.random.AddJitter(mean) + 5 * dependencies_.log.GetPeakSyncLatency();
 }
 
 bool HostedReplica::IsReachable(ServerId server_id) const {
   return dependencies_.liveness.IsReachable(server_id);
-}
-
-bool HostedReplica::IsRunning(ServerId server_id) const {
-  return dependencies_.liveness.IsRunning(server_id);
 }
 
 bool HostedReplica::IsDiskFull(ServerId server_id) const {
@@ -415,6 +414,17 @@ void HostedReplica::Send(const raft::ReplicaId& recipient, const raft::Message& 
 
 void HostedReplica::SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) {
   replicas_.outbox().SendAfterSync(recipient.server_id, MakeHeader(recipient), message);
+}
+
+void HostedReplica::SendAfterWitnessing(const raft::ReplicaId& recipient,
+                                        const raft::Message& message) {
+  replicas_.outbox().SendAfterWitnessing(recipient.server_id, MakeHeader(recipient), message);
+}
+
+raft::StragglerTracker& HostedReplica::GetStragglerTracker() { return replicas_.stragglers(); }
+
+uint64_t HostedReplica::BeginStragglerWait() {
+  return replicas_.stragglers().BeginWait(tablet_id_, GetTime());
 }
 
 uint64_t HostedReplica::GetSendWindow(ServerId server_id) const {

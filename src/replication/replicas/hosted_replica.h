@@ -135,13 +135,15 @@ class HostedReplica final : public Replica, private raft::Environment {
   Duration ScaleElectionTimeout(Duration mean) override;
   Timestamp IssueTimestamp() override { return environment_.hybrid_clock.IssueTimestamp(); }
   bool IsReachable(ServerId server_id) const override;
-  bool IsRunning(ServerId server_id) const override;
   bool IsDiskFull(ServerId server_id) const override;
   void StoreHardState(raft::HardState hard_state) override;
   void StoreEntry(LogIndex index, raft::Entry& entry) override;
   bool StoreFence(Timestamp fence) override;
   void Send(const raft::ReplicaId& recipient, const raft::Message& message) override;
   void SendAfterSync(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  void SendAfterWitnessing(const raft::ReplicaId& recipient, const raft::Message& message) override;
+  raft::StragglerTracker& GetStragglerTracker() override;
+  uint64_t BeginStragglerWait() override;
   uint64_t GetSendWindow(ServerId server_id) const override;
   void DeferSending(ServerId server_id) override;
   void CountEvent(std::string_view name) override { environment_.runtime.metrics.CountEvent(name); }

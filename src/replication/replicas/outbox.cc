@@ -6,6 +6,8 @@ namespace nyala::replication {
 namespace {
 
 constexpr size_t kPrefetchDistance = 4;
+// Groups repeat their requests, so older answers are dropped while the witnesses are unreachable.
+constexpr size_t kMaxUnwitnessedCount = 32768;
 
 }  // namespace
 
@@ -15,6 +17,26 @@ void Outbox::SendAfterSync(ServerId server_id, const MessageHeader& header,
   replicas_.ScheduleFlush();
 }
 
+void Outbox::SendAfterWitnessing(ServerId server_id, const MessageHeader& header,
+                                 const raft::Message& message) {
+  unwitnessed_messages_.push_back({log_.GetSyncTicket(), server_id, header, message});
+  replicas_.ScheduleFlush();
+}
+
+void Outbox::DropMessagesTo(ServerId server_id) {
+  for (std::deque<HeldMessage>* messages : {&messages_, &unwitnessed_messages_}) {
+    std::erase_if(*messages, [&](const HeldMessage& held) { return held.server_id == server_id; });
+  }
+}
+
+void Outbox::SendMessage(const HeldMessage& held) {
+  if (held.server_id == self_id_) {
+    replicas_.ReceiveMessage(self_id_, held.header, held.message);
+  } else {
+    replicas_.SendMessage(held.server_id, held.header, held.message);
+  }
+}
+
 void Outbox::ReleaseDueMessages() {
   for (; !messages_.empty() && log_.IsSynced(messages_.front().ticket); messages_.pop_front()) {
     if (messages_.size() > kPrefetchDistance &&
@@ -22,11 +44,14 @@ void Outbox::ReleaseDueMessages() {
       const TabletId tablet_id = messages_[kPrefetchDistance].header.tablet_id;
       if (const Replica* replica = replicas_.FindReplica(tablet_id)) replica->PrefetchState();
     }
-    const HeldMessage& held = messages_.front();
-    if (held.server_id == self_id_) {
-      replicas_.ReceiveMessage(self_id_, held.header, held.message);
-    } else {
-      replicas_.SendMessage(held.server_id, held.header, held.message);
+    SendMessage(messages_.front());
+  }
+  for (auto& messages = unwitnessed_messages_; !messages.empty(); messages.pop_front()) {
+    if (publisher_.IsWitnessed(messages.front().ticket)) {
+      SendMessage(messages.front());
+    } else if (messages.size() <= kMaxUnwitnessedCount) {
+      if (log_.IsSynced(messages.front().ticket)) publisher_.PublishPosition();
+      return;
     }
   }
 }

@@ -1,10 +1,11 @@
-// Holds votes and acknowledgements until the records that they vouch for are durable.
+// Holds votes and acknowledgements until the records that they vouch for are durable, or witnessed.
 #pragma once
 
 #include <deque>
 
 #include "replication/log/shared_log.h"
 #include "replication/transport/message_coding.h"
+#include "replication/witness/position_publisher.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
@@ -13,13 +14,18 @@ class ReplicaSet;
 
 class Outbox {
  public:
-  Outbox(ServerId self_id, const SharedLog& log, ReplicaSet& replicas)
-      : self_id_(self_id), log_(log), replicas_(replicas) {}
+  Outbox(ServerId self_id, const SharedLog& log, PositionPublisher& publisher, ReplicaSet& replicas)
+      : self_id_(self_id), log_(log), publisher_(publisher), replicas_(replicas) {}
 
   // `server_id` may be this server. `message` must not have entries.
   void SendAfterSync(ServerId server_id, const MessageHeader& header, const raft::Message& message);
+  void SendAfterWitnessing(ServerId server_id, const MessageHeader& header,
+                           const raft::Message& message);
 
-  // Passes on the messages whose records are synced.
+  // The server has restarted, perhaps with a shorter log than the one that was granted a vote.
+  void DropMessagesTo(ServerId server_id);
+
+  // Passes on the messages that are due, and asks the witnesses if others wait for them.
   void ReleaseDueMessages();
 
  private:
@@ -30,10 +36,14 @@ class Outbox {
     raft::Message message;
   };
 
+  void SendMessage(const HeldMessage& held);
+
   const ServerId self_id_;
   const SharedLog& log_;
+  PositionPublisher& publisher_;
   ReplicaSet& replicas_;
   std::deque<HeldMessage> messages_;
+  std::deque<HeldMessage> unwitnessed_messages_;
 };
 
 }  // namespace nyala::replication

@@ -6,7 +6,8 @@
 #include "replication/log/server_state.h"
 #include "replication/log/shared_log.h"
 #include "replication/transport/peer_transport.h"
-#include "replication/witness/witness.h"
+#include "replication/witness/position_publisher.h"
+#include "replication/witness/witness_service.h"
 
 namespace nyala::replication {
 
@@ -16,7 +17,9 @@ struct ReplicaDependencies {
   ServerState& server_state;
   PeerTransport& transport;
   Liveness& liveness;
-  Witness& witness;
+  HistoryChecker& history_checker;
+  WitnessService& witness_service;
+  PositionPublisher& publisher;
 };
 
 }  // namespace nyala::replication

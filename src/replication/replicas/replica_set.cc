@@ -29,9 +29,11 @@ ReplicaSet::ReplicaSet(const ReplicaDependencies& dependencies, Callbacks callba
     : dependencies_(dependencies),
       environment_(dependencies.environment),
       callbacks_(std::move(callbacks)),
-      outbox_(dependencies.server_state.server_id(), dependencies.log, *this),
+      outbox_(dependencies.server_state.server_id(), dependencies.log, dependencies.publisher,
+              *this),
       checkpointer_(dependencies, *this),
       deadline_timer_(environment_.runtime.executor),
+      straggler_timer_(environment_.runtime.executor),
       leader_check_timer_(environment_.runtime.executor) {}
 
 void ReplicaSet::Start() {
@@ -184,6 +186,7 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
 
 void ReplicaSet::OnServerSuspected(ServerId server_id) {
   std::vector<TabletId> tablet_ids;
+  stragglers_.MarkOverdue(server_id);
   for (const auto& [tablet_id, replica] : replicas_) {
     if (replica->GetLeaderId() != server_id) continue;
     replica->GetGroupForInput().OnServerDown(server_id);
@@ -235,6 +238,7 @@ void ReplicaSet::Flush() {
   dependencies_.log.StartSync();
   dependencies_.transport.Flush();
   ScheduleDeadlineTimer();
+  UpdateStragglerTimer();
   is_flush_scheduled_ = was_flush_scheduled;
   failover_timer_.CheckCompletion([this](TabletId tablet_id) {
     const HostedReplica* replica = FindReplica(tablet_id);
@@ -315,6 +319,25 @@ void ReplicaSet::ScheduleDeadlineTimer() {
   deadline_timer_.Start(deadline, [this] {
     environment_.runtime.executor.RunAfterIo([this] { OnDeadlineTimer(); });
   });
+}
+
+void ReplicaSet::UpdateStragglerTimer() {
+  const std::optional<MonotonicTime> deadline = stragglers_.GetDeadline();
+  if (!deadline) return straggler_timer_.Cancel();
+  if (straggler_timer_.is_pending()) return;
+  straggler_timer_.Start(*deadline, [this] {
+    environment_.runtime.executor.RunAfterIo([this] { ExpireStragglerWaits(); });
+  });
+}
+
+void ReplicaSet::ExpireStragglerWaits() {
+  const MonotonicTime now = environment_.GetTime();
+  while (const auto wait = stragglers_.TakeExpiredWait(now)) {
+    if (HostedReplica* replica = FindReplica(wait->tablet_id)) {
+      replica->GetGroupForInput().OnStragglerWaitExpired(wait->wait_id);
+    }
+  }
+  UpdateStragglerTimer();
 }
 
 void ReplicaSet::OnDeadlineTimer() {

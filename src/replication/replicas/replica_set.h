@@ -10,6 +10,7 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "raft/straggler_tracker.h"
 #include "replication/replicas/checkpointer.h"
 #include "replication/replicas/failover_timer.h"
 #include "replication/replicas/hosted_replica.h"
@@ -40,6 +41,7 @@ class ReplicaSet {
   Callbacks& callbacks() { return callbacks_; }
   Checkpointer& checkpointer() { return checkpointer_; }
   Outbox& outbox() { return outbox_; }
+  raft::StragglerTracker& stragglers() { return stragglers_; }
 
   HostedReplica* FindReplica(TabletId tablet_id) const;
   const ReplicaMap& replicas() const { return replicas_; }
@@ -94,6 +96,8 @@ class ReplicaSet {
   void ProcessReplica(HostedReplica& replica);
   void ScheduleDeadlineTimer();
   void OnDeadlineTimer();
+  void UpdateStragglerTimer();
+  void ExpireStragglerWaits();
   void CheckLeaders();
 
   const ReplicaDependencies dependencies_;
@@ -107,7 +111,9 @@ class ReplicaSet {
   std::vector<TabletId> scheduled_tablet_ids_;
   // May hold outdated entries, which HostedReplica::queued_deadline() tells apart.
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+  raft::StragglerTracker stragglers_;
   Timer deadline_timer_;
+  Timer straggler_timer_;
   Timer leader_check_timer_;
   bool is_flush_scheduled_ = false;
   bool is_stopping_ = false;

@@ -31,7 +31,7 @@ struct FrameHeader {
   uint64_t echo_time_nanos = 0;  // `send_time_nanos` plus Session::echo_offset, or zero.
   Timestamp timestamp = 0;
   uint64_t wall_time_nanos = 0;
-  uint64_t log_position = 0;
+  uint64_t witnessed_offset = 0;
   uint64_t synced_bytes = 0;
 };
 
@@ -40,7 +40,7 @@ uint64_t ToNanos(MonotonicTime time) { return time.time_since_epoch().count(); }
 ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
   ReceivedFrame frame{
       .arrival_time = now,
-      .log_position = header.log_position,
+      .witnessed_offset = header.witnessed_offset,
       .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
                        .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
                        .has_traffic = (header.flags & FrameHeader::kHasTraffic) != 0,
@@ -195,7 +195,6 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   const bool were_raft_messages_enabled = are_raft_messages_enabled_;
   ReceivedFrame frame = DecodeFrame(header, now);
   frame.boot_id = boot_id_;
-  frame.has_raft_messages = channel == Channel::kRaft && !payload.empty();
   callbacks.on_frame_received(server_id_, frame);
   if (!session_) return;
   if (were_raft_messages_enabled && are_raft_messages_enabled_ &&
@@ -270,7 +269,7 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
                      .send_time_nanos = ToNanos(environment_.GetTime()),
                      .timestamp = environment_.hybrid_clock.GetLatestTimestamp(),
                      .wall_time_nanos = environment_.runtime.clock.GetWallTimeNanos(),
-                     .log_position = transport_.log_.GetPosition(),
+                     .witnessed_offset = transport_.server_state_.witnessed_offset(),
                      .synced_bytes = session_->synced_bytes};
   if (const std::optional<Duration> offset = std::exchange(session_->echo_offset, std::nullopt)) {
     header.echo_time_nanos = header.send_time_nanos + offset->count();

@@ -14,7 +14,7 @@ namespace nyala::replication {
 
 // What a frame's body holds. Each channel but kRaft carries one Protobuf message type between two
 // servers, whether or not they serve or share a tablet. The values are on the wire.
-enum class Channel : uint8_t { kRaft, kLiveness, kWitness, kHealth, kCount };
+enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCount };
 
 // What every frame says about its sender's liveness.
 struct LivenessAnnouncement {
@@ -28,8 +28,7 @@ struct LivenessAnnouncement {
 struct ReceivedFrame {
   MonotonicTime arrival_time;
   BootId boot_id;
-  uint64_t log_position = 0;  // The sender's SharedLog::GetPosition().
-  bool has_raft_messages = false;
+  uint64_t witnessed_offset = 0;  // The sender's ServerState::witnessed_offset().
   LivenessAnnouncement announcement;
   Duration sync_latency{};  // The sender's SharedLog::GetSyncLatency().
   // This frame's delay, plus that of the slowest frame that its sender had received since its

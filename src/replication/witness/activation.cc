@@ -2,27 +2,29 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
-
-#include "absl/strings/str_format.h"
-#include "absl/strings/str_join.h"
 
 namespace nyala::replication {
 namespace {
 
 // Covers the changes of configurations, which are not reported.
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kWarningDelay = 5s;
 
 }  // namespace
 
 Activation::Activation(HostEnvironment& environment, ServerState& server_state,
-                       const PeerTransport& transport, Liveness& liveness, VoterLister list_voters)
+                       const PeerTransport& transport, Liveness& liveness,
+                       const PositionPublisher& publisher, const WitnessRecruiter& recruiter,
+                       VoterLister list_voters)
     : environment_(environment),
       server_state_(server_state),
       transport_(transport),
       liveness_(liveness),
+      publisher_(publisher),
+      recruiter_(recruiter),
       list_voters_(std::move(list_voters)),
-      retry_timer_(environment.runtime.executor) {}
+      retry_timer_(environment.runtime.executor),
+      warning_time_(environment.GetTime() + kWarningDelay) {}
 
 void Activation::AllowActivation(ActivationRule rule) {
   rule_ = std::max(rule_, rule);
@@ -33,22 +35,34 @@ void Activation::OnFrameReceived(ServerId server_id) {
   if (!liveness_.is_active() && confirming_peer_ids_.insert(server_id).second) UpdateActivation();
 }
 
-void Activation::UpdateActivation() {
-  if (liveness_.is_active() || rule_ == ActivationRule::kNotAllowed) return;
-  retry_timer_.Start(environment_.GetTime() + kRetryInterval, [this] { UpdateActivation(); });
+bool Activation::HavePeersChecked() const {
   for (const auto& [server_id, connection] : transport_.connections()) {
     if (connection->is_referenced() && !confirming_peer_ids_.contains(server_id) &&
         liveness_.IsRunning(server_id)) {
-      return;
+      return false;
     }
   }
-  const bool is_data_copied = server_state_.is_data_copied();
-  if ((rule_ == ActivationRule::kReachablePeers && !is_data_copied) ||
-      ListUnconfirmedVoters().empty()) {
-    if (is_data_copied) server_state_.AcceptCopiedData();
+  return rule_ == ActivationRule::kReachablePeers || ListUnconfirmedVoters().empty();
+}
+
+// A disk that names no witness, and finds none, serves unconfirmed: any contradiction still counts.
+void Activation::UpdateActivation() {
+  if (rule_ == ActivationRule::kNotAllowed) return;
+  if (!liveness_.is_active()) {
+    const MonotonicTime now = environment_.GetTime();
+    retry_timer_.Start(now + kRetryInterval, [this] { UpdateActivation(); });
+    if (now >= warning_time_) {
+      warning_time_ = MonotonicTime::max();
+      environment_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
+    }
+    if (!HavePeersChecked()) return;
+  }
+  if (!server_state_.is_boot_confirmed() && publisher_.HasConfirmation()) {
+    server_state_.ConfirmBoot();
+  }
+  if (!liveness_.is_active() &&
+      (server_state_.is_boot_confirmed() || recruiter_.HasFoundNoWitness())) {
     liveness_.SetActive(true);
-  } else if (is_data_copied && !std::exchange(has_logged_inactivity_, true)) {
-    environment_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
   }
 }
 
@@ -63,18 +77,10 @@ absl::btree_set<ServerId> Activation::ListUnconfirmedVoters() const {
 }
 
 std::string Activation::DescribeInactivity() const {
-  std::vector<std::string> addresses;
-  for (const ServerId server_id : ListUnconfirmedVoters()) {
-    addresses.push_back(server_state_.GetAddress(server_id));
-  }
-  if (!server_state_.is_data_copied() || addresses.empty()) {
-    return "waiting for peers to confirm this disk";
-  }
-  return absl::StrFormat(
-      "the files in %s were copied or restored, and may lack writes that only %s can confirm. "
-      "Start those servers. If they are lost for good, or the copy was made after this server last "
-      "stopped, restart it with --trust-copied-data",
-      environment_.options.data_directory, absl::StrJoin(addresses, ", "));
+  const bool awaits_witnesses =
+      !server_state_.witness_configuration().members().empty() && !publisher_.HasConfirmation();
+  return awaits_witnesses ? publisher_.DescribeMissingConfirmation()
+                          : "waiting for peers to confirm this disk";
 }
 
 }  // namespace nyala::replication

@@ -7,10 +7,11 @@
 #include "absl/functional/any_invocable.h"
 #include "replication/host_environment.h"
 #include "replication/liveness/liveness.h"
+#include "replication/witness/witness_recruiter.h"
 
 namespace nyala::replication {
 
-// Whose confirmation of its boot history a server waits for, from the strictest rule down.
+// Whose check a server waits for besides that of its witnesses, from the strictest rule down.
 enum class ActivationRule : uint8_t { kNotAllowed, kAllPeers, kReachablePeers };
 
 class Activation {
@@ -19,7 +20,8 @@ class Activation {
   using VoterLister = absl::AnyInvocable<absl::btree_set<ServerId>() const>;
 
   Activation(HostEnvironment& environment, ServerState& server_state,
-             const PeerTransport& transport, Liveness& liveness, VoterLister list_voters);
+             const PeerTransport& transport, Liveness& liveness, const PositionPublisher& publisher,
+             const WitnessRecruiter& recruiter, VoterLister list_voters);
 
   // See Host::AllowActivation().
   void AllowActivation(ActivationRule rule);
@@ -32,17 +34,20 @@ class Activation {
   void UpdateActivation();
 
  private:
+  bool HavePeersChecked() const;
   absl::btree_set<ServerId> ListUnconfirmedVoters() const;
 
   HostEnvironment& environment_;
   ServerState& server_state_;
   const PeerTransport& transport_;
   Liveness& liveness_;
+  const PositionPublisher& publisher_;
+  const WitnessRecruiter& recruiter_;
   const VoterLister list_voters_;
   absl::btree_set<ServerId> confirming_peer_ids_;
   Timer retry_timer_;
   ActivationRule rule_ = ActivationRule::kNotAllowed;
-  bool has_logged_inactivity_ = false;
+  MonotonicTime warning_time_;
 };
 
 }  // namespace nyala::replication

@@ -16,7 +16,6 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "absl/strings/str_format.h"
-#include "absl/time/time.h"
 #include "base/check.h"
 #include "base/units.h"
 
@@ -38,8 +37,6 @@ absl::Status MakeReadError(int error_number, const char* operation, const std::s
   const absl::Status status = MakeError(error_number, operation, path);
   return IsDamage(error_number) ? absl::DataLossError(status.message()) : status;
 }
-
-uint64_t ToNanos(timespec time) { return absl::ToUnixNanos(absl::TimeFromTimespec(time)); }
 
 size_t RoundUpToBlock(size_t byte_count) {
   return (byte_count + kDeviceBlockBytes - 1) / kDeviceBlockBytes * kDeviceBlockBytes;
@@ -232,23 +229,6 @@ class PosixFileSystem final : public FileSystem {
     if (descriptor < 0) return MakeError(errno, "open", path);
     absl::Status status =
         fsync(descriptor) == 0 ? absl::OkStatus() : MakeError(errno, "sync", path);
-    close(descriptor);
-    return status;
-  }
-
-  absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) override {
-    struct stat attributes {};
-    if (stat(path.c_str(), &attributes) != 0) return MakeError(errno, "get the times of", path);
-    return FileTimes{ToNanos(attributes.st_mtim), ToNanos(attributes.st_ctim)};
-  }
-
-  // fdatasync() would not write the times.
-  absl::Status TouchFile(const std::string& path) override {
-    const int descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
-    if (descriptor < 0) return MakeError(errno, "open", path);
-    absl::Status status = futimens(descriptor, nullptr) == 0 && fsync(descriptor) == 0
-                              ? absl::OkStatus()
-                              : MakeError(errno, "set the times of", path);
     close(descriptor);
     return status;
   }

@@ -9,10 +9,8 @@ namespace {
 
 constexpr size_t kMaxImageCount = 4;
 constexpr Duration kRepairTimeout = 3min;
-constexpr Duration kWitnessSyncTimeout = 1500ms;
-constexpr Duration kElectionTimeout = 2s;
-constexpr std::array kFileCopyModes = {FileCopyMode::kAllFiles, FileCopyMode::kAllFilesWithTimes,
-                                       FileCopyMode::kChangedFilesWithTimes};
+// Each server repeats its position to a rolled-back witness within this time.
+constexpr Duration kRepetitionTimeout = 3s;
 
 }  // namespace
 
@@ -26,7 +24,8 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"bit_flip", 4, [this] { return FlipBitWhileRunning(); }},
       {"bit_flip_while_down", 1, [this] { return DamageWhileDown(/*restores_image=*/false); }},
       {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
-      {"restored_files_without_witness", 1, [this] { return RestoreFilesWithoutWitness(); }},
+      {"restored_disk_in_outage", 3, [this] { return RestoreDiskInOutage(); }},
+      {"site_power_loss", 1, [this] { return RestartSiteWithoutOneMachine(); }},
       {"restored_disk", 2, [this] { return DamageWhileDown(/*restores_image=*/true); }},
   };
 }
@@ -39,7 +38,10 @@ void DiskFaults::UpdateState() {
   }
   images.push_back(node.disk().SaveImage());
 
-  if (damaged_server_ == nullptr || !environment_.cluster().CheckFullyReplicated().ok()) return;
+  if (may_have_rollback_ && environment_.random().GenerateBool(25)) WaitUntilHealthy();
+  if (damaged_server_ == nullptr || may_have_rollback_ ||
+      !environment_.cluster().CheckFullyReplicated().ok())
+    return;
   const DiskImage image = damaged_server_->node.disk().SaveImage();
   std::erase_if(damaged_paths_,
                 [&](const std::string& path) { return !image.files.contains(path); });
@@ -94,25 +96,22 @@ std::string DiskFaults::FlipBitWhileRunning() {
   return server == nullptr ? "" : FlipRandomBit(*server);
 }
 
-// A restored disk, or a damaged end of the log, can be detected only by a reachable witness. So no
-// other fault is active from before the crash until the server has passed or failed its check.
+// Damage to the end of the log looks like a torn write, and so acts as a rollback.
 std::string DiskFaults::DamageWhileDown(bool restores_image) {
-  SimulatedServer* server = ChooseVictimInHealthyCluster();
+  SimulatedServer* server = ChooseVictim();
   if (server == nullptr) return "";
   server->node.Crash(CrashKind::kKill);
-  std::string description = restores_image ? RestoreOldImage(*server) : FlipRandomBit(*server);
-  environment_.context().logger().LogInfo("damaged while down: %s", description);
-  WaitUntilActive(*server);
-  return description;
+  may_have_rollback_ = true;
+  return restores_image ? RestoreOldImage(*server) : FlipRandomBit(*server);
 }
 
 // The victim forgets writes that only it and one other tablet server hold, and returns while that
-// server is down. If it voted, it would elect a peer that never had them. The masters are the
-// witnesses.
+// server is down. If it voted, it would elect a peer that never had them.
 std::string DiskFaults::RestoreDiskWithLaggingPeer() {
   SimulationContext& context = environment_.context();
-  SimulatedServer* victim = ChooseVictimInHealthyCluster();
+  SimulatedServer* victim = ChooseVictim();
   if (victim == nullptr || victim->is_master) return "";
+  may_have_rollback_ = true;
   const std::array<SimulatedServer*, 2> peers = ChooseTwoPeers(*victim);
   SimulatedServer& lagging_peer = *peers[0];
   SimulatedServer& current_peer = *peers[1];
@@ -127,55 +126,78 @@ std::string DiskFaults::RestoreDiskWithLaggingPeer() {
   victim->node.Crash(CrashKind::kKill);
   victim->node.disk().RestoreImage(image);
   if (context.random().GenerateBool()) {
-    RestartWitnesses(*victim, lagging_peer);
+    RestartWitnesses(lagging_peer);
   } else {
     --lagging_peer.restart_block_count;
   }
-  WaitUntilActive(*victim);
   return absl::StrCat(
       victim->node.name(), " with ", lagging_peer.node.name(), " lagging and ",
       current_peer.node.name(), " down",
       environment_.ScheduleRecovery([&current_peer] { --current_peer.restart_block_count; }));
 }
 
-// While one server is down, the victim's files are copied. Moments later all servers are killed, so
-// that no witness has stored a later position. The victim gets the copy, and returns with all
-// servers but one of those that have the writes.
-std::string DiskFaults::RestoreFilesWithoutWitness() {
+// A peer and any other servers stop, and the victim's disk is saved. Moments later the victim, a
+// second peer and any others crash. The victim returns on the saved disk, without the second peer.
+std::string DiskFaults::RestoreDiskInOutage() {
   SimulationContext& context = environment_.context();
   SeededRandom& random = context.random();
-  const SimulatedCluster& cluster = environment_.cluster();
-  SimulatedServer* victim = ChooseVictimInHealthyCluster();
+  SimulatedServer* victim = ChooseVictim();
   if (victim == nullptr) return "";
-  const auto [lagging_peer, current_peer] = ChooseTwoPeers(*victim);
+  may_have_rollback_ = true;
+  const std::array<SimulatedServer*, 2> peers = ChooseTwoPeers(*victim);
+  SimulatedServer* lagging_peer = peers[0];
+  SimulatedServer* current_peer = peers[1];
+  const auto crash = [&](SimulatedServer* server) {
+    server->node.Crash(random.GenerateBool() ? CrashKind::kKill : CrashKind::kPowerLoss);
+  };
 
-  ++lagging_peer->restart_block_count;
-  lagging_peer->node.Crash(CrashKind::kKill);
-  context.RunFor(1s).IgnoreError();
-  DiskImage image = victim->node.disk().SaveImage();
-  context.RunFor(random.GenerateDuration(1ms, 400ms)).IgnoreError();
+  std::vector<SimulatedServer*> stopped_servers;
+  const uint64_t stop_percent = random.GenerateBool() ? 0 : random.GenerateBelow(101);
+  for (SimulatedServer* server : environment_.cluster().servers()) {
+    if (server == victim || server == current_peer) continue;
+    if (server != lagging_peer && !random.GenerateBool(stop_percent)) continue;
+    ++stopped_servers.emplace_back(server)->restart_block_count;
+    crash(server);
+  }
+  if (random.GenerateBool()) context.RunFor(random.GenerateDuration(1ms, 6s)).IgnoreError();
+  const DiskImage image = victim->node.disk().SaveImage();
+  context.RunFor(random.GenerateDuration(10ms, 6s)).IgnoreError();
+
   ++current_peer->restart_block_count;
-  for (SimulatedServer* server : cluster.servers()) server->node.Crash(CrashKind::kKill);
-  victim->node.disk().RestoreFiles(std::move(image), random.ChooseElement(kFileCopyModes));
-  --lagging_peer->restart_block_count;
-  context.RunFor(random.GenerateDuration(1s, 5s)).IgnoreError();
-  --current_peer->restart_block_count;
-  WaitUntilActive(*victim);
-  context.RunFor(kElectionTimeout).IgnoreError();
-  return absl::StrCat(victim->node.name(), " with ", lagging_peer->node.name(), " lagging and ",
-                      current_peer->node.name(), " down");
+  const uint64_t crash_percent = random.GenerateBool() ? 100 : random.GenerateBelow(100);
+  for (SimulatedServer* server : environment_.cluster().servers()) {
+    if (server == victim || server == current_peer || random.GenerateBool(crash_percent))
+      crash(server);
+  }
+  victim->node.disk().RestoreImage(image);
+  for (SimulatedServer* server : stopped_servers) --server->restart_block_count;
+  return absl::StrCat(
+      victim->node.name(), " with ", lagging_peer->node.name(), " lagging and ",
+      current_peer->node.name(), " down",
+      environment_.ScheduleRecovery([current_peer] { --current_peer->restart_block_count; }));
 }
 
-// The witnesses must have stored the victim's position. Until the masters return, the victim must
-// wait for all of its peers.
-void DiskFaults::RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer) {
+// Every other server must serve again while that machine stays off.
+std::string DiskFaults::RestartSiteWithoutOneMachine() {
+  const SimulatedCluster& cluster = environment_.cluster();
+  std::vector<SimulatedServer*> servers = cluster.servers();
+  std::erase_if(servers, [](const SimulatedServer* server) { return server->is_lost; });
+  if (damaged_server_ != nullptr || !WaitUntilHealthy()) return "";
+  SimulatedServer* missing_server = environment_.random().ChooseElement(servers);
+  ++missing_server->restart_block_count;
+  for (SimulatedServer* server : servers) server->node.Crash(CrashKind::kPowerLoss);
+  for (const SimulatedServer* server : servers) {
+    if (server != missing_server) WaitUntilActive(*server);
+  }
+  return "without " + missing_server->node.name() +
+         environment_.ScheduleRecovery([missing_server] { --missing_server->restart_block_count; });
+}
+
+void DiskFaults::RestartWitnesses(SimulatedServer& lagging_peer) {
   SimulationContext& context = environment_.context();
   const SimulatedCluster& cluster = environment_.cluster();
-  ++victim.restart_block_count;
-  context.RunFor(kWitnessSyncTimeout).IgnoreError();
   for (SimulatedServer* server : cluster.servers()) server->node.Crash(CrashKind::kPowerLoss);
   for (SimulatedServer* master : cluster.masters()) ++master->restart_block_count;
-  --victim.restart_block_count;
   --lagging_peer.restart_block_count;
   context.RunFor(context.random().GenerateDuration(10ms, 10s)).IgnoreError();
   for (SimulatedServer* master : cluster.masters()) --master->restart_block_count;
@@ -198,19 +220,23 @@ void DiskFaults::WaitUntilActive(const SimulatedServer& server) {
       .IgnoreError();
 }
 
-SimulatedServer* DiskFaults::ChooseVictimInHealthyCluster() {
+bool DiskFaults::WaitUntilHealthy() {
   environment_.RecoverFromAllFaults();
   environment_.context()
       .RunFor(2s + environment_.cluster().scenario().network.max_retransmission_delay)
       .IgnoreError();
-  if (!WaitForRepairUnderLoad()) return nullptr;
-  UpdateState();
-  return ChooseVictim();
+  const SimulatedCluster& cluster = environment_.cluster();
+  if (!WaitForRepairUnderLoad([&] { return cluster.CheckFullyReplicated(); })) return false;
+  const SimulatedCluster::IndexMap applied_indexes = cluster.GetAppliedIndexes();
+  environment_.context().RunFor(kRepetitionTimeout).IgnoreError();
+  if (!WaitForRepairUnderLoad([&] { return cluster.CheckApplied(applied_indexes); })) return false;
+  may_have_rollback_ = false;
+  return true;
 }
 
 // A copy can finish only if the log may hold what is written meanwhile. With a shrunken log, the
 // repair is therefore required only once the load has stopped.
-bool DiskFaults::WaitForRepairUnderLoad() {
+bool DiskFaults::WaitForRepairUnderLoad(absl::FunctionRef<absl::Status()> check_repair) {
   SimulationContext& context = environment_.context();
   const SimulatedCluster& cluster = environment_.cluster();
   const bool is_log_shrunken =
@@ -218,10 +244,9 @@ bool DiskFaults::WaitForRepairUnderLoad() {
   const Duration skip_time = context.now() + 30s;
   const auto check = [&] {
     if (is_log_shrunken && context.now() >= skip_time) return absl::OkStatus();
-    return cluster.CheckFullyReplicated();
+    return check_repair();
   };
-  return context.PollUntilOk(check, 50ms, kRepairTimeout).ok() &&
-         cluster.CheckFullyReplicated().ok();
+  return context.PollUntilOk(check, 50ms, kRepairTimeout).ok() && check_repair().ok();
 }
 
 SimulatedServer* DiskFaults::ChooseVictim() {

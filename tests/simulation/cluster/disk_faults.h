@@ -33,14 +33,15 @@ class DiskFaults {
   std::string FlipBitWhileRunning();
   std::string DamageWhileDown(bool restores_image);
   std::string RestoreDiskWithLaggingPeer();
-  std::string RestoreFilesWithoutWitness();
+  std::string RestoreDiskInOutage();
+  std::string RestartSiteWithoutOneMachine();
 
-  void RestartWitnesses(SimulatedServer& victim, SimulatedServer& lagging_peer);
+  void RestartWitnesses(SimulatedServer& lagging_peer);
   std::array<SimulatedServer*, 2> ChooseTwoPeers(const SimulatedServer& server);
   void WaitUntilActive(const SimulatedServer& server);
-  bool WaitForRepairUnderLoad();
-  // Ends all faults, and waits for the repair, before it calls ChooseVictim().
-  SimulatedServer* ChooseVictimInHealthyCluster();
+  bool WaitForRepairUnderLoad(absl::FunctionRef<absl::Status()> check_repair);
+  // Ends all faults, and waits until every replica has caught up.
+  bool WaitUntilHealthy();
   // Returns null if no server may lose data now.
   SimulatedServer* ChooseVictim();
   std::string FlipRandomBit(SimulatedServer& server);
@@ -48,6 +49,8 @@ class DiskFaults {
 
   FaultEnvironment& environment_;
   SimulatedServer* damaged_server_ = nullptr;
+  // A rollback that loses no witnessed position keeps the server, which then has to catch up.
+  bool may_have_rollback_ = false;
   std::set<std::string> damaged_paths_;  // Files of `damaged_server_` that have a flipped bit.
   std::map<std::string, std::vector<DiskImage>> images_;  // By node name, oldest first.
 };

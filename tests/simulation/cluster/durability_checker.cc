@@ -33,6 +33,9 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
       sender.append_term = header.term;
       sender.match_index = ack->match_index;
     }
+  } else if (const auto* witnessed = std::get_if<raft::WitnessAck>(&message)) {
+    sender.witnessed_entry =
+        std::max(sender.witnessed_entry, {header.term, witnessed->match_index});
   } else if (const auto* request = std::get_if<raft::ConfirmRequest>(&message)) {
     if (request->fence != 0) tablet.fences[{header.term, request->round}] = request->fence;
   } else if (const auto* confirmation = std::get_if<raft::ConfirmAck>(&message)) {
@@ -85,13 +88,18 @@ absl::Status DurabilityChecker::CheckCommit(const TabletRecord& tablet, const ra
                         group.term().value(), index));
   }
   const auto has_quorum = [&](const raft::Configuration& configuration) {
-    return configuration.HasQuorum([&](size_t position) {
+    const auto get_sent = [&](size_t position) {
       const raft::ReplicaId& id = configuration.members[position].id;
       const auto member = tablet.replicas.find({id.server_id, id.added_index});
-      return member != tablet.replicas.end() &&
-             std::pair(member->second.append_term, member->second.match_index) >=
-                 std::pair(group.term(), index);
-    });
+      return member != tablet.replicas.end() ? member->second : Acknowledgements();
+    };
+    const std::pair entry(group.term(), index);
+    return configuration.GetDurableQuorumValue(
+               [&](size_t position) {
+                 const Acknowledgements sent = get_sent(position);
+                 return std::pair(sent.append_term, sent.match_index) >= entry;
+               },
+               [&](size_t position) { return get_sent(position).witnessed_entry >= entry; }) != 0;
   };
   // A configuration after `index` may have been appended after the commit.
   const raft::Configuration& active = group.GetActiveConfiguration();

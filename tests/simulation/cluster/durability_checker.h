@@ -39,6 +39,7 @@ class DurabilityChecker {
     Term vote_term;
     Term append_term;
     LogIndex match_index = 0;  // In `append_term`.
+    std::pair<Term, LogIndex> witnessed_entry;
     Term fence_term;
     Timestamp fence = 0;  // The highest up to `fence_term`.
   };

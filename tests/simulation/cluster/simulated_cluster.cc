@@ -173,6 +173,33 @@ absl::Status SimulatedCluster::CheckFullyReplicated() const {
   return absl::OkStatus();
 }
 
+SimulatedCluster::IndexMap SimulatedCluster::GetAppliedIndexes() const {
+  IndexMap indexes;
+  for (const SimulatedServer* server : servers_) {
+    replication::Host* host = server->GetHost();
+    if (host == nullptr) continue;
+    for (const TabletId tablet_id : host->ListTablets()) {
+      LogIndex& index = indexes[tablet_id];
+      index = std::max(index, host->FindReplica(tablet_id)->GetAppliedEntry().index);
+    }
+  }
+  return indexes;
+}
+
+absl::Status SimulatedCluster::CheckApplied(const IndexMap& indexes) const {
+  for (const SimulatedServer* server : servers_) {
+    replication::Host* host = server->GetHost();
+    for (const auto& [tablet_id, index] : indexes) {
+      const replication::Replica* replica = host ? host->FindReplica(tablet_id) : nullptr;
+      if (replica != nullptr && replica->GetAppliedEntry().index < index) {
+        return absl::UnavailableError(absl::StrCat(server->node.name(), " lacks entry ", index,
+                                                   " of tablet ", tablet_id.value()));
+      }
+    }
+  }
+  return CheckFullyReplicated();
+}
+
 bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
   HostMap survivors;
   for (const SimulatedServer* server : servers_) {
@@ -224,6 +251,7 @@ void SimulatedCluster::LogState() const {
     replication::Host* host = server->GetHost();
     if (host == nullptr) continue;
     logger.LogInfo("state: server %016x, active %d", host->GetServerId().value(), host->IsActive());
+    if (!host->IsActive()) logger.LogInfo("state: %s", host->DescribeInactivity());
     for (const TabletId tablet_id : host->ListTablets()) {
       const replication::Replica& replica = *host->FindReplica(tablet_id);
       const proto::ReplicaStatus status = replica.GetStatus();
@@ -260,6 +288,7 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
     options.listen_address = options.host.advertised_address = server.address;
     options.master_addresses = GetMasterAddresses();
     options.host.data_directory = kDataDirectory;
+    options.host.lost_witness_ids = lost_witness_ids_;
     options.host.observer = &observer;
     NYALA_ASSIGN_OR_RETURN(auto role, Role::Start(server.node.runtime(), std::move(options)));
     server.last_host = &server.node.Own(std::move(role)).GetHost();
@@ -313,10 +342,6 @@ void SimulatedCluster::CheckDataIsIntact(SimulatedServer& server) {
   if ((server.durable_server_id && server.durable_server_id != host.GetServerId()) ||
       server.node.metrics().GetMetric("corrupt_replicas_total").value() != 0) {
     context_.ReportFailure(server.node.name() + " found its data damaged, but no fault damaged it");
-  }
-  if (server.node.metrics().GetMetric("copied_data_starts_total").value() != 0) {
-    context_.ReportFailure(server.node.name() +
-                           " found its files copied, but no fault copied them");
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -72,6 +73,14 @@ class SimulatedCluster {
   // included, has a leader and exactly its full number of voters, all on active servers.
   absl::Status CheckFullyReplicated() const;
 
+  // The highest applied index of each tablet, and whether all replicas have reached such indexes.
+  using IndexMap = std::map<TabletId, LogIndex>;
+  IndexMap GetAppliedIndexes() const;
+  absl::Status CheckApplied(const IndexMap& indexes) const;
+
+  // Passes the server's ID in --lost-witnesses from now on.
+  void AddLostWitness(ServerId server_id) { lost_witness_ids_.push_back(server_id); }
+
   // Whether every configuration, and the one that its pending change leads to, certainly keeps a
   // majority on the servers other than `victim`.
   bool CanLoseServer(const SimulatedServer& victim) const;
@@ -97,6 +106,7 @@ class SimulatedCluster {
   DurabilityChecker durability_checker_;
   MessageCallback message_callback_;
   std::set<TabletId> used_tablet_ids_;
+  std::vector<ServerId> lost_witness_ids_;
   JointCallback joint_callback_;
   std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;
   std::vector<SimulatedServer*> servers_;

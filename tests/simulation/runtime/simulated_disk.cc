@@ -58,7 +58,6 @@ class SimulatedDisk::OpenedFile final : public File {
         cache_mode_ != CacheMode::kBypass || (offset | data.size()) % kDeviceBlockBytes == 0, path_,
         ": unaligned direct write of ", data.size(), " bytes at offset ", offset);
     disk_.events_.AddToTrace(ComputeChecksum(data, offset));
-    inode_->times = disk_.GenerateFileTimes();
     const uint64_t size = inode_->contents.bytes().size();
     if (disk_.is_full_ && offset + data.size() > size) {
       data.resize(disk_.random_.GenerateBelow(data.size() + 1) / 2);
@@ -118,7 +117,6 @@ absl::StatusOr<std::unique_ptr<File>> SimulatedDisk::OpenFile(const std::string&
     }
     if (is_full_) return MakeDiskFullError(path);
     inode = std::make_shared<Inode>();
-    inode->times = inode->durable_times = GenerateFileTimes();
     ApplyChange({.inode = inode, .target = std::move(entry)});
   } else {
     NYALA_RETURN_IF_ERROR(CheckAttached());
@@ -195,20 +193,6 @@ absl::Status SimulatedDisk::SyncDirectory(const std::string& path) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<FileTimes> SimulatedDisk::GetFileTimes(const std::string& path) {
-  NYALA_RETURN_IF_ERROR(CheckAttached());
-  NYALA_ASSIGN_OR_RETURN(const InodePointer inode, FindInode(path));
-  return inode->times;
-}
-
-absl::Status SimulatedDisk::TouchFile(const std::string& path) {
-  NYALA_RETURN_IF_ERROR(BeginOperation());
-  NYALA_ASSIGN_OR_RETURN(const InodePointer inode, FindInode(path));
-  if (is_sync_failing_) return MakeSyncError(path);
-  inode->times = inode->durable_times = GenerateFileTimes();
-  return absl::OkStatus();
-}
-
 absl::StatusOr<DiskSpace> SimulatedDisk::GetDiskSpace(const std::string& /*path*/) {
   NYALA_RETURN_IF_ERROR(CheckAttached());
   return DiskSpace{capacity_bytes_, GetFreeBytes()};
@@ -247,30 +231,8 @@ void SimulatedDisk::RestoreImage(const DiskImage& image) {
     const size_t separator_index = path.rfind('/');
     const InodePointer directory = CreateDurableDirectories(path.substr(0, separator_index));
     const std::string name = path.substr(separator_index + 1);
-    const FileTimes times =
-        image.file_times.contains(path) ? image.file_times.at(path) : GenerateFileTimes();
-    directory->entries[name] = directory->durable_entries[name] = std::make_shared<Inode>(
-        Inode{.contents = SimulatedFileContents(bytes), .times = times, .durable_times = times});
-  }
-}
-
-void SimulatedDisk::RestoreFiles(DiskImage image, FileCopyMode mode) {
-  for (auto& [path, times] : image.file_times) {
-    const absl::StatusOr<InodePointer> inode = FindInode(path);
-    if (mode == FileCopyMode::kAllFiles) {
-      times = GenerateFileTimes();
-    } else if (mode == FileCopyMode::kChangedFilesWithTimes && inode.ok() &&
-               (*inode)->times.modification_nanos == times.modification_nanos) {
-      times = (*inode)->times;
-    } else {
-      times.change_nanos = GenerateFileTimes().change_nanos;
-    }
-  }
-  RestoreImage(image);
-  if (mode == FileCopyMode::kAllFiles) return;
-  for (const std::string& path : image.directories) {
-    Inode& directory = *FindInode(path).value();
-    directory.times = directory.durable_times = {.change_nanos = GenerateFileTimes().change_nanos};
+    directory->entries[name] = directory->durable_entries[name] =
+        std::make_shared<Inode>(Inode{.contents = SimulatedFileContents(bytes)});
   }
 }
 
@@ -301,11 +263,6 @@ void SimulatedDisk::LoseUnsyncedChanges() {
     MakeDurable(change);
   }
   RevertToDurableState(*root_, random_.ChooseElement(kLossPercents));
-}
-
-FileTimes SimulatedDisk::GenerateFileTimes() {
-  ++last_file_time_nanos_;
-  return {last_file_time_nanos_, last_file_time_nanos_};
 }
 
 absl::Status SimulatedDisk::CheckAttached() const {
@@ -364,28 +321,18 @@ SimulatedDisk::InodePointer SimulatedDisk::CreateDurableDirectories(const std::s
 }
 
 void SimulatedDisk::ApplyChange(DirectoryChange change) {
-  if (change.source) {
-    change.change_nanos = change.inode->times.change_nanos = GenerateFileTimes().change_nanos;
-  }
   if (change.source) change.source->directory->entries.erase(change.source->name);
-  if (change.target) {
-    Inode& directory = *change.target->directory;
-    directory.entries[change.target->name] = change.inode;
-    directory.times = directory.durable_times = GenerateFileTimes();
-  }
+  if (change.target) change.target->directory->entries[change.target->name] = change.inode;
   unsynced_changes_.push_back(std::move(change));
 }
 
 void SimulatedDisk::MakeDurable(const DirectoryChange& change) {
-  uint64_t& change_nanos = change.inode->durable_times.change_nanos;
-  change_nanos = std::max(change_nanos, change.change_nanos);
   if (change.source) change.source->directory->durable_entries.erase(change.source->name);
   if (change.target) change.target->directory->durable_entries[change.target->name] = change.inode;
 }
 
 void SimulatedDisk::RevertToDurableState(Inode& inode, uint64_t loss_percent) {
   inode.contents.LoseUnsyncedWrites(random_, loss_percent);
-  inode.times = inode.durable_times;
   inode.entries = inode.durable_entries;
   for (const auto& [name, child] : inode.entries) RevertToDurableState(*child, loss_percent);
 }
@@ -398,7 +345,6 @@ void SimulatedDisk::AddToImage(const Inode& directory, const std::string& path, 
       AddToImage(*inode, child_path, image);
     } else {
       image.files.emplace(child_path, inode->contents.bytes());
-      image.file_times.emplace(child_path, inode->times);
     }
   }
 }

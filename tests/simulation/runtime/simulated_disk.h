@@ -20,14 +20,6 @@ namespace nyala::simulation {
 struct DiskImage {
   std::set<std::string> directories;
   std::map<std::string, std::string> files;
-  std::map<std::string, FileTimes> file_times;
-};
-
-// How a program copies files over those of a disk.
-enum class FileCopyMode {
-  kAllFiles,               // With the current modification time.
-  kAllFilesWithTimes,      // With the modification time of the image.
-  kChangedFilesWithTimes,  // The same, but it skips files that have that time already.
 };
 
 // A relative path starts at the root directory.
@@ -41,8 +33,6 @@ class SimulatedDisk final : public FileSystem {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
   absl::Status Remove(const std::string& path) override;
   absl::Status SyncDirectory(const std::string& path) override;
-  absl::StatusOr<FileTimes> GetFileTimes(const std::string& path) override;
-  absl::Status TouchFile(const std::string& path) override;
   absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override;
   // The disk has one reserve file, which is not listed and is not part of an image.
   absl::StatusOr<uint64_t> ResizeReserveFile(const std::string& path, int64_t delta_bytes) override;
@@ -50,8 +40,6 @@ class SimulatedDisk final : public FileSystem {
   DiskImage SaveImage() const;
   // Replaces the contents, durably, as the rollback of a block device does. The node must be down.
   void RestoreImage(const DiskImage& image);
-  // The same file by file, which sets the files' change times.
-  void RestoreFiles(DiskImage image, FileCopyMode mode);
   void Wipe() { RestoreImage({}); }
 
   // Inverts one bit of an existing file, in the page cache and on the device.
@@ -89,8 +77,6 @@ class SimulatedDisk final : public FileSystem {
   struct Inode {
     bool is_directory = false;
     SimulatedFileContents contents;
-    FileTimes times;
-    FileTimes durable_times;
     std::map<std::string, InodePointer> entries;
     std::map<std::string, InodePointer> durable_entries;
   };
@@ -105,11 +91,8 @@ class SimulatedDisk final : public FileSystem {
     InodePointer inode;
     std::optional<DirectoryEntry> source;
     std::optional<DirectoryEntry> target;
-    uint64_t change_nanos = 0;
   };
 
-  // File times only need to differ, so they come from a counter.
-  FileTimes GenerateFileTimes();
   absl::Status CheckAttached() const;
   absl::Status BeginOperation();
   absl::StatusOr<InodePointer> FindInode(const std::string& path) const;
@@ -135,7 +118,6 @@ class SimulatedDisk final : public FileSystem {
   absl::Status read_status_;
   uint64_t operation_count_ = 0;
   uint64_t sync_count_ = 0;
-  uint64_t last_file_time_nanos_ = 0;
   uint64_t callback_operation_number_ = 0;
   Task operation_callback_;
 };

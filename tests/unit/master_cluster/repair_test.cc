@@ -158,19 +158,20 @@ TEST_F(RepairTest, MaintenanceMovesLeadersAndSuspendsRepair) {
 
 // With three tablet servers the witnesses are the masters, and with four a third peer. The copy is
 // made at several phases of their heartbeats.
-TEST(RestoredDiskTest, ThirdServerWitnessesWithin50MillisecondsWhileAPeerIsDown) {
+TEST(RestoredDiskTest, ThirdServerWitnessesBeforeACommitWhileAPeerIsDown) {
   for (int round = 0; round < 10; ++round) {
     SCOPED_TRACE(absl::StrCat("round ", round));
     TestCluster cluster(/*tserver_count=*/3 + round % 2);
     cluster.InitializeCluster();
-    ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 16)).ok());
+    proto::AlterTableRequest alteration;
+    alteration.set_table_id(cluster.CreateTable(MakeCreateRequest("a", 16)).value().table_id());
+    alteration.set_schema_alteration(EncodeColumnAddition("note"));
     TestServer& restored = cluster.tservers[1];
     const ServerId old_id = restored.GetHost().GetServerId();
     cluster.tservers[2].node.Crash(simulation::CrashKind::kKill);
     cluster.world.RunFor(5s + round * 70ms);
     const simulation::DiskImage image = restored.node.disk().SaveImage();
-    restored.GetHost().FindReplica(restored.GetHost().ListTablets().front())->RequestCheckpoint();
-    cluster.world.RunFor(50ms);
+    ASSERT_TRUE(cluster.AlterTable(alteration).ok());
 
     for (auto* servers : {&cluster.masters, &cluster.tservers}) {
       for (TestServer& server : *servers) server.node.Crash(simulation::CrashKind::kPowerLoss);

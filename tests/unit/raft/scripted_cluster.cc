@@ -8,6 +8,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "base/check.h"
+#include "raft/straggler_tracker.h"
 
 namespace nyala::raft {
 namespace {
@@ -16,7 +17,7 @@ constexpr uint64_t kServerCount = 5;
 
 constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats = {
     "VoteRequest pre_vote last_index last_term",
-    "VoteGrant pre_vote",
+    "VoteGrant pre_vote witnessed",
     "ElectionPrompt",
     "Append previous previous_term commit replicated probe",
     "AppendAck match avoids_leadership",
@@ -31,7 +32,9 @@ constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats 
     "MissingReplicaNotice boot",
     "CopyOrder boot minimum_index source",
     "CopyFailureNotice",
-    "CopyStartNotice"};
+    "CopyStartNotice",
+    "WitnessRequest round fence",
+    "WitnessAck match round"};
 
 template <typename Field>
 std::string FormatField(const std::string& name, Field field) {
@@ -113,6 +116,8 @@ class ScriptedCluster::Server final : public Environment {
   std::optional<Group> group;
   std::set<uint64_t> suspects;
   std::vector<Packet> held_packets;
+  std::vector<Packet> unwitnessed_packets;
+  StragglerTracker stragglers;
 
  private:
   const GroupOptions& GetOptions() const override { return options_; }
@@ -120,7 +125,6 @@ class ScriptedCluster::Server final : public Environment {
   Duration ScaleElectionTimeout(Duration mean) override { return mean; }
   Timestamp IssueTimestamp() override { return ++cluster_.clock_; }
   bool IsReachable(ServerId id) const override { return !suspects.contains(id.value()); }
-  bool IsRunning(ServerId id) const override { return IsReachable(id); }
   void StoreHardState(HardState /*hard_state*/) override {}
   void StoreEntry(LogIndex /*index*/, Entry& /*entry*/) override {}
   bool StoreFence(Timestamp fence) override { return fence == 0; }
@@ -135,6 +139,13 @@ class ScriptedCluster::Server final : public Environment {
   void SendAfterSync(const ReplicaId& recipient, const Message& message) override {
     held_packets.push_back(MakePacket(recipient, message));
   }
+
+  void SendAfterWitnessing(const ReplicaId& recipient, const Message& message) override {
+    unwitnessed_packets.push_back(MakePacket(recipient, message));
+  }
+
+  StragglerTracker& GetStragglerTracker() override { return stragglers; }
+  uint64_t BeginStragglerWait() override { return stragglers.BeginWait({}, cluster_.now_); }
 
   Packet MakePacket(const ReplicaId& recipient, const Message& message) const {
     Packet packet{group->self(), recipient, group->term(), message};
@@ -181,6 +192,8 @@ std::string ScriptedCluster::Execute(const std::vector<std::string>& words) {
     }
   } else if (command == "sync") {
     Sync(numbers.at(0));
+  } else if (command == "witness") {
+    Witness(numbers.at(0));
   } else if (command == "deliver") {
     Deliver(numbers.at(0), numbers.at(1));
   } else if (command == "drop") {
@@ -221,6 +234,15 @@ void ScriptedCluster::ExecuteOnGroup(const std::string& command,
     NYALA_CHECK(group.deadline() != kNoDeadline, "replica ", numbers[0], " has no deadline");
     now_ = std::max(now_, group.deadline());
     group.OnDeadline();
+  } else if (command == "expire") {
+    now_ = std::max(now_, server.stragglers.GetDeadline().value());
+    group.OnStragglerWaitExpired(server.stragglers.TakeExpiredWait(now_).value().wait_id);
+  } else if (command == "roll_back") {
+    const Log& log = group.log();
+    const auto kept = log.GetEntriesFrom(1).first(numbers.at(1));
+    server.group.emplace(server, ReplicaId(group.self()), HardState{log.GetTerm(numbers[1]), true},
+                         SnapshotPosition{.configuration = group.applied_configuration()},
+                         std::vector(kept.begin(), kept.end()));
   } else if (command == "propose") {
     group.Propose(SharedBuffer("command"));
   } else if (command == "confirm") {
@@ -276,6 +298,14 @@ bool ScriptedCluster::Sync(uint64_t number) {
   return has_packets;
 }
 
+bool ScriptedCluster::Witness(uint64_t number) {
+  Server& server = GetServer(number);
+  for (Packet& packet : std::exchange(server.unwitnessed_packets, {})) {
+    server.held_packets.push_back(std::move(packet));
+  }
+  return Sync(number);
+}
+
 bool ScriptedCluster::Deliver(uint64_t from, uint64_t to) {
   std::deque<Packet> packets = std::exchange(links_[{from, to}], {});
   for (Packet& packet : packets) Receive(std::move(packet));
@@ -303,7 +333,7 @@ void ScriptedCluster::Run(std::vector<uint64_t> numbers) {
   }
   for (bool has_progressed = true; std::exchange(has_progressed, false);) {
     for (const uint64_t from : numbers) {
-      has_progressed |= Sync(from);
+      has_progressed |= Witness(from);
       for (const uint64_t to : numbers) has_progressed |= Deliver(from, to);
     }
   }
@@ -321,6 +351,9 @@ void ScriptedCluster::PrintStatus() {
         FormatEntries(log.GetEntriesFrom(log.base_index() + 1), log.base_index() + 1));
     if (group.is_leader() && group.GetConfirmedRound() > 0) {
       absl::StrAppend(&output_, " confirmed_round=", group.GetConfirmedRound());
+    }
+    if (group.is_leader() && group.GetFencedRound() > 0) {
+      absl::StrAppend(&output_, " fenced_round=", group.GetFencedRound());
     }
     output_ += group.deadline() == kNoDeadline ? "\n" : " has_deadline\n";
   }

@@ -24,12 +24,15 @@ namespace nyala::raft {
 //   compact S              Drops the applied entries of S.
 //   delete S               Deletes the replica of S.
 //   sync S                 Makes the writes of S durable.
+//   witness S              Makes them durable and witnessed.
+//   expire S               Ends the wait of S for the voter beyond a majority, which it must have.
+//   roll_back S INDEX      Restarts S with the entries up to INDEX.
 //   deliver FROM TO        Delivers the queued messages.
 //   drop FROM TO           Loses them.
 //   down OBSERVER S        OBSERVER suspects S. `up` is the opposite.
 //   isolate S              All servers suspect S and vice versa, and their messages are lost.
 //   reconnect S            The opposite.
-//   run [S...]             Syncs and delivers among the servers, or all, until nothing happens.
+//   run [S...]             Witnesses and delivers among the servers, or all, until nothing happens.
 //   quiet COMMAND...       Runs a command without output.
 //   status                 Prints each replica.
 class ScriptedCluster {
@@ -57,6 +60,7 @@ class ScriptedCluster {
   void SetReachable(uint64_t observer, uint64_t target, bool is_reachable);
   void InstallCopy(uint64_t target, uint64_t source);
   bool Sync(uint64_t number);
+  bool Witness(uint64_t number);
   bool Deliver(uint64_t from, uint64_t to);
   void Receive(Packet packet);
   void Run(std::vector<uint64_t> numbers);

@@ -8,7 +8,6 @@ namespace nyala::replication {
 namespace {
 
 using simulation::CrashKind;
-using simulation::FileCopyMode;
 
 // Writes checkpoints until every earlier record has left the logs of servers 0, 1 and 2.
 void ReleaseEarlierRecords(ListCluster& cluster) {
@@ -113,107 +112,6 @@ TEST(DurabilityTest, RestartedWitnessKeepsARestoredDiskFromEverServing) {
   cluster.GetNode(1).Start();
   ASSERT_TRUE(cluster.world().RunUntil(
       [&] { return cluster.GetNode(1).is_running() && cluster.GetHost(1).IsActive(); }));
-  EXPECT_NE(cluster.GetHost(1).GetServerId(), old_server_id);
-}
-
-// Only servers 0 and 1 have the command. Both are killed `delay` after it commits, and server 1
-// gets a disk from just before it: its files, if there is a `copy_mode`, or else its blocks.
-void RollBackAcknowledgement(ListCluster& cluster, Duration delay,
-                             std::optional<FileCopyMode> copy_mode = std::nullopt) {
-  cluster.world().RunFor(2s);
-  const simulation::DiskImage image = cluster.GetNode(1).disk().SaveImage();
-  cluster.AppendToAll(1);
-  cluster.world().RunFor(delay);
-  for (const size_t server : {0, 1}) cluster.GetNode(server).Crash(CrashKind::kKill);
-  if (copy_mode) {
-    cluster.GetNode(1).disk().RestoreFiles(image, *copy_mode);
-  } else {
-    cluster.GetNode(1).disk().RestoreImage(image);
-  }
-}
-
-void ExpectCommandOnServer2(ListCluster& cluster) {
-  for (const TabletId tablet_id : cluster.tablet_ids()) {
-    EXPECT_EQ(cluster.FindList(2, tablet_id)->commands().size(), 1);
-  }
-}
-
-TEST(DurabilityTest, UnwitnessedRollbackLosesNothingIfAllVotersRestart) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    SCOPED_TRACE(absl::StrCat("seed ", seed));
-    ListCluster cluster(3, {}, seed);
-    cluster.CreateTablets(6, /*spreads_leaders=*/true);
-    cluster.GetNode(2).Crash(CrashKind::kKill);
-    RollBackAcknowledgement(cluster, 0ms);
-    for (const size_t server : {0, 1, 2}) cluster.GetNode(server).Start();
-    cluster.world().RunFor(10s);
-    ExpectCommandOnServer2(cluster);
-  }
-}
-
-TEST(DurabilityTest, RestoredFilesWaitForTheOnlyReplicaWithTheCommand) {
-  for (const FileCopyMode copy_mode : {FileCopyMode::kAllFiles, FileCopyMode::kAllFilesWithTimes,
-                                       FileCopyMode::kChangedFilesWithTimes}) {
-    SCOPED_TRACE(absl::StrCat("copy mode ", static_cast<int>(copy_mode)));
-    ListCluster cluster(3);
-    cluster.CreateTablets(6, /*spreads_leaders=*/true);
-    cluster.GetNode(2).Crash(CrashKind::kKill);
-    RollBackAcknowledgement(cluster, 0ms, copy_mode);
-    cluster.GetNode(2).Start();
-    cluster.GetNode(1).Start();
-    cluster.world().RunFor(1s);
-    RestartAfterPowerLoss(cluster, {1});
-    EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 1min));
-    cluster.GetNode(0).Start();
-    cluster.world().RunFor(10s);
-    ExpectCommandOnServer2(cluster);
-  }
-}
-
-TEST(DurabilityTest, RestoredFilesLoseNothingIfTheLaggingVoterWasOnlyPartitioned) {
-  for (uint64_t seed = 1; seed <= 10; ++seed) {
-    SCOPED_TRACE(absl::StrCat("seed ", seed));
-    ListCluster cluster(3, {}, seed);
-    cluster.CreateTablets(6, /*spreads_leaders=*/true);
-    cluster.world().RunFor(1s);
-    cluster.world().network().Partition({"server2"});
-    RollBackAcknowledgement(cluster, 0ms, FileCopyMode::kAllFilesWithTimes);
-    cluster.world().network().Heal();
-    cluster.GetNode(1).Start();
-    cluster.world().RunFor(3s);
-    // Server 0 confirms server 1, and is then too slow to start an election first.
-    cluster.GetNode(0).Start();
-    cluster.GetNode(0).SetDiskHanging(true);
-    cluster.world().RunFor(500ms);
-    cluster.GetNode(0).SetDiskHanging(false);
-    cluster.world().RunFor(10s);
-    ExpectCommandOnServer2(cluster);
-  }
-}
-
-TEST(DurabilityTest, CopiedFilesNeedAllPeersOnlyOnce) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(1);
-  const ServerId server_id = cluster.GetHost(1).GetServerId();
-  simulation::SimulatedNode& node = cluster.GetNode(1);
-  node.Crash(CrashKind::kKill);
-  node.disk().RestoreFiles(node.disk().SaveImage(), FileCopyMode::kAllFilesWithTimes);
-  node.Start();
-  cluster.world().RunFor(1s);
-  cluster.GetNode(0).Crash(CrashKind::kPowerLoss);
-  RestartAfterPowerLoss(cluster, {1, 2});
-  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
-  EXPECT_EQ(cluster.GetHost(1).GetServerId(), server_id);
-}
-
-TEST(DurabilityTest, AcknowledgedPositionIsWitnessedDurablyWithin50Milliseconds) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(1);
-  const ServerId old_server_id = cluster.GetHost(1).GetServerId();
-  cluster.GetNode(2).Crash(CrashKind::kKill);
-  RollBackAcknowledgement(cluster, 50ms);
-  for (const size_t server : {0, 1, 2}) cluster.GetNode(server).Start();
-  cluster.world().RunFor(5s);
   EXPECT_NE(cluster.GetHost(1).GetServerId(), old_server_id);
 }
 

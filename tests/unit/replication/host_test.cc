@@ -117,6 +117,7 @@ TEST(HostTest, LeaderWithAHungDiskIsReplaced) {
 TEST(HostTest, LaterLeaderWritesAboveAFenceAfterEveryServerLosesPower) {
   ListCluster cluster(3);
   cluster.CreateTablets(1);
+  const ServerId lost_id = cluster.GetHost(0).GetServerId();
   const Timestamp fence = cluster.GetHost(0).GetHybridClock().GetTimestamp() + Duration(9s).count();
   bool is_fenced = false;
   cluster.GetLeader(kTablet).FenceTimestamp(fence,
@@ -126,6 +127,7 @@ TEST(HostTest, LaterLeaderWritesAboveAFenceAfterEveryServerLosesPower) {
     cluster.GetNode(server).Crash(CrashKind::kPowerLoss);
   cluster.GetNode(1).Start();
   cluster.GetNode(2).Start();
+  for (const size_t server : {1, 2}) cluster.GetHost(server).DeclareServerLost(lost_id);
   ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 5s));
   EXPECT_GT(cluster.GetLeader(kTablet).Propose(SharedBuffer("late"))->timestamp, fence);
 }

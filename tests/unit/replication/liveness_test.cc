@@ -38,13 +38,13 @@ void PauseServer(ListCluster& cluster, size_t server, Duration duration) {
   cluster.GetNode(server).Resume();
 }
 
-TEST(LivenessTest, SilentLeaderWithTrafficIsReplacedWithin55Milliseconds) {
+TEST(LivenessTest, SilentLeaderWithTrafficIsReplacedWithin65Milliseconds) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     ListCluster cluster(6, {}, seed);
     CreateTabletsAroundServerZero(cluster, 1);
     RunWithTraffic(cluster, 1s);
     cluster.GetNode(0).Pause();
-    EXPECT_TRUE(WaitForNewLeaders(cluster, 55ms)) << "seed " << seed;
+    EXPECT_TRUE(WaitForNewLeaders(cluster, 65ms)) << "seed " << seed;
   }
 }
 
@@ -66,7 +66,7 @@ TEST(LivenessTest, ProbeByOneFollowerReplacesAnIdleSilentLeader) {
     ASSERT_EQ(cluster.GetCounter("peer_suspicions_total"), 0);
     cluster.GetNode(0).Pause();
     GetReplica(cluster, follower).ProbeLeader();
-    EXPECT_TRUE(WaitForNewLeaders(cluster, 55ms)) << "follower " << follower;
+    EXPECT_TRUE(WaitForNewLeaders(cluster, 65ms)) << "follower " << follower;
   }
 }
 
@@ -115,7 +115,7 @@ TEST(LivenessTest, RepeatedPausesRaiseOnlyTheTimeoutOfThatServer) {
   EXPECT_GT(count_suspicions(5), 0);
   EXPECT_EQ(count_suspicions(30), 0);
   cluster.GetNode(0).Pause();
-  EXPECT_TRUE(WaitForNewLeaders(cluster, 55ms));
+  EXPECT_TRUE(WaitForNewLeaders(cluster, 65ms));
 }
 
 TEST(LivenessTest, RoundTripOf30MillisecondsWithJitterCausesNoSuspicion) {

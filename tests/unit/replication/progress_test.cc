@@ -193,10 +193,10 @@ TEST(ProgressTest, SilentPeerThatReconnectsIsProbed) {
   cluster.CreateTablets(5);
   cluster.world().network().Partition({"server0"});
   cluster.world().RunFor(3s);
-  ASSERT_EQ(cluster.GetCounter("rpc_requests_total"), 0);
+  ASSERT_EQ(cluster.GetCounter("peer_port_probes_total"), 0);
   cluster.world().network().Heal();
   cluster.world().RunFor(3s);
-  EXPECT_GT(cluster.GetCounter("rpc_requests_total"), 0);
+  EXPECT_GT(cluster.GetCounter("peer_port_probes_total"), 0);
   EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
 }
 

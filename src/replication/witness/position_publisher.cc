@@ -1,0 +1,219 @@
+#include "replication/witness/position_publisher.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+
+namespace nyala::replication {
+namespace {
+
+// Positions that no quorum waits for are published at this interval. That exposes the rollback of a
+// group with one voter.
+constexpr Duration kTickInterval = 500ms;
+// An unchanged position is repeated, since a witness that was rolled back has forgotten it.
+constexpr Duration kRepetitionInterval = 2s;
+constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kCallTimeout = 5s;
+// A second call lets a new position pass one that waits for the witness's sync.
+constexpr int kMaxOpenCallCount = 2;
+
+}  // namespace
+
+PositionPublisher::PositionPublisher(HostEnvironment& environment, SharedLog& log,
+                                     ServerState& server_state, HistoryChecker& history_checker,
+                                     Callbacks callbacks)
+    : environment_(environment),
+      log_(log),
+      server_state_(server_state),
+      history_checker_(history_checker),
+      callbacks_(std::move(callbacks)),
+      tick_timer_(environment.runtime.executor) {}
+
+void PositionPublisher::Start() {
+  UseConfiguration();
+  tick_timer_.Start(environment_.GetTime(), [this] { Tick(); });
+}
+
+void PositionPublisher::UseConfiguration() {
+  configuration_ticket_ = log_.GetSyncTicket();
+  auto previous_links = std::exchange(links_, {});
+  for (const MemberList* members :
+       {&configuration().members(), &configuration().previous_members()}) {
+    for (const proto::WitnessConfiguration::Member& member : *members) {
+      const ServerId server_id(member.server_id());
+      links_[server_id] =
+          previous_links.try_emplace(server_id, std::make_shared<Link>()).first->second;
+    }
+  }
+  log_.RunAfterSync([this] { PublishPosition(); });
+}
+
+void PositionPublisher::StoreConfiguration(proto::WitnessConfiguration configuration) {
+  server_state_.SetWitnessConfiguration(std::move(configuration));
+  UseConfiguration();
+}
+
+// An older disk names the previous witnesses, so they must sync a position that it lacks. They have
+// synced every position of an unfinished change, so that one can be abandoned.
+void PositionPublisher::ChangeWitnesses(MemberList members) {
+  environment_.runtime.metrics.CountEvent("witness_changes_total");
+  proto::WitnessConfiguration joint = configuration();
+  if (!IsChangingWitnesses()) *joint.mutable_previous_members() = joint.members();
+  *joint.mutable_members() = std::move(members);
+  StoreConfiguration(std::move(joint));
+}
+
+bool PositionPublisher::IsDeclaredLost(ServerId server_id) const {
+  return std::ranges::count(environment_.options.lost_witness_ids, server_id) != 0 ||
+         history_checker_.lost_server_ids().contains(server_id) ||
+         history_checker_.IsBanned(server_id);
+}
+
+bool PositionPublisher::IsLost(ServerId server_id) const {
+  const auto link = links_.find(server_id);
+  return IsDeclaredLost(server_id) || (link != links_.end() && link->second->is_replaced);
+}
+
+Duration PositionPublisher::GetFailureDuration(ServerId witness_id) const {
+  const MonotonicTime now = environment_.GetTime();
+  return now - links_.at(witness_id)->failure_start_time.value_or(now);
+}
+
+absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberList& members) const {
+  absl::InlinedVector<WitnessState, 8> states;
+  for (const proto::WitnessConfiguration::Member& member : members) {
+    const ServerId server_id(member.server_id());
+    const Link& link = *links_.at(server_id);
+    states.push_back({.answered_offset = link.answered_offset,
+                      .has_same_role = member.is_master() == server_state_.is_master(),
+                      .is_declared_lost = IsDeclaredLost(server_id),
+                      .is_replaced = link.is_replaced});
+  }
+  return states;
+}
+
+bool PositionPublisher::HasConfirmation() const {
+  return HasConfirmationQuorum(GetStates(configuration().members())) &&
+         (!IsChangingWitnesses() ||
+          HasConfirmationQuorum(GetStates(configuration().previous_members())));
+}
+
+std::string PositionPublisher::DescribeMissingConfirmation() const {
+  std::vector<std::string> witnesses;
+  for (const auto& [witness_id, link] : links_) {
+    const std::string& address = server_state_.GetAddress(witness_id);
+    if (link->has_diverged) {
+      return absl::StrFormat(
+          "%s runs on a disk that is older than this server has seen. If the cluster was restored "
+          "from a backup, start this server with an empty --data-dir",
+          address);
+    }
+    if (link->answered_offset == 0 && !IsDeclaredLost(witness_id)) {
+      witnesses.push_back(absl::StrFormat("%016x at %s", witness_id.value(), address));
+    }
+  }
+  return absl::StrFormat(
+      "waiting for more of its witnesses to confirm that this disk is current: %s. Start them. If "
+      "they are lost for good, and this disk was not restored, pass their IDs in --lost-witnesses",
+      absl::StrJoin(witnesses, ", "));
+}
+
+void PositionPublisher::Tick() {
+  const MonotonicTime now = environment_.GetTime();
+  tick_timer_.Start(now + kTickInterval, [this] { Tick(); });
+  for (const auto& [witness_id, link] : links_) {
+    if (now - link->last_call_time >= kRepetitionInterval) link->sent_offset = 0;
+  }
+  PublishPosition();
+  UpdateWitnessedOffset();
+}
+
+void PositionPublisher::PublishPosition() {
+  for (const auto& [witness_id, link] : links_) {
+    if (link->sent_offset < log_.GetPosition() && link->open_call_count < kMaxOpenCallCount &&
+        (!link->failure_start_time ||
+         environment_.GetTime() - link->last_call_time >= kRetryInterval)) {
+      CallWitness(witness_id, *link);
+    }
+  }
+}
+
+// The call names no server, so that a new server at the address can identify itself.
+void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
+  environment_.runtime.metrics.CountEvent("witness_calls_total");
+  proto::WitnessRequest request;
+  request.set_sender_id(server_state_.server_id().value());
+  request.set_witness_id(witness_id.value());
+  *request.mutable_boot_history() = server_state_.GetBootHistory();
+  link.sent_offset = log_.GetPosition();
+  link.last_call_time = environment_.GetTime();
+  ++link.open_call_count;
+  environment_.rpc_client.Call<proto::WitnessResponse>(
+      {.address = server_state_.GetAddress(witness_id),
+       .cluster_id = server_state_.cluster_id(),
+       .timeout = kCallTimeout},
+      proto::METHOD_WITNESS, request, {},
+      [this, witness_id, offset = link.sent_offset, link = links_.at(witness_id),
+       was_confirmed = server_state_.is_boot_confirmed()](const auto& reply) {
+        --link->open_call_count;
+        const MonotonicTime now = environment_.GetTime();
+        if (reply.ok() && AcceptResponse(witness_id, *link, reply->message, was_confirmed)) {
+          link->answered_offset = std::max(link->answered_offset, offset);
+          link->failure_start_time.reset();
+        } else {
+          link->sent_offset = 0;
+          link->failure_start_time = link->failure_start_time.value_or(now);
+          if (offset > server_state_.witnessed_offset()) {
+            tick_timer_.Start(std::min(tick_timer_.deadline(), now + kRetryInterval),
+                              [this] { Tick(); });
+          }
+        }
+        UpdateWitnessedOffset();
+      });
+}
+
+bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
+                                       const proto::WitnessResponse& response, bool was_confirmed) {
+  const ServerId responder_id(response.server_id());
+  // Servers that have exchanged their addresses are not lost.
+  link.is_replaced = !links_.contains(responder_id) && responder_id != server_state_.server_id();
+  if (responder_id != witness_id) return false;
+  link.has_diverged = history_checker_.CheckBootHistory(witness_id, response.boot_history()) ==
+                      proto::HISTORY_DIVERGED;
+  if (link.has_diverged) return false;
+  for (const uint64_t lost_id : response.lost_server_ids()) {
+    history_checker_.DeclareServerLost(ServerId(lost_id));
+  }
+
+  // Only a process that was resumed from an old memory image finds a position ahead of its own.
+  if (response.recorded_offset() > log_.GetPosition() ||
+      (response.verdict() == proto::HISTORY_ROLLED_BACK &&
+       was_confirmed == server_state_.is_boot_confirmed())) {
+    callbacks_.on_rollback_detected(
+        absl::StrFormat("%s has witnessed a log position that this disk lacks",
+                        server_state_.GetAddress(witness_id)));
+    return false;
+  }
+  return response.verdict() == proto::HISTORY_ACCEPTED;
+}
+
+void PositionPublisher::UpdateWitnessedOffset() {
+  callbacks_.on_progress();
+  if (!server_state_.is_boot_confirmed()) return;
+  uint64_t offset =
+      std::min(log_.GetPosition(), GetWitnessedOffset(GetStates(configuration().members())));
+  if (IsChangingWitnesses()) {
+    offset = std::min(offset, GetWitnessedOffset(GetStates(configuration().previous_members())));
+  }
+  server_state_.AdvanceWitnessedOffset(offset);
+  if (IsChangingWitnesses() && IsWitnessed(configuration_ticket_)) {
+    proto::WitnessConfiguration completed = configuration();
+    completed.clear_previous_members();
+    StoreConfiguration(std::move(completed));
+  }
+}
+
+}  // namespace nyala::replication

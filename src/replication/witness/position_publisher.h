@@ -1,0 +1,88 @@
+// Has this server's boot confirmed, and its log positions synced, by its witnesses.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/inlined_vector.h"
+#include "proto/witness.pb.h"
+#include "replication/witness/history_checker.h"
+#include "replication/witness/witness_quorum.h"
+
+namespace nyala::replication {
+
+class PositionPublisher {
+ public:
+  using MemberList = google::protobuf::RepeatedPtrField<proto::WitnessConfiguration::Member>;
+
+  struct Callbacks {
+    Task on_progress;  // HasConfirmation() or IsWitnessed() may have changed.
+    absl::AnyInvocable<void(const std::string& reason)> on_rollback_detected;
+  };
+
+  PositionPublisher(HostEnvironment& environment, SharedLog& log, ServerState& server_state,
+                    HistoryChecker& history_checker, Callbacks callbacks);
+
+  void Start();
+
+  // Whether a confirmation quorum of the witnesses has synced this boot.
+  bool HasConfirmation() const;
+  std::string DescribeMissingConfirmation() const;
+
+  // `ticket` is from SharedLog::GetSyncTicket().
+  bool IsWitnessed(wal::LogOffset ticket) const {
+    return ticket < server_state_.witnessed_offset();
+  }
+
+  // Sends the synced position to the witnesses that lack it, now instead of with the next tick.
+  void PublishPosition();
+
+  // Counts the quorums again, now instead of with the next answer or tick.
+  void UpdateWitnessedOffset();
+
+  // Starts a change of witnesses, which ends once the old and the new ones have synced it.
+  void ChangeWitnesses(MemberList members);
+
+  // An operator has said so, or another server answers at the address of this witness.
+  bool IsLost(ServerId server_id) const;
+
+  // Since the first of the calls to the witness that have failed in a row.
+  Duration GetFailureDuration(ServerId witness_id) const;
+
+ private:
+  struct Link {
+    uint64_t sent_offset = 0;
+    uint64_t answered_offset = 0;
+    int open_call_count = 0;
+    MonotonicTime last_call_time;
+    std::optional<MonotonicTime> failure_start_time;
+    bool is_replaced = false;
+    bool has_diverged = false;
+  };
+
+  const proto::WitnessConfiguration& configuration() const {
+    return server_state_.witness_configuration();
+  }
+  bool IsChangingWitnesses() const { return !configuration().previous_members().empty(); }
+  bool IsDeclaredLost(ServerId server_id) const;
+  absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
+  void StoreConfiguration(proto::WitnessConfiguration configuration);
+  void UseConfiguration();
+  void Tick();
+  void CallWitness(ServerId witness_id, Link& link);
+  bool AcceptResponse(ServerId witness_id, Link& link, const proto::WitnessResponse& response,
+                      bool was_confirmed);
+
+  HostEnvironment& environment_;
+  SharedLog& log_;
+  ServerState& server_state_;
+  HistoryChecker& history_checker_;
+  Callbacks callbacks_;
+  // Shared with open calls, which may outlast a change of witnesses.
+  absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
+  wal::LogOffset configuration_ticket_ = 0;
+  Timer tick_timer_;
+};
+
+}  // namespace nyala::replication

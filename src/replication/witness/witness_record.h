@@ -1,0 +1,26 @@
+// What one server knows about the log of another, and how a boot history relates to that.
+#pragma once
+
+#include <cstdint>
+
+#include "proto/witness.pb.h"
+
+namespace nyala::replication {
+
+enum class HistoryRelation : uint8_t {
+  kContainsRecord,
+  kOverridesRecord,  // It lacks the position, and a boot has been confirmed since it lost that.
+  kLacksRecord,
+};
+
+// `history` must not be empty in any of these functions.
+HistoryRelation CompareHistory(const proto::BootHistory& history,
+                               const proto::WitnessRecord& record);
+
+// The verdict for kLacksRecord.
+proto::HistoryVerdict GetContradictionVerdict(const proto::BootHistory& history);
+
+// A record of the last position of `history`.
+proto::WitnessRecord MakeWitnessRecord(uint64_t server_id, const proto::BootHistory& history);
+
+}  // namespace nyala::replication

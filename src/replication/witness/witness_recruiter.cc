@@ -1,0 +1,174 @@
+#include "replication/witness/witness_recruiter.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kUrgentCheckInterval = 100ms;
+constexpr Duration kBatchingDelay = 5ms;
+constexpr Duration kProbeTimeout = 1s;
+// Of peers, and of all known servers. A witness that is a peer is syncing its log anyway.
+constexpr size_t kSampleSize = 8;
+
+}  // namespace
+
+WitnessRecruiter::WitnessRecruiter(HostEnvironment& environment, const ServerState& server_state,
+                                   PeerTransport& transport, PositionPublisher& publisher)
+    : environment_(environment),
+      server_state_(server_state),
+      transport_(transport),
+      publisher_(publisher),
+      check_timer_(environment.runtime.executor),
+      sample_seed_(server_state.server_id().value()) {}
+
+void WitnessRecruiter::ScheduleCheck() {
+  const MonotonicTime deadline = environment_.GetTime() + kBatchingDelay;
+  if (check_timer_.is_pending() && check_timer_.deadline() <= deadline) return;
+  check_timer_.Start(deadline, [this] { CheckWitnesses(); });
+}
+
+bool WitnessRecruiter::HasFoundNoWitness() const {
+  return last_probe_time_ && server_state_.witness_configuration().members().empty();
+}
+
+void WitnessRecruiter::CheckWitnesses() {
+  const MonotonicTime now = environment_.GetTime();
+  const Duration interval = GetProbeInterval();
+  check_timer_.Start(now + std::clamp(interval, kUrgentCheckInterval, kCheckInterval),
+                     [this] { CheckWitnesses(); });
+  // The witnesses that a disk names are the only ones that can confirm it.
+  const bool may_change =
+      server_state_.is_boot_confirmed() || server_state_.witness_configuration().members().empty();
+  if (may_change && open_probe_count_ == 0 &&
+      (!last_probe_time_ || now - *last_probe_time_ >= interval)) {
+    ProbeCandidates();
+  }
+}
+
+Duration WitnessRecruiter::GetProbeInterval() const {
+  size_t live_count = 0;
+  size_t same_role_count = 0;
+  for (const auto& member : server_state_.witness_configuration().members()) {
+    const ServerId server_id(member.server_id());
+    if (publisher_.IsLost(server_id) ||
+        publisher_.GetFailureDuration(server_id) >= kWitnessReplacementDelay) {
+      continue;
+    }
+    ++live_count;
+    if (member.is_master() == server_state_.is_master()) ++same_role_count;
+  }
+  const bool has_new_address = server_state_.addresses().size() != probed_address_count_;
+  // Only a new location could improve such witnesses.
+  if (same_role_count == kMaxWitnessCount) return has_new_address ? 10s : 10min;
+  if (has_new_address) return {};
+  if (live_count == 0) return kUrgentCheckInterval;
+  return live_count < kMaxWitnessCount || same_role_count < server_state_.peer_ids().size() ? 1s
+                                                                                            : 10s;
+}
+
+std::vector<std::string> WitnessRecruiter::ListPeerAddresses() const {
+  std::vector<std::string> addresses;
+  for (const ServerId server_id : server_state_.peer_ids()) {
+    const std::string& address = server_state_.GetAddress(server_id);
+    if (!address.empty()) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+// The sample stays the same while it yields enough witnesses, so it needs few connections.
+std::vector<std::string> WitnessRecruiter::ChooseAddressesToProbe() const {
+  std::set<std::string> chosen = {environment_.options.advertised_address};
+  for (const auto& member : server_state_.witness_configuration().members()) {
+    chosen.insert(server_state_.GetAddress(ServerId(member.server_id())));
+  }
+  const auto add_sample = [&](std::vector<std::string> addresses) {
+    std::ranges::sort(addresses, {},
+                      [&](const auto& address) { return ComputeChecksum(address, sample_seed_); });
+    const size_t target_size = chosen.size() + kSampleSize;
+    for (std::string& address : addresses) {
+      if (chosen.size() < target_size) chosen.insert(std::move(address));
+    }
+  };
+  add_sample(ListPeerAddresses());
+  std::vector<std::string> known_addresses;
+  for (const auto& [server_id, address] : server_state_.addresses()) {
+    known_addresses.push_back(address);
+  }
+  add_sample(std::move(known_addresses));
+  chosen.erase(environment_.options.advertised_address);
+  return {chosen.begin(), chosen.end()};
+}
+
+void WitnessRecruiter::ProbeCandidates() {
+  if (server_state_.cluster_id()) {
+    for (const std::string& address : ChooseAddressesToProbe()) {
+      ++open_probe_count_;
+      environment_.rpc_client.Call<proto::WitnessResponse>(
+          {.address = address, .cluster_id = server_state_.cluster_id(), .timeout = kProbeTimeout},
+          proto::METHOD_WITNESS, proto::WitnessRequest(), {}, [this, address](const auto& reply) {
+            if (reply.ok()) {
+              candidates_.push_back({.server_id = ServerId(reply->message.server_id()),
+                                     .address = address,
+                                     .location = reply->message.location(),
+                                     .is_master = reply->message.is_master()});
+            }
+            if (--open_probe_count_ == 0) FinishProbes();
+          });
+    }
+  }
+  probed_address_count_ = server_state_.addresses().size();
+  if (open_probe_count_ == 0) FinishProbes();
+}
+
+void WitnessRecruiter::FinishProbes() {
+  last_probe_time_ = environment_.GetTime();
+  std::vector<WitnessCandidate> candidates = std::exchange(candidates_, {});
+  const auto& members = server_state_.witness_configuration().members();
+  for (const auto& member : members) {
+    const ServerId server_id(member.server_id());
+    auto candidate = std::ranges::find(candidates, server_id, &WitnessCandidate::server_id);
+    if (candidate == candidates.end()) {
+      candidate = candidates.insert(candidate, {.server_id = server_id,
+                                                .address = server_state_.GetAddress(server_id),
+                                                .is_master = member.is_master()});
+    }
+    candidate->is_witness = true;
+    candidate->failure_duration = publisher_.GetFailureDuration(server_id);
+  }
+  std::erase_if(candidates, [&](const WitnessCandidate& candidate) {
+    return candidate.server_id == server_state_.server_id() ||
+           publisher_.IsLost(candidate.server_id);
+  });
+  // In the order of their answers, all servers would choose the same few.
+  std::ranges::stable_sort(candidates, {}, [&](const WitnessCandidate& candidate) {
+    return std::pair(!server_state_.peer_ids().contains(candidate.server_id),
+                     ComputeChecksum(candidate.address, sample_seed_));
+  });
+
+  const std::vector<WitnessCandidate> selected =
+      SelectWitnesses({.address = environment_.options.advertised_address,
+                       .location = environment_.options.location,
+                       .is_master = server_state_.is_master()},
+                      std::move(candidates), ListPeerAddresses());
+  if (selected.size() < kMaxWitnessCount) ++sample_seed_;
+  if (selected.empty() || (std::cmp_equal(selected.size(), members.size()) &&
+                           std::ranges::all_of(selected, &WitnessCandidate::is_witness))) {
+    return;
+  }
+  PositionPublisher::MemberList new_members;
+  for (const WitnessCandidate& witness : selected) {
+    proto::WitnessConfiguration::Member& member = *new_members.Add();
+    transport_.SetAddress(witness.server_id, witness.address);
+    member.set_server_id(witness.server_id.value());
+    member.set_is_master(witness.is_master);
+  }
+  publisher_.ChangeWitnesses(std::move(new_members));
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,97 @@
+#include "replication/witness/witness_selection.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "base/host_name.h"
+
+namespace nyala::replication {
+namespace {
+
+// Three witnesses confirm a boot without any one of them. So a server keeps three for this long,
+// in case the failures are the beginning of a site-wide outage.
+constexpr Duration kShrinkDelay = 60s;
+
+bool IsLive(const WitnessCandidate& candidate) {
+  return candidate.failure_duration < kWitnessReplacementDelay;
+}
+
+class WitnessSelector {
+ public:
+  WitnessSelector(const WitnessCandidate& self, std::vector<WitnessCandidate> candidates,
+                  const std::vector<std::string>& peer_addresses)
+      : self_(self), candidates_(std::move(candidates)), peer_addresses_(peer_addresses) {
+    std::set<std::string_view> other_hosts;
+    for (const std::string& address : peer_addresses) other_hosts.insert(RemovePort(address));
+    for (const WitnessCandidate& candidate : candidates_) {
+      other_hosts.insert(RemovePort(candidate.address));
+    }
+    other_hosts.erase(RemovePort(self.address));
+    needs_distinct_hosts_ = other_hosts.size() >= 2;
+    if (other_hosts.empty()) return;
+    std::erase_if(candidates_, [&](const WitnessCandidate& candidate) {
+      return RemovePort(candidate.address) == RemovePort(self.address);
+    });
+  }
+
+  std::vector<WitnessCandidate> SelectWitnesses() && {
+    AddWitnesses(kMaxWitnessCount, [&](const WitnessCandidate& candidate) {
+      return IsLive(candidate) && candidate.is_master == self_.is_master;
+    });
+    // With a second server of the other role, its outage and one more failure would stop writes.
+    const size_t count = selected_.size() == 3 ? 4 : kMaxWitnessCount;
+    AddWitnesses(count, IsLive);
+    AddWitnesses(3,
+                 [](const auto& candidate) { return candidate.failure_duration < kShrinkDelay; });
+    // Of three machines, either of the other two must be able to form a majority with this one.
+    AddWitnesses(2, [&](const WitnessCandidate& candidate) {
+      return std::ranges::any_of(peer_addresses_, [&](const std::string& address) {
+        return GetMachine(address) == GetMachine(candidate.address);
+      });
+    });
+    std::ranges::sort(selected_, {}, &WitnessCandidate::server_id);
+    return std::move(selected_);
+  }
+
+ private:
+  std::string_view GetMachine(std::string_view address) const {
+    return needs_distinct_hosts_ ? RemovePort(address) : address;
+  }
+
+  template <typename Predicate>
+  void AddWitnesses(size_t target_count, Predicate is_eligible) {
+    while (selected_.size() < target_count) {
+      const auto best = std::ranges::min_element(candidates_, {}, [&](const auto& candidate) {
+        const auto location_count =
+            std::ranges::count(selected_, candidate.location, &WitnessCandidate::location) +
+            (candidate.location == self_.location ? 1 : 0);
+        return std::tuple(!is_eligible(candidate), location_count, !candidate.is_witness);
+      });
+      if (best == candidates_.end() || !is_eligible(*best)) return;
+      const WitnessCandidate& added = selected_.emplace_back(*best);
+      std::erase_if(candidates_, [&](const WitnessCandidate& candidate) {
+        return candidate.server_id == added.server_id ||
+               GetMachine(candidate.address) == GetMachine(added.address);
+      });
+    }
+  }
+
+  const WitnessCandidate& self_;
+  std::vector<WitnessCandidate> candidates_;
+  const std::vector<std::string>& peer_addresses_;
+  bool needs_distinct_hosts_ = false;
+  std::vector<WitnessCandidate> selected_;
+};
+
+}  // namespace
+
+std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
+                                              std::vector<WitnessCandidate> candidates,
+                                              const std::vector<std::string>& peer_addresses) {
+  return WitnessSelector(self, std::move(candidates), peer_addresses).SelectWitnesses();
+}
+
+}  // namespace nyala::replication

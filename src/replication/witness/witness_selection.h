@@ -1,0 +1,32 @@
+// Chooses a server's witnesses among the servers that it knows.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace nyala::replication {
+
+inline constexpr size_t kMaxWitnessCount = 5;
+// A witness that has failed to answer for this long is replaced, if another server can take over.
+inline constexpr Duration kWitnessReplacementDelay = 3s;
+
+struct WitnessCandidate {
+  ServerId server_id;
+  std::string address;
+  std::string location;
+  bool is_master = false;
+  bool is_witness = false;
+  Duration failure_duration{};  // Since its first unanswered call.
+};
+
+// Returns up to kMaxWitnessCount of `candidates`, sorted by ID. The host of an address identifies a
+// machine. They are on other machines than `self` if there are any, and on distinct ones if there
+// are two. They have the role of `self` as far as possible, and are spread over the locations.
+std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
+                                              std::vector<WitnessCandidate> candidates,
+                                              const std::vector<std::string>& peer_addresses);
+
+}  // namespace nyala::replication

@@ -1,0 +1,92 @@
+#include "replication/witness/witness_service.h"
+
+#include <functional>
+#include <utility>
+
+#include "replication/witness/witness_record.h"
+
+namespace nyala::replication {
+
+WitnessService::WitnessService(HostEnvironment& environment, SharedLog& log,
+                               const ServerState& server_state, HistoryChecker& history_checker,
+                               WitnessRecordMap recovered_records)
+    : environment_(environment),
+      log_(log),
+      server_state_(server_state),
+      history_checker_(history_checker),
+      records_(std::move(recovered_records)) {}
+
+void WitnessService::Start() {
+  environment_.rpc_server.RegisterMethod<proto::WitnessRequest>(
+      proto::METHOD_WITNESS, std::bind_front(&WitnessService::HandleRequest, this));
+}
+
+void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::ServerCallPtr call) {
+  // A crash before the first sync may still erase this server's identity.
+  if (!server_state_.cluster_id() || log_.GetPosition() == 0) {
+    return call->RespondWithError(absl::UnavailableError("the server has not joined a cluster"));
+  }
+  proto::WitnessResponse response;
+  response.set_server_id(server_state_.server_id().value());
+  response.set_is_master(server_state_.is_master());
+  response.set_location(environment_.options.location);
+  *response.mutable_boot_history() = server_state_.GetBootHistory();
+  if (request.witness_id() != response.server_id()) return call->Respond(response);
+
+  const ServerId sender_id(request.sender_id());
+  response.set_verdict(RecordPosition(sender_id, request.boot_history()));
+  if (response.verdict() != proto::HISTORY_ACCEPTED) return call->Respond(response);
+  for (const ServerId lost_id : history_checker_.lost_server_ids()) {
+    response.add_lost_server_ids(lost_id.value());
+  }
+  response.set_recorded_offset(records_.at(sender_id).position().offset());
+  pending_calls_.push_back({end_offset_, std::move(call), std::move(response)});
+  OnLogSynced();
+}
+
+proto::HistoryVerdict WitnessService::RecordPosition(ServerId server_id,
+                                                     const proto::BootHistory& history) {
+  const proto::HistoryVerdict verdict = history_checker_.CheckBootHistory(server_id, history);
+  if (verdict != proto::HISTORY_ACCEPTED) return verdict;
+  proto::WitnessRecord& record = records_[server_id];
+  // No quorum has had a position that a confirmed boot overrides.
+  if (CompareHistory(history, record) == HistoryRelation::kLacksRecord) {
+    environment_.runtime.metrics.CountEvent("rollbacks_witnessed_total");
+    return GetContradictionVerdict(history);
+  }
+  const proto::LogPosition& position = *history.positions().rbegin();
+  if (position.boot_id() == record.position().boot_id() &&
+      position.offset() <= record.position().offset()) {
+    return proto::HISTORY_ACCEPTED;
+  }
+  record = MakeWitnessRecord(server_id.value(), history);
+  proto::HostRecord host_record;
+  *host_record.add_witness_records() = record;
+  log_.AppendWitnessRecord(host_record);
+  end_offset_ = log_.file_log().GetAppendedOffset();
+  if (!std::exchange(is_sync_scheduled_, true)) {
+    environment_.runtime.executor.RunAfterIo([this] {
+      is_sync_scheduled_ = false;
+      log_.StartSync();
+      log_.file_log().RequestSync();
+    });
+  }
+  return proto::HISTORY_ACCEPTED;
+}
+
+void WitnessService::OnLogSynced() {
+  const wal::LogOffset synced_offset = log_.file_log().GetSyncedOffset();
+  for (; !pending_calls_.empty() && pending_calls_.front().end_offset <= synced_offset;
+       pending_calls_.pop_front()) {
+    pending_calls_.front().call->Respond(pending_calls_.front().response);
+  }
+}
+
+void WitnessService::AppendFullRecord() {
+  history_checker_.AppendFullRecord();
+  proto::HostRecord host_record;
+  for (const auto& [server_id, record] : records_) *host_record.add_witness_records() = record;
+  log_.AppendServerRecord(host_record);
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,189 @@
+// Disks that are rolled back, and the witnesses that expose them.
+#include <gtest/gtest.h>
+
+#include "unit/replication/list_cluster.h"
+#include "unit/replication/scenario_steps.h"
+
+namespace nyala::replication {
+namespace {
+
+using simulation::CrashKind;
+using simulation::DiskImage;
+
+// Tells every server all addresses, as the masters would, and lets it choose its witnesses.
+void CreateWitnessedTablets(ListCluster& cluster, uint64_t tablet_count = 6) {
+  for (size_t server = 0; server < cluster.server_count(); ++server) {
+    const ServerId server_id = cluster.GetHost(server).GetServerId();
+    const std::string address = cluster.GetHost(server).GetServerAddress(server_id);
+    for (size_t other = 0; other < cluster.server_count(); ++other) {
+      cluster.GetHost(other).SetServerAddress(server_id, address);
+    }
+  }
+  cluster.CreateTablets(tablet_count, /*spreads_leaders=*/true);
+  cluster.world().RunFor(2s);
+}
+
+void CutAllPower(ListCluster& cluster) {
+  for (size_t server = 0; server < cluster.server_count(); ++server) {
+    cluster.GetNode(server).Crash(CrashKind::kPowerLoss);
+  }
+}
+
+void StartServersFrom(ListCluster& cluster, size_t first_server) {
+  for (size_t server = first_server; server < cluster.server_count(); ++server) {
+    cluster.GetNode(server).Start();
+  }
+}
+
+void ExpectCommandCount(ListCluster& cluster, size_t server, size_t expected_count) {
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    EXPECT_EQ(cluster.FindList(server, tablet_id)->commands().size(), expected_count);
+  }
+}
+
+// Only servers 0 and 1 get a command. All lose power at the instant of its commit, and server 1
+// returns with `image`, long before server 0.
+void ExpectRollbackToLoseNothing(ListCluster& cluster, const DiskImage& image) {
+  cluster.AppendToAll(1);
+  CutAllPower(cluster);
+  cluster.world().network().Heal();
+  cluster.GetNode(1).disk().RestoreImage(image);
+  StartServersFrom(cluster, 1);
+  EXPECT_FALSE(cluster.world().RunUntil(
+      [&] {
+        return std::ranges::any_of(cluster.tablet_ids(), [&](TabletId tablet_id) {
+          return cluster.FindLeader(tablet_id).has_value();
+        });
+      },
+      10s));
+  cluster.GetNode(0).Start();
+  cluster.world().RunFor(10s);
+  ExpectCommandCount(cluster, 2, 1);
+}
+
+TEST(RollbackTest, LosesNothingThatOnlyTwoReplicasHold) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(absl::StrCat("seed ", seed));
+    ListCluster cluster(3 + seed % 5, {}, seed);
+    CreateWitnessedTablets(cluster);
+    if (seed % 2 == 0) {
+      cluster.GetNode(2).Crash(CrashKind::kKill);
+    } else {
+      cluster.world().network().Partition({"server2"});
+    }
+    cluster.world().RunFor(2s);
+    ExpectRollbackToLoseNothing(cluster, cluster.GetNode(1).disk().SaveImage());
+  }
+}
+
+TEST(RollbackTest, DiskFromBeforeAChangeOfWitnessesIsExposedByTheOldOnes) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(absl::StrCat("seed ", seed));
+    ListCluster cluster(10, {}, seed);
+    CreateWitnessedTablets(cluster);
+    const DiskImage image = cluster.GetNode(1).disk().SaveImage();
+    for (const size_t server : {2, 3, 4, 5, 6, 7}) {
+      cluster.GetNode(server).Crash(CrashKind::kPowerLoss);
+      cluster.world().RunFor(8s);
+    }
+    ExpectRollbackToLoseNothing(cluster, image);
+  }
+}
+
+TEST(RollbackTest, ServerThatForgetsOnlyWhatAllReplicasHoldGetsItAgain) {
+  int kept_count = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    ListCluster cluster(4, {}, seed);
+    CreateWitnessedTablets(cluster);
+    cluster.world().RunFor(seed * 70ms);
+    const ServerId server_id = cluster.GetHost(1).GetServerId();
+    const DiskImage image = cluster.GetNode(1).disk().SaveImage();
+    cluster.AppendToAll(1);
+    cluster.GetNode(1).Crash(CrashKind::kKill);
+    cluster.GetNode(1).disk().RestoreImage(image);
+    cluster.GetNode(1).Start();
+    cluster.world().RunFor(5s);
+    if (cluster.GetHost(1).GetServerId() != server_id) continue;
+    ++kept_count;
+    ExpectCommandCount(cluster, 1, 1);
+  }
+  EXPECT_GT(kept_count, 0);
+}
+
+TEST(RollbackTest, FourOrMoreServersRecoverFromAPowerLossWithoutOne) {
+  for (size_t server_count = 4; server_count <= 7; ++server_count) {
+    ListCluster cluster(server_count);
+    CreateWitnessedTablets(cluster);
+    cluster.AppendToAll(1);
+    CutAllPower(cluster);
+    StartServersFrom(cluster, 1);
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+    cluster.AppendToAll(1);
+    cluster.world().RunFor(1s);
+    ExpectCommandCount(cluster, 2, 2);
+  }
+}
+
+TEST(RollbackTest, ThreeServersNeedTheThirdOrItsReplacementOrAnOperator) {
+  for (const bool is_replaced : {false, true}) {
+    ListCluster cluster(3);
+    CreateWitnessedTablets(cluster);
+    const ServerId lost_id = cluster.GetHost(0).GetServerId();
+    CutAllPower(cluster);
+    StartServersFrom(cluster, 1);
+    EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 10s));
+    if (is_replaced) {
+      cluster.GetNode(0).disk().Wipe();
+      cluster.GetNode(0).Start();
+    } else {
+      for (const size_t server : {1, 2}) cluster.GetHost(server).DeclareServerLost(lost_id);
+    }
+    EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+  }
+}
+
+TEST(RollbackTest, ServerThatMissedARestoreOfAllOthersStaysOut) {
+  ListCluster cluster(5);
+  CreateWitnessedTablets(cluster, /*tablet_count=*/0);
+  std::vector<ServerId> server_ids;
+  std::vector<DiskImage> images;
+  for (size_t server = 0; server < 4; ++server) {
+    server_ids.push_back(cluster.GetHost(server).GetServerId());
+    images.push_back(cluster.GetNode(server).disk().SaveImage());
+  }
+  RestartAfterPowerLoss(cluster, {0, 1, 2, 3, 4});
+  cluster.world().RunFor(5s);
+  CutAllPower(cluster);
+  for (size_t server = 0; server < 4; ++server) {
+    cluster.GetNode(server).disk().RestoreImage(images[server]);
+    cluster.GetNode(server).Start();
+  }
+  cluster.world().RunFor(2s);
+  cluster.GetNode(4).Start();
+  cluster.world().RunFor(5s);
+  EXPECT_FALSE(cluster.GetHost(4).IsActive());
+  // Nor does it count against a later boot.
+  RestartAfterPowerLoss(cluster, {0, 1, 2, 3});
+  cluster.world().RunFor(5s);
+  for (size_t server = 0; server < 4; ++server) {
+    EXPECT_EQ(cluster.GetHost(server).GetServerId(), server_ids[server]);
+    EXPECT_TRUE(cluster.GetHost(server).IsActive());
+  }
+}
+
+TEST(RollbackTest, SlowFollowerDelaysOnlyTheFirstCommit) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  const size_t leader = cluster.FindLeader(kTablet).value();
+  cluster.GetNode((leader + 1) % 3).SetDiskHanging(true);
+  const int64_t initial_timeout_count = cluster.GetCounter("straggler_timeouts_total");
+  for (size_t count = 1; count <= 20; ++count) {
+    ASSERT_TRUE(cluster.GetLeader(kTablet).Propose(SharedBuffer("command")).ok());
+    ASSERT_TRUE(cluster.world().RunUntil(
+        [&] { return cluster.FindList(leader, kTablet)->commands().size() == count; }, 30ms));
+  }
+  EXPECT_LE(cluster.GetCounter("straggler_timeouts_total"), initial_timeout_count + 1);
+}
+
+}  // namespace
+}  // namespace nyala::replication
