@@ -58,6 +58,8 @@ struct TableDefinition {
   std::vector<RangeBound> range_splits;  // In any order.
   uint32_t replication_factor = 3;
   Duration history_retention = 24h;
+  // Unless it is empty, a write with a lower value in this column than the stored row's is ignored.
+  std::string version_column;
 };
 
 // All steps are applied as one.
@@ -163,6 +165,12 @@ struct ScanOptions {
   bool returns_partial_results = false;
   // Fetches no rows until the first read, which costs one more round trip.
   bool defers_read_ahead = false;
+  // Returns the last state of each key that changed after this and up to `timestamp`, with one more
+  // column, `_is_deleted`. The other value columns of a deleted row are null. Such a scan has no
+  // filter, order or query.
+  std::optional<Timestamp> change_start_timestamp;
+  // Lets that scan leave out the ranges that were dropped in its interval, instead of failing.
+  bool skips_dropped_ranges = false;
 
   bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }
 };
@@ -171,7 +179,8 @@ struct ScanOptions {
 struct ScanTokens {
   Timestamp timestamp = 0;
   std::vector<Column> columns;
-  std::vector<std::string> tokens;  // Opaque bytes.
+  std::vector<std::string> tokens;   // Opaque bytes.
+  std::vector<uint64_t> tablet_ids;  // Of each token.
 };
 
 struct TabletLocation {

@@ -68,6 +68,7 @@ TableDefinition ImportDefinition(const nb::dict& definition) {
   ImportField(definition, "name", result.name);
   result.columns = ImportColumnsWithDefaults(definition);
   ImportField(definition, "primary_key", result.primary_key);
+  ImportField(definition, "version_column", result.version_column);
   ImportField(definition, "hash_columns", result.hash_columns);
   ImportField(definition, "hash_buckets", result.hash_bucket_count);
   ImportField(definition, "range_columns", result.range_columns);
@@ -98,6 +99,8 @@ ScanOptions ImportScanOptions(const nb::dict& options) {
   result.returns_partial_results = nb::cast<bool>(options["query"].attr("returns_partial_results"));
   ImportField(options, "defers_read_ahead", result.defers_read_ahead);
   ImportField(options, "timestamp", result.timestamp);
+  ImportField(options, "change_start_timestamp", result.change_start_timestamp);
+  ImportField(options, "skips_dropped_ranges", result.skips_dropped_ranges);
   ImportField(options, "limit", result.limit);
   ImportField(options, "ordered", result.is_ordered);
   ImportField(options, "repeatable_order", result.has_repeatable_order);
@@ -110,8 +113,10 @@ nb::dict ExportDescription(const TableDescription& description) {
   const schema::Schema& schema = *description.schema;
   const schema::PartitionSchema& partitioning = description.partition_schema;
   nb::list defaults;
+  nb::list column_ids;
   for (const Column& column : schema.columns()) {
     const TypeKind kind = column.type.kind;
+    column_ids.append(column.id);
     defaults.append(column.default_bytes
                         ? ExportValue(kind, schema::DecodeCell(kind, column.GetDefaultCell()))
                         : nb::none());
@@ -124,8 +129,13 @@ nb::dict ExportDescription(const TableDescription& description) {
   nb::dict result;
   result["name"] = description.name;
   result["schema"] = ExportColumns(schema.columns());
+  result["table_id"] = description.id.value();
+  result["column_ids"] = column_ids;
   result["defaults"] = defaults;
   result["primary_key"] = ExportColumnNames(schema, schema.key_column_indexes());
+  result["version_column"] = nb::none();
+  if (const auto index = schema.version_column_index())
+    result["version_column"] = schema.column(*index).name;
   result["hash_columns"] = ExportColumnNames(schema, partitioning.GetHashColumnIndexes(schema));
   result["hash_buckets"] = partitioning.bucket_count();
   result["range_columns"] = ExportColumnNames(schema, partitioning.GetRangeColumnIndexes(schema));

@@ -203,9 +203,10 @@ void DefineTableClass(nb::module_& module) {
            [](Self self, const nb::dict& options) {
              const ScanTokens result = GetValueOrRaise(
                  AwaitResult(self.get().CreateScanTokensAsync(ImportScanOptions(options))));
-             nb::list tokens;
-             for (const std::string& token : result.tokens) {
-               tokens.append(nb::bytes(token.data(), token.size()));
+             nb::dict tokens;
+             for (size_t index = 0; index < result.tokens.size(); ++index) {
+               const std::string& token = result.tokens[index];
+               tokens[nb::int_(result.tablet_ids[index])] = nb::bytes(token.data(), token.size());
              }
              return tokens;
            })

@@ -77,13 +77,15 @@ class Client:
         defaults: Mapping[str, Any] | None = None,
         replication_factor: int = 3,
         history_retention: timedelta = timedelta(hours=24),
+        version_column: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Table:
         """Creates a table with one tablet per hash bucket and range.
 
         Hash and range columns are primary key columns; with `hash_buckets` alone, the whole key is
         hashed. `range_splits` divides `range_bounds`, with a tuple per split for several columns.
-        `defaults` maps column names to the values of new rows that leave them out.
+        `defaults` maps column names to the values of new rows that leave them out. A write with a
+        lower value in `version_column` than the stored row's is ignored.
         """
         definition = encode_columns(schema, defaults)
         codecs = create_codecs(definition["schema"])
@@ -97,6 +99,7 @@ class Client:
         definition |= {
             "name": name,
             "primary_key": list_names(primary_key),
+            "version_column": version_column or "",
             "hash_columns": list_names(hash_columns),
             "hash_buckets": hash_buckets or 0,
             "range_columns": range_column_names,

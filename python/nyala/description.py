@@ -1,7 +1,7 @@
 """A table's definition, and the encoding of the keys, bounds and defaults that depend on it."""
 
+import dataclasses
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
 from datetime import timedelta
 from functools import cached_property
 from typing import Any, Self
@@ -16,7 +16,7 @@ from nyala.values import ColumnCodec, Physical, load_time_zone
 Range = tuple[Any, Any]
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class TableDescription:
     """One version of a table's definition."""
 
@@ -30,6 +30,10 @@ class TableDescription:
     ranges: list[Range]
     replication_factor: int
     history_retention: timedelta
+    version_column: str | None = None
+    # These stay the same through renames, and are never reused.
+    table_id: int = dataclasses.field(default=0, compare=False)
+    column_ids: list[int] = dataclasses.field(default_factory=list, compare=False)
 
     @classmethod
     def from_native(cls, fields: dict[str, Any]) -> Self:

@@ -38,7 +38,7 @@ class Scan:
         self,
         scanner: _native.Scanner,
         reopen_scanner: Callable[[], _native.Scanner],
-        create_tokens: Callable[[], list[bytes]],
+        create_tokens: Callable[[], dict[int, bytes]],
         steps: LocalSteps,
         count_on_servers: Callable[[], int] | None = None,
     ) -> None:
@@ -74,13 +74,16 @@ class Scan:
         def open_scanner() -> _native.Scanner:
             return client.open_scan_token(native_token, timeout)
 
-        return cls(open_scanner(), open_scanner, lambda: [native_token], steps)
+        return cls(open_scanner(), open_scanner, lambda: {0: native_token}, steps)
 
     def to_tokens(self) -> list[bytes]:
         """Splits the scan into one token per tablet, for `Client.open_scan_token()`.
 
         Together the tokens give this scan's rows. An ordered scan is ordered within each token.
         """
+        return list(self._create_tokens_by_tablet_id().values())
+
+    def _create_tokens_by_tablet_id(self) -> dict[int, bytes]:
         if self._steps.limit is not None:
             raise InvalidArgument("a scan with a limit cannot be split into tokens")
         expression = self._steps.filter
@@ -93,7 +96,8 @@ class Scan:
             "filter": base64.b64encode(filter_bytes).decode(),
             "columns": self._steps.columns,
         }
-        return [json.dumps(header).encode() + b"\n" + token for token in self._create_tokens()]
+        prefix = json.dumps(header).encode() + b"\n"
+        return {tablet_id: prefix + token for tablet_id, token in self._create_tokens().items()}
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
         """Streams the rows, with bounded memory."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -194,6 +195,32 @@ class Table(WriteOperations[WriteResult]):
 
         return self._call_with_version(open_scan)
 
+    def scan_changes(
+        self,
+        start_timestamp: int,
+        end_timestamp: int | None = None,
+        *,
+        columns: Sequence[str] | None = None,
+        skip_dropped_ranges: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Scan:
+        """Opens a scan of the last state of each key that changed in (start, end].
+
+        The default end covers every write acknowledged before the call, and is the scan's
+        `timestamp`. One more column, `_is_deleted`, is true for a deleted row, which has only its
+        key. A range that was dropped in the interval is an error, unless `skip_dropped_ranges`.
+        """
+        return self._open_scan(
+            None if columns is None else list_names(columns),
+            Query(),
+            end_timestamp,
+            LocalSteps(),
+            timeout=timeout,
+            defers_read_ahead=True,
+            change_start_timestamp=operator.index(start_timestamp),
+            skips_dropped_ranges=skip_dropped_ranges,
+        )
+
     def get_snapshot_timestamp(self, timeout: float = DEFAULT_TIMEOUT) -> int:
         """Returns a timestamp at which a scan includes every write acknowledged so far."""
         return self.scan(columns=[], limit=0, timeout=timeout).timestamp
@@ -354,12 +381,16 @@ class Table(WriteOperations[WriteResult]):
         replicas: str = "leader",
         repeatable_order: bool = False,
         defers_read_ahead: bool = False,
+        change_start_timestamp: int | None = None,
+        skips_dropped_ranges: bool = False,
     ) -> Scan:
         options = {
             "columns": columns,
             "query": query,
             "defers_read_ahead": defers_read_ahead,
             "timestamp": timestamp,
+            "change_start_timestamp": change_start_timestamp,
+            "skips_dropped_ranges": bool(skips_dropped_ranges),
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
             "repeatable_order": repeatable_order,
@@ -395,5 +426,5 @@ class Table(WriteOperations[WriteResult]):
             lambda: call_with_options(self._native.open_scan),
             lambda: call_with_options(self._native.create_scan_tokens),
             steps,
-            count_rows if can_count else None,
+            count_rows if can_count and change_start_timestamp is None else None,
         )

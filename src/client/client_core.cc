@@ -31,6 +31,7 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
   for (const TabletRef& tablet : plan.tablets) {
     token.partition = tablet->partition;
     result.tokens.push_back(token.Encode());
+    result.tablet_ids.push_back(tablet->id.value());
   }
   return result;
 }

@@ -70,7 +70,8 @@ bool HasPendingTimestamp(const TableDescription& table) {
 absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(
     const TableDefinition& definition) {
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema,
-                         schema::Schema::Create(definition.columns, definition.primary_key));
+                         schema::Schema::Create(definition.columns, definition.primary_key,
+                                                definition.version_column));
   NYALA_ASSIGN_OR_RETURN(
       const schema::PartitionSchema partition_schema,
       schema::PartitionSchema::Create(*schema, definition.hash_columns,

@@ -64,7 +64,7 @@ absl::Status ValidateRowValue(const Schema& schema, std::string_view value) {
   NYALA_RETURN_IF_ERROR(CheckRowValueSize(value.size()));
   const size_t used_bit_count = schema.value_column_indexes().size() % 8;
   if (!HasValidLayout(schema, value) ||
-      (used_bit_count != 0 &&
+      ((used_bit_count != 0 || schema.version_column_index()) &&
        static_cast<uint8_t>(value[schema.bitmap_bytes() - 1]) >> used_bit_count != 0)) {
     return absl::InvalidArgumentError("the encoded row is malformed");
   }
@@ -120,7 +120,9 @@ void RowConverter::AppendConverted(std::string_view source_value, std::string& o
   for (const auto& [source_index, target_index] : shared_columns_) {
     cells_[target_index] = row.GetCell(source_index);
   }
+  const size_t start = output.size();
   AppendRowValue(target_, cells_, output);
+  if (IsDeletedValue(source_, source_value)) MarkValueDeleted(target_, output.data() + start);
 }
 
 }  // namespace nyala::schema

@@ -48,6 +48,17 @@ class RowView {
   const char* data_;
 };
 
+// Whether `value` stands for a deleted row of a table with a version column. The bit after those of
+// the columns says so.
+inline bool IsDeletedValue(const Schema& schema, std::string_view value) {
+  return schema.version_column_index() && !value.empty() &&
+         TestBit(value.data(), schema.value_column_indexes().size());
+}
+
+inline void MarkValueDeleted(const Schema& schema, char* value) {
+  SetBit(value, schema.value_column_indexes().size());
+}
+
 // `cells` has one element per column index; only the value columns are read, and their sizes must
 // be right. An absent cell is stored as zeros and is not null. `output` must not hold the cells.
 void AppendRowValue(const Schema& schema, std::span<const Cell> cells, std::string& output);

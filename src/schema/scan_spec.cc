@@ -7,6 +7,7 @@ namespace nyala::schema {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kChangeScanFormatVersion = 2;
 constexpr size_t kMaxPredicateCount = 10'000;
 constexpr size_t kMaxOperandCount = 1'000'000;  // In all predicates together.
 
@@ -16,11 +17,26 @@ absl::Status MakeLimitError() {
                    " predicates and ", kMaxOperandCount, " predicate values"));
 }
 
+// Returns ScanSpec::change_start.
+Timestamp ReadHeader(ByteReader& reader) {
+  const uint64_t format_version = reader.ReadVarint();
+  if (format_version == kChangeScanFormatVersion) return reader.ReadFixed<Timestamp>();
+  if (format_version != kFormatVersion) reader.MarkFailed();
+  return 0;
+}
+
 }  // namespace
+
+Timestamp ScanSpec::DecodeChangeStart(std::string_view bytes) {
+  ByteReader reader(bytes);
+  return ReadHeader(reader);
+}
 
 std::string ScanSpec::Encode() const {
   std::string bytes;
-  AppendVarint(bytes, kFormatVersion, projection.size());
+  AppendVarint(bytes, change_start != 0 ? kChangeScanFormatVersion : kFormatVersion);
+  if (change_start != 0) AppendFixed(bytes, change_start);
+  AppendVarint(bytes, projection.size());
   for (const ColumnId id : projection) AppendVarint(bytes, id);
   AppendVarint(bytes, predicates.size());
   for (const Predicate& predicate : predicates) {
@@ -33,8 +49,7 @@ std::string ScanSpec::Encode() const {
 
 absl::StatusOr<ScanSpec> ScanSpec::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
-  if (reader.ReadVarint() != kFormatVersion) reader.MarkFailed();
-  ScanSpec spec;
+  ScanSpec spec{.change_start = ReadHeader(reader)};
   const size_t column_count = reader.ReadCount();
   if (column_count > kMaxColumnCount) return MakeLimitError();
   spec.projection.resize(column_count);
@@ -60,6 +75,9 @@ absl::StatusOr<ScanSpec> ScanSpec::Decode(std::string_view bytes) {
 }
 
 absl::Status ScanSpec::Validate(const Schema& schema) const {
+  if (change_start != 0 && !predicates.empty()) {
+    return absl::InvalidArgumentError("a scan of changes cannot have a filter");
+  }
   for (const ColumnId id : projection) {
     if (!schema.FindColumnById(id)) {
       return absl::InvalidArgumentError(
@@ -80,6 +98,7 @@ std::vector<TypeKind> ScanSpec::GetProjectedTypes(const Schema& schema) const {
     NYALA_CHECK(index, "the projection was not validated: no column has ID ", id);
     types.push_back(schema.column(*index).type.kind);
   }
+  if (change_start != 0) types.push_back(TypeKind::kBool);
   return types;
 }
 

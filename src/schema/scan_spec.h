@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/ids.h"
 #include "schema/predicate.h"
 
 namespace nyala::schema {
@@ -13,9 +14,13 @@ namespace nyala::schema {
 struct ScanSpec {
   std::vector<ColumnId> projection;  // In output order. Empty only counts the rows.
   std::vector<Predicate> predicates;
+  // Unless it is zero, the scan returns the last state of each key that changed after it, and one
+  // more bool column, which is true for a deleted row. Such a scan has no predicates and no order.
+  Timestamp change_start = 0;
 
   std::string Encode() const;
   static absl::StatusOr<ScanSpec> Decode(std::string_view bytes);
+  static Timestamp DecodeChangeStart(std::string_view bytes);  // In constant time.
 
   // Checks that every column exists in `schema`, and that the operands fit. The methods below
   // require it.

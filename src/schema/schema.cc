@@ -13,6 +13,7 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 constexpr uint8_t kNullableFlag = 1;
 constexpr uint8_t kDefaultFlag = 2;
+constexpr uint8_t kVersionFlag = 4;
 
 uint32_t ReadUint32(ByteReader& reader) {
   const uint64_t value = reader.ReadVarint();
@@ -75,8 +76,9 @@ void AppendColumn(std::string& output, const Column& column) {
   AppendFixed(output, column.type.precision);
   AppendFixed(output, column.type.scale);
   AppendLengthPrefixed(output, column.type.time_zone);
-  AppendFixed<uint8_t>(
-      output, (column.is_nullable ? kNullableFlag : 0) | (column.default_bytes ? kDefaultFlag : 0));
+  AppendFixed<uint8_t>(output, (column.is_nullable ? kNullableFlag : 0) |
+                                   (column.default_bytes ? kDefaultFlag : 0) |
+                                   (column.is_version ? kVersionFlag : 0));
   if (column.default_bytes) AppendLengthPrefixed(output, *column.default_bytes);
 }
 
@@ -90,6 +92,7 @@ Column ReadColumn(ByteReader& reader) {
   column.type.time_zone = reader.ReadLengthPrefixed();
   const auto flags = reader.ReadFixed<uint8_t>();
   column.is_nullable = (flags & kNullableFlag) != 0;
+  column.is_version = (flags & kVersionFlag) != 0;
   if ((flags & kDefaultFlag) != 0) column.default_bytes = reader.ReadLengthPrefixed();
   return column;
 }
@@ -108,9 +111,18 @@ absl::Status ValidateColumnCell(const Column& column, Cell cell) {
 }
 
 absl::StatusOr<SchemaRef> Schema::Create(std::vector<Column> columns,
-                                         const std::vector<std::string>& primary_key) {
+                                         const std::vector<std::string>& primary_key,
+                                         const std::string& version_column) {
   ColumnId next_column_id = 1;
-  for (Column& column : columns) column.id = next_column_id++;
+  for (Column& column : columns) {
+    column.id = next_column_id++;
+    column.is_version = !version_column.empty() && column.name == version_column;
+    column.is_nullable &= !column.is_version;
+  }
+  if (!version_column.empty() && std::ranges::none_of(columns, &Column::is_version)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("version column '", version_column, "' is not in the schema"));
+  }
   std::vector<ColumnId> key_column_ids;
   for (const std::string& name : primary_key) {
     const auto column = std::ranges::find(columns, name, &Column::name);
@@ -148,6 +160,17 @@ absl::StatusOr<SchemaRef> Schema::CreateVersion(SchemaVersion version, ColumnId 
     slot.is_key = true;
     slot.position = static_cast<uint16_t>(schema.key_column_indexes_.size());
     schema.key_column_indexes_.push_back(static_cast<uint32_t>(*index));
+  }
+  for (uint32_t index = 0; index < schema.columns_.size(); ++index) {
+    const Column& column = schema.columns_[index];
+    if (!column.is_version) continue;
+    if (schema.version_column_index_ || schema.slots_[index].is_key || column.is_nullable ||
+        IsFloatingPoint(column.type.kind)) {
+      return MakeColumnError(column,
+                             "a table has one version column, which is outside the primary key and "
+                             "is neither nullable nor floating-point");
+    }
+    schema.version_column_index_ = index;
   }
   schema.ComputeLayout();
 

@@ -32,6 +32,7 @@ struct Column {
   bool is_nullable = true;
   std::optional<std::string> default_bytes;  // From EncodeCell().
   ColumnId id = 0;                           // Assigned by Schema.
+  bool is_version = false;  // Set by Schema::Create(). See Schema::version_column_index().
 
   // The default; otherwise null if the column is nullable; otherwise absent.
   Cell GetDefaultCell() const {
@@ -69,7 +70,8 @@ class Schema {
   // Makes version 1: assigns the column IDs, and makes the key columns non-nullable. A key column
   // has no default, and is not floating-point.
   static absl::StatusOr<SchemaRef> Create(std::vector<Column> columns,
-                                          const std::vector<std::string>& primary_key);
+                                          const std::vector<std::string>& primary_key,
+                                          const std::string& version_column = "");
 
   // Validates columns whose IDs are already assigned.
   static absl::StatusOr<SchemaRef> CreateVersion(SchemaVersion version, ColumnId next_column_id,
@@ -90,11 +92,17 @@ class Schema {
   const std::vector<uint32_t>& key_column_indexes() const { return key_column_indexes_; }
   const std::vector<uint32_t>& value_column_indexes() const { return value_column_indexes_; }
 
+  // A write whose cell in this value column is below the stored row's is ignored. A delete then
+  // leaves a *deleted value*, which keeps only that cell. See IsDeletedValue().
+  const std::optional<uint32_t>& version_column_index() const { return version_column_index_; }
+
   std::optional<size_t> FindColumnByName(std::string_view name) const;
   std::optional<size_t> FindColumnById(ColumnId id) const;
 
-  // The size of a bitmap with one bit per value column.
-  size_t bitmap_bytes() const { return (value_column_indexes_.size() + 7) / 8; }
+  // The size of a bitmap with one bit per value column, and one more with a version column.
+  size_t bitmap_bytes() const {
+    return (value_column_indexes_.size() + (version_column_index_ ? 8 : 7)) / 8;
+  }
   // Where a row value's end offsets begin, and where its string contents begin.
   size_t end_offsets_start() const { return end_offsets_start_; }
   size_t fixed_bytes() const { return fixed_bytes_; }
@@ -110,6 +118,7 @@ class Schema {
   std::vector<ColumnSlot> slots_;
   std::vector<uint32_t> key_column_indexes_;
   std::vector<uint32_t> value_column_indexes_;
+  std::optional<uint32_t> version_column_index_;
   size_t end_offsets_start_ = 0;
   size_t fixed_bytes_ = 0;
   std::string encoded_;

@@ -75,6 +75,9 @@ absl::StatusOr<SchemaRef> SchemaAlteration::ApplyTo(const Schema& schema) const 
     if (schema.slot(index).is_key) {
       return MakeColumnError(columns[index], "a primary key column cannot be dropped");
     }
+    if (columns[index].is_version) {
+      return MakeColumnError(columns[index], "the version column cannot be dropped");
+    }
     columns[index].id = 0;
   }
   for (const auto& [old_name, new_name] : rename_columns) {
@@ -89,6 +92,7 @@ absl::StatusOr<SchemaRef> SchemaAlteration::ApplyTo(const Schema& schema) const 
       return MakeColumnError(column, "an added column must be nullable or have a default");
     }
     column.id = next_column_id++;
+    column.is_version = false;
     columns.push_back(std::move(column));
   }
   std::vector<ColumnId> key_column_ids;

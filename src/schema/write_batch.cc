@@ -12,6 +12,10 @@ namespace {
 
 using RowHeader = std::array<char, 1 + 2 * kMaxVarintBytes>;
 
+bool HasValue(const Schema& schema, Operation operation) {
+  return operation != Operation::kDelete || schema.version_column_index();
+}
+
 // Returns the size of the header.
 size_t StoreRowHeader(Operation operation, bool is_partial, size_t key_size, size_t value_size,
                       RowHeader& header) {
@@ -21,6 +25,7 @@ size_t StoreRowHeader(Operation operation, bool is_partial, size_t key_size, siz
 }
 
 absl::Status ValidateIncrementCell(const Column& column, bool is_null) {
+  if (column.is_version) return MakeColumnError(column, "the version column cannot be incremented");
   if (!IsInteger(column.type.kind)) {
     return MakeColumnError(
         column, "increment needs an integer column, but its type is " + FormatType(column.type));
@@ -50,7 +55,7 @@ absl::Status ValidateValueCells(const Schema& schema, Operation operation,
 std::string_view FinishRow(const Schema& schema, Operation operation, std::span<const Cell> cells,
                            size_t value_size, size_t row_start, std::string& batch) {
   const std::vector<uint32_t>& indexes = schema.value_column_indexes();
-  const bool has_value = operation != Operation::kDelete;
+  const bool has_value = HasValue(schema, operation);
   const bool is_partial = has_value && std::ranges::any_of(indexes, [&](uint32_t index) {
                             return cells[index].is_absent();
                           });
@@ -77,7 +82,7 @@ std::string_view FinishRow(const Schema& schema, Operation operation, std::span<
 absl::StatusOr<std::string_view> AppendWriteRow(const Schema& schema, Operation operation,
                                                 std::span<const Cell> cells, std::string& batch) {
   size_t value_size = 0;
-  if (operation != Operation::kDelete) {
+  if (HasValue(schema, operation)) {
     NYALA_RETURN_IF_ERROR(ValidateValueCells(schema, operation, cells));
     value_size = GetRowValueSize(schema, cells);
     NYALA_RETURN_IF_ERROR(CheckRowValueSize(value_size));
@@ -96,7 +101,7 @@ void AppendEncodedRow(Operation operation, std::string_view key, std::string_vie
 }
 
 absl::Status ValidateWriteValue(const Schema& schema, const WriteRow& row) {
-  if (row.operation == Operation::kDelete) {
+  if (!HasValue(schema, row.operation)) {
     if (row.value.empty() && row.presence.empty()) return absl::OkStatus();
     return absl::InvalidArgumentError("a delete cannot have a row value");
   }

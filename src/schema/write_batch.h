@@ -1,7 +1,8 @@
 // The rows of a write, as they travel from the client into the log. A batch has no header, so
 // batches in one schema version concatenate. Each row is:
 //   operation (bit 7: partial) | varint key size | varint value size | key | presence | value
-// Only a partial row has the presence bitmap, with one bit per value column. A delete has no value.
+// Only a partial row has the presence bitmap, with one bit per value column. A delete has no value,
+// unless the table has a version column.
 #pragma once
 
 #include <span>
@@ -29,7 +30,7 @@ struct WriteRow {
   Operation operation = Operation::kUpsert;
   std::string_view key;
   std::string_view presence;  // Empty if every value column is present.
-  std::string_view value;     // A row value; empty for kDelete.
+  std::string_view value;     // A row value, or empty.
   std::string_view encoded;   // The whole row within its batch.
 
   bool IsPresent(const ColumnSlot& slot) const {
@@ -38,8 +39,8 @@ struct WriteRow {
 };
 
 // Appends a row to `batch`, and returns the encoded key within `batch`. `cells` has one element per
-// column index; a delete reads only the key columns. Gives InvalidArgument, naming the column, and
-// leaves `batch` unchanged if a cell is invalid for its column or for `operation`.
+// column index; a delete reads only the key and version columns. Gives InvalidArgument, naming the
+// column, and leaves `batch` unchanged if a cell is invalid for its column or for `operation`.
 absl::StatusOr<std::string_view> AppendWriteRow(const Schema& schema, Operation operation,
                                                 std::span<const Cell> cells, std::string& batch);
 

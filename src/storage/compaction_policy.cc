@@ -27,7 +27,7 @@ Segments FindTier(Segments segments, uint64_t fan_in, uint64_t min_tier_bytes) {
 }
 
 // Whether a merge of all live segments would remove about half of their rows.
-bool HasMuchGarbage(Segments live, uint64_t min_bytes) {
+bool HasMuchGarbage(Segments live, bool drops_tombstones, uint64_t min_bytes) {
   KeySketch sketch;
   uint64_t bytes = 0;
   uint64_t row_count = 0;
@@ -38,7 +38,7 @@ bool HasMuchGarbage(Segments live, uint64_t min_bytes) {
     bytes += segment->GetSize();
     row_count += segment->summary.row_count;
     max_row_count = std::max(max_row_count, segment->summary.row_count);
-    tombstone_count += segment->summary.tombstone_count;
+    if (drops_tombstones) tombstone_count += segment->summary.tombstone_count;
   }
   if (live.size() < 2 || bytes < min_bytes) return false;
   // The exact lower bound keeps an unlucky estimate from causing a merge after every flush.
@@ -69,7 +69,8 @@ Segments ChooseLiveSegments(Segments live, const schema::Schema& schema, bool is
     return LimitBytes(segments.last(std::min(segments.size(), kMaxMergedSegmentCount)),
                       budget_bytes);
   };
-  if (HasMuchGarbage(live, options.min_tier_bytes)) return limit(live, budget.writable_bytes);
+  if (HasMuchGarbage(live, !schema.version_column_index(), options.min_tier_bytes))
+    return limit(live, budget.writable_bytes);
   if (is_merge_amortized) return limit(live, budget.available_bytes);
   const Segments tier = limit(FindTier(live, options.compaction_fan_in, options.min_tier_bytes),
                               budget.available_bytes);
@@ -122,7 +123,7 @@ CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& 
     plan.merged.assign(merged.begin(), merged.end());
   } else {
     plan.merged.assign(live.begin(), live.end());
-    plan.keeps_tombstones = live.size() < segments.live.size();
+    plan.keeps_tombstones = live.size() < segments.live.size() || schema.version_column_index();
   }
   for (const auto* list : {&segments.live, &segments.history}) {
     for (const SegmentRef& segment : *list) {

@@ -6,7 +6,8 @@ namespace nyala::storage {
 
 CompiledScan::CompiledScan(const schema::Schema& schema, const schema::ScanSpec& spec)
     : projected_types(spec.GetProjectedTypes(schema)),
-      key_range(spec.DerivePrimaryKeyRange(schema)) {
+      key_range(spec.DerivePrimaryKeyRange(schema)),
+      change_start(spec.change_start) {
   const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
     const std::optional<size_t> column_index = schema.FindColumnById(id);
     NYALA_CHECK(column_index.has_value(), "scan of column ID ", id, ", which is not in its schema");

@@ -17,6 +17,7 @@ struct CompiledScan {
   std::vector<schema::TypeKind> projected_types;
   std::vector<ColumnFilter> filters;
   schema::KeyRange key_range;
+  Timestamp change_start;
 };
 
 }  // namespace nyala::storage

@@ -20,7 +20,9 @@ class RowAppender {
   void AppendRow(const SortedVersion& row, Timestamp span) {
     const Version& version = *row.version;
     PrefetchBytes(version.value, version.value_size);
-    rows_[row_count_] = &row;
+    // A tombstone keeps its cells, if it has any.
+    versions_[row_count_] = {&version, version.GetFixedCells(), row.begin, row.end};
+    rows_[row_count_] = &versions_[row_count_];
     spans_[row_count_++] = static_cast<int64_t>(span);
     const bool is_block_full = writer_.ReserveRow(version.key_size + version.value_size);
     if (is_block_full || row_count_ == kBatchRowCount) TransposeBatch();
@@ -42,7 +44,7 @@ class RowAppender {
     int64_t* tombstones = columns[kTombstoneColumn].ExtendIntegers(rows.size());
     for (size_t index = 0; index < rows.size(); ++index) {
       begins[index] = static_cast<int64_t>(rows[index]->begin);
-      tombstones[index] = rows[index]->fixed_cells == nullptr ? 1 : 0;
+      tombstones[index] = rows[index]->version->is_tombstone;
     }
     for (size_t column_index = 0; column_index < schema_.column_count(); ++column_index) {
       TransposeColumn(schema_, column_index, rows, columns[kSystemColumnCount + column_index]);
@@ -51,6 +53,7 @@ class RowAppender {
 
   SegmentWriter& writer_;
   const schema::Schema& schema_;
+  std::array<SortedVersion, kBatchRowCount> versions_{};
   std::array<const SortedVersion*, kBatchRowCount> rows_{};
   std::array<int64_t, kBatchRowCount> spans_{};
   size_t row_count_ = 0;
@@ -74,6 +77,7 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
     return row.end != kNeverSuperseded && row.fixed_cells != nullptr &&
            row.end > std::max(row.begin, task.history_floor);
   };
+  keeps_tombstones |= memtable.schema()->version_column_index().has_value();
   bool has_history = false;
   Timestamp first_timestamp = kNeverSuperseded;
   RowAppender live(writer, SegmentKind::kLive, *memtable.schema());

@@ -5,6 +5,7 @@
 #include <new>
 
 #include "base/units.h"
+#include "schema/row.h"
 #include "storage/version_sort.h"
 
 namespace nyala::storage {
@@ -92,8 +93,11 @@ void Memtable::AddChunk(size_t version_bytes) {
 void Memtable::Append(Timestamp timestamp, std::string_view key,
                       std::optional<std::string_view> value) {
   const size_t value_size = value ? value->size() : 0;
-  Version version{timestamp, nullptr, static_cast<uint32_t>(value_size),
-                  static_cast<uint32_t>(key.size()), 0};
+  Version version{
+      timestamp, nullptr, static_cast<uint32_t>(value_size), static_cast<uint32_t>(key.size()),
+      0,         0};
+  version.is_tombstone =
+      !value || (has_version_column_ && schema::IsDeletedValue(*schema_, *value)) ? 1 : 0;
   if (fixed_bytes_ <= std::min(kMaxCopiedBytes, value_size / kMinValueBytesPerCopiedByte)) {
     version.copied_size = fixed_bytes_;
   }

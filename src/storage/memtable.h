@@ -52,7 +52,9 @@ class Memtable {
   };
 
   explicit Memtable(schema::SchemaRef schema)
-      : schema_(std::move(schema)), fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())) {}
+      : schema_(std::move(schema)),
+        fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())),
+        has_version_column_(schema_->version_column_index().has_value()) {}
   Memtable(const Memtable&) = delete;
   Memtable& operator=(const Memtable&) = delete;
   ~Memtable();
@@ -116,7 +118,8 @@ class Memtable {
   char* free_begin_ = nullptr;
   char* free_end_ = nullptr;
   uint32_t version_count_ = 0;
-  const uint32_t fixed_bytes_;  // Of a value, aligned.
+  const uint16_t fixed_bytes_;  // Of a value, aligned.
+  const bool has_version_column_;
   Timestamp last_timestamp_ = 0;
   uint64_t memory_bytes_ = 0;
   std::shared_ptr<std::atomic<uint64_t>> memory_counter_;

@@ -58,6 +58,7 @@ class RowAssembler {
     }
     std::string value;
     schema::AppendRowValue(schema_, cells_, value);
+    if (location.is_tombstone) schema::MarkValueDeleted(schema_, value.data());
     return value;
   }
 
@@ -132,11 +133,11 @@ absl::StatusOr<std::vector<std::optional<std::string>>> LookUpInSegments(
     for (SegmentReader& reader : newest_first) {
       NYALA_ASSIGN_OR_RETURN(const RowLocation location, FindRow(reader, keys[index], key_hash));
       if (!location.directory) continue;
-      if (location.is_tombstone) break;
+      if (location.is_tombstone && !contents.schema->version_column_index()) break;
       std::string& value = values[index].emplace();
       if (index < limits.key_count && byte_count <= limits.byte_count) {
         NYALA_ASSIGN_OR_RETURN(value, assembler.AssembleRow(reader, location));
-        byte_count += value.size();
+        if (!location.is_tombstone) byte_count += value.size();
       }
       break;
     }

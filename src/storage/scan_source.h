@@ -43,6 +43,13 @@ struct ScanContext {
     return count != 0;
   }
 
+  bool IsInChangeInterval(Timestamp time) const { return time > change_start && time <= timestamp; }
+
+  // For a segment or block. A change may precede `min_timestamp`, as the first version of a key.
+  bool MaySelectRows(Timestamp min_timestamp, Timestamp max_timestamp) const {
+    return max_timestamp > change_start && (selects_every_change || min_timestamp <= timestamp);
+  }
+
   bool CheckOverflow() { return has_overflowed |= sink.GetByteCount() > max_sink_bytes; }
 
   Timestamp timestamp;
@@ -50,6 +57,10 @@ struct ScanContext {
   std::span<const ColumnFilter> filters;
   std::string_view start_key;
   RowSink& sink;
+  // Unless it is zero, only rows that were written after it are selected.
+  Timestamp change_start = 0;
+  // Selects instead at least one row or tombstone, visible or not, of each key that changed.
+  bool selects_every_change = false;
   uint64_t examined_row_count = 0;
   uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
   bool has_overflowed = false;  // The sink's contents are then incomplete.

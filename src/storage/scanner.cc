@@ -14,6 +14,8 @@ namespace {
 
 using Sources = std::vector<std::unique_ptr<ScanSource>>;
 
+// Keeps every string column of a page far below the 2 GiB that its offsets can address.
+constexpr uint64_t kMaxScanPageBytes = 256 * kMiB;
 constexpr uint64_t kMinSampleBytes = 32 * kKiB;
 constexpr uint64_t kMaxReservedBytes = 8 * kMiB;
 
@@ -112,7 +114,8 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     readers.emplace_back(*segment, resources.caches);
   }
   for (const SegmentRef& segment : contents.segments->history) {
-    if (segment->summary.max_timestamp > context.timestamp) {
+    if (segment->summary.max_timestamp >
+        (context.selects_every_change ? context.change_start : context.timestamp)) {
       readers.emplace_back(*segment, resources.caches);
     }
   }
@@ -123,17 +126,18 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
   sources.reserve(readers.size() + contents.memtables.size());
   for (size_t index = 0; index < readers.size(); ++index) {
     const SegmentSummary& summary = readers[index].segment().summary;
-    if (summary.min_timestamp > context.timestamp) continue;
+    if (!context.MaySelectRows(summary.min_timestamp, summary.max_timestamp)) continue;
     limits.stored_row_count += summary.row_count;
     auto source = std::make_unique<SegmentScanSource>(context, readers[index], mark_finder, index);
     NYALA_RETURN_IF_ERROR(source->Open(end_key));
     sources.push_back(std::move(source));
   }
-  const bool needs_key_order =
-      !context.start_key.empty() || !end_key.empty() || context.sink.NeedsKeys();
+  const bool needs_key_order = !context.start_key.empty() || !end_key.empty() ||
+                               (context.sink.NeedsKeys() && context.change_start == 0);
   std::vector<UnsortedMemtableScan> unsorted_scans;
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
+    if (memtables[0].last_timestamp <= context.change_start) continue;
     const size_t block_row_count = ChooseBlockRowCount(memtables[0], resources.options.segment);
     if (UnsortedMemtableScan scan(context, memtables);
         !needs_key_order &&
@@ -159,7 +163,9 @@ absl::StatusOr<std::optional<std::string>> ScanFewerRows(const TabletContents& c
                                                          std::string_view end_key,
                                                          uint64_t max_bytes) {
   VectorSink keys({}, true);
-  ScanContext key_context{context.timestamp, {}, context.filters, context.start_key, keys};
+  ScanContext key_context{context.timestamp,           {},   context.filters,
+                          context.start_key,           keys, context.change_start,
+                          context.selects_every_change};
   NYALA_ASSIGN_OR_RETURN(std::optional<std::string> next_key,
                          TryScanKeyRange(contents, key_context, end_key, 1));
   const std::vector<uint32_t> order = keys.SortRows();
@@ -182,6 +188,7 @@ absl::StatusOr<std::optional<std::string>> ScanKeyRange(const TabletContents& co
                                                         ScanContext& context,
                                                         std::string_view end_key,
                                                         uint64_t max_bytes) {
+  max_bytes = std::clamp<uint64_t>(max_bytes, 1, kMaxScanPageBytes);
   context.max_sink_bytes = max_bytes + contents.resources->options.max_scan_page_excess_bytes;
   auto resume_key = TryScanKeyRange(contents, context, end_key, max_bytes);
   return context.has_overflowed ? ScanFewerRows(contents, context, end_key, max_bytes) : resume_key;

@@ -83,8 +83,9 @@ void SegmentScanSource::PrefetchNextBlock() const {
 absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   const BlockEntry& block = blocks_.front();
   blocks_ = blocks_.subspan(1);
-  if (block.min_timestamp > context_.timestamp ||
-      (is_history() && block.max_timestamp <= context_.timestamp)) {
+  if (!context_.MaySelectRows(block.min_timestamp, block.max_timestamp) ||
+      (is_history() && !context_.selects_every_change &&
+       block.max_timestamp <= context_.timestamp)) {
     return absl::OkStatus();
   }
   PrefetchNextBlock();
@@ -110,8 +111,9 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   for (const BoundFilter* bound : undecided_filters) {
     NYALA_RETURN_IF_ERROR(MaskByFilter(*directory, *bound));
   }
+  if (context_.change_start != 0) NYALA_RETURN_IF_ERROR(MaskUnchangedRows(*directory));
   if (!HasSelectedRow(context_.mask)) return absl::OkStatus();
-  NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
+  if (!context_.selects_every_change) NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
 
   ListSelectedRows(context_.mask, 0, context_.selected_rows);
   PodBuffer<uint32_t>& rows = context_.selected_rows;
@@ -167,6 +169,22 @@ absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
     if (!HasSelectedRow(mask)) continue;
     NYALA_ASSIGN_OR_RETURN(const auto vector, GetPage(directory, bound.column, page));
     bound.filter->FilterRows(*vector, mask);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SegmentScanSource::MaskUnchangedRows(const BlockDirectory& directory) {
+  NYALA_ASSIGN_OR_RETURN(const auto begins, reader_.GetSystemPage(directory, kBeginColumn));
+  NYALA_ASSIGN_OR_RETURN(const auto spans, reader_.GetSystemPage(directory, kSpanColumn));
+  for (size_t row = 0; row < begins->row_count; ++row) {
+    const Timestamp begin = begins->GetInteger(row);
+    if (context_.IsInChangeInterval(begin)) continue;
+    // When this history row ended, or when the row of this live key in an older segment did.
+    const Timestamp span = spans->GetInteger(row);
+    if (!context_.selects_every_change ||
+        !context_.IsInChangeInterval(is_history() ? begin + span : begin - span)) {
+      context_.mask[row] = 0;
+    }
   }
   return absl::OkStatus();
 }

@@ -45,6 +45,7 @@ class SegmentScanSource final : public ScanSource {
   absl::Status MaskKeyRange(const BlockEntry& block, const BlockDirectory& directory,
                             std::string_view end_key);
   absl::Status MaskByFilter(const BlockDirectory& directory, const BoundFilter& bound);
+  absl::Status MaskUnchangedRows(const BlockDirectory& directory);
   absl::Status MaskInvisibleRows(const BlockEntry& block, const BlockDirectory& directory);
   absl::Status ProjectColumn(const BlockDirectory& directory, uint32_t column,
                              size_t output_column);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "storage/change_scan.h"
 #include "storage/compiled_scan.h"
 #include "storage/row_lookup.h"
 #include "storage/scanner.h"
@@ -13,8 +14,6 @@
 namespace nyala::storage {
 namespace {
 
-// Keeps every string column of a page far below the 2 GiB that its offsets can address.
-constexpr uint64_t kMaxScanPageBytes = 256 * kMiB;
 constexpr uint64_t kChecksumPageBytes = 4 * kMiB;
 
 template <typename T>
@@ -64,6 +63,9 @@ absl::StatusOr<std::vector<std::optional<std::string>>> TabletView::LookUpRows(
 
 absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
     const ScanPageRequest& request, schema::ColumnBatchBuilder& output) const {
+  if (request.scan.change_start != 0) {
+    return ReportIfDataLoss(*contents_, ScanChanges(*contents_, timestamp_, request, output));
+  }
   if (!request.is_ordered) {
     BatchSink sink(output);
     return ScanIntoSink(request, sink);
@@ -79,9 +81,8 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanIntoSink(const ScanPa
   const CompiledScan& scan = request.scan;
   ScanContext context{timestamp_, scan.projection, scan.filters,
                       std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
-  const uint64_t max_bytes = std::clamp<uint64_t>(request.max_bytes, 1, kMaxScanPageBytes);
-  return ReportIfDataLoss(*contents_,
-                          ScanKeyRange(*contents_, context, scan.key_range.upper, max_bytes));
+  return ReportIfDataLoss(
+      *contents_, ScanKeyRange(*contents_, context, scan.key_range.upper, request.max_bytes));
 }
 
 void TabletView::PrefetchIndexes() const { storage::PrefetchIndexes(contents_->segments->live); }

@@ -34,12 +34,15 @@ void UnsortedMemtableScan::ScanRows(std::string_view end_key) {
 }
 
 bool UnsortedMemtableScan::FilterNextBatch() {
+  const auto lock_index = [&] { return prefix_.memtable->LockVersionIndex(prefix_.version_count); };
+  if (next_row_ == 0 && context_.change_start != 0) {
+    next_row_ = lock_index().index.CountVersionsThrough(context_.change_start);
+  }
   const size_t end =
       std::min<size_t>(next_row_ + VersionReader::kMaxBatchRowCount, prefix_.version_count);
   if (end == next_row_) return false;
   size_t match_count = matches_.size();
-  prefix_.memtable->LockVersionIndex(prefix_.version_count)
-      .index.AppendVisibleVersions(next_row_, end, context_.timestamp, matches_);
+  lock_index().index.AppendVersions(next_row_, end, matches_);
   next_row_ = end;
   reader_.SelectRows({matches_.begin() + match_count, matches_.end()});
   reader_.FilterRows();

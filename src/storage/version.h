@@ -24,12 +24,14 @@ struct Version {
   const char* GetFixedCells() const {
     return copied_size != 0 ? key().data() + AlignSize(key_size) : value;
   }
+  const char* GetVisibleCells() const { return is_tombstone != 0 ? nullptr : GetFixedCells(); }
   size_t GetRecordSize() const { return sizeof(*this) + AlignSize(key_size) + copied_size; }
 
   Timestamp timestamp;
-  const char* value;  // Null for a tombstone.
+  const char* value;  // Null for a tombstone, unless that is a schema::IsDeletedValue().
   uint32_t value_size;
-  uint32_t key_size : 24;
+  uint32_t key_size : 23;
+  uint32_t is_tombstone : 1;
   uint32_t copied_size : 8;
 };
 

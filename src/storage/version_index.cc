@@ -22,20 +22,21 @@ void VersionIndex::AddVersion(const Version* version) {
   successions_[std::exchange(successions_[*first_row].last_row, row)].end = version->timestamp;
 }
 
-void VersionIndex::AppendVisibleVersions(size_t begin, size_t end, Timestamp timestamp,
-                                         PodBuffer<SortedVersion>& output) const {
+void VersionIndex::AppendVersions(size_t begin, size_t end,
+                                  PodBuffer<SortedVersion>& output) const {
   constexpr size_t kPrefetchDistance = 64;
   SortedVersion* next = output.Extend(end - begin);
   for (size_t row = begin; row < end; ++row) {
     __builtin_prefetch(versions_[std::min(row + kPrefetchDistance, versions_.size() - 1)]);
     const Version* version = versions_[row];
-    const SortedVersion bounded{
-        version, version->GetFixedCells(), version->timestamp,
-        row < successions_.size() ? successions_[row].end : kNeverSuperseded};
-    *next = bounded;
-    next += bounded.IsVisibleAt(timestamp) ? 1 : 0;
+    *next++ = {version, version->GetVisibleCells(), version->timestamp,
+               row < successions_.size() ? successions_[row].end : kNeverSuperseded};
   }
-  output.Resize(next - output.data());
+}
+
+size_t VersionIndex::CountVersionsThrough(Timestamp timestamp) const {
+  return std::ranges::upper_bound(versions_, timestamp, {}, &Version::timestamp) -
+         versions_.begin();
 }
 
 Timestamp VersionIndex::FindFirstTimestamp(std::string_view key, Fingerprint fingerprint) const {

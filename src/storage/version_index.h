@@ -20,9 +20,10 @@ class VersionIndex {
   void Reserve(size_t version_count);
   void AddVersion(const Version* version);
 
-  // Appends those of the rows [begin, end) that are visible at `timestamp`.
-  void AppendVisibleVersions(size_t begin, size_t end, Timestamp timestamp,
-                             PodBuffer<SortedVersion>& output) const;
+  // Appends the rows [begin, end).
+  void AppendVersions(size_t begin, size_t end, PodBuffer<SortedVersion>& output) const;
+
+  size_t CountVersionsThrough(Timestamp timestamp) const;
 
   // Returns kNeverSuperseded if there is no version of `key`.
   Timestamp FindFirstTimestamp(std::string_view key, Fingerprint fingerprint) const;

@@ -6,18 +6,24 @@ namespace nyala::storage {
 
 void VersionReader::SelectRows(std::span<const SortedVersion> versions, std::string_view end_key) {
   const Timestamp timestamp = context_.timestamp;
+  const bool selects_every_change = context_.selects_every_change;
   rows_.Resize(versions.size());
   const SortedVersion** next = rows_.data();
   for (const SortedVersion& row : versions) {
     *next = &row;
-    next += row.IsVisibleAt(timestamp) ? 1 : 0;
+    next += selects_every_change || row.IsVisibleAt(timestamp) ? 1 : 0;
   }
   rows_.Resize(next - rows_.data());
+  if (context_.change_start != 0) {
+    KeepIf(rows_,
+           [&](const SortedVersion* row) { return context_.IsInChangeInterval(row->begin); });
+  }
   if (end_key.empty()) return;
   KeepIf(rows_, [&](const SortedVersion* row) { return row->version->key() < end_key; });
 }
 
 void VersionReader::FilterRows() {
+  if (context_.selects_every_change) return;
   for (const ColumnFilter& filter : context_.filters) {
     if (!rows_.empty()) RemoveUnmatchedRows(filter);
   }

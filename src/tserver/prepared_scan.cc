@@ -28,6 +28,7 @@ absl::Status PreparedScan::CompileOnce() {
   NYALA_RETURN_IF_ERROR(spec_.Validate(*schema_));
   scan_ = std::make_unique<storage::CompiledScan>(*schema_, spec_);
   if (encoded_query_.empty()) return absl::OkStatus();
+  if (spec_.change_start != 0) return absl::InvalidArgumentError("a scan of changes has a query");
   NYALA_ASSIGN_OR_RETURN(
       query::PreparedQuery prepared,
       query::PreparedQuery::Prepare(std::exchange(encoded_query_, {}), *schema_, spec_));

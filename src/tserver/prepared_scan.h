@@ -19,6 +19,7 @@ class PreparedScan {
       : encoded_spec_(std::move(encoded_spec)), encoded_query_(std::move(encoded_query)) {}
 
   bool has_query() const { return has_query_; }
+  Timestamp change_start() const { return change_start_; }
 
   // Called on the loop with the schema of each tablet. Returns whether it equals the first one.
   bool BindSchema(const schema::SchemaRef& schema);
@@ -36,6 +37,7 @@ class PreparedScan {
   std::string encoded_spec_;
   std::string encoded_query_;
   const bool has_query_ = !encoded_query_.empty();
+  const Timestamp change_start_ = schema::ScanSpec::DecodeChangeStart(encoded_spec_);
   schema::SchemaRef schema_;
   std::once_flag once_;
   absl::Status status_;

@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "proto/tserver.pb.h"
+#include "schema/row.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_errors.h"
@@ -114,6 +115,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
       }
       std::string value;
       const storage::RowPresence presence = tablet->store().LookUpInMemory(key, &value);
+      if (schema::IsDeletedValue(tablet->schema(), value)) continue;
       byte_count += value.size();
       if (presence == storage::RowPresence::kPresent) values[index] = std::move(value);
       if (presence == storage::RowPresence::kUnknown) {
@@ -125,11 +127,14 @@ class GetCall : public TabletCall<proto::GetResponse> {
     context_.row_reader.LookUpRows(
         tablet->store().CreateLookupView(), std::move(unknown_keys), {.byte_count = max_bytes},
         [on_done = std::move(on_done), values = std::move(values),
-         indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
-                                               absl::StatusOr<RowReader::Values> stored) mutable {
+         schema = tablet->table().schema(), indexes = std::move(unknown_indexes)](
+            const std::vector<std::string>&, absl::StatusOr<RowReader::Values> stored) mutable {
           if (!stored.ok()) return on_done(MakeStorageError(stored.status()));
           for (size_t index = 0; index < indexes.size(); ++index) {
-            values[indexes[index]] = std::move((*stored)[index]);
+            std::optional<std::string>& value = (*stored)[index];
+            if (value && !schema::IsDeletedValue(*schema, *value)) {
+              values[indexes[index]] = std::move(value);
+            }
           }
           on_done(std::move(values));
         });

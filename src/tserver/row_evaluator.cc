@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <limits>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
@@ -55,7 +56,7 @@ EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_inva
   schema::WriteBatchReader reader(*schema_, batch);
   schema::WriteRow row;
   for (uint32_t row_index = 0; reader.ReadRow(row); ++row_index) {
-    if (!write.has_deferred_rows && NeedsExistingValue(row)) {
+    if (!write.has_deferred_rows && NeedsExistingValue(*schema_, row)) {
       write.lacks_value = IsValueUnread(row.key);
       write.has_deferred_rows = write.lacks_value || write.rows.size() > max_bytes;
     }
@@ -78,16 +79,23 @@ void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
                                EvaluatedWrite& write) {
   const auto entry = states_.find(row.key);
   if (entry == states_.end()) {
-    NYALA_CHECK(!NeedsExistingRow(row), "the key of row ", row_index, " is not tracked");
+    NYALA_CHECK(!NeedsExistingRow(*schema_, row), "the key of row ", row_index, " is not tracked");
     write.rows.append(row.encoded);
     return;
   }
   RowState& state = entry->second;
-  if (row.operation == Operation::kInsert && state) {
+  if (const std::optional<uint32_t> index = schema_->version_column_index();
+      index && EvaluateVersion(row, row_index, *index, state, write)) {
+    return;
+  }
+  const std::string* existing_value =
+      state && !schema::IsDeletedValue(*schema_, *state) ? &*state : nullptr;
+  if (row.operation == Operation::kInsert && existing_value != nullptr) {
     AppendRowError(write.row_errors, row_index, proto::RowError::KEY_EXISTS);
     return;
   }
-  if (row.operation != Operation::kInsert && row.operation != Operation::kUpsert && !state) {
+  if (row.operation != Operation::kInsert && row.operation != Operation::kUpsert &&
+      existing_value == nullptr) {
     AppendRowError(write.row_errors, row_index, proto::RowError::KEY_NOT_FOUND);
     return;
   }
@@ -97,8 +105,8 @@ void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
     return;
   }
   std::string_view value = row.value;
-  if (NeedsExistingValue(row)) {
-    if (const absl::Status status = MergeRow(row, state); !status.ok()) {
+  if (NeedsExistingValue(*schema_, row)) {
+    if (const absl::Status status = MergeRow(row, existing_value); !status.ok()) {
       AppendValueError(write, row_index, status);
       return;
     }
@@ -108,7 +116,43 @@ void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
   state = value;
 }
 
-absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row, const RowState& existing_value) {
+bool RowEvaluator::EvaluateVersion(const schema::WriteRow& row, uint32_t row_index,
+                                   uint32_t column_index, RowState& state, EvaluatedWrite& write) {
+  const schema::Schema& schema = *schema_;
+  const schema::Column& column = schema.column(column_index);
+  const bool is_delete = row.operation == Operation::kDelete;
+  const bool is_deleted = state && schema::IsDeletedValue(schema, *state);
+  Cell version = state ? schema::RowView(schema, *state).GetCell(column_index) : Cell{};
+  if (row.IsPresent(schema.slot(column_index))) {
+    const Cell stored_version =
+        std::exchange(version, schema::RowView(schema, row.value).GetCell(column_index));
+    if (state) {
+      const schema::Value stored = schema::DecodeCell(column.type.kind, stored_version);
+      const schema::Value written = schema::DecodeCell(column.type.kind, version);
+      // A delete wins a tie, so that a replay of the deleted row does not restore it.
+      if (written < stored || (is_deleted && written == stored)) return true;
+    }
+  } else if (is_deleted &&
+             (row.operation == Operation::kInsert || row.operation == Operation::kUpsert)) {
+    AppendValueError(write, row_index,
+                     schema::MakeColumnError(column, "a row that was deleted needs a new version"));
+    return true;
+  } else if (!state || is_deleted) {
+    return false;
+  }
+  if (!is_delete) return false;
+  cells_.assign(schema.column_count(), Cell{});
+  cells_[column_index] = version;
+  merged_value_.clear();
+  schema::AppendRowValue(schema, cells_, merged_value_);
+  schema::MarkValueDeleted(schema, merged_value_.data());
+  schema::AppendEncodedRow(Operation::kUpsert, row.key, {}, merged_value_, write.rows);
+  state = merged_value_;
+  return true;
+}
+
+absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row,
+                                    const std::string* existing_value) {
   const schema::Schema& schema = *schema_;
   cells_.resize(schema.column_count());
   if (row.operation == Operation::kIncrement) sums_.resize(schema.column_count());
@@ -116,8 +160,8 @@ absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row, const RowState&
   for (const uint32_t index : schema.value_column_indexes()) {
     const schema::Column& column = schema.column(index);
     Cell& cell = cells_[index];
-    cell = existing_value ? schema::RowView(schema, *existing_value).GetCell(index)
-                          : column.GetDefaultCell();
+    cell = existing_value != nullptr ? schema::RowView(schema, *existing_value).GetCell(index)
+                                     : column.GetDefaultCell();
     if (!row.IsPresent(schema.slot(index))) {
       if (!cell.is_absent()) continue;
       return schema::MakeColumnError(

@@ -12,13 +12,15 @@
 namespace nyala::tserver {
 
 // Whether the effect of `row` depends on the existing row.
-inline bool NeedsExistingRow(const schema::WriteRow& row) {
-  return row.operation != schema::Operation::kUpsert || !row.presence.empty();
+inline bool NeedsExistingRow(const schema::Schema& schema, const schema::WriteRow& row) {
+  return schema.version_column_index() || row.operation != schema::Operation::kUpsert ||
+         !row.presence.empty();
 }
 
 // Whether it depends on that row's cells, and not only on its existence.
-inline bool NeedsExistingValue(const schema::WriteRow& row) {
-  return row.operation == schema::Operation::kIncrement || !row.presence.empty();
+inline bool NeedsExistingValue(const schema::Schema& schema, const schema::WriteRow& row) {
+  return schema.version_column_index() || row.operation == schema::Operation::kIncrement ||
+         !row.presence.empty();
 }
 
 struct EvaluatedWrite {
@@ -52,8 +54,12 @@ class RowEvaluator {
   // Appends the effect of `row` to `write.rows`, or an error to `write.row_errors`.
   void EvaluateRow(const schema::WriteRow& row, uint32_t row_index, EvaluatedWrite& write);
 
+  // Applies the rules of the version column at `column_index`. Returns whether they settle the row.
+  bool EvaluateVersion(const schema::WriteRow& row, uint32_t row_index, uint32_t column_index,
+                       RowState& state, EvaluatedWrite& write);
+
   // Computes `merged_value_` from a partial row or an increment.
-  absl::Status MergeRow(const schema::WriteRow& row, const RowState& existing_value);
+  absl::Status MergeRow(const schema::WriteRow& row, const std::string* existing_value);
 
   schema::SchemaRef schema_;
   absl::flat_hash_map<std::string_view, RowState> states_;

@@ -190,6 +190,11 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
         tablet != nullptr ? CheckTablet(*tablet) : context_.tablets.MakeRoutingError(tablet_id);
     if (error) return AddError(scan_index, *std::move(error));
     absl::StatusOr<storage::TabletView> view = tablet->store().CreateScanView(request_.timestamp());
+    if (const Timestamp change_start = shared_.prepared->change_start(); change_start != 0) {
+      // Checks and pins the history that the changes are read from.
+      if (auto start_view = tablet->store().CreateScanView(change_start); !start_view.ok())
+        view = std::move(start_view);
+    }
     if (!view.ok()) {
       context_.runtime.metrics.CountEvent("scans_below_history_floor_total");
       return AddError(scan_index, MakeTabletError(proto::TabletError::SNAPSHOT_EXPIRED,

@@ -133,7 +133,8 @@ absl::StatusOr<int64_t> Tablet::StageRows(const TabletCommand& command, Timestam
   for (schema::WriteRow row; reader.ReadRow(row); ++row_count) {
     if (row.operation == schema::Operation::kDelete) {
       store_->StageRow(timestamp, row.key, std::nullopt);
-    } else if (!NeedsExistingRow(row) && schema::HasValidLayout(current_schema, row.value)) {
+    } else if (row.operation == schema::Operation::kUpsert && row.presence.empty() &&
+               schema::HasValidLayout(current_schema, row.value)) {
       store_->StageRow(timestamp, row.key, row.value);
     } else {
       return absl::DataLossError(absl::StrCat("row ", row_count, " of the write is malformed"));

@@ -177,8 +177,8 @@ void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch&
           absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
       return;
     }
-    write.needs_existing_rows |= NeedsExistingRow(row);
-    write.needs_existing_values |= NeedsExistingValue(row);
+    write.needs_existing_rows |= NeedsExistingRow(tablet_.schema(), row);
+    write.needs_existing_values |= NeedsExistingValue(tablet_.schema(), row);
     write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
   }
   if (!reader.ok()) write.batch_status = absl::InvalidArgumentError("malformed write batch");
@@ -226,7 +226,9 @@ void WritePipeline::StartEvaluation() {
 void WritePipeline::TrackKeys(const Write& write, bool reads_values) {
   schema::WriteBatchReader reader(tablet_.schema(), write.rows);
   for (schema::WriteRow row; reader.ReadRow(row);) {
-    if (!NeedsExistingRow(row) || NeedsExistingValue(row) != reads_values) continue;
+    if (!NeedsExistingRow(tablet_.schema(), row) ||
+        NeedsExistingValue(tablet_.schema(), row) != reads_values)
+      continue;
     RowEvaluator::RowState* state = evaluation_->evaluator.TrackKey(row.key);
     if (state == nullptr) continue;
     std::string value;

@@ -30,11 +30,12 @@ def test_python_examples(page, shared_cluster):
     )
 
 
-def test_command_examples(tmp_path):
+@pytest.mark.parametrize("page", ["commands.md", "backup.md"])
+def test_command_examples(page, tmp_path):
     search_path = f"{find_executable('nyala').parent}{os.pathsep}{os.environ['PATH']}"
     with LocalCluster(tmp_path / "cluster"):
         subprocess.run(
-            ["bash", "-exc", read_examples("commands.md", "sh")],
+            ["bash", "-exc", read_examples(page, "sh")],
             cwd=tmp_path,
             env=os.environ | {"PATH": search_path},
             check=True,

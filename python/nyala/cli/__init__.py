@@ -11,7 +11,7 @@ import click
 from nyala.errors import Error
 
 # Command NAME is the attribute NAME of the module nyala.cli.NAME, which is imported on first use.
-COMMAND_NAMES = ["bench", "cert", "cluster", "demo", "local", "master", "sql", "table"]
+COMMAND_NAMES = ["backup", "bench", "cert", "cluster", "demo", "local", "master", "sql", "table"]
 
 
 class RootGroup(click.Group):

@@ -43,6 +43,9 @@ def table() -> None:
 @name_argument
 @click.option("--column", "column_texts", multiple=True, required=True, help=COLUMN_HELP)
 @click.option("--primary-key", required=True, metavar="COLUMN,...", callback=split_names)
+@click.option(
+    "--version-column", metavar="COLUMN", help="Ignore a write with a lower value in this column."
+)
 @default_option
 @click.option(
     "--hash-columns", metavar="COLUMN,...", callback=split_names, help="Default: the primary key."
@@ -74,6 +77,7 @@ def create_table(
     name: str,
     column_texts: list[str],
     primary_key: list[str],
+    version_column: str | None,
     default_texts: list[str],
     hash_columns: list[str],
     hash_buckets: int | None,
@@ -93,6 +97,7 @@ def create_table(
         name,
         schema,
         primary_key,
+        version_column=version_column,
         hash_columns=hash_columns,
         hash_buckets=hash_buckets,
         range_columns=range_columns,
@@ -262,6 +267,8 @@ def _print_description(description: TableDescription, as_json: bool) -> None:
         print_json(definition)
         return
     lines = [f"Table: {description.name}", f"Primary key: {', '.join(description.primary_key)}"]
+    if description.version_column:
+        lines.append(f"Version column: {description.version_column}")
     if description.hash_columns:
         hashed_names = ", ".join(description.hash_columns)
         lines.append(f"Hash: {description.hash_buckets} buckets of {hashed_names}")

@@ -102,6 +102,7 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
             for field in description.schema
         ],
         "primary_key": description.primary_key,
+        "version_column": description.version_column,
         "hash_columns": description.hash_columns,
         "hash_buckets": description.hash_buckets,
         "range_columns": description.range_columns,
@@ -129,6 +130,7 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
         name,
         schema,
         definition["primary_key"],
+        version_column=definition.get("version_column"),
         hash_columns=definition["hash_columns"],
         hash_buckets=definition["hash_buckets"],
         range_columns=definition["range_columns"],

@@ -52,7 +52,8 @@ def export_scan(
     try:
         with pa.output_stream(str(temporary_path), compression) as stream:
             if file_format == "parquet":
-                _write_parquet(stream, read_batches(), description)
+                metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
+                write_parquet(stream, description.schema.with_metadata(metadata), read_batches())
             elif file_format == "csv":
                 delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
                 write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
@@ -102,20 +103,22 @@ def _write_json_lines(stream: pa.NativeFile, batches: Iterable[pa.RecordBatch]) 
         stream.write(b"\n")
 
 
-def _write_parquet(
-    stream: pa.NativeFile, batches: Iterable[pa.RecordBatch], description: TableDescription
-) -> None:
-    metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
-    schema = description.schema.with_metadata(metadata)
+def write_parquet(
+    stream: pa.NativeFile, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
+) -> int:
+    """Returns the row count."""
+    row_count = 0
     with pyarrow.parquet.ParquetWriter(
         stream, schema, compression="zstd", write_page_checksum=True
     ) as writer:
         group, group_bytes = [], 0
         for batch in batches:
             group.append(batch)
+            row_count += batch.num_rows
             group_bytes += batch.nbytes
             if group_bytes >= ROW_GROUP_BYTES:
                 writer.write_table(pa.Table.from_batches(group))
                 group, group_bytes = [], 0
         if group:
             writer.write_table(pa.Table.from_batches(group))
+    return row_count

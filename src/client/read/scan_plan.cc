@@ -11,6 +11,7 @@ namespace {
 // express it.
 constexpr uint64_t kReplicasFormatVersion = 2;
 constexpr uint64_t kQueryFormatVersion = 3;
+constexpr char kIsDeletedColumnName[] = "_is_deleted";
 
 absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
   const schema::Schema& schema = *plan.table->schema;
@@ -33,6 +34,17 @@ absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
                            schema::MakePredicate(*column, filter.kind, filter.values));
   }
   NYALA_ASSIGN_OR_RETURN(plan.encoded_query, query::BindQuery(options.query, schema, spec));
+  if (options.change_start_timestamp) {
+    if (options.IsOrderedWithinTablets() || !plan.encoded_query.empty()) {
+      return absl::InvalidArgumentError("a scan of changes cannot have an order or a query");
+    }
+    if (schema.FindColumnByName(kIsDeletedColumnName)) {
+      return absl::InvalidArgumentError(absl::StrCat("a scan of changes adds the column '",
+                                                     kIsDeletedColumnName,
+                                                     "'; rename the table's column of that name"));
+    }
+    spec.change_start = std::max<Timestamp>(*options.change_start_timestamp, 1);
+  }
   return spec.Validate(schema);
 }
 
@@ -112,6 +124,12 @@ absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan) {
     for (const schema::ColumnId id : plan.spec.projection) {
       plan.columns.push_back(schema.column(*schema.FindColumnById(id)));
     }
+  }
+  if (plan.spec.change_start != 0) {
+    for (Column& column : plan.columns) {
+      column.is_nullable = !schema.slot(*schema.FindColumnById(column.id)).is_key;
+    }
+    plan.columns.push_back({kIsDeletedColumnName, {TypeKind::kBool}, false});
   }
   return absl::OkStatus();
 }

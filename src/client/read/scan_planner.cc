@@ -166,7 +166,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   }
 
   void CheckSnapshot() {
-    if (query_.options.timestamp) {
+    if (query_.options.timestamp || plan_.spec.change_start != 0) {
       // Neither a wrong local clock nor a server's clock jump expires a snapshot by itself.
       const Timestamp current_timestamp = std::min<Timestamp>(
           context_.observed_timestamp(), context_.runtime().clock.GetWallTimeNanos());
@@ -178,11 +178,15 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
                    : RefreshDescription();
       }
     }
+    const Timestamp oldest_timestamp =
+        query_.options.skips_dropped_ranges
+            ? plan_.timestamp
+            : query_.options.change_start_timestamp.value_or(plan_.timestamp);
     for (const TableDescription::DroppedRange& dropped : plan_.table->dropped_ranges) {
-      if (dropped.timestamp <= plan_.timestamp || !MayMatchRange(dropped.range)) continue;
+      if (dropped.timestamp <= oldest_timestamp || !MayMatchRange(dropped.range)) continue;
       return Finish(
           AddTableName(*plan_.table, absl::FailedPreconditionError(absl::StrCat(
-                                         "a range that the scan at timestamp ", plan_.timestamp,
+                                         "a range that the scan at timestamp ", oldest_timestamp,
                                          " needs was dropped at timestamp ", dropped.timestamp))));
     }
     Finish(std::move(plan_));

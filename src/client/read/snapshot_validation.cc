@@ -52,21 +52,27 @@ absl::Status ValidateColumnNames(const ScanPlan& plan) {
 absl::Status ValidateSnapshot(const ScanQuery& query, const ScanPlan& plan,
                               Timestamp current_timestamp) {
   const TableDescription& table = *plan.table;
+  const Timestamp oldest_timestamp =
+      plan.spec.change_start != 0 ? plan.spec.change_start : plan.timestamp;
+  if (oldest_timestamp > plan.timestamp) {
+    return absl::InvalidArgumentError(absl::StrCat("the start timestamp ", oldest_timestamp,
+                                                   " is after the end timestamp ", plan.timestamp));
+  }
   const auto max_age = static_cast<Timestamp>((table.history_retention + kRetentionMargin).count());
-  if (plan.timestamp < current_timestamp - std::min(current_timestamp, max_age)) {
+  if (oldest_timestamp < current_timestamp - std::min(current_timestamp, max_age)) {
     return absl::OutOfRangeError(absl::StrCat(
-        "timestamp ", plan.timestamp, " is older than the table's history retention of ",
+        "timestamp ", oldest_timestamp, " is older than the table's history retention of ",
         std::chrono::duration<double>(table.history_retention).count(),
         " s; timestamps are in nanoseconds, and the current one is ", current_timestamp));
   }
-  if (plan.timestamp < table.min_scan_timestamp) {
+  if (oldest_timestamp < table.min_scan_timestamp) {
     return absl::OutOfRangeError(absl::StrCat(
-        "timestamp ", plan.timestamp,
+        "timestamp ", oldest_timestamp,
         " precedes the table's creation or its oldest recorded alteration; scan at timestamp ",
         table.min_scan_timestamp, " or later"));
   }
-  if (!query.token && plan.timestamp < table.name_timestamp) {
-    return MakeReusedNameError("table", table.name, plan.timestamp, table.name_timestamp);
+  if (!query.token && oldest_timestamp < table.name_timestamp) {
+    return MakeReusedNameError("table", table.name, oldest_timestamp, table.name_timestamp);
   }
   return ValidateColumnNames(plan);
 }

@@ -77,7 +77,8 @@ absl::Status RowEncoder::BindColumns(const RowSource& source) {
     const Column& column = schema_.column(*index);
     if (is_bound[*index]) return schema::MakeColumnError(column, "the rows have it twice");
     is_bound[*index] = true;
-    if (operation_ == Operation::kDelete && !schema_.slot(*index).is_key) continue;
+    if (operation_ == Operation::kDelete && !schema_.slot(*index).is_key && !column.is_version)
+      continue;
     NYALA_RETURN_IF_ERROR(source.CheckColumnType(source_index, column));
     bindings_.push_back({source_index, &column, &cells_[*index]});
   }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
+#include <set>
 
 #include "unit/storage/test_server.h"
 
@@ -95,6 +96,7 @@ class ModelRun {
     const uint64_t choice = random_.GenerateBelow(200);
     if (choice < 60) return WriteRows(tablet);
     if (choice < 85) return LookUpRows(tablet);
+    if (choice < 90) return CompareChanges(tablet);
     if (choice < 105) return StartScan(tablet);
     if (choice < 135) return ContinueScan();
     if (choice < 139) return CompareChecksums(tablet);
@@ -203,6 +205,39 @@ class ModelRun {
     ASSERT_GT(*page->resume_key, scan.start_key);
     scan.start_key = *page->resume_key;
     scans_.push_back(std::move(scan));
+  }
+
+  // Applying the changes to the rows at their start gives those at their end.
+  void CompareChanges(TestTablet& tablet) {
+    const Timestamp start =
+        std::max({ChooseTimestamp(tablet), tablet.store->GetHistoryFloor(), Timestamp{1}});
+    const Timestamp end = std::max(ChooseTimestamp(tablet), start);
+    const TabletView view = tablet.store->CreateScanView(end).value();
+    const schema::Schema& schema = *view.schema();
+    schema::ScanSpec spec = ProjectAllColumns(schema);
+    auto rows = tablet.model.Scan(schema, spec, start);
+    const auto expected_rows = tablet.model.Scan(schema, spec, end);
+    spec.change_start = start;
+    std::set<std::string> returned_keys;
+    for (std::optional<std::string> start_key = ""; start_key;) {
+      auto page = ReadPage(view, {{schema, spec}, *start_key, random_.GenerateLogUniform(1, kMiB)});
+      if (!CheckReadStatus(page.status())) return;
+      start_key = page->resume_key;
+      for (ResultRow& row : page->rows) {
+        const bool is_deleted = row.back() == "\x01";
+        row.pop_back();
+        ModelRow key_cells;
+        for (const uint32_t index : schema.key_column_indexes()) {
+          key_cells[schema.column(index).id] = row[index];
+        }
+        const std::string key = tablet.EncodeKey(key_cells);
+        ASSERT_TRUE(returned_keys.insert(key).second);
+        ASSERT_TRUE(tablet.model.HasVersionBetween(key, start, end));
+        rows.erase(key);
+        if (!is_deleted) rows[key] = row;
+      }
+    }
+    ASSERT_EQ(rows, expected_rows);
   }
 
   // A new store with the same rows in one memtable has the same checksum.

@@ -57,6 +57,12 @@ class TabletModel {
     return &*version->second;
   }
 
+  // In (start, end].
+  bool HasVersionBetween(const std::string& key, Timestamp start, Timestamp end) const {
+    const auto& versions = versions_.at(key);
+    return versions.upper_bound(start) != versions.upper_bound(end);
+  }
+
   // Returns the matching rows by key.
   std::map<std::string, ResultRow> Scan(const schema::Schema& schema, const schema::ScanSpec& spec,
                                         Timestamp timestamp) const {

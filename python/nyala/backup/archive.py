@@ -1,0 +1,110 @@
+"""The files of a series of backups, on any pyarrow file system."""
+
+import contextlib
+import hashlib
+import os
+import posixpath
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import pyarrow as pa
+import pyarrow.fs
+import pydantic
+
+from nyala.backup.records import Backup, Record
+from nyala.durable_files import replace_durably
+from nyala.errors import Error, InvalidArgument
+
+PLAN_NAME = "plan.json"
+MANIFEST_NAME = "manifest.json"
+HASHED_BLOCK_BYTES = 4 << 20
+
+RecordType = TypeVar("RecordType", bound=Record)
+
+
+class Archive:
+    """Backup N is the directory N of `uri`. It is complete once it has a manifest."""
+
+    def __init__(self, uri: str) -> None:
+        self.uri = uri
+        try:
+            location = uri if "://" in uri else os.path.abspath(uri)
+            self._file_system, self._root = pyarrow.fs.FileSystem.from_uri(location)
+        except pa.ArrowException as error:
+            raise InvalidArgument(f"cannot use {uri} for backups: {error}") from None
+
+    def list_numbers(self) -> list[int]:
+        """Returns the numbers of all backups, complete or not, in ascending order."""
+        return sorted(int(name) for name in self._list_directory(self._root) if name.isdecimal())
+
+    def list_files(self, number: int) -> set[str]:
+        return self._list_directory(self._get_path(number))
+
+    def read_manifests(self) -> Iterator[Backup]:
+        """Yields the complete backups, newest first."""
+        for number in reversed(self.list_numbers()):
+            if manifest := self.find_record(number, MANIFEST_NAME, Backup):
+                yield manifest
+
+    def find_record(self, number: int, name: str, kind: type[RecordType]) -> RecordType | None:
+        try:
+            with self.open_file(number, name) as file:
+                return kind.model_validate_json(file.read())
+        except FileNotFoundError:
+            return None
+        except pydantic.ValidationError as error:
+            problem = error.errors()[0]
+            raise Error(
+                f"{self._get_path(number, name)} is damaged or from a later version: "
+                f"{problem['msg']} at {problem['loc']}"
+            ) from None
+
+    def read_record(self, number: int, name: str, kind: type[RecordType]) -> RecordType:
+        if record := self.find_record(number, name, kind):
+            return record
+        raise Error(f"{self._get_path(number, name)} is missing")
+
+    def write_record(self, number: int, name: str, record: Record) -> None:
+        with self.create_file(number, name) as file:
+            file.write(record.model_dump_json().encode())
+
+    def open_file(self, number: int, name: str) -> pa.NativeFile:
+        return self._file_system.open_input_file(self._get_path(number, name))
+
+    @contextlib.contextmanager
+    def create_file(self, number: int, name: str) -> Iterator[pa.NativeFile]:
+        """The file gets its name only when it is complete and durable."""
+        path = self._get_path(number, name)
+        temporary_path = self._get_path(number, f".{uuid.uuid4().hex}.partial")
+        self._file_system.create_dir(self._get_path(number))
+        try:
+            with self._file_system.open_output_stream(temporary_path, compression=None) as file:
+                yield file
+        except BaseException:
+            with contextlib.suppress(OSError):
+                self._file_system.delete_file(temporary_path)
+            raise
+        if isinstance(self._file_system, pyarrow.fs.LocalFileSystem):
+            replace_durably(Path(temporary_path), Path(path))
+        else:
+            self._file_system.move(temporary_path, path)
+
+    def compute_sha256(self, number: int, name: str) -> str:
+        digest = hashlib.sha256()
+        with self.open_file(number, name) as file:
+            while block := file.read_buffer(HASHED_BLOCK_BYTES):
+                digest.update(block)
+        return digest.hexdigest()
+
+    def check_sha256(self, number: int, name: str, expected: str) -> None:
+        if self.compute_sha256(number, name) != expected:
+            raise Error(f"{self._get_path(number, name)} is damaged: its SHA-256 has changed")
+
+    def _get_path(self, number: int, *names: str) -> str:
+        return posixpath.join(self._root, f"{number:06}", *names)
+
+    def _list_directory(self, path: str) -> set[str]:
+        selector = pyarrow.fs.FileSelector(path, allow_not_found=True)
+        return {entry.base_name for entry in self._file_system.get_file_info(selector)}

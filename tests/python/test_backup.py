@@ -1,0 +1,137 @@
+"""`nyala backup` restores exactly the rows of its snapshot."""
+
+import json
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import nyala
+from nyala.backup import Archive, Shard, create_backup, plan_backup, restore_backup, verify_backup
+from support.tables import SIMPLE_SCHEMA, list_rows
+
+
+def create_filled_table(client, name):
+    table = client.create_table(
+        name, SIMPLE_SCHEMA, ["id"], hash_buckets=2, range_columns=["id"], range_splits=[50]
+    )
+    table.insert([{"id": key, "name": f"n{key}", "count": key} for key in range(100)])
+    return table
+
+
+@pytest.fixture
+def table(client, table_name):
+    return create_filled_table(client, table_name)
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return Archive(str(tmp_path / "backups"))
+
+
+def back_up_table(client, archive, table):
+    plan_backup(client, archive, [table.name])
+    return create_backup(client, archive)
+
+
+def restore_table(client, archive, table, number=None):
+    new_name = f"{table.name}_{number}"
+    restore_backup(client, archive, number, {table.name: new_name})
+    return client.open_table(new_name)
+
+
+def test_each_backup_of_a_series_restores_its_snapshot(client, archive, table, tmp_path):
+    steps = [
+        lambda: None,
+        lambda: (table.update([{"id": 1, "count": -1}]), table.delete([{"id": 2}, {"id": 60}])),
+        lambda: table.insert([{"id": 60, "name": "again"}]),
+        lambda: table.alter(
+            rename_columns={"name": "label", "id": "key"},
+            drop_columns=["count"],
+            add_columns=[pa.field("note", pa.string())],
+            defaults={"note": "none"},
+        ),
+        lambda: table.alter(drop_ranges=[(None, 50)], add_ranges=[(0, 50)]),
+        lambda: table.upsert([{"key": 3, "note": None}]),
+    ]
+    snapshots = []
+    for step in steps:
+        step()
+        snapshots.append(
+            (back_up_table(client, archive, table), table.description, list_rows(table))
+        )
+    for backup, description, rows in snapshots:
+        assert backup.tables[table.name].base_number == (backup.number - 1 or None)
+        restored = restore_table(client, archive, table, backup.number)
+        assert (list_rows(restored), restored.schema) == (rows, description.schema)
+        assert restored.description.ranges == description.ranges
+    changed_paths = tmp_path.glob("backups/000002/*.parquet")
+    assert sum(pq.read_metadata(path).num_rows for path in changed_paths) == 3
+
+
+def test_reused_column_name_gets_no_old_values(client, archive, table):
+    back_up_table(client, archive, table)
+    table.alter(drop_columns=["name"], add_columns=[pa.field("name", pa.int8())])
+    assert back_up_table(client, archive, table).tables[table.name].base_number == 1
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+def test_recreated_table_gets_a_full_backup(client, archive, table):
+    back_up_table(client, archive, table)
+    client.drop_table(table.name)
+    table = client.create_table(table.name, SIMPLE_SCHEMA, ["id"])
+    assert back_up_table(client, archive, table).tables[table.name].base_number is None
+    assert list_rows(restore_table(client, archive, table)) == []
+
+
+def test_range_that_is_dropped_meanwhile_is_left_out_whole(client, archive, table):
+    plan_backup(client, archive, [table.name])
+    create_backup(client, archive, Shard(0, 2))
+    table.alter(drop_ranges=[(None, 50)])
+    expected = list_rows(table)
+    table.delete([{"id": 70}])
+    create_backup(client, archive)
+    restored = restore_table(client, archive, table)
+    assert (list_rows(restored), restored.description.ranges) == (expected, [(50, None)])
+
+
+def test_damaged_file_publishes_no_table_and_the_restore_resumes(client, archive, table, tmp_path):
+    back_up_table(client, archive, table)
+    path = max(tmp_path.glob("backups/*/*.parquet"))
+    content = path.read_bytes()
+    path.write_bytes(content[:20] + bytes([content[20] ^ 1]) + content[21:])
+    for action in (lambda: verify_backup(archive), lambda: restore_table(client, archive, table)):
+        with pytest.raises(nyala.Error, match=f"{path.name} is damaged"):
+            action()
+    assert f"{table.name}_None" not in client.list_tables()
+    path.write_bytes(content)
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+    with pytest.raises(nyala.AlreadyExists, match="NEW_NAME"):
+        restore_table(client, archive, table)
+
+
+def test_shards_survive_the_loss_of_a_server(start_cluster, run_nyala, tmp_path):
+    cluster = start_cluster(master_count=1, tserver_count=4)
+
+    def run_backup(command, *options, **keywords):
+        uri = (tmp_path / "backups").as_uri()
+        return run_nyala("backup", command, uri, *options, masters=cluster.masters, **keywords)
+
+    with cluster.connect() as client:
+        expected = [list_rows(create_filled_table(client, name)) for name in "ab"]
+        assert "no complete backup" in run_backup("restore", exit_code=1).stderr
+        run_backup("create", "--plan-only")
+        run_backup("create", "--shard", "0/3")
+        client.open_table("b").delete([{"id": key} for key in range(100)])
+        cluster.kill("tserver-0")
+        run_backup("create", "--shard", "1/3")
+        report = json.loads(run_backup("create", "--json").stdout)
+        assert [each["row_count"] for each in report["tables"]] == [100, 100]
+        cluster.restart("tserver-0")
+        for name in "ab":
+            client.drop_table(name)
+        run_backup("restore", "--shard", "1/2")
+        assert not {"a", "b"} & set(client.list_tables())
+        run_backup("restore")
+        assert client.list_tables() == ["a", "b"]
+        assert [list_rows(client.open_table(name)) for name in "ab"] == expected
