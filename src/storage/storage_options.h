@@ -52,8 +52,6 @@ struct StorageOptions {
   // A compaction returns its worker thread to flushes after this much input.
   uint64_t compaction_step_bytes = 8 * kMiB;
   uint32_t max_concurrent_compactions = 2;
-  // The lowest rate to which compaction is slowed, while flushes reach half of this rate.
-  uint64_t paced_compaction_bytes_per_second = 16 * kMiB;
   // Above this number of live segments, a tablet's flushes wait for the progress of compactions.
   uint32_t max_live_segment_count = 48;
   // How often all tablets are checked for expired history, sparse files and unrecorded compactions.

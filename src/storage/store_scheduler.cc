@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "runtime/scheduler.h"
 #include "storage/integer_encoding.h"
 #include "storage/segmented_store.h"
 
@@ -43,7 +44,6 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
                    [this](FlushJob& job) { CompleteFlush(job); }),
       pressure_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
-      pacing_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {
   resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
     runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
@@ -137,18 +137,16 @@ void StoreScheduler::SubmitFlush(FlushTask task) {
   const SegmentedStore* store = FindStore(task.store_id);
   const uint64_t segment_count = store == nullptr ? 0 : store->live_segment_count();
   const uint64_t max_count = options().max_live_segment_count;
-  if (segment_count <= max_count || running_compaction_count_ == 0) {
+  if (segment_count <= max_count || running_compactions_.empty()) {
     return flush_queue_.AddTask(std::move(task));
   }
   const uint64_t compaction_bytes =
       task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
   flush_queue_.DelayTask(std::move(task), compaction_bytes);
-  // Writes may now wait for compactions, so those must not wait for the pacer.
-  RunPacedSteps(MonotonicTime::max());
+  UpdateCompactionShare();
 }
 
 void StoreScheduler::CompleteFlush(FlushJob& job) {
-  compaction_pacer_.RecordFlush(job.file().appended_bytes(), runtime_.clock.GetMonotonicTime());
   std::vector<SegmentRef> outputs;
   for (FlushTask& task : job.tasks()) {
     SegmentedStore* store = FindStore(task.store_id);
@@ -176,7 +174,7 @@ void StoreScheduler::RequestCompactionSoon(uint64_t store_id) {
 
 void StoreScheduler::StartCompactions() {
   while (!compaction_queue_.empty() && !is_compaction_paused_ &&
-         running_compaction_count_ < options().max_concurrent_compactions) {
+         running_compactions_.size() < options().max_concurrent_compactions) {
     std::vector<CompactionTask> tasks;
     const uint64_t max_bytes =
         std::min(options().packed_file_bytes, extent_store_.GetSpaceBudget().writable_bytes / 8);
@@ -191,55 +189,47 @@ void StoreScheduler::StartCompactions() {
       }
     } while (!compaction_queue_.empty() && bytes < max_bytes && tasks.size() < kMaxTasksPerJob);
     if (tasks.empty()) continue;
-    ++running_compaction_count_;
-    ScheduleCompactionStep(
-        std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks)));
+    auto job = std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks));
+    running_compactions_.push_back(job.get());
+    RunCompactionStep(std::move(job));
   }
-  runtime_.metrics.GetMetric("storage_running_compactions").Set(running_compaction_count_);
+  runtime_.metrics.GetMetric("storage_running_compactions").Set(std::ssize(running_compactions_));
+  UpdateCompactionShare();
 }
 
-void StoreScheduler::ScheduleCompactionStep(std::unique_ptr<CompactionJob> job) {
-  uint64_t input_bytes = 0;
-  uint64_t segment_count = flush_queue_.has_delayed_tasks() ? options().max_live_segment_count : 0;
-  for (const CompactionTask& task : job->tasks()) {
-    input_bytes += task.plan.GetInputBytes();
-    if (const SegmentedStore* store = FindStore(task.store_id)) {
-      segment_count = std::max<uint64_t>(segment_count, store->live_segment_count());
+// The guaranteed share rises with the square of the backlog. It is whole once writes wait for
+// compactions, through delayed flushes or for lack of space.
+void StoreScheduler::UpdateCompactionShare() {
+  double backlog =
+      flush_queue_.has_delayed_tasks() || extent_store_.GetSpaceBudget().is_low ? 1 : 0;
+  for (const CompactionJob* job : running_compactions_) {
+    for (const CompactionTask& task : job->tasks()) {
+      if (const SegmentedStore* store = FindStore(task.store_id)) {
+        backlog = std::max(backlog, static_cast<double>(store->live_segment_count()) /
+                                        options().max_live_segment_count);
+      }
     }
   }
-  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
-  const MonotonicTime start_time = compaction_pacer_.ReserveStep(
-      std::min(input_bytes, options().compaction_step_bytes), segment_count, now);
-  if (start_time == now) return RunCompactionStep(std::move(job));
-  runtime_.metrics.CountEvent("storage_paced_compaction_steps_total");
-  paced_jobs_.emplace(start_time, std::move(job));
-  RunPacedSteps(now);
-}
-
-void StoreScheduler::RunPacedSteps(MonotonicTime max_start_time) {
-  while (!paced_jobs_.empty() && paced_jobs_.begin()->first <= max_start_time) {
-    RunCompactionStep(std::move(paced_jobs_.extract(paced_jobs_.begin()).mapped()));
-  }
-  if (paced_jobs_.empty()) return pacing_timer_.Cancel();
-  const MonotonicTime start_time = paced_jobs_.begin()->first;
-  pacing_timer_.Start(start_time, [this, start_time] { RunPacedSteps(start_time); });
+  runtime_.scheduler.SetMinWorkerLimit(SchedulingGroup::kCompaction,
+                                       backlog * backlog * options().max_concurrent_compactions);
 }
 
 void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
   const auto run = [running = job.get()] { return running->RunStep(); };
-  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
+  ComputeOnWorker(runtime_.scheduler, SchedulingGroup::kCompaction, run,
                   [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
                     if (is_complete.ok() && !*is_complete) {
                       flush_queue_.CreditCompactionBytes(options().compaction_step_bytes);
-                      return ScheduleCompactionStep(std::move(job));
+                      UpdateCompactionShare();
+                      return RunCompactionStep(std::move(job));
                     }
                     CompleteCompaction(*job, is_complete.status());
+                    std::erase(running_compactions_, job.get());
                     // The next plans must see which files the inputs leave sparse.
                     job.reset();
-                    --running_compaction_count_;
                     StartCompactions();
                     // Without a running compaction, no further credit would arrive.
-                    flush_queue_.CreditCompactionBytes(running_compaction_count_ > 0
+                    flush_queue_.CreditCompactionBytes(!running_compactions_.empty()
                                                            ? options().compaction_step_bytes
                                                            : UINT64_MAX);
                   });

@@ -8,7 +8,6 @@
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "storage/compaction_job.h"
-#include "storage/compaction_pacer.h"
 #include "storage/flush_queue.h"
 #include "storage/history_pins.h"
 #include "storage/storage_engine.h"
@@ -74,8 +73,7 @@ class StoreScheduler final : public StorageEngine {
   void CompleteFlush(FlushJob& job);
 
   void StartCompactions();
-  void ScheduleCompactionStep(std::unique_ptr<CompactionJob> job);
-  void RunPacedSteps(MonotonicTime max_start_time);
+  void UpdateCompactionShare();
   void RunCompactionStep(std::unique_ptr<CompactionJob> job);
   void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
 
@@ -97,16 +95,12 @@ class StoreScheduler final : public StorageEngine {
 
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;
-  CompactionPacer compaction_pacer_{options()};
-  // Running jobs whose next step waits for the pacer, by its start time.
-  absl::btree_multimap<MonotonicTime, std::unique_ptr<CompactionJob>> paced_jobs_;
-  uint32_t running_compaction_count_ = 0;
+  std::vector<const CompactionJob*> running_compactions_;
   bool is_compaction_failing_ = false;
   bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
 
   Timer pressure_timer_;
   Timer compaction_timer_;
-  Timer pacing_timer_;
   Timer maintenance_timer_;
 };
 

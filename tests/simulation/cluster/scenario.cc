@@ -62,7 +62,6 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
   shrinker.Shrink(options.history_segment_bytes, 1 * kKiB, 64 * kKiB);
   shrinker.Shrink(options.compaction_step_bytes, 256, 16 * kKiB);
   shrinker.Shrink(options.max_concurrent_compactions, 1, 2);
-  shrinker.Shrink(options.paced_compaction_bytes_per_second, 1 * kKiB, 64 * kKiB);
   shrinker.Shrink(options.max_live_segment_count, 1, 4);
   shrinker.Shrink(options.maintenance_interval, 200ms, 5s);
   shrinker.Shrink(options.segment_visit_bytes, 1, 256);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "runtime/scheduler.h"
 #include "schema/schema_alteration.h"
 #include "unit/storage/test_server.h"
 
@@ -147,19 +148,24 @@ TEST(TabletStoreTest, FlushesWaitForACompactionThatFallsBehind) {
   EXPECT_LT(2 * measure_max_segment_count(16), measure_max_segment_count(1'000'000));
 }
 
-TEST(TabletStoreTest, DelayedFlushDoesNotWaitForThePacer) {
-  TestServer server({.min_tier_bytes = 1 * kKiB,
-                     .paced_compaction_bytes_per_second = 1 * kKiB,
-                     .max_live_segment_count = 16});
+TEST(TabletStoreTest, CompactionGetsItsWholeShareWhileAFlushWaitsForIt) {
+  TestServer server({.min_tier_bytes = 1 * kKiB, .max_live_segment_count = 16});
   TestTablet& tablet = server.AddTablet(MakeSchema());
   for (int flush_index = 0; flush_index < 100; ++flush_index) {
     WriteRows(server, tablet, flush_index * 20, 20);
     tablet.RequestCheckpoint();
     const Duration start_time = server.world().now();
-    ASSERT_TRUE(server.world().RunUntil([&] { return server.engine().GetMemtableBytes() == 0; }));
+    int64_t delayed_count = server.GetMetric("storage_delayed_flushes_total");
+    ASSERT_TRUE(server.world().RunUntil([&] {
+      if (server.GetMetric("storage_delayed_flushes_total") > delayed_count) {
+        ++delayed_count;
+        Scheduler& scheduler = server.world().nodes().front()->runtime().scheduler;
+        EXPECT_GE(scheduler.GetWorkerLimit(SchedulingGroup::kCompaction), 2);
+      }
+      return server.engine().GetMemtableBytes() == 0;
+    }));
     ASSERT_LT(server.world().now() - start_time, 100ms) << "flush " << flush_index;
   }
-  EXPECT_GT(server.GetMetric("storage_paced_compaction_steps_total"), 0);
   EXPECT_GT(server.GetMetric("storage_delayed_flushes_total"), 0);
 }
 
