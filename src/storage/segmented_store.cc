@@ -192,8 +192,10 @@ void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
                  .history_floor = history_floor_,
                  .has_older_segments = !segments_->live.empty()};
   const auto& resources = scheduler_.resources();
+  // A memtable releases the counter after it has subtracted its bytes.
+  const auto on_released = [resources](auto* /*counter*/) { resources->on_memory_released(); };
   for (const auto& memtable : frozen_memtables_) {
-    memtable->ChargeMemory({resources, &resources->frozen_memtable_bytes});
+    memtable->ChargeMemory({&resources->frozen_memtable_bytes, on_released});
     task.memtables.push_back(memtable);
   }
   scheduler_.RemoveUnflushedBytes(std::exchange(unflushed_bytes_, 0));

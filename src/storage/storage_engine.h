@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "absl/functional/any_invocable.h"
@@ -42,6 +43,10 @@ class StorageEngine {
   // A further quarter of the budget is for small writes and for followers, which should not wait
   // behind the bulk writes that are being delayed.
   virtual bool IsOverMemoryReserve() const = 0;
+
+  // `callback` runs, on any thread, whenever those two may have become false. Set before the first
+  // store is opened.
+  virtual void SetMemoryReleaseCallback(std::function<void()> callback) = 0;
 
   // Scales the memtable budget and the cache, between 1 and 100.
   virtual void SetBudgetPercent(uint32_t percent) = 0;

@@ -69,6 +69,7 @@ uint64_t StoreScheduler::AddStore(SegmentedStore& store) {
 void StoreScheduler::RemoveStore(const SegmentedStore& store) {
   unflushed_bytes_ -= store.unflushed_bytes();
   stores_.erase(store.id());
+  if (store.unflushed_bytes() > 0) resources_->on_memory_released();
 }
 
 SegmentedStore* StoreScheduler::FindStore(uint64_t store_id) const {
@@ -96,6 +97,7 @@ void StoreScheduler::RequestCheckpointSoon(uint64_t store_id) {
 void StoreScheduler::SetBudgetPercent(uint32_t percent) {
   memtable_budget_bytes_ = options().memtable_budget_bytes * percent / 100;
   AddUnflushedBytes(0);
+  resources_->on_memory_released();
   // Evicting a tenth of a large cache takes too long for the loop.
   runtime_.executor.RunOnWorker(
       WorkQueue::kRead,

@@ -34,6 +34,9 @@ class StoreScheduler final : public StorageEngine {
   bool IsOverMemoryReserve() const override {
     return GetMemtableBytes() > memtable_budget_bytes_ + memtable_budget_bytes_ / 4;
   }
+  void SetMemoryReleaseCallback(std::function<void()> callback) override {
+    resources_->on_memory_released = std::move(callback);
+  }
   void SetBudgetPercent(uint32_t percent) override;
 
   // The methods below are for stores. None of them calls a store.

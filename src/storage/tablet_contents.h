@@ -24,6 +24,7 @@ struct SharedResources {
   const StorageOptions options;
   SegmentCaches caches;
   std::atomic<uint64_t> frozen_memtable_bytes = 0;
+  std::function<void()> on_memory_released = [] {};
   std::function<void(uint64_t store_id, const absl::Status& cause)> report_corruption;
 };
 

@@ -62,6 +62,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.storage = storage::StorageEngine::Create(
         runtime, context_.options.storage, host_->GetExtentStore(),
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });
+    write_service_.Start();
     reporter_ =
         std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
     RegisterReadService(context_, *rpc_server_);

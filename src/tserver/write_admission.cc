@@ -18,7 +18,6 @@ constexpr uint64_t kMaxSmallRequestBytes = 16 * kKiB;
 constexpr Duration kSmallRequestAdvance = 10s;
 // The RPC server admits two budgets of large requests, and smaller ones must still find room.
 constexpr uint64_t kQueueBudgetCount = 3;
-constexpr Duration kPollInterval = 1ms;
 constexpr Seconds kRateWindow = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
@@ -28,10 +27,24 @@ constexpr Duration kMaxRetryDelay = 1s;
 WriteAdmission::WriteAdmission(ServerContext& context)
     : context_(context),
       budget_bytes_(GetWriteBudgetBytes(context.options)),
-      poll_timer_(context.runtime.executor),
+      timer_(context.runtime.executor),
       decay_time_(context.runtime.clock.GetMonotonicTime()),
       delayed_counter_(context.runtime.metrics.GetMetric("write_requests_delayed_total")),
-      refused_counter_(context.runtime.metrics.GetMetric("write_requests_overloaded_total")) {}
+      refused_counter_(context.runtime.metrics.GetMetric("write_requests_overloaded_total")) {
+  bytes_in_flight_->on_released = [this] {
+    if (queue_.empty()) return;
+    const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+    if (!timer_.is_pending() || timer_.deadline() > now)
+      timer_.Start(now, [this] { ProcessQueue(); });
+  };
+}
+
+void WriteAdmission::WatchMemtables() {
+  context_.storage->SetMemoryReleaseCallback(
+      [&executor = context_.runtime.executor, bytes_in_flight = bytes_in_flight_] {
+        executor.Post([bytes_in_flight] { bytes_in_flight->Release(0); });
+      });
+}
 
 bool WriteAdmission::IsSmall(uint64_t byte_count) const {
   return byte_count <= std::min(budget_bytes_ / kSmallRequestDivisor, kMaxSmallRequestBytes);
@@ -52,7 +65,8 @@ const char* WriteAdmission::FindExhaustedResource(uint64_t byte_count) const {
   }
   // A large request may overshoot the budget by its whole size.
   const uint64_t max_bytes = is_small ? 2 * budget_bytes_ + large_request_bytes_ : budget_bytes_;
-  return *bytes_in_flight_ >= max_bytes ? "too many bytes of writes are in flight" : nullptr;
+  return bytes_in_flight_->byte_count >= max_bytes ? "too many bytes of writes are in flight"
+                                                   : nullptr;
 }
 
 bool WriteAdmission::TryAdmit(uint64_t byte_count, Timestamp issue_timestamp) {
@@ -74,15 +88,15 @@ void WriteAdmission::WaitForAdmission(uint64_t byte_count, Timestamp issue_times
   while (queued_bytes_ - queue_.rbegin()->second.byte_count >= kQueueBudgetCount * budget_bytes_) {
     Refuse(TakeWaiter(std::prev(queue_.end())));
   }
-  if (!poll_timer_.is_pending()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
+  ScheduleTimeoutCheck();
+}
+
+void WriteAdmission::ScheduleTimeoutCheck() {
+  if (queue_.empty() || timer_.is_pending()) return;
+  timer_.Start(next_timeout_check_, [this] { ProcessQueue(); });
 }
 
 void WriteAdmission::ProcessQueue() {
-  while (!queue_.empty() && FindExhaustedResource(queue_.begin()->second.byte_count) == nullptr) {
-    Waiter waiter = TakeWaiter(queue_.begin());
-    RecordAdmission(waiter.byte_count);
-    waiter.on_done(nullptr);
-  }
   const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
   if (now >= next_timeout_check_) {
     next_timeout_check_ = now + context_.options.admission_timeout / 10;
@@ -91,7 +105,12 @@ void WriteAdmission::ProcessQueue() {
       if (now >= entry->second.deadline) Refuse(TakeWaiter(entry));
     }
   }
-  if (!queue_.empty()) poll_timer_.Start(now + kPollInterval, [this] { ProcessQueue(); });
+  while (!queue_.empty() && FindExhaustedResource(queue_.begin()->second.byte_count) == nullptr) {
+    Waiter waiter = TakeWaiter(queue_.begin());
+    RecordAdmission(waiter.byte_count);
+    waiter.on_done(nullptr);
+  }
+  ScheduleTimeoutCheck();
 }
 
 WriteAdmission::Waiter WriteAdmission::TakeWaiter(Queue::iterator entry) {

@@ -7,6 +7,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "proto/common.pb.h"
+#include "tserver/bytes_in_flight.h"
 #include "tserver/server_context.h"
 
 namespace nyala::tserver {
@@ -20,6 +21,10 @@ class WriteAdmission {
   using Callback = absl::AnyInvocable<void(const proto::TabletError* refusal)>;
 
   explicit WriteAdmission(ServerContext& context);
+  ~WriteAdmission() { bytes_in_flight_->on_released = nullptr; }
+
+  // Resumes the waiting requests whenever the storage engine releases memory.
+  void WatchMemtables();
 
   // Admits a request if it need not wait.
   bool TryAdmit(uint64_t byte_count, Timestamp issue_timestamp);
@@ -29,7 +34,7 @@ class WriteAdmission {
   void WaitForAdmission(uint64_t byte_count, Timestamp issue_timestamp, Callback on_done);
 
   // Each admitted WriteCall counts itself here.
-  const std::shared_ptr<uint64_t>& bytes_in_flight() const { return bytes_in_flight_; }
+  const std::shared_ptr<BytesInFlight>& bytes_in_flight() const { return bytes_in_flight_; }
 
  private:
   struct Waiter {
@@ -44,6 +49,7 @@ class WriteAdmission {
   Timestamp ComputeQueueKey(uint64_t byte_count, Timestamp issue_timestamp) const;
   // Null if there is room.
   const char* FindExhaustedResource(uint64_t byte_count) const;
+  void ScheduleTimeoutCheck();
   void ProcessQueue();
   void RecordAdmission(uint64_t byte_count);
   Waiter TakeWaiter(Queue::iterator entry);
@@ -51,11 +57,11 @@ class WriteAdmission {
 
   ServerContext& context_;
   const uint64_t budget_bytes_;  // Of the bytes in flight.
-  std::shared_ptr<uint64_t> bytes_in_flight_ = std::make_shared<uint64_t>(0);
+  std::shared_ptr<BytesInFlight> bytes_in_flight_ = std::make_shared<BytesInFlight>();
   uint64_t large_request_bytes_ = 0;  // Of the last one that was admitted.
   Queue queue_;
   uint64_t queued_bytes_ = 0;
-  Timer poll_timer_;
+  Timer timer_;
   MonotonicTime next_timeout_check_;
 
   double recent_bytes_ = 0;  // Admitted, with exponential decay up to `decay_time_`.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "proto/tserver.pb.h"
+#include "tserver/bytes_in_flight.h"
 #include "tserver/tablet_call.h"
 #include "tserver/tablet_command.h"
 
@@ -17,20 +18,20 @@ class WriteCall : public TabletCall<proto::WriteResponse> {
   WriteCall(const WriteCall&) = delete;
   WriteCall& operator=(const WriteCall&) = delete;
   ~WriteCall() {
-    if (bytes_in_flight_) *bytes_in_flight_ -= byte_count_;
+    if (bytes_in_flight_) bytes_in_flight_->Release(byte_count_);
   }
 
   // Adds `byte_count` to `*bytes_in_flight` until the call is destroyed. Called at most once.
-  void CountBytesInFlight(std::shared_ptr<uint64_t> bytes_in_flight, uint64_t byte_count) {
+  void CountBytesInFlight(std::shared_ptr<BytesInFlight> bytes_in_flight, uint64_t byte_count) {
     bytes_in_flight_ = std::move(bytes_in_flight);
     byte_count_ = byte_count;
-    *bytes_in_flight_ += byte_count;
+    bytes_in_flight_->byte_count += byte_count;
   }
 
   // For what evaluation adds to the rows of an admitted call.
   void AddBytesInFlight(uint64_t byte_count) {
     byte_count_ += byte_count;
-    *bytes_in_flight_ += byte_count;
+    bytes_in_flight_->byte_count += byte_count;
   }
 
   void AddOutcome(uint32_t write_index, Timestamp timestamp, std::string_view row_errors) {
@@ -55,7 +56,7 @@ class WriteCall : public TabletCall<proto::WriteResponse> {
   }
 
  private:
-  std::shared_ptr<uint64_t> bytes_in_flight_;
+  std::shared_ptr<BytesInFlight> bytes_in_flight_;
   uint64_t byte_count_ = 0;
 };
 

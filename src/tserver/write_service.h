@@ -17,7 +17,10 @@ class WriteService {
  public:
   WriteService(ServerContext& context, rpc::RpcServer& rpc_server);
 
-  uint64_t GetBytesInFlight() const { return *admission_.bytes_in_flight(); }
+  uint64_t GetBytesInFlight() const { return admission_.bytes_in_flight()->byte_count; }
+
+  // Called once the storage engine exists.
+  void Start() { admission_.WatchMemtables(); }
 
  private:
   struct TabletWrite {
