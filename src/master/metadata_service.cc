@@ -4,11 +4,12 @@
 
 #include "master/ddl_validation.h"
 #include "master/locations.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::master {
 
 MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_server)
-    : context_(context), answers_(context.runtime) {
+    : context_(context) {
   rpc_server.RegisterMethod<proto::ListTablesRequest>(
       proto::METHOD_LIST_TABLES, [this](const proto::ListTablesRequest&, rpc::ServerCallPtr call) {
         HandleListTables(std::move(call));
@@ -26,7 +27,9 @@ MetadataService::MetadataService(MasterContext& context, rpc::RpcServer& rpc_ser
 
 template <typename Response>
 bool MetadataService::ShedCall(rpc::ServerCall& call) {
-  if (answers_.size() < context_.options.max_waiting_request_count) return false;
+  if (context_.runtime.scheduler.GetQueueLength(SchedulingGroup::kLookup) <
+      context_.options.max_waiting_request_count)
+    return false;
   context_.runtime.metrics.CountEvent("master_shed_reads_total");
   Response response;
   *response.mutable_error() = context_.MakeOverloadedError();
@@ -52,14 +55,16 @@ void MetadataService::AnswerAsLeader(Fence fence, rpc::ServerCallPtr call,
   auto on_confirmed = [this, call = std::move(call), read_catalog = std::move(read_catalog)](
                           const absl::StatusOr<LogIndex>& index) mutable {
     if (!index.ok()) return context_.RedirectCall<Response>(*call);
-    answers_.AddTask([this, call = std::move(call), read_catalog = std::move(read_catalog)] {
-      if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
-      if (const auto response = read_catalog(); response.ok()) {
-        call->Respond(*response);
-      } else {
-        call->RespondWithError(response.status());
-      }
-    });
+    context_.runtime.scheduler.Post(
+        SchedulingGroup::kLookup,
+        [this, call = std::move(call), read_catalog = std::move(read_catalog)] {
+          if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
+          if (const auto response = read_catalog(); response.ok()) {
+            call->Respond(*response);
+          } else {
+            call->RespondWithError(response.status());
+          }
+        });
   };
   if (fence.timestamp == 0) {
     replica->ConfirmRead(std::move(on_confirmed));
@@ -108,14 +113,16 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
   if (request.allow_stale() && context_.host.IsActive() &&
       context_.catalog.FindVisibleTable(table_id) != nullptr) {
     if (ShedCall<proto::GetLocationsResponse>(*call)) return;
-    answers_.AddTask([this, table_id, limit, request = std::move(request), call = std::move(call)] {
-      if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
-        call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit,
-                                    /*is_confirmed=*/false));
-      } else {
-        context_.RedirectCall<proto::GetLocationsResponse>(*call);
-      }
-    });
+    context_.runtime.scheduler.Post(
+        SchedulingGroup::kLookup,
+        [this, table_id, limit, request = std::move(request), call = std::move(call)] {
+          if (const Table* table = context_.catalog.FindVisibleTable(table_id)) {
+            call->Respond(ListLocations(context_.catalog, context_.view, *table, request, limit,
+                                        /*is_confirmed=*/false));
+          } else {
+            context_.RedirectCall<proto::GetLocationsResponse>(*call);
+          }
+        });
     return;
   }
   const Fence fence{request.fence_timestamp()};

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "master/master_context.h"
-#include "master/paced_task_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -34,7 +33,6 @@ class MetadataService {
   void HandleGetLocations(proto::GetLocationsRequest request, rpc::ServerCallPtr call);
 
   MasterContext& context_;
-  PacedTaskQueue answers_;  // One quorum round can confirm thousands of calls.
 };
 
 }  // namespace nyala::master

@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "proto/tserver.pb.h"
+#include "runtime/scheduler.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"
 
@@ -136,7 +137,7 @@ class ChecksumCall : public std::enable_shared_from_this<ChecksumCall> {
         std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
     queue_.erase(queue_.begin(), end);
     ComputeOnWorker(
-        context_.runtime.executor, WorkQueue::kScan,
+        context_.runtime.scheduler, SchedulingGroup::kVerification,
         [replicas] {
           Checksums checksums;
           for (const ReadyReplica& replica : *replicas) {
