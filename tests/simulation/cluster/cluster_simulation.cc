@@ -48,7 +48,9 @@ class ClusterSimulation {
   }
 
   absl::Status VerifyRecovery() {
+    const absl::Status overload_status = fault_injector_.WaitForRecoveryFromOverload();
     NYALA_RETURN_IF_ERROR(workloads_.Stop());
+    NYALA_RETURN_IF_ERROR(overload_status);
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
     for (const SimulatedClient& client : workloads_.clients()) {
       // The reads come first: a write to a tablet that was dropped may stay unknown.

@@ -47,7 +47,8 @@ absl::StatusOr<std::vector<Fault>> FaultInjector::SelectFaults(
   std::vector<Fault> faults;
   for (const std::vector<Fault>& group :
        {ListProcessFaults(environment_), ListSpaceFaults(environment_),
-        network_faults_.ListFaults(), disk_faults_.ListFaults(), membership_faults_.ListFaults()}) {
+        network_faults_.ListFaults(), disk_faults_.ListFaults(), overload_faults_.ListFaults(),
+        membership_faults_.ListFaults()}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
   if (fault_names) {

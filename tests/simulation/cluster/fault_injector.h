@@ -10,6 +10,7 @@
 #include "simulation/cluster/disk_faults.h"
 #include "simulation/cluster/membership_faults.h"
 #include "simulation/cluster/network_faults.h"
+#include "simulation/cluster/overload_faults.h"
 
 namespace nyala::simulation {
 
@@ -32,6 +33,8 @@ class FaultInjector {
     return !disk_faults_.has_damaged_server();
   }
 
+  absl::Status WaitForRecoveryFromOverload() { return overload_faults_.WaitForRecovery(); }
+
  private:
   absl::StatusOr<std::vector<Fault>> SelectFaults(
       const std::optional<std::set<std::string>>& fault_names);
@@ -39,6 +42,7 @@ class FaultInjector {
 
   FaultEnvironment environment_;
   NetworkFaults network_faults_;
+  OverloadFaults overload_faults_{environment_};
   DiskFaults disk_faults_;
   MembershipFaults membership_faults_;
 };

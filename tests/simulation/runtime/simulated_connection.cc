@@ -110,12 +110,14 @@ void SimulatedConnection::Write(size_t side, std::vector<SharedBuffer> buffers) 
   End& end = ends_[side];
   if (end.is_closed || end.close_status) return;
   const bool was_queue_empty = end.write_queue.empty();
+  const size_t previous_bytes = end.write_queue_bytes;
   for (SharedBuffer& buffer : buffers) {
     if (buffer.empty()) continue;
     network_.events().AddToTrace(ComputeChecksum(buffer.view()));
     end.write_queue_bytes += buffer.size();
     end.write_queue.push_back(std::move(buffer));
   }
+  end.host->ChargeSocketCall(end.write_queue_bytes - previous_bytes);
   if (is_established_ && was_queue_empty) FillSocketBuffer(side);
 }
 
@@ -139,7 +141,8 @@ void SimulatedConnection::FillSocketBuffer(size_t side) {
 void SimulatedConnection::SendSegment(size_t side, Segment::Kind kind, SharedBuffer bytes) {
   End& end = ends_[side];
   const Duration latency = network_.GenerateLatency(*end.host, *ends_[1 - side].host);
-  end.sent_segments.push_back({kind, network_.events().now() + latency, std::move(bytes)});
+  const Duration send_time = end.host->ReserveLinks(*ends_[1 - side].host, bytes.size());
+  end.sent_segments.push_back({kind, send_time + latency, std::move(bytes)});
   ScheduleDelivery(side);
 }
 
@@ -240,6 +243,7 @@ void SimulatedConnection::ReadChunk(size_t side) {
   }
   ends_[1 - side].unread_sent_bytes -= byte_count;
   if (!ends_[1 - side].write_queue.empty()) SchedulePoll(1 - side);
+  end.host->ChargeSocketCall(byte_count);
   end.handler->OnBytesRead(byte_count);
 }
 

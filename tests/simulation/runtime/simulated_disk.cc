@@ -46,6 +46,7 @@ class SimulatedDisk::OpenedFile final : public File {
                                                 " bytes at offset ", offset, " of ", bytes.size()));
     }
     bytes.copy(target.data(), target.size(), offset);
+    disk_.on_transfer_(target.size());
     return absl::OkStatus();
   }
 
@@ -54,6 +55,7 @@ class SimulatedDisk::OpenedFile final : public File {
     NYALA_RETURN_IF_ERROR(disk_.BeginOperation());
     std::string data;
     for (const std::string_view piece : pieces) data.append(piece);
+    disk_.on_transfer_(data.size());
     NYALA_CHECK(
         cache_mode_ != CacheMode::kBypass || (offset | data.size()) % kDeviceBlockBytes == 0, path_,
         ": unaligned direct write of ", data.size(), " bytes at offset ", offset);

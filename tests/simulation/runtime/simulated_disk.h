@@ -65,6 +65,11 @@ class SimulatedDisk final : public FileSystem {
   uint64_t operation_count() const { return operation_count_; }
   uint64_t sync_count() const { return sync_count_; }
 
+  // `callback` gets the size of each read and write.
+  void SetTransferCallback(absl::AnyInvocable<void(uint64_t)> callback) {
+    on_transfer_ = std::move(callback);
+  }
+
   // For SimulatedNode. Every operation on a detached disk fails, so a dead process changes nothing.
   void SetAttached(bool is_attached) { is_attached_ = is_attached; }
   void LoseUnsyncedChanges();
@@ -120,6 +125,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t sync_count_ = 0;
   uint64_t callback_operation_number_ = 0;
   Task operation_callback_;
+  absl::AnyInvocable<void(uint64_t)> on_transfer_ = [](uint64_t /*byte_count*/) {};
 };
 
 }  // namespace nyala::simulation

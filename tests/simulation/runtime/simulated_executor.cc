@@ -105,10 +105,10 @@ void SimulatedExecutor::ScheduleIteration(Duration time) {
 }
 
 void SimulatedExecutor::ScheduleImmediateIteration() {
-  if (is_inside_task_ || next_iteration_time_ <= events_.now() + kMaxIterationDelay) return;
+  if (is_inside_task_ || next_iteration_time_ <= GetSimulationTime() + kMaxIterationDelay) return;
   const Duration delay(
       random_.GenerateInRange(kMinIterationDelay.count(), kMaxIterationDelay.count()));
-  ScheduleIteration(events_.now() + delay);
+  ScheduleIteration(GetSimulationTime() + delay);
 }
 
 void SimulatedExecutor::ScheduleNextIteration() {
@@ -147,6 +147,7 @@ void SimulatedExecutor::RunDueTimers() {
     Task task = std::move(timers_.begin()->second);
     timers_.erase(timers_.begin());
     timer_deadlines_.erase(timer_id);
+    ChargeTime(task_duration_);
     task();
   }
 }
@@ -155,6 +156,7 @@ void SimulatedExecutor::RunTasks(std::deque<Task>& tasks, size_t task_count) {
   for (; task_count > 0 && is_running_; --task_count) {
     Task task = std::move(tasks.front());
     tasks.pop_front();
+    ChargeTime(task_duration_);
     task();
   }
 }
@@ -175,10 +177,12 @@ void SimulatedExecutor::RunWork(uint64_t work_id) {
     return;
   }
   is_inside_task_ = true;
+  const Duration loop_busy_end_time = clock_.SetBusyEndTime(GetSimulationTime() + task_duration_);
   entry->second.work();
+  const Duration end_time = clock_.SetBusyEndTime(loop_busy_end_time);
   is_inside_task_ = false;
   ScheduleNextIteration();
-  events_.ScheduleAfter(GenerateWorkDelay(), [this, work_id] { CompleteWork(work_id); });
+  events_.ScheduleAt(end_time + GenerateWorkDelay(), [this, work_id] { CompleteWork(work_id); });
 }
 
 void SimulatedExecutor::CompleteWork(uint64_t work_id) {

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "runtime/executor.h"
 #include "simulation/runtime/event_queue.h"
+#include "simulation/runtime/machine_capacity.h"
 #include "simulation/runtime/seeded_random.h"
 #include "simulation/runtime/simulated_clock.h"
 
@@ -20,7 +21,7 @@ namespace nyala::simulation {
 // runs in any order. A stopped executor drops what is submitted to it.
 class SimulatedExecutor final : public Executor {
  public:
-  SimulatedExecutor(EventQueue& events, SeededRandom& random, const SimulatedClock& clock)
+  SimulatedExecutor(EventQueue& events, SeededRandom& random, SimulatedClock& clock)
       : events_(events), random_(random), clock_(clock) {}
 
   bool IsRunning() const override { return is_running_; }
@@ -29,10 +30,15 @@ class SimulatedExecutor final : public Executor {
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
-  bool IsSaturated() const override { return true; }    // Options decide what runs in parallel.
-  double GetBusyPercent() const override { return 0; }  // Tasks take no simulated time.
+  bool IsSaturated() const override { return true; }  // Options decide what runs in parallel.
+  double GetBusyPercent() const override { return 0; }
   void RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                      absl::FunctionRef<void(size_t)> task) override;
+
+  // Keeps the running thread, which is the loop or a worker, busy for `duration`.
+  void ChargeTime(Duration duration) { clock_.SetBusyEndTime(GetSimulationTime() + duration); }
+  Duration GetSimulationTime() const { return clock_.GetSimulationTime(); }
+  void SetTaskDuration(Duration duration) { task_duration_ = duration; }
 
   // Runs `task` when the loop next polls its sockets.
   void PostIoEvent(Task task);
@@ -75,13 +81,14 @@ class SimulatedExecutor final : public Executor {
 
   EventQueue& events_;
   SeededRandom& random_;
-  const SimulatedClock& clock_;
+  SimulatedClock& clock_;
 
   bool is_running_ = false;
   bool is_paused_ = false;
   bool is_inside_task_ = false;
   bool are_workers_blocked_ = false;
   Duration max_work_delay_ = 2ms;
+  Duration task_duration_{0};
   Duration next_iteration_time_ = Duration::max();
   uint64_t next_id_ = 1;
 

@@ -84,6 +84,18 @@ void SimulatedHost::CloseSockets() {
   }
 }
 
+void SimulatedHost::SetCapacity(const MachineCapacity& capacity) {
+  socket_call_cost_ = capacity.socket_call;
+  outgoing_link_.SetCost(capacity.link);
+  incoming_link_.SetCost(capacity.link);
+}
+
+Duration SimulatedHost::ReserveLinks(SimulatedHost& target, uint64_t byte_count) {
+  const Duration now = network_.events().now();
+  return std::max({executor_.GetSimulationTime(), outgoing_link_.Reserve(now, byte_count),
+                   target.incoming_link_.Reserve(now, byte_count)});
+}
+
 void SimulatedHost::SetPowered(bool is_powered) {
   if (std::exchange(is_powered_, is_powered) != is_powered) network_.RetryBlockedTasks();
 }

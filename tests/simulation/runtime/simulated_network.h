@@ -51,6 +51,14 @@ class SimulatedHost final : public Network {
   // A host without power is silent: it neither refuses nor resets connections.
   void SetPowered(bool is_powered);
 
+  void SetCapacity(const MachineCapacity& capacity);
+  void ChargeSocketCall(uint64_t byte_count) {
+    executor_.ChargeTime(socket_call_cost_.ComputeDuration(byte_count));
+  }
+  // Queues a segment on the links of both hosts. Returns the simulation time when it has passed
+  // them.
+  Duration ReserveLinks(SimulatedHost& target, uint64_t byte_count);
+
   const std::string& name() const { return name_; }
   size_t index() const { return index_; }
   bool is_powered() const { return is_powered_; }
@@ -63,6 +71,9 @@ class SimulatedHost final : public Network {
   std::string name_;
   SimulatedExecutor& executor_;
   size_t index_;
+  ResourceCost socket_call_cost_;
+  SerialResource outgoing_link_;
+  SerialResource incoming_link_;
   bool is_powered_ = true;
   uint32_t next_ephemeral_port_ = 32768;
   std::map<uint32_t, std::weak_ptr<AcceptCallback>> accept_callbacks_;

@@ -62,6 +62,16 @@ void SimulatedNode::Resume() {
   executor_.SetPaused(false);
 }
 
+void SimulatedNode::SetCapacity(const MachineCapacity& capacity) {
+  executor_.SetTaskDuration(capacity.task.per_operation);
+  host_.SetCapacity(capacity);
+  disk_queue_.SetCost(capacity.disk);
+  disk_.SetTransferCallback([this](uint64_t byte_count) {
+    clock_.SetBusyEndTime(
+        std::max(clock_.GetSimulationTime(), disk_queue_.Reserve(events_.now(), byte_count)));
+  });
+}
+
 void SimulatedNode::Terminate(absl::Status reason) {
   if (!is_running()) return;
   LogWarning("process terminated: %s", reason.ToString());

@@ -72,6 +72,8 @@ class SimulatedNode final : private Process, private Logger {
   void Pause(bool freeze_clock = false);
   void Resume();
 
+  void SetCapacity(const MachineCapacity& capacity);
+
   // No work runs while the disk hangs.
   void SetDiskHanging(bool is_hanging) { executor_.SetWorkersBlocked(is_hanging); }
 
@@ -90,6 +92,7 @@ class SimulatedNode final : private Process, private Logger {
   SimulatedClock clock_;
   SimulatedExecutor executor_;
   SimulatedDisk disk_;
+  SerialResource disk_queue_;
   SimulatedHost host_;
   const std::unique_ptr<Scheduler> scheduler_ = Scheduler::Create(clock_, executor_, metrics_);
   Runtime runtime_;

@@ -1,0 +1,1 @@
+nyala_add_test(scheduler nyala_runtime nyala_simulated_runtime)

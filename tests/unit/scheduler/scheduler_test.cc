@@ -1,0 +1,136 @@
+#include "runtime/scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "simulation/runtime/simulated_world.h"
+
+namespace nyala {
+namespace {
+
+class SchedulerTest : public testing::Test {
+ protected:
+  MonotonicTime GetTime() const { return node_.clock().GetMonotonicTime(); }
+
+  // Runs steps of 100 us in `group` for ever, and counts them.
+  void RunSteps(SchedulingGroup group, int& step_count) {
+    scheduler_.Post(group, [this, group, &step_count] {
+      for (; !scheduler_.ShouldYield(); ++step_count) executor_.ChargeTime(100us);
+      RunSteps(group, step_count);
+    });
+  }
+
+  void RunForegroundTasks(Duration task_duration) {
+    executor_.Post([this, task_duration, post_time = GetTime()] {
+      max_foreground_delay_ = std::max(max_foreground_delay_, GetTime() - post_time);
+      executor_.ChargeTime(task_duration);
+      RunForegroundTasks(task_duration);
+    });
+  }
+
+  void RunRepairWork() {
+    scheduler_.RunOnWorker(
+        SchedulingGroup::kRepair,
+        [this] {
+          ++running_count_;
+          executor_.ChargeTime(10ms);
+        },
+        [this] {
+          --running_count_;
+          worker_time_ += 10ms;
+          RunRepairWork();
+        });
+  }
+
+  // Returns the mean number of busy workers, of the 4 for which there is work.
+  double MeasureRepairWorkers(Duration idle_sync_latency, Duration busy_sync_latency) {
+    executor_.SetMaxWorkDelay(10us);
+    const auto run_syncs = [&](Duration duration) {
+      for (const Duration end_time = world_.now() + duration; world_.now() < end_time;) {
+        world_.RunFor(2ms);
+        scheduler_.RecordLogSync(running_count_ > 0 ? busy_sync_latency : idle_sync_latency);
+      }
+    };
+    run_syncs(5s);
+    for (int index = 0; index < 4; ++index) RunRepairWork();
+    run_syncs(1s);
+    worker_time_ = {};
+    run_syncs(10s);
+    return worker_time_ / 10.0s;
+  }
+
+  simulation::SimulatedWorld world_{1};
+  simulation::SimulatedNode& node_ = world_.AddNode("server");
+  simulation::SimulatedExecutor& executor_ = node_.executor();
+  Scheduler& scheduler_ = node_.runtime().scheduler;
+  Duration max_foreground_delay_{};
+  Duration worker_time_{};
+  int running_count_ = 0;
+};
+
+TEST_F(SchedulerTest, GroupsDivideTheLoopByTheirShares) {
+  int control_step_count = 0;
+  int balancing_step_count = 0;
+  RunSteps(SchedulingGroup::kControl, control_step_count);
+  // A group earns no credit while it is idle.
+  world_.RunFor(1s);
+  control_step_count = 0;
+  RunSteps(SchedulingGroup::kBalancing, balancing_step_count);
+  world_.RunFor(1s);
+  EXPECT_GT(control_step_count + balancing_step_count, 9000);
+  EXPECT_NEAR(static_cast<double>(control_step_count) / balancing_step_count, 8, 0.5);
+}
+
+TEST_F(SchedulerTest, SaturatedLoopLeavesAShareInShortSlices) {
+  int step_count = 0;
+  RunForegroundTasks(10ms);
+  RunSteps(SchedulingGroup::kControl, step_count);
+  world_.RunFor(1s);
+  EXPECT_GT(step_count, 2500);
+  EXPECT_LT(max_foreground_delay_, 5ms);
+}
+
+TEST_F(SchedulerTest, WorkThatDelaysSyncsKeepsOnlyItsGuaranteedShare) {
+  EXPECT_NEAR(MeasureRepairWorkers(200us, 5ms), 0.25, 0.03);
+}
+
+TEST_F(SchedulerTest, SyncsThatAreSlowAnywayDoNotLimitWork) {
+  EXPECT_GT(MeasureRepairWorkers(20ms, 20ms), 3.9);
+}
+
+TEST_F(SchedulerTest, BacklogRaisesTheGuaranteedShare) {
+  scheduler_.SetMinWorkerLimit(SchedulingGroup::kRepair, 2);
+  EXPECT_NEAR(MeasureRepairWorkers(200us, 5ms), 2, 0.1);
+}
+
+TEST_F(SchedulerTest, QueueIsFullUntilItsTasksRun) {
+  int queued_count = 0;
+  int run_count = 0;
+  for (; !scheduler_.IsQueueFull(SchedulingGroup::kLookup); ++queued_count) {
+    scheduler_.Post(SchedulingGroup::kLookup,
+                    [&run_count, queued_count] { EXPECT_EQ(run_count++, queued_count); });
+  }
+  EXPECT_FALSE(scheduler_.IsQueueFull(SchedulingGroup::kControl));
+  world_.RunFor(1s);
+  EXPECT_EQ(run_count, 1024);
+  EXPECT_FALSE(scheduler_.IsQueueFull(SchedulingGroup::kLookup));
+}
+
+TEST_F(SchedulerTest, TerminationDestroysTheQueuedTasksWithoutRunningThem) {
+  const auto has_run = std::make_shared<bool>(false);
+  scheduler_.Post(SchedulingGroup::kControl, [this] {
+    node_.runtime().process.Terminate(absl::InternalError("failed sync"));
+  });
+  scheduler_.Post(SchedulingGroup::kControl, [has_run] { *has_run = true; });
+  world_.RunFor(1s);
+  EXPECT_FALSE(*has_run);
+  EXPECT_EQ(has_run.use_count(), 1);
+  node_.Start();
+  scheduler_.Post(SchedulingGroup::kControl, [has_run] { *has_run = true; });
+  EXPECT_TRUE(world_.RunUntil([&] { return *has_run; }));
+}
+
+}  // namespace
+}  // namespace nyala
