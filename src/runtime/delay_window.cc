@@ -1,6 +1,7 @@
 #include "runtime/delay_window.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace nyala {
@@ -16,10 +17,9 @@ constexpr uint32_t kSamplesPerRound = 4;
 // Added in each round, which evens out the windows of the transfers that share a link.
 constexpr uint64_t kMaxIncrementBytes = 6 * kKiB;
 constexpr uint64_t kIncrementDivisor = 6;
-constexpr Duration kProbeInterval = 1s;
-constexpr Duration kProbeDuration = 40ms;
-// A probe takes several round trips, so on a long path it is not made in every interval.
-constexpr int kTransferTimePerProbeTime = 4;
+constexpr Duration kMinProbeDuration = 40ms;
+constexpr int kRoundTripsPerProbe = 4;
+constexpr int kRoundTripsPerProbeInterval = 32;
 
 }  // namespace
 
@@ -27,6 +27,7 @@ void DelayWindow::RecordRoundTrip(MonotonicTime send_time) {
   const MonotonicTime now = clock_.GetMonotonicTime();
   const Duration round_trip = std::max<Duration>(now - send_time, 1us);
   min_round_trip_ = std::min(min_round_trip_, round_trip);
+  StartProbeIfDue(round_trip, now);
   if (send_time < round_.start_time) return;
   round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
   // One short round trip already shows that there is no queue.
@@ -37,30 +38,38 @@ void DelayWindow::RecordRoundTrip(MonotonicTime send_time) {
   if (probe_) return ContinueProbe(round.min_round_trip, now);
   is_slow_start_ = may_double;
   Resize(round);
-  if (!round.was_blocked) return;
-  time_until_probe_ -= round.min_round_trip;
-  const Duration phase = Duration(clock_.GetWallTimeNanos()) % kProbeInterval;
-  if (time_until_probe_ <= 0s && phase < std::max(kProbeDuration, 2 * round.min_round_trip)) {
-    probe_ = Probe{now - phase};
-    is_slow_start_ = false;
-  }
+  if (round.was_blocked) blocked_duration_ += round.min_round_trip;
+}
+
+// The interval is a power of two seconds, so the probes of a long path coincide with those of short
+// ones.
+void DelayWindow::StartProbeIfDue(Duration round_trip, MonotonicTime now) {
+  if (probe_ || blocked_duration_ < kMinProbeDuration) return;
+  const auto second_count =
+      static_cast<uint32_t>(kRoundTripsPerProbeInterval * std::min<Duration>(round_trip, 1s) / 1s);
+  const Duration phase =
+      Duration(clock_.GetWallTimeNanos()) % (std::bit_ceil(second_count + 1) * 1s);
+  const Duration duration =
+      std::max(kMinProbeDuration, kRoundTripsPerProbe * std::min(round_trip, 2 * GetBase()));
+  if (phase > duration / 2) return;
+  probe_ = Probe{now - phase + duration};
+  round_ = {now};
+  blocked_duration_ = {};
+  is_slow_start_ = false;
 }
 
 void DelayWindow::ContinueProbe(Duration round_trip, MonotonicTime now) {
   probe_->round_trip_sum += round_trip;
   const Duration mean = probe_->round_trip_sum / ++probe_->round_count;
-  if (now - probe_->start_time < kProbeDuration) return;
-  const Duration previous = probed_round_trip_.value_or(mean);
-  // A process that was paused during the probe must not raise the base arbitrarily.
-  probed_round_trip_ = std::min((previous + mean) / 2,
-                                2 * probed_round_trip_.value_or(min_round_trip_) + kMinTargetDelay);
-  time_until_probe_ =
-      std::min<Duration>(now - probe_->start_time, kProbeInterval) * kTransferTimePerProbeTime;
+  if (now < probe_->end_time) return;
+  // The base falls faster than it rises. A process may have been paused during the probe.
+  probed_round_trip_ = std::min({(probed_round_trip_.value_or(mean) + mean) / 2, mean * 5 / 4,
+                                 2 * GetBase() + kMinTargetDelay});
   probe_.reset();
 }
 
 void DelayWindow::Resize(const Round& round) {
-  const Duration base = probed_round_trip_.value_or(min_round_trip_);
+  const Duration base = GetBase();
   const Seconds target = base + std::max(kMinTargetDelay, base / kTargetDelayDivisor);
   // Half of the change that would bring the round trip to the target.
   const double factor = is_slow_start_ ? 2 : std::min((1 + target / round.min_round_trip) / 2, 2.0);

@@ -18,7 +18,7 @@ namespace nyala {
 // guarantees the transfer a share of the link.
 class DelayWindow {
  public:
-  static constexpr uint64_t kMinBytes = 8 * kKiB;
+  static constexpr uint64_t kMinBytes = 4 * kKiB;
 
   explicit DelayWindow(const Clock& clock) : clock_(clock) {}
 
@@ -41,23 +41,25 @@ class DelayWindow {
   };
 
   struct Probe {
-    MonotonicTime start_time;
+    MonotonicTime end_time;
     Duration round_trip_sum{};
     int round_count = 0;
   };
 
+  Duration GetBase() const { return probed_round_trip_.value_or(min_round_trip_); }
+  void StartProbeIfDue(Duration round_trip, MonotonicTime now);
   void ContinueProbe(Duration round_trip, MonotonicTime now);
   void Resize(const Round& round);
 
   const Clock& clock_;
-  uint64_t byte_count_ = 2 * kMinBytes;
+  uint64_t byte_count_ = 4 * kMinBytes;
   bool is_slow_start_ = true;
   Round round_;
   Duration min_round_trip_ = Duration::max();  // The base until the first probe.
   std::optional<Duration> probed_round_trip_;
   std::optional<Probe> probe_;
-  // Of rounds in which the window held bytes back. So short transfers are rarely interrupted.
-  Duration time_until_probe_ = 50ms;
+  // How long the window has held bytes back since the last probe. Short transfers need none.
+  Duration blocked_duration_{};
 };
 
 }  // namespace nyala

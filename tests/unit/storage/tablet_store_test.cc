@@ -149,7 +149,10 @@ TEST(TabletStoreTest, FlushesWaitForACompactionThatFallsBehind) {
 }
 
 TEST(TabletStoreTest, CompactionGetsItsWholeShareWhileAFlushWaitsForIt) {
-  TestServer server({.min_tier_bytes = 1 * kKiB, .max_live_segment_count = 16});
+  TestServer server({.segment = {.block_row_count = 2},
+                     .min_tier_bytes = 1 * kKiB,
+                     .compaction_step_bytes = 1 * kKiB,
+                     .max_live_segment_count = 16});
   TestTablet& tablet = server.AddTablet(MakeSchema());
   for (int flush_index = 0; flush_index < 100; ++flush_index) {
     WriteRows(server, tablet, flush_index * 20, 20);
