@@ -99,8 +99,8 @@ void CopyReceiver::ScheduleStart(MonotonicTime time) {
   start_timer_.Start(time, [this] { StartDownloads(); });
 }
 
-// A tablet that has not been tried is also listed last for its leader. So a leader that has run out
-// of other copies takes over from a slow follower.
+// A tablet that waits for a busy source is also listed last for its leader. So a leader that has
+// run out of other copies takes over from a slow follower.
 std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() {
   const MonotonicTime now = environment_.GetTime();
   const Duration order_lifetime =
@@ -123,7 +123,7 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
                  !source_ids.empty() && !environment_.space->is_full()) {
         tablets_by_source[source_ids[0]].push_back(tablet_id);
         if (request.order && request.attempt_count == 0 && source_ids.size() > 1 &&
-            source_ids[1] != source_ids[0]) {
+            source_ids[1] != source_ids[0] && active_source_ids_.contains(source_ids[0])) {
           alternatives.emplace_back(source_ids[1], tablet_id);
         }
       } else {
