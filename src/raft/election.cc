@@ -35,7 +35,7 @@ void Group::ScheduleRankedElection(Duration stagger, ServerId lost_leader_id) {
     if (server_id == self_.server_id) break;
     if (!member.can_vote() || server_id == lost_leader_id) continue;
     const bool is_reachable = environment_.IsReachable(server_id);
-    if (is_reachable) environment_.Send(member.id, ElectionPrompt{});
+    if (is_reachable) environment_.Send(member.id, MakeElectionPrompt());
     if (is_reachable || !lost_leader_id) ++rank;
   }
   deadline_ = environment_.GetTime() + static_cast<int>(rank) * stagger;
@@ -129,11 +129,11 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
   // Two pre-votes that cross would split the vote. Only the first attempt insists on its rank,
   // because a replica that cannot win must not block the others.
   const bool outranks_sender = request.is_pre_vote && election_.is_pre_candidate &&
-                               election_attempt_count_ == 1 && std::is_eq(comparison) &&
+                               std::is_eq(comparison) &&
                                GetPosition(self_.server_id) < GetPosition(sender.server_id);
-  if (std::is_lt(comparison) || outranks_sender) {
+  if (std::is_lt(comparison) || (outranks_sender && election_attempt_count_ == 1)) {
     if (election_.is_pre_candidate) {
-      Handle(sender, ElectionPrompt{});
+      RepeatPreVote(sender);
     } else if (!election_.is_candidate) {
       StartPreVote();
     }
@@ -142,6 +142,8 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
 
   if (request.is_pre_vote) {
     SendPreVoteMessage(sender, VoteGrant{.is_pre_vote = true});
+    // The sender withdraws when it gets this replica's request, so this one must not.
+    if (outranks_sender) return;
   } else if (hard_state_.has_voted) {
     return;
   } else {
@@ -176,9 +178,21 @@ void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
   }
 }
 
-void Group::Handle(const ReplicaId& sender, const ElectionPrompt& /*prompt*/) {
-  if (election_.is_pre_candidate && GetActiveConfiguration().IsVoter(sender)) {
-    SendPreVoteMessage(sender, MakeVoteRequest(true));
+void Group::RepeatPreVote(const ReplicaId& recipient) {
+  if (election_.is_pre_candidate && GetActiveConfiguration().IsVoter(recipient)) {
+    SendPreVoteMessage(recipient, MakeVoteRequest(true));
+  }
+}
+
+// Taking the prompt as the grant saves a round trip. Two replicas may prompt each other, so only
+// the one with the higher rank does.
+void Group::Handle(const ReplicaId& sender, const ElectionPrompt& prompt) {
+  if (std::pair(prompt.last_term, prompt.last_index) <=
+          std::pair(log_.last_term(), log_.last_index()) &&
+      GetPosition(self_.server_id) < GetPosition(sender.server_id)) {
+    Handle(sender, VoteGrant{.is_pre_vote = true});
+  } else {
+    RepeatPreVote(sender);
   }
 }
 

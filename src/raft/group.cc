@@ -110,8 +110,8 @@ void Group::OnServerUp(ServerId server_id) {
     if (leader_id_ == server_id) CheckLeader();
   } else if (member != nullptr || server_id == self_.server_id) {
     if (member != nullptr && server_id != self_.server_id) {
-      Handle(member->id, ElectionPrompt{});
-      if (member->can_vote()) environment_.Send(member->id, ElectionPrompt{});
+      RepeatPreVote(member->id);
+      if (member->can_vote()) environment_.Send(member->id, MakeElectionPrompt());
     }
     if (deadline_ == kNoDeadline) {
       ScheduleRankedElection(environment_.GetOptions().startup_stagger, ServerId());

@@ -238,6 +238,8 @@ class Group {
   void ScheduleRankedElection(Duration stagger, ServerId lost_leader_id);
   void ScheduleElectionRetry();
   void OnLeaderLost();
+  ElectionPrompt MakeElectionPrompt() const { return {log_.last_index(), log_.last_term()}; }
+  void RepeatPreVote(const ReplicaId& recipient);
   void StartPreVote();
   void SendPreVoteMessage(const ReplicaId& recipient, const Message& message);
   bool AwaitsWitnessedVotes() const;

@@ -26,8 +26,13 @@ struct VoteGrant {
   auto GetFields() { return std::tie(is_pre_vote, is_witnessed); }
 };
 
-// The sender has no leader now, so a pre-vote that it refused or missed is worth repeating.
-struct ElectionPrompt {};
+// The sender has no leader now, so it would grant a pre-vote that it has refused or missed, unless
+// its log is longer.
+struct ElectionPrompt {
+  LogIndex last_index = 0;
+  Term last_term;
+  auto GetFields() { return std::tie(last_index, last_term); }
+};
 
 // Without entries, it is acknowledged only if `is_probe`.
 struct AppendRequest {

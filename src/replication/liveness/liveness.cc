@@ -81,6 +81,12 @@ bool Liveness::HasBlockedPeer(ServerId server_id) const {
   return peer != nullptr && peer->has_blocked_peer;
 }
 
+Duration Liveness::GetRoundTripTime(ServerId server_id) const {
+  const Peer* peer = FindPeer(server_id);
+  return peer != nullptr && peer->state == PeerState::kLive ? peer->monitor.mean_round_trip_time()
+                                                            : Duration();
+}
+
 std::vector<ServerId> Liveness::ListSuspectPeers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, peer] : peers_) {

@@ -51,6 +51,9 @@ class Liveness {
   bool IsSuspect(ServerId server_id) const;
   std::vector<ServerId> ListSuspectPeers() const;
 
+  // The recent mean, with the waits for both loops. Zero unless `server_id` is a live peer.
+  Duration GetRoundTripTime(ServerId server_id) const;
+
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
 

@@ -45,6 +45,7 @@ class PeerMonitor {
   MonotonicTime GetDeadline(PeerState state) const;
 
   MonotonicTime last_received_time() const { return last_received_time_; }
+  Duration mean_round_trip_time() const { return detector_.mean_round_trip_time(); }
   Duration GetTimeout() const;
 
  private:

@@ -50,6 +50,17 @@ TEST_F(EventLoopTest, SelfRenewingTasksStarveNoTimer) {
   EXPECT_TRUE(loop_->Run().status.ok());
 }
 
+TEST_F(EventLoopTest, ProgressHookRunsBetweenTheTasksOfOneIteration) {
+  bool has_hook_run = false;
+  executor_.SetProgressHook([&] { has_hook_run = true; });
+  executor_.Post([&] { has_hook_run = false; });
+  executor_.Post([&] {
+    EXPECT_TRUE(has_hook_run);
+    loop_->Stop();
+  });
+  loop_->Run();
+}
+
 TEST_F(EventLoopTest, LogWorkRunsAndCompletesInOrder) {
   constexpr int kJobCount = 10'000;
   int run_count = 0;

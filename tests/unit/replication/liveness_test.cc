@@ -32,6 +32,11 @@ bool WaitForNewLeaders(ListCluster& cluster, Duration timeout) {
                                   timeout);
 }
 
+void SetRoundTripOf30To60Milliseconds(ListCluster& cluster) {
+  cluster.world().network().options().min_latency = 15ms;
+  cluster.world().network().options().max_latency = 30ms;
+}
+
 void PauseServer(ListCluster& cluster, size_t server, Duration duration) {
   cluster.GetNode(server).Pause();
   cluster.world().RunFor(duration);
@@ -120,8 +125,7 @@ TEST(LivenessTest, RepeatedPausesRaiseOnlyTheTimeoutOfThatServer) {
 
 TEST(LivenessTest, RoundTripOf30MillisecondsWithJitterCausesNoSuspicion) {
   ListCluster cluster(6);
-  cluster.world().network().options().min_latency = 15ms;
-  cluster.world().network().options().max_latency = 30ms;
+  SetRoundTripOf30To60Milliseconds(cluster);
   CreateTabletsAroundServerZero(cluster, 1);
   for (int round = 0; round < 100; ++round) {
     RunWithTraffic(cluster, 300ms);
@@ -133,6 +137,18 @@ TEST(LivenessTest, RoundTripOf30MillisecondsWithJitterCausesNoSuspicion) {
   EXPECT_TRUE(WaitForNewLeaders(cluster, 600ms));
   EXPECT_LE(cluster.GetCounter("elections_started_total") - election_count,
             cluster.tablet_ids().size());
+}
+
+// Retries and the second rank's pre-vote come before the first rank's election can end.
+TEST(LivenessTest, CrossingPreVotesOnSlowLinksCostNoElectionTimeout) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    ListCluster cluster(6, {}, seed);
+    SetRoundTripOf30To60Milliseconds(cluster);
+    CreateTabletsAroundServerZero(cluster, 1);
+    RunWithTraffic(cluster, 5s);
+    cluster.GetNode(0).Pause();
+    EXPECT_TRUE(WaitForNewLeaders(cluster, 600ms)) << "seed " << seed;
+  }
 }
 
 }  // namespace
