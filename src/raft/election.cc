@@ -142,7 +142,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
 
   if (request.is_pre_vote) {
     SendPreVoteMessage(sender, VoteGrant{.is_pre_vote = true});
-    // The sender withdraws when it gets this replica's request, so this one must not.
+    // The sender may have withdrawn for this replica, and then neither would campaign.
     if (outranks_sender) return;
   } else if (hard_state_.has_voted) {
     return;

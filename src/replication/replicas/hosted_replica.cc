@@ -375,9 +375,14 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
 }
 
 // An election takes four syncs in a row: the candidate's, the voter's, its witnesses' and the first
-// entry's.
+// entry's. It also takes up to three round trips.
 Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
-  return environment_.runtime.random.AddJitter(mean) + 5 * dependencies_.log.GetPeakSyncLatency();
+  Duration round_trip_time{};
+  for (const ServerId server_id : peer_ids_) {
+    round_trip_time = std::max(round_trip_time, dependencies_.liveness.GetRoundTripTime(server_id));
+  }
+  return environment_.runtime.random.AddJitter(mean) + 5 * dependencies_.log.GetPeakSyncLatency() +
+         3 * round_trip_time;
 }
 
 bool HostedReplica::IsReachable(ServerId server_id) const {
