@@ -18,7 +18,7 @@ constexpr uint64_t kServerCount = 5;
 constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats = {
     "VoteRequest pre_vote last_index last_term",
     "VoteGrant pre_vote witnessed",
-    "ElectionPrompt",
+    "ElectionPrompt last_index last_term",
     "Append previous previous_term commit replicated probe",
     "AppendAck match avoids_leadership",
     "AppendRejection previous hint",
