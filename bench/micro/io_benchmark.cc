@@ -20,7 +20,8 @@ namespace {
 // A log in a temporary directory.
 class LogDriver {
  public:
-  explicit LogDriver(uint64_t max_prewrite_bytes) {
+  explicit LogDriver(uint64_t max_prewrite_bytes, bool has_parity = true) {
+    if (!has_parity) options_.parity_bytes = 0;
     options_.directory = std::filesystem::temp_directory_path() / "nyala-wal-XXXXXX";
     NYALA_CHECK(mkdtemp(options_.directory.data()) != nullptr);
     options_.max_prewrite_bytes = max_prewrite_bytes;
@@ -71,16 +72,16 @@ class LogDriver {
 void SyncBatches(benchmark::State& state) {
   const int64_t record_bytes = state.range(0);
   const int64_t record_count = state.range(1);
-  LogDriver driver(state.range(2) * kKiB);
+  LogDriver driver(state.range(2) * kKiB, state.range(4) != 0);
   const Duration append_time = driver.WriteBatches(
       record_bytes, record_count, state.range(3) * kMiB, [&] { return state.KeepRunning(); });
   state.SetBytesProcessed(state.iterations() * record_count * record_bytes);
   state.counters["append_ns"] = append_time / 1.0ns / state.iterations() / record_count;
 }
 BENCHMARK(SyncBatches)
-    ->ArgNames({"bytes", "records", "prewrite_kib", "retained_mib"})
-    ->ArgsProduct({{500}, {1, 32}, {0, 256}, {1024}})
-    ->ArgsProduct({{20, 500}, {2000}, {256}, {16, 1024}})
+    ->ArgNames({"bytes", "records", "prewrite_kib", "retained_mib", "parity"})
+    ->ArgsProduct({{500}, {1, 32}, {0, 256}, {1024}, {0, 1}})
+    ->ArgsProduct({{20, 500}, {2000}, {256}, {16, 1024}, {0, 1}})
     ->Iterations(1000)
     ->MeasureProcessCPUTime()
     ->UseRealTime();

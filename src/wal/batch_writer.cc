@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wal/error_correction.h"
 
 namespace nyala::wal {
 namespace {
@@ -19,18 +20,20 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
     NYALA_ASSIGN_OR_RETURN(file_, directory_.OpenFile(batch.file.sequence, OpenMode::kReadWrite));
     NYALA_ASSIGN_OR_RETURN(file_bytes_, file_->GetSize());
     file_sequence_ = batch.file.sequence;
+    std::ranges::fill(parity_, '\0');
   }
   SealBatch(batch.file, batch.offset, batch.retained_sequence, batch.bytes);
 
   const uint64_t position = batch.file.GetPosition(batch.offset);
   const uint64_t end_position = position + batch.bytes.size();
   std::string zeros;
-  if (end_position + kBatchHeaderBytes > file_bytes_) {
+  const uint64_t trailer_bytes = kBatchHeaderBytes + parity_.size();
+  if (end_position + trailer_bytes > file_bytes_) {
     const uint64_t prewrite_bytes =
         std::min(max_prewrite_bytes_, std::max(kMinPrewriteBytes, position));
     const bool is_small = batch.bytes.size() * kMinBatchesPerPrewrite <= prewrite_bytes;
     // The marker's space is allocated here, so that a full disk cannot refuse the marker.
-    zeros.resize(kBatchHeaderBytes + (is_small ? prewrite_bytes : 0));
+    zeros.resize(trailer_bytes + (is_small ? prewrite_bytes : 0));
   }
   NYALA_RETURN_IF_ERROR(file_->Write(position, {{batch.bytes, zeros}}));
   file_bytes_ = std::max(file_bytes_, end_position + zeros.size());
@@ -39,8 +42,10 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   }
 
   // Lets recovery tell damage to this batch from a torn write. The kernel writes it back later.
-  const std::string marker = EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size());
-  const absl::Status status = file_->Write(end_position, {{marker}});
+  const std::string marker =
+      EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size(), parity_.size());
+  AddToParity(parity_, position, batch.bytes);
+  const absl::Status status = file_->Write(end_position, {{marker, parity_}});
   // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }

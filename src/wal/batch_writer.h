@@ -20,8 +20,10 @@ struct Batch {
 
 class BatchWriter {
  public:
-  BatchWriter(const LogDirectory& directory, uint64_t max_prewrite_bytes)
-      : directory_(directory), max_prewrite_bytes_(max_prewrite_bytes) {}
+  BatchWriter(const LogDirectory& directory, uint64_t max_prewrite_bytes, size_t parity_bytes)
+      : directory_(directory),
+        max_prewrite_bytes_(max_prewrite_bytes),
+        parity_(parity_bytes, '\0') {}
 
   // Seals `batch`, and returns when it is durable.
   absl::Status WriteBatch(Batch& batch);
@@ -29,6 +31,7 @@ class BatchWriter {
  private:
   const LogDirectory& directory_;
   const uint64_t max_prewrite_bytes_;
+  std::string parity_;  // Of the batches in `file_`.
   std::unique_ptr<File> file_;
   uint64_t file_sequence_ = 0;
   uint64_t file_bytes_ = 0;

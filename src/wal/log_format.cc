@@ -80,9 +80,9 @@ void SealBatch(const LogFile& file, LogOffset offset, uint64_t retained_sequence
   StoreBatchHeader(batch.data(), header, file.GetPosition(offset));
 }
 
-std::string EncodeSyncMarker(const LogFile& file, LogOffset offset) {
+std::string EncodeSyncMarker(const LogFile& file, LogOffset offset, uint64_t parity_bytes) {
   std::string bytes(kBatchHeaderBytes, '\0');
-  StoreBatchHeader(bytes.data(), {file.salt, offset, BatchHeader::kSyncMarker},
+  StoreBatchHeader(bytes.data(), {file.salt, offset, BatchHeader::kSyncMarker, parity_bytes},
                    file.GetPosition(offset));
   return bytes;
 }

@@ -41,7 +41,8 @@ struct BatchHeader {
   uint64_t salt = 0;
   LogOffset offset = 0;
   uint64_t payload_bytes = 0;
-  uint64_t retained_sequence = 0;  // The oldest file that had not been released.
+  // The oldest file that had not been released. In a marker, the size of the parity that follows.
+  uint64_t retained_sequence = 0;
   uint64_t payload_checksum = 0;
   uint64_t header_checksum = 0;  // Covers the header's position in its file too.
 };
@@ -52,7 +53,7 @@ static_assert(sizeof(BatchHeader) == kBatchHeaderBytes);
 void SealBatch(const LogFile& file, LogOffset offset, uint64_t retained_sequence,
                std::string& batch);
 
-std::string EncodeSyncMarker(const LogFile& file, LogOffset offset);
+std::string EncodeSyncMarker(const LogFile& file, LogOffset offset, uint64_t parity_bytes);
 
 // `bytes` starts at `position` of a file with `salt`.
 std::optional<BatchHeader> DecodeBatchHeader(std::string_view bytes, uint64_t salt,

@@ -1,73 +1,14 @@
 #include "wal/log_replay.h"
 
-#include <algorithm>
-#include <memory>
 #include <optional>
 #include <utility>
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "base/coding.h"
+#include "wal/file_scanner.h"
 
 namespace nyala::wal {
 namespace {
-
-constexpr uint64_t kReadAheadBytes = 128 * kKiB;
-
-// Reads one file through a buffer that grows to the largest range requested.
-class FileScanner {
- public:
-  static absl::StatusOr<FileScanner> Open(const LogDirectory& directory, uint64_t sequence) {
-    FileScanner scanner;
-    NYALA_ASSIGN_OR_RETURN(scanner.file_, directory.OpenFile(sequence, OpenMode::kReadWrite));
-    NYALA_ASSIGN_OR_RETURN(scanner.file_bytes_, scanner.file_->GetSize());
-    return scanner;
-  }
-
-  File& file() { return *file_; }
-
-  // The result is shorter than `size` if the file ends, and is valid until the next call.
-  absl::StatusOr<std::string_view> ReadRange(uint64_t position, uint64_t size) {
-    if (position >= file_bytes_) return std::string_view();
-    size = std::min(size, file_bytes_ - position);
-    if (position < window_begin_ || position + size > window_end_) {
-      const uint64_t window_bytes = std::min(size + kReadAheadBytes, file_bytes_ - position);
-      if (window_bytes > capacity_) {
-        capacity_ = 2 * window_bytes;
-        buffer_ = std::make_unique_for_overwrite<char[]>(capacity_);
-      }
-      NYALA_RETURN_IF_ERROR(file_->Read(position, {buffer_.get(), window_bytes}));
-      window_begin_ = position;
-      window_end_ = position + window_bytes;
-    }
-    return std::string_view(buffer_.get() + (position - window_begin_), size);
-  }
-
-  // Whether a valid batch header starts in about `range_bytes` after `position`.
-  absl::StatusOr<bool> HasHeaderAfter(uint64_t position, uint64_t range_bytes, uint64_t salt) {
-    const uint64_t end_position =
-        std::min(file_bytes_, position + std::min(range_bytes, file_bytes_));
-    std::string pattern;
-    AppendFixed(pattern, salt);
-    for (++position; position < end_position; position += kReadAheadBytes) {
-      NYALA_ASSIGN_OR_RETURN(const std::string_view chunk,
-                             ReadRange(position, kReadAheadBytes + kBatchHeaderBytes));
-      for (size_t index = chunk.find(pattern); index != std::string_view::npos;
-           index = chunk.find(pattern, index + 1)) {
-        if (DecodeBatchHeader(chunk.substr(index), salt, position + index)) return true;
-      }
-    }
-    return false;
-  }
-
- private:
-  std::unique_ptr<File> file_;
-  uint64_t file_bytes_ = 0;
-  std::unique_ptr<char[]> buffer_;
-  uint64_t capacity_ = 0;
-  uint64_t window_begin_ = 0;  // The buffer holds this range of the file.
-  uint64_t window_end_ = 0;
-};
 
 // Each batch is synced before the next is written, so only the last can be torn. It follows the
 // last valid batch, either in the same file or at the start of the next.
@@ -113,8 +54,9 @@ class LogReplayer {
     }
     // A later spare file can hide synced batches only if all of the one before it is damaged too,
     // which is not worth reading every recycled file at every start.
-    NYALA_RETURN_IF_ERROR(CheckTail(scanner, file, end_position,
-                                    log_.spare_files.empty() ? UINT64_MAX : kReadAheadBytes));
+    NYALA_RETURN_IF_ERROR(
+        CheckTail(scanner, file, end_position,
+                  log_.spare_files.empty() ? UINT64_MAX : FileScanner::kReadAheadBytes));
     log_.spare_files.push_back(file);
     return absl::OkStatus();
   }
@@ -158,9 +100,9 @@ class LogReplayer {
 
   absl::Status CheckTail(FileScanner& scanner, const LogFile& file, uint64_t end_position,
                          uint64_t range_bytes) const {
-    NYALA_ASSIGN_OR_RETURN(const bool has_header,
-                           scanner.HasHeaderAfter(end_position, range_bytes, file.salt));
-    if (!has_header) return absl::OkStatus();
+    NYALA_ASSIGN_OR_RETURN(const auto later_header,
+                           scanner.FindHeader(end_position + 1, file.salt, range_bytes));
+    if (!later_header) return absl::OkStatus();
     return MakeDataLossError(
         file.sequence, absl::StrFormat("the synced batch at position %d is damaged", end_position));
   }
@@ -176,10 +118,9 @@ class LogReplayer {
     const uint64_t position = file.GetPosition(last_batch_->offset);
     NYALA_ASSIGN_OR_RETURN(const std::string_view batch,
                            scanner.ReadRange(position, end_position - position));
-    NYALA_RETURN_IF_ERROR(scanner.file().Write(position, {&batch, 1}));
     // No marker follows: part of one could complete the header of a discarded batch at
     // `end_position`. The first batch of the next file proves this sync.
-    return scanner.file().Sync();
+    return scanner.OverwriteRange(position, batch);
   }
 
   const LogDirectory& directory_;

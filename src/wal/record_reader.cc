@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "runtime/read_retry.h"
 
 namespace nyala::wal {
 namespace {
@@ -59,8 +60,8 @@ absl::StatusOr<std::vector<SharedBuffer>> ReadRecordsFromFiles(
       end_offset = std::max(end_offset, GetEndOffset(next));
     }
     buffer.resize(std::max<size_t>(buffer.size(), end_offset - begin_offset));
-    const absl::Status status = opened_file->Read(file->GetPosition(begin_offset),
-                                                  {buffer.data(), end_offset - begin_offset});
+    const absl::Status status = ReadWithRetries(*opened_file, file->GetPosition(begin_offset),
+                                                {buffer.data(), end_offset - begin_offset});
     if (!status.ok())
       return absl::IsOutOfRange(status) ? absl::DataLossError(status.message()) : status;
 

@@ -30,7 +30,8 @@ class FileLog final : public WriteAheadLog {
         options_(std::move(options)),
         on_synced_(std::move(on_synced)),
         directory_(runtime.file_system, options_.directory),
-        writer_(directory_, std::min(options_.max_prewrite_bytes, options_.file_bytes)),
+        writer_(directory_, std::min(options_.max_prewrite_bytes, options_.file_bytes),
+                std::min(options_.parity_bytes, options_.file_bytes / 8)),
         sync_count_(runtime.metrics.GetMetric("wal_syncs_total")),
         synced_byte_count_(runtime.metrics.GetMetric("wal_synced_bytes_total")),
         sync_microseconds_(runtime.metrics.GetMetric("wal_sync_microseconds_total")),
@@ -42,6 +43,7 @@ class FileLog final : public WriteAheadLog {
   void RequestSync() override;
   void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) override;
   void ReleaseBefore(LogOffset offset) override;
+  void EndFile() override { ended_sequence_ = files_.back().sequence; }
 
   void SetFileLimits(uint64_t file_bytes, size_t max_spare_file_count) override {
     options_.file_bytes = file_bytes;
@@ -94,6 +96,7 @@ class FileLog final : public WriteAheadLog {
   std::deque<LogFile> files_;
   std::deque<LogFile> spare_files_;
   bool is_maintaining_files_ = false;
+  uint64_t ended_sequence_ = 0;
 
   std::vector<Batch> unsynced_batches_;  // One per file. Without those of the running sync.
   std::vector<Batch> syncing_batches_;
@@ -153,8 +156,8 @@ RecordLocation FileLog::Append(std::initializer_list<std::string_view> pieces) {
 
 Batch& FileLog::GetOpenBatch() {
   // Without a spare file the current one keeps growing, so a sync never waits for a new file.
-  if (appended_offset_ - files_.back().start_offset >= options_.file_bytes &&
-      !spare_files_.empty()) {
+  const uint64_t max_bytes = files_.back().sequence == ended_sequence_ ? 1 : options_.file_bytes;
+  if (appended_offset_ - files_.back().start_offset >= max_bytes && !spare_files_.empty()) {
     files_.push_back(spare_files_.front());
     files_.back().start_offset = appended_offset_;
     spare_files_.pop_front();

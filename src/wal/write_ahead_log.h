@@ -34,6 +34,9 @@ struct LogOptions {
   // Small batches extend a new file with up to this many zeros, so that most syncs write no file
   // system metadata. See journal/wal-design.md.
   uint64_t max_prewrite_bytes = 256 * kKiB;
+  // Lets RepairLog() restore any 4 KiB of each file. A small file gets at most an eighth of its
+  // size. See journal/log-repair.md.
+  uint64_t parity_bytes = 4608;
 };
 
 // Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported
@@ -83,6 +86,9 @@ class WriteAheadLog {
   // Reads records on a worker thread, and verifies their checksums. Syncs records that are not
   // yet synced. A later ReleaseBefore() does not affect the read.
   virtual void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) = 0;
+
+  // Continues in the next file as soon as possible, so that the current one can be released.
+  virtual void EndFile() = 0;
 
   // Allows the files that hold only records before `offset` to be recycled or removed. That
   // happens after a sync, which this call requests, and which advances the offsets.

@@ -3,9 +3,11 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/coding.h"
 #include "unit/wal/checked_log.h"
+#include "wal/damaged_log.h"
 #include "wal/log_format.h"
 
 namespace nyala::wal {
@@ -51,6 +53,13 @@ DiskImage CreateLogImage(CheckedLog& checked) {
 absl::Status OpenImage(CheckedLog& checked, const DiskImage& image) {
   checked.Crash(CrashKind::kKill);
   checked.node().disk().RestoreImage(image);
+  return checked.Open();
+}
+
+absl::Status RepairAndOpenImage(CheckedLog& checked, const DiskImage& image) {
+  if (absl::Status status = OpenImage(checked, image); !absl::IsDataLoss(status)) return status;
+  NYALA_RETURN_IF_ERROR(RepairLog(checked.node().runtime(), "/data/wal"));
+  checked.Crash(CrashKind::kPowerLoss);
   return checked.Open();
 }
 
@@ -159,6 +168,92 @@ TEST(WalRecoveryTest, EveryFlippedBitIsHarmlessOrDataLoss) {
     }
   }
   EXPECT_GT(data_loss_count, 3000);
+}
+
+TEST(WalRecoveryTest, EveryFlippedBitIsRepaired) {
+  CheckedLog checked(1, 1 * kKiB);
+  const DiskImage image = CreateLogImage(checked);
+  for (const auto& [path, bytes] : image.files) {
+    for (size_t index = 0; index < bytes.size() && !HasFailure(); ++index) {
+      DiskImage damaged_image = image;
+      damaged_image.files[path][index] ^= static_cast<char>(1 << (index % 8));
+      ASSERT_EQ(RepairAndOpenImage(checked, damaged_image), absl::OkStatus())
+          << path << ", byte " << index;
+    }
+  }
+}
+
+TEST(WalRecoveryTest, LostFileHeadersAndEmptiedSpareFileAreRepaired) {
+  CheckedLog checked(1, 1 * kKiB);
+  DiskImage image = CreateLogImage(checked);
+  for (auto& [path, bytes] : image.files) bytes.replace(0, kFileHeaderBytes, kFileHeaderBytes, 'x');
+  EXPECT_EQ(RepairAndOpenImage(checked, image), absl::OkStatus());
+  image.files.rbegin()->second.clear();
+  EXPECT_EQ(RepairAndOpenImage(checked, image), absl::OkStatus());
+}
+
+TEST(WalRecoveryTest, AnyLostBlockIsRepairedFromParity) {
+  CheckedLog checked(1, 1 * kMiB);
+  ASSERT_TRUE(checked.Open().ok());
+  for (int index = 0; index < 40; ++index) {
+    checked.AppendRecord(500);
+    ASSERT_TRUE(checked.SyncAndWait());
+  }
+  const LogOffset end_offset = checked.confirmed_offset();
+  const DiskImage image = checked.node().disk().SaveImage();
+  for (size_t index = 0; index + kDeviceBlockBytes <= end_offset && !HasFailure(); index += 61) {
+    for (const size_t size : {size_t{2}, size_t{512}, kDeviceBlockBytes}) {
+      DiskImage damaged_image = image;
+      damaged_image.files.begin()->second.replace(index, size, size, index % 2 == 0 ? '\0' : 'x');
+      ASSERT_EQ(RepairAndOpenImage(checked, damaged_image), absl::OkStatus())
+          << size << " bytes at " << index;
+    }
+  }
+}
+
+TEST(WalRecoveryTest, SalvageLosesOnlyTheOverwrittenRecords) {
+  constexpr size_t kOverwrittenBytes = 150;  // More than the parity restores.
+  CheckedLog checked(1, 1 * kKiB);
+  const DiskImage image = CreateLogImage(checked);
+  ASSERT_TRUE(OpenImage(checked, image).ok());
+  int lost_count = 0;
+  for (const auto& [path, bytes] : image.files) {
+    // Without its marker, a damaged last batch looks torn. Only other servers can detect that.
+    const size_t end = std::min(bytes.size(), bytes.find(checked.records().back().contents));
+    for (size_t index = 0; index + kOverwrittenBytes < end; index += 7) {
+      SCOPED_TRACE(testing::Message() << path << ", byte " << index);
+      DiskImage damaged_image = image;
+      damaged_image.files[path].replace(index, kOverwrittenBytes, kOverwrittenBytes, '\1');
+      const absl::Status status = RepairAndOpenImage(checked, damaged_image);
+      ASSERT_TRUE(status.ok() || absl::IsDataLoss(status)) << status;
+      std::map<LogOffset, std::string> salvaged;
+      const auto add_record = [&](RecordLocation location, std::string_view record) {
+        salvaged[location.offset] = record;
+        return absl::OkStatus();
+      };
+      ASSERT_TRUE(SalvageLog(checked.node().disk(), "/data/wal", add_record).ok());
+      for (const auto& [location, contents] : checked.records()) {
+        if (const auto record = salvaged.extract(location.offset)) {
+          ASSERT_EQ(record.mapped(), contents);
+          continue;
+        }
+        ++lost_count;
+        ASSERT_LT(bytes.find(contents, index - std::min(index, contents.size() - 1)),
+                  index + kOverwrittenBytes + kRecordHeaderBytes);
+      }
+      ASSERT_TRUE(salvaged.empty());
+    }
+  }
+  EXPECT_GT(lost_count, 300);
+}
+
+TEST(WalRecoveryTest, ReadErrorIsNoDataLoss) {
+  CheckedLog checked(1, 1 * kKiB);
+  CreateLogImage(checked);
+  checked.node().disk().SetReadStatus(absl::DataLossError("Input/output error"));
+  EXPECT_TRUE(absl::IsUnavailable(checked.Open()));
+  checked.node().disk().SetReadStatus(absl::OkStatus());
+  EXPECT_EQ(checked.Open(), absl::OkStatus());
 }
 
 TEST(WalRecoveryTest, MissingOrTruncatedFileIsDataLoss) {

@@ -1,0 +1,55 @@
+# Repairing a damaged log
+
+## Problem
+
+Any damage to the log cost the whole server. One flipped bit in the header of an empty spare file, on
+two servers, cost the catalog or half of the rows, and one failed read at a start discarded a server.
+
+The goal was "a bad record costs the affected replicas". The log cannot say which those are: the tablet
+ID is inside the damaged record, and the record may be any tablet's last vote or acknowledged entry.
+
+## Options
+
+| Option | Covers | Cost | Result |
+|---|---|---|---|
+| Store each record's identifier elsewhere, and let the affected replica relearn its state (Protocol-Aware Recovery) | Any damage before the last identifier block | A new record type, and a new replica state in Raft | Not built. A replica cannot be replaced on its own server, so with three servers it would have to regain its vote in place. The existing copy to a missing replica is unsafe for that with five voters: it forgets a vote in a higher term. |
+| Take a file's salt from any batch header | File headers and spare files | Nothing | Built |
+| Try each bit of a bad record against its checksum | One bit per record, also in logs of earlier releases | Quadratic in the record: 32 GiB of hashing at 64 KiB | Built, with a budget of 64 GiB per start |
+| XOR parity of each file, 4,608 bytes wide, after the sync marker | One range of up to 4 KiB per file, in records of any size | See below | Built |
+
+With the last three, the usual damage (a bit, a sector, a block) costs no replica at all, which also
+saves the writes that only two damaged servers have. Wider damage still quarantines the whole server.
+
+Parity needs the location of the error, which the checksums do not give. But the syndrome is the error
+pattern modulo the width. Since the width is 512 bytes more than the longest burst, the burst starts
+after a run of zeros, and only its period is unknown. Each period is tried against the batch checksums.
+
+The parity is written with the marker, unsynced, and the next batch overwrites it. That needs no timer,
+no second file and no new format version: old markers have a zero where its size now is. A file whose
+last write was torn has no parity, which is why the bit search stays.
+
+## Cost of the parity
+
+`io_benchmark --benchmark_filter=SyncBatches`, medians of 5 interleaved runs, on a 32-core machine under a
+load average of 45. CPU time per sync in microseconds, without and with parity:
+
+| Batch | tmpfs | Disk |
+|---|---|---|
+| 500 bytes | 85, 63 | 115, 125 |
+| 16 KB | 118, 130 | 146, 173 |
+| 1 MB | 764, 872 | 959, 858 |
+
+Two of the six pairs have the wrong sign, so the noise is as large as the effect, which is at most about
+15% of the log thread's CPU time. Wall times on that disk were 0.99 and 1.27 ms, 1.04 and 0.64 ms, and
+4.39 and 4.12 ms. A small sync writes one more page, next to the others.
+
+## Read errors
+
+`EIO` may come from a path reset as well as from a bad sector. Every read is now tried four times. If a
+log file stays unreadable, the first design treated its blocks as zeros. That is wrong: an unreadable last
+file then looks like a spare, and the start overwrites it. So the server exits, and names the manual step.
+
+## What a test showed
+
+The salvage test overwrote the last batch together with its marker, and expected data loss. That looks
+exactly like a torn write, as it always did; only the witnesses detect it.

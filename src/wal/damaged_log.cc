@@ -1,0 +1,223 @@
+#include "wal/damaged_log.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "wal/error_correction.h"
+#include "wal/file_scanner.h"
+
+namespace nyala::wal {
+namespace {
+
+// Bounds the search for the records after a damaged one, which hashes every plausible size.
+constexpr uint64_t kMaxSearchBytesPerRegion = 4 * kGiB;
+// Bounds the search for flipped bits in one log to several seconds.
+constexpr int64_t kMaxBitSearchBytes = 64 * kGiB;
+
+struct SurveyedFile {
+  LogFile identity;  // Without batches, its start offset is zero.
+  uint64_t file_bytes = 0;
+  bool has_valid_header = false;
+  bool has_earlier_use = false;  // The header is damaged, and the batches predate the recycling.
+  uint64_t end_position = 0;     // After the last batch, according to the next file. Or zero.
+
+  bool is_used() const { return identity.start_offset != 0; }
+};
+
+// Every batch header repeats the salt, and implies the file's start offset.
+absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
+                                        LogOffset previous_start_offset) {
+  NYALA_ASSIGN_OR_RETURN(const std::string_view header, scanner.ReadRange(0, kFileHeaderBytes));
+  const absl::StatusOr<uint64_t> salt = DecodeFileHeader(header, sequence);
+  if (absl::IsFailedPrecondition(salt.status())) return salt.status();
+  SurveyedFile file{{sequence}, scanner.file_bytes(), salt.ok()};
+  NYALA_ASSIGN_OR_RETURN(
+      const auto first,
+      scanner.FindHeader(kFileHeaderBytes, salt.ok() ? std::optional(*salt) : std::nullopt));
+  if (!first) return file;
+  const LogOffset start_offset = first->header.offset - (first->position - kFileHeaderBytes);
+  file.has_earlier_use = !salt.ok() && start_offset <= previous_start_offset;
+  if (!file.has_earlier_use) file.identity = {sequence, first->header.salt, start_offset};
+  return file;
+}
+
+absl::StatusOr<std::vector<SurveyedFile>> SurveyFiles(const LogDirectory& directory,
+                                                      FileScanner::Mode mode) {
+  NYALA_ASSIGN_OR_RETURN(const std::vector<uint64_t> sequences, directory.RecoverFiles());
+  std::vector<SurveyedFile> files;
+  LogOffset start_offset = 0;
+  for (const uint64_t sequence : sequences) {
+    NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, sequence, mode));
+    NYALA_ASSIGN_OR_RETURN(const SurveyedFile file, SurveyFile(scanner, sequence, start_offset));
+    if (file.identity.start_offset > start_offset) {
+      start_offset = file.identity.start_offset;
+      if (!files.empty() && files.back().is_used()) {
+        files.back().end_position = files.back().identity.GetPosition(start_offset);
+      }
+    }
+    files.push_back(file);
+  }
+  return files;
+}
+
+// A part of a file that starts with a batch, and holds no other valid batch header.
+struct Region {
+  uint64_t position = 0;
+  std::string_view bytes;
+  bool is_valid = false;
+  bool is_synced = false;  // Otherwise it may be a torn write.
+};
+
+// Returns nullopt after the file's last batch.
+absl::StatusOr<std::optional<Region>> ReadRegion(FileScanner& scanner, const SurveyedFile& file,
+                                                 uint64_t position) {
+  // A batch that an earlier start has discarded as torn may follow the end.
+  if (file.end_position != 0 && position >= file.end_position) return std::nullopt;
+  NYALA_ASSIGN_OR_RETURN(std::string_view bytes, scanner.ReadRange(position, kBatchHeaderBytes));
+  uint64_t size = 0;
+  if (const auto header = DecodeBatchHeader(bytes, file.identity.salt, position)) {
+    if (header->payload_bytes == BatchHeader::kSyncMarker) return std::nullopt;
+    size = kBatchHeaderBytes + header->payload_bytes;
+    NYALA_ASSIGN_OR_RETURN(bytes, scanner.ReadRange(position, size));
+    if (IsPayloadValid(*header, bytes.substr(kBatchHeaderBytes))) {
+      return Region{.position = position, .bytes = bytes, .is_valid = true};
+    }
+  }
+  NYALA_ASSIGN_OR_RETURN(const auto next, scanner.FindHeader(position + 1, file.identity.salt));
+  const uint64_t end_position = next ? next->position : file.end_position;
+  if (end_position != 0) size = end_position - position;
+  NYALA_ASSIGN_OR_RETURN(bytes, scanner.ReadRange(position, size));
+  if (bytes.empty()) return std::nullopt;
+  return Region{.position = position, .bytes = bytes, .is_synced = end_position != 0};
+}
+
+// Empty unless a sync marker with parity is at `end_position`.
+absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
+                                            uint64_t end_position) {
+  NYALA_ASSIGN_OR_RETURN(std::string_view bytes,
+                         scanner.ReadRange(end_position, kBatchHeaderBytes));
+  const std::optional<BatchHeader> marker = DecodeBatchHeader(bytes, salt, end_position);
+  if (!marker || marker->payload_bytes != BatchHeader::kSyncMarker) return "";
+  NYALA_ASSIGN_OR_RETURN(
+      bytes, scanner.ReadRange(end_position + kBatchHeaderBytes, marker->retained_sequence));
+  std::string syndrome(bytes);
+  NYALA_ASSIGN_OR_RETURN(bytes,
+                         scanner.ReadRange(kFileHeaderBytes, end_position - kFileHeaderBytes));
+  AddToParity(syndrome, kFileHeaderBytes, bytes);
+  return syndrome;
+}
+
+absl::Status CorrectBatches(const Runtime& runtime, const LogDirectory& directory,
+                            const SurveyedFile& file, int64_t& budget_bytes) {
+  const LogFile& identity = file.identity;
+  NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, identity.sequence));
+  const auto store_batches = [&](uint64_t position, std::string_view bytes) {
+    runtime.metrics.CountEvent("wal_corrections_total");
+    runtime.logger.LogWarning("Corrected damage in the %d bytes at position %d of %s", bytes.size(),
+                              position, directory.GetFilePath(identity.sequence));
+    return scanner.OverwriteRange(position, bytes);
+  };
+  uint64_t position = kFileHeaderBytes;
+  uint64_t damage_begin = UINT64_MAX;
+  uint64_t damage_end = 0;
+  while (true) {
+    NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
+    if (!region) break;
+    position += region->bytes.size();
+    if (region->is_valid || !region->is_synced) continue;
+    if (std::string batch(region->bytes);
+        CorrectBatch(batch, identity.salt, region->position, budget_bytes)) {
+      NYALA_RETURN_IF_ERROR(store_batches(region->position, batch));
+      position = region->position + batch.size();
+    } else {
+      damage_begin = std::min(damage_begin, region->position);
+      damage_end = position;
+    }
+  }
+  if (damage_end == 0) return absl::OkStatus();
+  NYALA_ASSIGN_OR_RETURN(const auto syndrome, ComputeSyndrome(scanner, identity.salt, position));
+  NYALA_ASSIGN_OR_RETURN(const auto damaged,
+                         scanner.ReadRange(damage_begin, damage_end - damage_begin));
+  std::string batches(damaged);
+  return CorrectBurst(batches, identity.salt, damage_begin, syndrome)
+             ? store_batches(damage_begin, batches)
+             : absl::OkStatus();
+}
+
+absl::Status SalvageRecords(const LogFile& file, const Region& region,
+                            WriteAheadLog::RecordVisitor visit_record) {
+  const LogOffset region_offset = file.start_offset + (region.position - kFileHeaderBytes);
+  uint64_t searched_bytes = 0;
+  for (size_t index = kBatchHeaderBytes; index + kRecordHeaderBytes < region.bytes.size() &&
+                                         searched_bytes < kMaxSearchBytesPerRegion;) {
+    const auto size = LoadFixed<uint32_t>(&region.bytes[index]);
+    const std::string_view record = region.bytes.substr(index, kRecordHeaderBytes + size);
+    if (size != 0 && IsRecordValid(record, file.salt, region_offset + index)) {
+      NYALA_RETURN_IF_ERROR(
+          visit_record({region_offset + index, size}, record.substr(kRecordHeaderBytes)));
+      index += record.size();
+    } else {
+      if (size < record.size()) searched_bytes += size;
+      ++index;
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path) {
+  const LogDirectory directory(runtime.file_system, directory_path);
+  NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, FileScanner::Mode::kStrict));
+  const auto make_spare = [&](uint64_t sequence) {
+    return LogFile{sequence, runtime.random.GenerateUint64() | 1};
+  };
+  const auto spares_begin = std::find_if(files.rbegin(), files.rend(), [](const auto& file) {
+                              return file.is_used();
+                            }).base();
+  int64_t budget_bytes = kMaxBitSearchBytes;
+  for (auto file = files.begin(); file != files.end(); ++file) {
+    const uint64_t sequence = file->identity.sequence;
+    if (file->is_used()) {
+      NYALA_RETURN_IF_ERROR(CorrectBatches(runtime, directory, *file, budget_bytes));
+    }
+    if (file > spares_begin) {
+      for (uint64_t missing = file[-1].identity.sequence + 1; missing < sequence; ++missing) {
+        NYALA_RETURN_IF_ERROR(directory.CreateFile(make_spare(missing)));
+      }
+    }
+    // The first file without batches could also be a used one that has lost all of them.
+    const bool is_spare = file > spares_begin || file + 1 == files.end() || file->has_earlier_use ||
+                          file->file_bytes == kFileHeaderBytes;
+    if (file->has_valid_header || !(file->is_used() || is_spare)) continue;
+    NYALA_RETURN_IF_ERROR(
+        directory.ResetFile(file->is_used() ? file->identity : make_spare(sequence)));
+    runtime.metrics.CountEvent("wal_restored_headers_total");
+    runtime.logger.LogWarning("Restored the damaged header of %s", directory.GetFilePath(sequence));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SalvageLog(FileSystem& file_system, const std::string& directory_path,
+                        WriteAheadLog::RecordVisitor visit_record) {
+  constexpr FileScanner::Mode kMode = FileScanner::Mode::kSalvage;
+  const LogDirectory directory(file_system, directory_path);
+  NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, kMode));
+  for (const SurveyedFile& file : files) {
+    if (!file.is_used()) continue;
+    NYALA_ASSIGN_OR_RETURN(FileScanner scanner,
+                           FileScanner::Open(directory, file.identity.sequence, kMode));
+    for (uint64_t position = kFileHeaderBytes;;) {
+      NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
+      if (!region) break;
+      NYALA_RETURN_IF_ERROR(SalvageRecords(file.identity, *region, visit_record));
+      position += region->bytes.size();
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::wal

@@ -1,0 +1,80 @@
+#include "wal/file_scanner.h"
+
+#include <algorithm>
+#include <string>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "runtime/read_retry.h"
+
+namespace nyala::wal {
+
+absl::StatusOr<FileScanner> FileScanner::Open(const LogDirectory& directory, uint64_t sequence,
+                                              Mode mode) {
+  FileScanner scanner;
+  scanner.mode_ = mode;
+  const OpenMode open_mode = mode == Mode::kStrict ? OpenMode::kReadWrite : OpenMode::kReadOnly;
+  NYALA_ASSIGN_OR_RETURN(scanner.file_, directory.OpenFile(sequence, open_mode));
+  NYALA_ASSIGN_OR_RETURN(scanner.file_bytes_, scanner.file_->GetSize());
+  return scanner;
+}
+
+absl::StatusOr<std::string_view> FileScanner::ReadRange(uint64_t position, uint64_t size) {
+  if (position >= file_bytes_) return std::string_view();
+  size = std::min(size, file_bytes_ - position);
+  if (position < window_begin_ || position + size > window_end_) {
+    const uint64_t window_bytes = std::min(size + kReadAheadBytes, file_bytes_ - position);
+    if (window_bytes > capacity_) {
+      capacity_ = 2 * window_bytes;
+      buffer_ = std::make_unique_for_overwrite<char[]>(capacity_);
+    }
+    NYALA_RETURN_IF_ERROR(ReadWindow(position, {buffer_.get(), window_bytes}));
+    window_begin_ = position;
+    window_end_ = position + window_bytes;
+  }
+  return std::string_view(buffer_.get() + (position - window_begin_), size);
+}
+
+absl::Status FileScanner::OverwriteRange(uint64_t position, std::string_view bytes) {
+  window_end_ = window_begin_;
+  NYALA_RETURN_IF_ERROR(file_->Write(position, {&bytes, 1}));
+  return file_->Sync();
+}
+
+absl::Status FileScanner::ReadWindow(uint64_t position, std::span<char> target) {
+  absl::Status status = ReadWithRetries(*file_, position, target);
+  if (!absl::IsDataLoss(status)) return status;
+  if (mode_ == Mode::kStrict) return absl::UnavailableError(status.message());
+  while (!target.empty()) {
+    const std::span block =
+        target.first(std::min(target.size(), kDeviceBlockBytes - position % kDeviceBlockBytes));
+    if (!ReadWithRetries(*file_, position, block).ok()) std::ranges::fill(block, '\0');
+    position += block.size();
+    target = target.subspan(block.size());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::optional<FileScanner::FoundHeader>> FileScanner::FindHeader(
+    uint64_t position, std::optional<uint64_t> salt, uint64_t range_bytes) {
+  const uint64_t end_position =
+      std::min(file_bytes_, position + std::min(range_bytes, file_bytes_));
+  std::string pattern;  // An empty one matches everywhere.
+  if (salt) AppendFixed(pattern, *salt);
+  for (; position < end_position; position += kReadAheadBytes) {
+    NYALA_ASSIGN_OR_RETURN(const std::string_view chunk,
+                           ReadRange(position, kReadAheadBytes + kBatchHeaderBytes));
+    if (chunk.size() < kBatchHeaderBytes) break;
+    for (size_t index = chunk.find(pattern); index <= chunk.size() - kBatchHeaderBytes;
+         index = chunk.find(pattern, index + 1)) {
+      const std::string_view bytes = chunk.substr(index);
+      if (const std::optional<BatchHeader> header =
+              DecodeBatchHeader(bytes, LoadFixed<uint64_t>(bytes.data()), position + index)) {
+        return FoundHeader{position + index, *header};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace nyala::wal

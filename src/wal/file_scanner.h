@@ -1,0 +1,57 @@
+// Reads one log file through a buffer that grows to the largest range requested.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "wal/log_directory.h"
+#include "wal/log_format.h"
+
+namespace nyala::wal {
+
+class FileScanner {
+ public:
+  static constexpr uint64_t kReadAheadBytes = 128 * kKiB;
+
+  enum class Mode {
+    kStrict,   // The file is writable. A read error gives Unavailable: it proves no damage.
+    kSalvage,  // The file is read-only. Unreadable blocks read as zeros.
+  };
+
+  struct FoundHeader {
+    uint64_t position = 0;
+    BatchHeader header;
+  };
+
+  static absl::StatusOr<FileScanner> Open(const LogDirectory& directory, uint64_t sequence,
+                                          Mode mode = Mode::kStrict);
+
+  uint64_t file_bytes() const { return file_bytes_; }
+
+  // The result is shorter than `size` if the file ends, and is valid until the next call.
+  absl::StatusOr<std::string_view> ReadRange(uint64_t position, uint64_t size);
+
+  // Writes and syncs.
+  absl::Status OverwriteRange(uint64_t position, std::string_view bytes);
+
+  // The first valid batch header or sync marker in about `range_bytes` from `position` on. Without
+  // `salt`, one with any salt is accepted, which is much slower.
+  absl::StatusOr<std::optional<FoundHeader>> FindHeader(uint64_t position,
+                                                        std::optional<uint64_t> salt,
+                                                        uint64_t range_bytes = UINT64_MAX);
+
+ private:
+  absl::Status ReadWindow(uint64_t position, std::span<char> target);
+
+  Mode mode_ = Mode::kStrict;
+  std::unique_ptr<File> file_;
+  uint64_t file_bytes_ = 0;
+  std::unique_ptr<char[]> buffer_;
+  uint64_t capacity_ = 0;
+  uint64_t window_begin_ = 0;  // The buffer holds this range of the file.
+  uint64_t window_end_ = 0;
+};
+
+}  // namespace nyala::wal
