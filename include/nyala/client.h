@@ -127,6 +127,16 @@ class Client {
     return RecoverTabletsAsync(std::move(lost_addresses), is_dry_run, timeout).Get();
   }
 
+  // Rebuilds a master group that has lost its majority for good, from the most recent copy of the
+  // catalog on this client's masters and from the tablet servers' replicas. DDL may be lost. The
+  // master with that copy becomes the only member; add the others with ChangeMasters().
+  Future<absl::StatusOr<MasterRecoveryResult>> RecoverMastersAsync(
+      bool is_dry_run, Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<MasterRecoveryResult> RecoverMasters(bool is_dry_run,
+                                                      Duration timeout = kDefaultTimeout) const {
+    return RecoverMastersAsync(is_dry_run, timeout).Get();
+  }
+
   // Checks once. A cluster that cannot be reached is reported as unhealthy.
   Future<ClusterHealth> CheckClusterAsync(ClusterCheckOptions options = {}) const;
   ClusterHealth CheckCluster(ClusterCheckOptions options = {}) const {

@@ -212,6 +212,12 @@ struct TabletRecoveryResult {
   uint64_t uncommitted_entry_count = 0;
 };
 
+struct MasterRecoveryResult {
+  std::string source_address;   // Of the master with the most recent copy of the catalog.
+  uint64_t last_timestamp = 0;  // Of that copy. Later DDL may be lost, unless `findings` lists it.
+  std::vector<std::string> findings;  // How the tablet servers' replicas differ from the copy.
+};
+
 enum class MasterChange : uint8_t { kAdd, kRemove };
 
 // A server whose disk is low takes no new replica. One whose disk is full also stores no new rows.

@@ -75,6 +75,14 @@ nb::list ExportRecoveryResults(const std::vector<TabletRecoveryResult>& results)
   return tablets;
 }
 
+nb::dict ExportMasterRecovery(const MasterRecoveryResult& result) {
+  nb::dict recovery;
+  recovery["source"] = result.source_address;
+  recovery["last_timestamp"] = result.last_timestamp;
+  recovery["findings"] = result.findings;
+  return recovery;
+}
+
 nb::dict ExportClusterHealth(const ClusterHealth& health) {
   nb::list unhealthy_tablets;
   for (const ClusterHealth::UnhealthyTablet& unhealthy : health.unhealthy_tablets) {
@@ -160,6 +168,11 @@ void DefineClientClass(nb::module_& module) {
               double timeout) {
              return ExportRecoveryResults(GetValueOrRaise(AwaitResult(
                  self.get().RecoverTabletsAsync(addresses, is_dry_run, ConvertSeconds(timeout)))));
+           })
+      .def("recover_masters",
+           [](Self self, bool is_dry_run, double timeout) {
+             return ExportMasterRecovery(GetValueOrRaise(
+                 AwaitResult(self.get().RecoverMastersAsync(is_dry_run, ConvertSeconds(timeout)))));
            })
       .def("check_cluster",
            [](Self self, bool verify_checksums, double master_timeout) {

@@ -179,6 +179,15 @@ class Client:
         """
         return self._native.recover_tablets(list(lost_addresses), dry_run, timeout)
 
+    def recover_masters(
+        self, dry_run: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> dict[str, Any]:
+        """Rebuilds a master group without a majority, with the "source" master as its only member.
+
+        DDL may be lost. Returns what `nyala master recover --json` prints.
+        """
+        return self._native.recover_masters(dry_run, timeout)
+
     def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
         """Asks every server, and returns the document of `nyala cluster check --json`.
 

@@ -5,6 +5,7 @@
 #include "client/admin/catalog_client.h"
 #include "client/admin/cluster_checker.h"
 #include "client/admin/cluster_initializer.h"
+#include "client/admin/master_recovery.h"
 #include "client/read/merged_scan.h"
 #include "client/read/row_reader.h"
 #include "client/read/scan_planner.h"
@@ -258,6 +259,13 @@ void ClientCore::ChangeMasters(MasterChange change, const std::string& address, 
       [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
         response.ok() ? on_done(response->is_complete()) : on_done(response.status());
       });
+}
+
+void ClientCore::RecoverMasters(bool is_dry_run, Duration timeout,
+                                ResultCallback<MasterRecoveryResult> on_done) {
+  Components& core = *components_;
+  client::RecoverMasters(core.context, is_dry_run, core.ComputeDeadline(timeout),
+                         core.Defer(std::move(on_done)));
 }
 
 void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,

@@ -62,7 +62,7 @@ HttpResponse ServePage(const Runtime& runtime, const Server& server, uint64_t st
   if (path == "/metrics") {
     // A rejoin restarts the server, which resets every counter, so alerts need this gauge.
     runtime.metrics.GetMetric("has_discarded_data")
-        .Set(server.GetHost().HasDiscardedData() ? 1 : 0);
+        .Set(server.GetHost().HasQuarantinedData() ? 1 : 0);
     return {200,
             FormatMetrics(runtime.metrics.GetValues()) + FormatMetrics(server.GetTableMetrics()) +
                 FormatProcessMetrics(start_wall_time_nanos),

@@ -83,6 +83,13 @@ std::vector<TabletId> Table::ListKeptTablets() const {
   return kept_ids;
 }
 
+absl::Status Catalog::ApplyEncodedCommand(std::string_view bytes, Timestamp timestamp) {
+  proto::CatalogCommand command;
+  return command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
+             ? ApplyCommand(command, timestamp)
+             : absl::DataLossError("catalog command is malformed");
+}
+
 absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp) {
   if (command.format_version() != kCatalogFormatVersion) {
     return absl::FailedPreconditionError(
@@ -412,8 +419,10 @@ uint64_t Catalog::CountPlannedTablets() const {
 }
 
 bool Catalog::IsTabletDropped(TabletId tablet_id) const {
+  const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
   return tablet_id > kCatalogTabletId && tablet_id.value() < next_tablet_id_ &&
-         tablets_.Find(tablet_id) == nullptr;
+         tablets_.Find(tablet_id) == nullptr &&
+         (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 == 0;
 }
 
 ServerId Catalog::FindSurvivor(TabletId tablet_id) const {

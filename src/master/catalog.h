@@ -30,6 +30,9 @@ struct Tablet {
   Configuration configuration;  // Committed in the tablet's log, and possibly outdated.
 };
 
+// Gives CatalogSnapshot.tablets.
+std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets);
+
 struct Table {
   bool IsVisible() const;
   uint32_t GetReplicationFactor() const;
@@ -70,6 +73,7 @@ class Catalog {
 
   // Fails only if the command is malformed or has an unknown format version.
   absl::Status ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp);
+  absl::Status ApplyEncodedCommand(std::string_view bytes, Timestamp timestamp);
 
   // Captures the state without a copy of each tablet. The result may run on another thread while
   // commands are applied, and is destroyed on this one.
@@ -86,6 +90,7 @@ class Catalog {
   const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
+  const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
@@ -102,7 +107,8 @@ class Catalog {
   uint64_t CountPlannedTablets() const;
 
   // A tablet leaves the catalog only after it was sealed, or without ever having been visible, so
-  // this is proof that its replicas may be deleted. An ID that was never assigned proves nothing.
+  // this is proof that its replicas may be deleted. An ID that was never assigned, or only by a
+  // lost catalog, proves nothing.
   bool IsTabletDropped(TabletId tablet_id) const;
 
   // The replica from which the tablet is being recovered, or zero.
@@ -139,6 +145,8 @@ class Catalog {
   absl::btree_set<ServerId> lost_server_ids_;
   absl::btree_set<std::string> removed_addresses_;
   std::map<TabletId, ServerId> survivor_ids_;
+  std::vector<uint64_t> unknown_tablet_id_bounds_;
+  std::vector<uint64_t> retired_master_ids_;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
 

@@ -33,6 +33,18 @@ bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
 
 }  // namespace
 
+std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets) {
+  std::string output;
+  ConfigurationEncoder encoder;
+  TabletId previous_id;
+  tablets.VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
+    AppendVarint(output, tablet_id.value() - previous_id.value(), tablet.table_id.value());
+    encoder.AppendConfiguration(output, tablet.configuration);
+    previous_id = tablet_id;
+  });
+  return output;
+}
+
 absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
   proto::CatalogSnapshot snapshot;
   snapshot.set_format_version(kCatalogFormatVersion);
@@ -66,16 +78,14 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
     survivor.set_server_id(server_id.value());
   }
 
+  snapshot.mutable_unknown_tablet_id_bounds()->Assign(unknown_tablet_id_bounds_.begin(),
+                                                      unknown_tablet_id_bounds_.end());
+  snapshot.mutable_retired_master_ids()->Assign(retired_master_ids_.begin(),
+                                                retired_master_ids_.end());
+
   return
       [snapshot = std::move(snapshot), tablets = TabletMap<Tablet>::Snapshot(tablets_)]() mutable {
-        std::string& output = *snapshot.mutable_tablets();
-        ConfigurationEncoder encoder;
-        TabletId previous_id;
-        tablets.VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
-          AppendVarint(output, tablet_id.value() - previous_id.value(), tablet.table_id.value());
-          encoder.AppendConfiguration(output, tablet.configuration);
-          previous_id = tablet_id;
-        });
+        snapshot.set_tablets(EncodeTablets(std::move(tablets)));
         return std::exchange(snapshot, {}).SerializeAsString();
       };
 }
@@ -95,6 +105,10 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
   restored.observer_ = observer_;
   restored.next_table_id_ = snapshot.next_table_id();
   restored.next_tablet_id_ = snapshot.next_tablet_id();
+  restored.unknown_tablet_id_bounds_.assign(snapshot.unknown_tablet_id_bounds().begin(),
+                                            snapshot.unknown_tablet_id_bounds().end());
+  restored.retired_master_ids_.assign(snapshot.retired_master_ids().begin(),
+                                      snapshot.retired_master_ids().end());
   for (const proto::ServerRecord& record : snapshot.servers()) {
     restored.servers_[ServerId(record.server_id())] = record;
   }

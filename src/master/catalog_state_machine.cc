@@ -3,11 +3,8 @@
 namespace nyala::master {
 
 void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
-  proto::CatalogCommand message;
   const absl::Status status =
-      message.ParseFromArray(command.payload.data(), static_cast<int>(command.payload.size()))
-          ? catalog_.ApplyCommand(message, command.timestamp)
-          : absl::DataLossError("catalog command is malformed");
+      catalog_.ApplyEncodedCommand(command.payload.view(), command.timestamp);
   if (!status.ok()) {
     // Skipping the command would make this master's catalog differ from the others'.
     context_.runtime.process.Terminate(status);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "base/check.h"
 
 namespace nyala::master {
 namespace {
@@ -53,7 +54,10 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   }
   proto::HeartbeatResponse response;
   const ClusterId cluster_id = context_.host.GetClusterId();
-  if (!cluster_id) return response;
+  if (!cluster_id) {
+    context_.unregistered_addresses.insert(request.server().address());
+    return response;
+  }
   if (request.cluster_id() != 0 && request.cluster_id() != cluster_id.value()) {
     return absl::PermissionDeniedError(absl::StrFormat(
         "tablet server %s belongs to cluster %016x, but master %s belongs to cluster %016x",
@@ -86,6 +90,9 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
     response.set_is_rolled_back(true);
     return response;
   }
+  NYALA_RETURN_IF_ERROR(address_arbiter_.CheckClaim(server_id, request.server().address()));
+  for (const uint64_t id : context_.catalog.retired_master_ids())
+    response.add_retired_master_ids(id);
   context_.host.SetServerAddress(server_id, request.server().address());
   for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
     context_.host.DeclareServerLost(lost_id);

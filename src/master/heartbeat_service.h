@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "master/address_arbiter.h"
 #include "master/master_context.h"
 #include "master/paced_task_queue.h"
 #include "rpc/rpc_server.h"
@@ -28,6 +29,7 @@ class HeartbeatService {
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;
+  AddressArbiter address_arbiter_{context_};
   // After a start or a pause of this master, all servers send their full reports at once.
   PacedTaskQueue large_reports_;
   // The running time at which a tablet server first confirmed this boot's history.

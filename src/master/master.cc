@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "master/catalog_recovery.h"
 #include "master/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
 #include "master/command_router.h"
@@ -10,6 +11,7 @@
 #include "master/leader.h"
 #include "master/master_metrics.h"
 #include "master/metadata_service.h"
+#include "master/quarantine_review.h"
 #include "master/server_state_logger.h"
 #include "master/status_page.h"
 
@@ -46,6 +48,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
         host_(std::move(host)) {
     catalog_.SetObserver(view_);
     RegisterLeaderMethods();
+    RegisterCatalogRecovery(context_, *rpc_server_);
     rpc::RegisterRelayService(runtime_, *rpc_server_, *rpc_client_);
   }
 
@@ -118,6 +121,11 @@ class MasterServer final : public Master, public replication::HostDelegate {
         [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
           leader.tablet_recovery.HandleRecoverTablets(request, std::move(call));
         });
+    RegisterLeaderMethod<proto::CheckQuarantineRequest, proto::CheckQuarantineResponse>(
+        proto::METHOD_CHECK_QUARANTINE,
+        [this](Leader&, const auto& request, rpc::ServerCallPtr call) {
+          call->Respond(ReviewQuarantine(catalog_, host_->GetClusterId(), request));
+        });
     RegisterLeaderMethod<proto::ChangeMastersRequest, proto::ChangeMastersResponse>(
         proto::METHOD_CHANGE_MASTERS,
         [](Leader& leader, const auto& request, rpc::ServerCallPtr call) {
@@ -178,17 +186,8 @@ class MasterServer final : public Master, public replication::HostDelegate {
     RunStep();
     UpdateGauges(context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr);
     server_state_logger_.LogChanges(view_, runtime_.logger);
-    if (host_->HasDiscardedData() && IsSettledVoter()) host_->RemoveDiscardedData();
+    RemoveSupersededCatalogs(context_);
     tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
-  }
-
-  // A master becomes a voter only after it has caught up with a majority.
-  bool IsSettledVoter() const {
-    const replication::Replica* replica = context_.FindCatalogReplica();
-    if (replica == nullptr || !replica->GetLeaderId()) return false;
-    const Configuration configuration = context_.GetMasterConfiguration();
-    return configuration.FindMember(host_->GetServerId()) != nullptr &&
-           !configuration.HasPendingChange();
   }
 
   Runtime runtime_;

@@ -72,6 +72,8 @@ struct MasterContext {
   LogIndex applied_index = 0;  // Of the last command that this process applied.
   // Set while this master leads and every tablet has a leader and all its voters on live servers.
   std::optional<Duration> healthy_since_time;
+  // Of the tablet servers that sent heartbeats while this master had no cluster.
+  absl::btree_set<std::string> unregistered_addresses;
 };
 
 absl::Status MakeUnknownAddressError(const std::string& address);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "replication/quarantine.h"
 
 namespace nyala::master {
 namespace {
@@ -19,6 +20,32 @@ bool HasMajorityWithout(const Configuration& configuration,
       if (!lost_ids.contains(member.server_id)) ++remaining_count;
     }
     if (remaining_count < GetMajority(voter_count)) return false;
+  }
+  return true;
+}
+
+struct Candidate {
+  ServerId server_id;
+  uint64_t last_term = 0;
+  LogIndex last_index = 0;
+  bool is_corrupt = false;
+  bool is_quarantined = false;
+};
+
+// Adds the server's replica of the tablet, if it has one. Returns false if it has not answered.
+template <typename Replica>
+bool AddCandidate(const std::map<ServerId, std::map<TabletId, Replica>>& answers,
+                  ServerId server_id, TabletId tablet_id, std::vector<Candidate>& candidates) {
+  const auto answer = answers.find(server_id);
+  if (answer == answers.end()) return false;
+  if (const auto found = answer->second.find(tablet_id); found != answer->second.end()) {
+    Candidate candidate{server_id, found->second.last_term(), found->second.last_index()};
+    if constexpr (std::is_same_v<Replica, proto::QuarantinedReplica>) {
+      candidate.is_quarantined = true;
+    } else {
+      candidate.is_corrupt = found->second.is_corrupt();
+    }
+    candidates.push_back(candidate);
   }
   return true;
 }
@@ -68,6 +95,7 @@ absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
 
 void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
   absl::btree_set<ServerId> surveyed_ids;
+  std::map<ServerId, proto::InspectQuarantineRequest> inspections;
   for (const auto& [tablet_id, problem] : repair_planner_.problems()) {
     const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
     if (tablet == nullptr || context_.view.FindLiveLeader(tablet_id) ||
@@ -78,14 +106,22 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
     for (const Member& member : tablet->configuration.members) {
-      if (!recovery->lost_ids.contains(member.server_id)) surveyed_ids.insert(member.server_id);
+      if (!recovery->lost_ids.contains(member.server_id)) {
+        surveyed_ids.insert(member.server_id);
+      } else if (const ServerId successor_id = FindSuccessor(member.server_id)) {
+        inspections[successor_id].add_tablet_ids(tablet_id.value());
+      }
     }
   }
-  if (surveyed_ids.empty()) return CommitSurvivors(recovery);
+  recovery->open_call_count = surveyed_ids.size() + inspections.size();
+  if (recovery->open_call_count == 0) return CommitSurvivors(recovery);
 
+  for (auto& [server_id, inspection] : inspections) {
+    inspection.set_cluster_id(context_.host.GetClusterId().value());
+    InspectQuarantine(recovery, server_id, inspection);
+  }
   proto::GetServerStatusRequest request;
   request.set_include_replicas(true);
-  recovery->open_call_count = surveyed_ids.size();
   for (const ServerId server_id : surveyed_ids) {
     context_.CallTabletServer<proto::GetServerStatusResponse>(
         server_id, proto::METHOD_GET_SERVER_STATUS, request,
@@ -103,6 +139,28 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
   }
 }
 
+ServerId TabletRecovery::FindSuccessor(ServerId lost_id) const {
+  const ServerView* server =
+      context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
+  return server != nullptr && server->IsLive() ? server->id : ServerId();
+}
+
+void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,
+                                       const proto::InspectQuarantineRequest& request) {
+  context_.CallTabletServer<proto::InspectQuarantineResponse>(
+      server_id, proto::METHOD_INSPECT_QUARANTINE, request,
+      guard_.Wrap([this, recovery, server_id](const auto& reply) {
+        if (reply.ok()) {
+          auto& replicas = recovery->quarantined_replicas[server_id];
+          for (const proto::QuarantinedReplica& replica : reply->message.replicas()) {
+            auto& best = replicas.try_emplace(TabletId(replica.tablet_id()), replica).first->second;
+            if (replication::IsMoreRecent(replica, best)) best = replica;
+          }
+        }
+        if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
+      }));
+}
+
 absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery,
                                                         TabletId tablet_id) const {
   const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
@@ -110,26 +168,33 @@ absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery
   const ServerId committed_id = context_.catalog.FindSurvivor(tablet_id);
   if (committed_id && !recovery.lost_ids.contains(committed_id)) return committed_id;
 
-  ServerId best_id;
-  std::pair<uint64_t, LogIndex> best_position;
+  std::vector<Candidate> candidates;
   for (const Member& member : tablet->configuration.members) {
-    if (recovery.lost_ids.contains(member.server_id)) continue;
-    const auto server = recovery.surveyed_replicas.find(member.server_id);
-    if (server == recovery.surveyed_replicas.end()) {
+    const bool is_lost = recovery.lost_ids.contains(member.server_id);
+    const ServerId server_id = is_lost ? FindSuccessor(member.server_id) : member.server_id;
+    if (!server_id) continue;
+    const std::string address = context_.GetTabletServerAddress(server_id).address();
+    if (is_lost) {
+      if (!AddCandidate(recovery.quarantined_replicas, server_id, tablet_id, candidates)) {
+        return absl::UnavailableError(absl::StrFormat(
+            "%s has not verified its quarantined data yet; repeat the command", address));
+      }
+    } else if (!AddCandidate(recovery.surveyed_replicas, server_id, tablet_id, candidates)) {
       return absl::UnavailableError(
-          absl::StrFormat("its member %s does not answer; start it, or name it as lost",
-                          context_.GetTabletServerAddress(member.server_id).address()));
-    }
-    const auto replica = server->second.find(tablet_id);
-    if (replica == server->second.end() || replica->second.is_corrupt()) continue;
-    const std::pair position(replica->second.last_term(), replica->second.last_index());
-    if (!best_id || position > best_position) {
-      best_id = member.server_id;
-      best_position = position;
+          absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
     }
   }
-  if (best_id) return best_id;
-  return absl::DataLossError("no intact replica survives; drop its range or its table");
+  if (std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
+    return absl::DataLossError("no intact replica survives; drop its range or its table");
+  }
+  const Candidate best = std::ranges::max(candidates, {}, [](const Candidate& each) {
+    return std::tuple(each.last_term, each.last_index, !each.is_corrupt, !each.is_quarantined);
+  });
+  if (!best.is_corrupt) return best.server_id;
+  // The new group would delete that replica, with the only copy of its last entries.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "its most recent replica, on %s, is corrupt; stop that server and name it as lost",
+      context_.GetTabletServerAddress(best.server_id).address()));
 }
 
 void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
@@ -169,7 +234,11 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
     const ServerId survivor_id = context_.catalog.FindSurvivor(tablet_id);
     result.set_survivor_address(context_.GetTabletServerAddress(survivor_id).address());
     result.set_refusal("the survivor did not answer; repeat the command");
-    if (survivor_id) requests[survivor_id].add_tablet_ids(tablet_id.value());
+    if (!survivor_id) continue;
+    requests[survivor_id].add_tablet_ids(tablet_id.value());
+    if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
+      *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());
+    }
   }
   if (requests.empty()) return Respond(*recovery);
 

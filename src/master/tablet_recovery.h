@@ -27,6 +27,8 @@ class TabletRecovery {
     absl::btree_set<ServerId> lost_ids;  // Including those that were declared earlier.
     std::map<TabletId, proto::RecoverTabletsResponse::Tablet> results;
     std::map<ServerId, std::map<TabletId, proto::ReplicaStatus>> surveyed_replicas;
+    // The most recent one on each server that has replaced a lost member at its address.
+    std::map<ServerId, std::map<TabletId, proto::QuarantinedReplica>> quarantined_replicas;
     size_t open_call_count = 0;
   };
   using RecoveryRef = std::shared_ptr<Recovery>;
@@ -38,6 +40,10 @@ class TabletRecovery {
   void SendRecoverReplicas(const RecoveryRef& recovery);
   void Respond(Recovery& recovery) const;
 
+  void InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,
+                         const proto::InspectQuarantineRequest& request);
+  // The live server at the address of `lost_id`, or zero.
+  ServerId FindSuccessor(ServerId lost_id) const;
   absl::StatusOr<ServerId> ChooseSurvivor(const Recovery& recovery, TabletId tablet_id) const;
 
   MasterContext& context_;

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <vector>
 
 #include "raft/log.h"
+#include "replication/state_machine.h"
 
 namespace nyala::replication {
 
@@ -19,5 +22,9 @@ inline void DecodeEntryKind(uint64_t kind, raft::Entry& entry) {
 
 // Whether the type is known, and the payload fits it at `index`.
 bool IsValidEntry(LogIndex index, const raft::Entry& entry);
+
+// The decompressed commands among `entries`, the first of which has `first_index`.
+absl::StatusOr<std::vector<CommittedCommand>> DecodeCommands(LogIndex first_index,
+                                                             std::span<const raft::Entry> entries);
 
 }  // namespace nyala::replication

@@ -10,6 +10,7 @@
 #include "proto/common.pb.h"
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
+#include "replication/quarantine.h"
 #include "replication/replica.h"
 #include "replication/state_machine.h"
 #include "rpc/rpc_client.h"
@@ -24,7 +25,7 @@ namespace nyala::replication {
 class Host {
  public:
   // Opens or creates the data directory and reads the log, blocking. An empty directory gets a new
-  // server ID. So does one whose log is damaged, after its contents have been moved aside.
+  // server ID. So does one whose log is damaged beyond repair, after its contents are quarantined.
   static absl::StatusOr<std::unique_ptr<Host>> Open(const Runtime& runtime, HostOptions options,
                                                     rpc::RpcServer& rpc_server,
                                                     rpc::RpcClient& rpc_client);
@@ -112,14 +113,21 @@ class Host {
   // a new server if it returns.
   virtual void BanServer(ServerId server_id) = 0;
 
-  // Whether data that RejoinAsNewServer() moved aside is still on disk.
-  virtual bool HasDiscardedData() const = 0;
+  // Quarantine and forced recovery.
 
-  // Removes that data in the background. The role calls this once no tablet can need it.
-  virtual void RemoveDiscardedData() = 0;
+  virtual Quarantine& GetQuarantine() = 0;
+  bool HasQuarantinedData() { return !GetQuarantine().GetDirectories().empty(); }
 
-  // A witness has found this server's disk rolled back. Moves the data aside, and restarts the
-  // process as a new server.
+  // Both describe a current replica, which must exist, with its entries that may never commit.
+  virtual proto::QuarantinedReplica SummarizeReplica(TabletId tablet_id) const = 0;
+  virtual absl::StatusOr<std::vector<CommittedCommand>> ListUnappliedCommands(
+      TabletId tablet_id) const = 0;
+
+  // Creates a group that supersedes that of `origin`, with this server as its only member, from a
+  // snapshot without extents. Requires that the tablet has no replica here.
+  virtual absl::Status FoundGroup(const proto::QuarantinedReplica& origin, std::string state) = 0;
+
+  // Quarantines all of the server's data, and restarts the process as a new server.
   virtual void RejoinAsNewServer(const std::string& reason) = 0;
 };
 

@@ -23,6 +23,7 @@ PeerRole GetRequiredRole(proto::Method method) {
     case proto::METHOD_SET_SERVER_MODE:
     case proto::METHOD_CHANGE_MASTERS:
     case proto::METHOD_RECOVER_TABLETS:
+    case proto::METHOD_RECOVER_CATALOG:
       return PeerRole::kAdmin;
     default:  // Copies, reports, replica commands, and any method that is not listed above.
       return PeerRole::kNode;

@@ -13,6 +13,7 @@
 #include "absl/strings/strip.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "runtime/read_retry.h"
 
 namespace nyala::storage {
 namespace {
@@ -206,7 +207,7 @@ class PackedExtent final : public Extent {
     }
     const auto file = file_->directory->OpenForReading(location_.file_id, mode);
     absl::Status status =
-        file.ok() ? (*file)->Read(location_.offset + offset, target) : file.status();
+        file.ok() ? ReadWithRetries(**file, location_.offset + offset, target) : file.status();
     if (absl::IsNotFound(status) || absl::IsOutOfRange(status)) {
       return absl::DataLossError(absl::StrCat(file_->directory->GetFilePath(location_.file_id),
                                               " is missing or truncated: ", status.message()));
@@ -351,6 +352,15 @@ class PackedExtentStore final : public ExtentStore {
           directory_->GetFilePath(location.file_id), *size, location.size, location.offset));
     }
     return std::make_shared<PackedExtent>(found->second, location);
+  }
+
+  ExtentRef ReferenceLostExtent(const ExtentLocation& location) override {
+    const std::lock_guard lock(mutex_);
+    const auto found = listed_files_.find(location.file_id);
+    return std::make_shared<PackedExtent>(
+        found != listed_files_.end() ? found->second
+                                     : std::make_shared<PackedFile>(directory_, location.file_id),
+        location);
   }
 
   void FinishRecovery() override {

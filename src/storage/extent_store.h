@@ -87,6 +87,9 @@ class ExtentStore {
   // or too short. Only allowed before FinishRecovery().
   virtual absl::StatusOr<ExtentRef> RecoverExtent(const ExtentLocation& location) = 0;
 
+  // Stands in for an extent for which RecoverExtent() gave DataLoss. So do reads of its lost bytes.
+  virtual ExtentRef ReferenceLostExtent(const ExtentLocation& location) = 0;
+
   // Removes the files in which no extent is referenced. No file is removed before this call.
   virtual void FinishRecovery() = 0;
 

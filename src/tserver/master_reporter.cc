@@ -205,7 +205,10 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
   }
   host_.GetHybridClock().ObserveTimestamp(response.timestamp());
-  if (response.is_cluster_healthy() && host_.HasDiscardedData()) host_.RemoveDiscardedData();
+  if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);
+  for (const uint64_t master_id : response.retired_master_ids()) {
+    if (banned_master_ids_.insert(master_id).second) host_.BanServer(ServerId(master_id));
+  }
   link.state = Link::State::kConfirmed;
   has_been_confirmed_ = true;
   link.needs_full_report |= response.needs_full_report();

@@ -13,6 +13,7 @@
 #include "rpc/relay.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
+#include "tserver/quarantine_cleaner.h"
 #include "tserver/suspect_list.h"
 #include "tserver/tablet_server_options.h"
 
@@ -71,6 +72,8 @@ class MasterReporter {
   rpc::RelayingClient relaying_client_;
   SuspectList& suspects_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
+  QuarantineCleaner quarantine_cleaner_{runtime_, host_, *rpc_client_};
+  absl::btree_set<uint64_t> banned_master_ids_;
   Timer heartbeat_timer_;
   Timer report_timer_;
   bool has_been_confirmed_ = false;  // By any master, since the start.

@@ -35,6 +35,7 @@ class TableMetadata {
 
   TableId table_id() const { return table_id_; }
   const schema::SchemaRef& schema() const { return schema_; }
+  const schema::PartitionSchema& partition_schema() const { return partition_schema_; }
   Duration GetHistoryRetention() const;
 
   // Encodes this table with another schema.

@@ -67,6 +67,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   replication::Replica& replica() const { return replica_; }
   const TableMetadata& table() const { return *table_; }
   const schema::Schema& schema() const { return *table_->schema(); }
+  const schema::KeyRange& partition() const { return partition_; }
   bool is_sealed() const { return is_sealed_; }
   storage::TabletStore& store() { return *store_; }
   RetryRecords& retry_records() { return retry_records_; }

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "tserver/admin_service.h"
 #include "tserver/checksum_service.h"
+#include "tserver/description_service.h"
 #include "tserver/master_reporter.h"
 #include "tserver/memory_budget.h"
 #include "tserver/read_service.h"
@@ -67,6 +68,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
         std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
     RegisterReadService(context_, *rpc_server_);
     RegisterScanService(context_, *rpc_server_);
+    RegisterDescriptionService(context_, *rpc_server_);
     RegisterChecksumService(context_, *rpc_server_);
     RegisterAdminService(context_, *rpc_server_);
     rpc::RegisterRelayService(runtime, *rpc_server_, *rpc_client_);

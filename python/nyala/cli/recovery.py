@@ -10,13 +10,16 @@ from nyala.cli.output import print_json, print_table
 from nyala.client import Client
 
 
+def format_timestamp(timestamp: int) -> str:
+    return datetime.fromtimestamp(timestamp / 1e9, UTC).isoformat(timespec="milliseconds")
+
+
 def _describe_outcome(tablet: dict[str, Any], is_dry_run: bool) -> str:
     if tablet["refusal"]:
         return f"not recovered: {tablet['refusal']}"
     if is_dry_run:
         return "can be rebuilt"
-    last_time = datetime.fromtimestamp(tablet["last_timestamp"] / 1e9, UTC)
-    text = f"rebuilt; writes after {last_time.isoformat(timespec='milliseconds')} may be lost"
+    text = f"rebuilt; writes after {format_timestamp(tablet['last_timestamp'])} may be lost"
     if count := tablet["uncommitted_entry_count"]:
         text += f"; {count} log entries that may not have been acknowledged are applied"
     return text
@@ -48,8 +51,9 @@ def recover_tablets(
 ) -> None:
     """Declare the tablet servers at ADDRESS... lost for good, and rebuild their tablets.
 
-    Each tablet without a majority is rebuilt from one surviving replica, which may lack
-    acknowledged writes. A lost server that returns discards its data and joins as a new server.
+    Each tablet without a majority is rebuilt from its most recent replica, which may lack
+    acknowledged writes. That may be a quarantined one, if a server runs at ADDRESS again. A lost
+    server that returns quarantines its data and joins as a new server.
     """
     if not is_dry_run and not is_confirmed:
         planned = client.recover_tablets(addresses, dry_run=True)

@@ -26,6 +26,12 @@ class ClusterInitializer : public std::enable_shared_from_this<ClusterInitialize
             return on_done_(absl::InvalidArgumentError(
                 absl::StrCat(address, " is a tablet server, not a master")));
           }
+          if (status.cluster_id() == 0 && status.has_quarantined_data()) {
+            return on_done_(absl::FailedPreconditionError(absl::StrCat(
+                "master ", address,
+                " holds the quarantined catalog of a cluster; run 'nyala master "
+                "recover', or move the discarded-* directories away to start an empty cluster")));
+          }
           members_.push_back({address, ServerId(status.server_id()), status.cluster_id()});
           IdentifyNextMaster();
         });

@@ -140,6 +140,14 @@ Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> Client::RecoverTablets
       });
 }
 
+Future<absl::StatusOr<MasterRecoveryResult>> Client::RecoverMastersAsync(bool is_dry_run,
+                                                                         Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<MasterRecoveryResult>>(
+      [is_dry_run, timeout](ClientCore& core, auto promise) {
+        core.RecoverMasters(is_dry_run, timeout, std::move(promise));
+      });
+}
+
 Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {
   return host_->StartOperation<ClusterHealth>([options](ClientCore& core, auto promise) {
     core.CheckCluster(options, std::move(promise));

@@ -14,12 +14,11 @@ constexpr Duration kMaxPause = 50ms;
 
 }  // namespace
 
-CatchUpSender::CatchUpSender(ReplicaSet& replicas, DamageCallback on_log_damaged)
+CatchUpSender::CatchUpSender(ReplicaSet& replicas)
     : environment_(replicas.dependencies().environment),
       log_(replicas.dependencies().log),
       transport_(replicas.dependencies().transport),
-      replicas_(replicas),
-      on_log_damaged_(std::move(on_log_damaged)) {}
+      replicas_(replicas) {}
 
 void CatchUpSender::AddTablet(ServerId server_id, TabletId tablet_id) {
   queues_[server_id].tablet_ids.push_back(tablet_id);
@@ -76,12 +75,26 @@ void CatchUpSender::StartRound(ServerId server_id) {
         if (records.ok()) {
           FinishRound(server_id, std::move(batches), *records);
         } else if (absl::IsDataLoss(records.status())) {
-          // The log could not be replayed after a restart either.
-          on_log_damaged_(records.status());
+          AbandonRound(server_id, std::move(batches), records.status());
         } else {
           environment_.runtime.process.Terminate(records.status());
         }
       });
+}
+
+// The replicas' state is intact in memory, so checkpoints can replace the damaged records.
+void CatchUpSender::AbandonRound(ServerId server_id, std::vector<Batch> batches,
+                                 const absl::Status& cause) {
+  environment_.runtime.metrics.CountEvent("damaged_log_reads_total");
+  environment_.runtime.logger.LogError("Replacing the log by checkpoints: %s", cause.ToString());
+  for (Batch& batch : batches) {
+    batch.entries.clear();
+    if (HostedReplica* replica = replicas_.FindReplica(batch.tablet_id)) {
+      replica->GetGroupForInput().DropEntriesStoredBefore(log_.file_log().GetAppendedOffset());
+    }
+  }
+  replicas_.checkpointer().ReleaseDamagedLog();
+  FinishRound(server_id, std::move(batches), {});
 }
 
 void CatchUpSender::FinishRound(ServerId server_id, std::vector<Batch> batches,

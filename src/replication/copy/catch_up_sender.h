@@ -14,10 +14,7 @@ namespace nyala::replication {
 
 class CatchUpSender {
  public:
-  using DamageCallback = absl::AnyInvocable<void(const absl::Status&)>;
-
-  // `on_log_damaged` gets the DataLoss status of a record that cannot be read back.
-  CatchUpSender(ReplicaSet& replicas, DamageCallback on_log_damaged);
+  explicit CatchUpSender(ReplicaSet& replicas);
 
   // See raft::Environment::DeferSending().
   void AddTablet(ServerId server_id, TabletId tablet_id);
@@ -44,6 +41,7 @@ class CatchUpSender {
   };
 
   void StartRound(ServerId server_id);
+  void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
   void FinishRound(ServerId server_id, std::vector<Batch> batches,
                    const std::vector<SharedBuffer>& records);
 
@@ -51,7 +49,6 @@ class CatchUpSender {
   SharedLog& log_;
   PeerTransport& transport_;
   ReplicaSet& replicas_;
-  DamageCallback on_log_damaged_;
   absl::btree_map<ServerId, PeerQueue> queues_;
 };
 

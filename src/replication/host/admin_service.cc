@@ -27,7 +27,7 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   return status;
 }
 
-void GetServerStatus(ReplicaSet& replicas, const proto::GetServerStatusRequest& request,
+void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerStatusRequest& request,
                      rpc::ServerCallPtr call) {
   const ServerState& state = replicas.dependencies().server_state;
   proto::GetServerStatusResponse response;
@@ -38,6 +38,7 @@ void GetServerStatus(ReplicaSet& replicas, const proto::GetServerStatusRequest& 
   *response.mutable_disk() = space::ToProto(replicas.dependencies().environment.space->status());
   response.set_is_active(replicas.dependencies().liveness.is_serving());
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
+  response.set_has_quarantined_data(host.HasQuarantinedData());
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : replicas.replicas()) {
       proto::ReplicaStatus& status = *response.add_replicas() = GetDetailedStatus(*replica);
@@ -104,7 +105,8 @@ void RenewIdentity(Host& host, ReplicaSet& replicas, const proto::RenewIdentityR
 void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender) {
   rpc::RpcServer& server = replicas.dependencies().environment.rpc_server;
   server.RegisterMethod<proto::GetServerStatusRequest>(
-      proto::METHOD_GET_SERVER_STATUS, std::bind_front(&GetServerStatus, std::ref(replicas)));
+      proto::METHOD_GET_SERVER_STATUS,
+      std::bind_front(&GetServerStatus, std::ref(host), std::ref(replicas)));
   server.RegisterMethod<proto::ReplaceReplicaRequest>(
       proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(replicas)));
   server.RegisterMethod<proto::TransferLeadershipRequest>(

@@ -5,13 +5,15 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "replication/proto_conversion.h"
+#include "wal/damaged_log.h"
 
 namespace nyala::replication {
 namespace {
 
-constexpr const char* kDiscardedPrefix = "discarded-";
+constexpr const char* kQuarantinePrefix = "discarded-";
+constexpr const char* kSupersededPrefix = "superseded-";
 
-// All state is in one subdirectory, so that one rename discards it.
+// All state is in one subdirectory, so that one rename quarantines it.
 std::string GetStateDirectory(const HostOptions& options) {
   return options.data_directory + "/current";
 }
@@ -32,19 +34,29 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
       data.extent_store,
       storage::ExtentStore::Open(environment.space->GetRuntime(space::WriteClass::kData),
                                  directory + "/extents"));
+  FileSystem& file_system = environment.runtime.file_system;
+  if (!server.identity) {
+    NYALA_ASSIGN_OR_RETURN(const auto files, file_system.ListDirectory(directory + "/extents"));
+    if (!files.empty()) return absl::DataLossError(directory + " has extent files, but no log");
+  }
   for (const auto& [tablet_id, replica] : data.replay.replicas()) {
     for (const proto::Checkpoint::Extent& extent : replica.checkpoint->extents()) {
-      NYALA_ASSIGN_OR_RETURN(storage::ExtentRef recovered,
-                             data.extent_store->RecoverExtent(FromProto(extent)));
-      data.recovered_extents[tablet_id].push_back(std::move(recovered));
+      absl::StatusOr<storage::ExtentRef> recovered =
+          data.extent_store->RecoverExtent(FromProto(extent));
+      if (absl::IsDataLoss(recovered.status())) {
+        data.extent_errors[tablet_id] = recovered.status();
+        recovered = data.extent_store->ReferenceLostExtent(FromProto(extent));
+      }
+      NYALA_RETURN_IF_ERROR(recovered.status());
+      data.recovered_extents[tablet_id].push_back(*std::move(recovered));
     }
   }
-  NYALA_ASSIGN_OR_RETURN(
-      const std::vector<std::string> names,
-      environment.runtime.file_system.ListDirectory(environment.options.data_directory));
+  const std::string& root = environment.options.data_directory;
+  NYALA_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(root));
   for (const std::string& name : names) {
-    if (name.starts_with(kDiscardedPrefix)) {
-      data.discarded_paths.push_back(environment.options.data_directory + "/" + name);
+    if (name.starts_with(kQuarantinePrefix)) data.quarantined_names.push_back(name);
+    if (name.starts_with(absl::StrCat(kSupersededPrefix, kQuarantinePrefix))) {
+      NYALA_RETURN_IF_ERROR(file_system.Remove(absl::StrCat(root, "/", name)));
     }
   }
   return data;
@@ -54,22 +66,41 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
 
 absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environment) {
   absl::StatusOr<DataDirectory> data = ReadDataDirectory(environment);
+  const std::string directory = GetStateDirectory(environment.options);
+  if (absl::IsDataLoss(data.status())) {
+    NYALA_RETURN_IF_ERROR(wal::RepairLog(environment.runtime, directory + "/log"));
+    data = ReadDataDirectory(environment);
+  }
+  if (absl::IsUnavailable(data.status())) {
+    return absl::UnavailableError(absl::StrFormat(
+        "%s. Start the server again. If the error persists, rename %s to %s1, which quarantines it",
+        data.status().message(), directory, kQuarantinePrefix));
+  }
   if (!absl::IsDataLoss(data.status())) return data;
-  NYALA_RETURN_IF_ERROR(MoveStateAside(environment, data.status().ToString()));
+  NYALA_RETURN_IF_ERROR(QuarantineState(environment, data.status().ToString()));
   return ReadDataDirectory(environment);
 }
 
-absl::Status MoveStateAside(const HostEnvironment& environment, std::string_view reason) {
+absl::Status QuarantineState(const HostEnvironment& environment, std::string_view reason) {
   const Runtime& runtime = environment.runtime;
   const HostOptions& options = environment.options;
-  const std::string target = absl::StrFormat("%s/%s%016x", options.data_directory, kDiscardedPrefix,
-                                             runtime.random.GenerateUint64());
+  const std::string target = absl::StrFormat("%s/%s%016x", options.data_directory,
+                                             kQuarantinePrefix, runtime.random.GenerateUint64());
   runtime.metrics.CountEvent("data_directories_discarded_total");
-  runtime.logger.LogError(
-      "Rejoining as a new server: %s. The old data is kept in %s until all tablets are healthy",
-      reason, target);
+  runtime.logger.LogError("Rejoining as a new server: %s. The old data is quarantined in %s",
+                          reason, target);
   NYALA_RETURN_IF_ERROR(runtime.file_system.Rename(GetStateDirectory(options), target));
   return runtime.file_system.SyncDirectory(options.data_directory);
+}
+
+absl::Status RemoveQuarantinedDirectory(const HostEnvironment& environment,
+                                        const std::string& name) {
+  FileSystem& file_system = environment.runtime.file_system;
+  const std::string& root = environment.options.data_directory;
+  const std::string target = absl::StrCat(root, "/", kSupersededPrefix, name);
+  NYALA_RETURN_IF_ERROR(file_system.Rename(absl::StrCat(root, "/", name), target));
+  NYALA_RETURN_IF_ERROR(file_system.SyncDirectory(root));
+  return file_system.Remove(target);
 }
 
 }  // namespace nyala::replication

@@ -18,17 +18,22 @@ namespace nyala::replication {
 struct DataDirectory {
   std::unique_ptr<storage::ExtentStore> extent_store;
   std::unique_ptr<SharedLog> log;
-  std::vector<std::string> discarded_paths;  // Left by MoveStateAside().
+  std::vector<std::string> quarantined_names;  // Left by QuarantineState().
 
   // Host::Start() consumes these.
   LogReplay replay;
   std::map<TabletId, std::vector<storage::ExtentRef>> recovered_extents;
+  std::map<TabletId, absl::Status> extent_errors;  // For missing or truncated files.
 };
 
 // See Host::Open(). `environment` must outlive the result.
 absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environment);
 
 // Renames the directory with all of the server's state, so that the next start is a new server's.
-absl::Status MoveStateAside(const HostEnvironment& environment, std::string_view reason);
+absl::Status QuarantineState(const HostEnvironment& environment, std::string_view reason);
+
+// Blocks. After a crash, the directory is either complete or removed by the next start.
+absl::Status RemoveQuarantinedDirectory(const HostEnvironment& environment,
+                                        const std::string& name);
 
 }  // namespace nyala::replication

@@ -9,9 +9,11 @@
 #include "replication/copy/catch_up_sender.h"
 #include "replication/copy/copy_receiver.h"
 #include "replication/copy/copy_source.h"
+#include "replication/entry_coding.h"
 #include "replication/host/admin_service.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/leadership_handover.h"
+#include "replication/host/quarantine_store.h"
 #include "replication/host/recovery_service.h"
 #include "replication/host/scrubber.h"
 #include "replication/host/space_controller.h"
@@ -46,11 +48,14 @@ class AssembledHost final : public Host {
       NYALA_RETURN_IF_ERROR(RestoreReplica(node.key(), std::move(node.mapped())));
     }
     data_.recovered_extents.clear();
-    data_.extent_store->FinishRecovery();
+    for (const auto& [tablet_id, cause] : data_.extent_errors) {
+      if (Replica* replica = FindReplica(tablet_id)) replica->ReportCorruption(cause);
+    }
 
     environment_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
     RegisterAdminService(*this, replicas_, catch_up_sender_);
-    RegisterRecoveryService(replicas_);
+    RegisterRecoveryService(replicas_, quarantine_);
+    quarantine_.Start();
     copy_source_.emplace(replicas_);
     transport_.Start();
     liveness_.Start();
@@ -159,23 +164,26 @@ class AssembledHost final : public Host {
   }
   void BanServer(ServerId server_id) override { history_checker_.BanServer(server_id); }
 
-  bool HasDiscardedData() const override { return !data_.discarded_paths.empty(); }
+  Quarantine& GetQuarantine() override { return quarantine_; }
 
-  void RemoveDiscardedData() override {
-    for (std::string& path : std::exchange(data_.discarded_paths, {})) {
-      environment_.runtime.executor.RunOnWorker(
-          WorkQueue::kBackground,
-          [&runtime = environment_.runtime, path = std::move(path)] {
-            runtime.logger.LogInfo("Removing %s: %s", path,
-                                   runtime.file_system.Remove(path).ToString());
-          },
-          nullptr);
-    }
+  proto::QuarantinedReplica SummarizeReplica(TabletId tablet_id) const override {
+    return SummarizeLog(*replicas_.FindReplica(tablet_id));
+  }
+
+  absl::StatusOr<std::vector<CommittedCommand>> ListUnappliedCommands(
+      TabletId tablet_id) const override {
+    const raft::Group& group = replicas_.FindReplica(tablet_id)->group();
+    const LogIndex first_index = group.applied_index() + 1;
+    return DecodeCommands(first_index, group.log().GetEntriesFrom(first_index));
+  }
+
+  absl::Status FoundGroup(const proto::QuarantinedReplica& origin, std::string state) override {
+    return FoundGroupFromState(replicas_, origin, std::move(state));
   }
 
   void RejoinAsNewServer(const std::string& reason) override {
     if (std::exchange(is_rejoining_, true)) return;
-    if (absl::Status status = MoveStateAside(environment_, reason); status.ok()) {
+    if (absl::Status status = QuarantineState(environment_, reason); status.ok()) {
       environment_.runtime.process.Restart();
     } else {
       environment_.runtime.process.Terminate(std::move(status));
@@ -254,7 +262,12 @@ class AssembledHost final : public Host {
   }
 
   Liveness::Callbacks MakeLivenessCallbacks() {
-    return {.on_server_up = [this](ServerId server_id) { replicas_.OnServerUp(server_id); },
+    return {.on_server_up =
+                [this](ServerId server_id) {
+                  // A log that has lost its end does not reference the newest extent files.
+                  if (server_id == GetServerId()) data_.extent_store->FinishRecovery();
+                  replicas_.OnServerUp(server_id);
+                },
             .on_server_down =
                 [this](ServerId server_id) {
                   catch_up_sender_.Cancel(server_id);
@@ -311,8 +324,8 @@ class AssembledHost final : public Host {
   ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, history_checker_,
                         witness_service_, publisher_},
                        MakeReplicaCallbacks()};
-  CatchUpSender catch_up_sender_{
-      replicas_, [this](const absl::Status& status) { RejoinAsNewServer(status.ToString()); }};
+  QuarantineStore quarantine_{environment_, *data_.extent_store, data_.quarantined_names};
+  CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;
   Scrubber scrubber_{environment_, replicas_};

@@ -4,16 +4,14 @@
 #include <functional>
 #include <memory>
 
+#include "base/check.h"
 #include "proto/replication.pb.h"
 #include "replication/log/shared_log.h"
+#include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
 
 namespace nyala::replication {
 namespace {
-
-// The new group starts this far ahead in index and term, so that it supersedes whatever the lost
-// members did, in the catalog and in clients' caches.
-constexpr uint64_t kRecoveryGap = uint64_t{1} << 32;
 
 using TabletResult = proto::RecoverReplicasResponse::TabletResult;
 
@@ -42,11 +40,22 @@ std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* repli
     return "a server that was declared lost is reachable";
   }
   const raft::Configuration& configuration = replica->group().GetActiveConfiguration();
+  // An interrupted import. Its configuration may be long outdated.
+  if (replica->group().self().added_index > replica->group().log().last_index()) return "";
   const bool has_majority = configuration.HasQuorum([&](size_t position) {
     return std::ranges::count(request.lost_server_ids(),
                               configuration.members[position].id.server_id.value()) == 0;
   });
   return has_majority ? "a majority of the tablet was not declared lost" : "";
+}
+
+// Of a group that follows the entry at `last_index`, and whose only member is `self`.
+raft::SnapshotPosition MakeFirstPosition(raft::ReplicaId self, LogIndex last_index, Term term,
+                                         Timestamp timestamp) {
+  return {.index = last_index + kRecoveryGap,
+          .term = Term(term.value() + kRecoveryGap),
+          .configuration = {.index = last_index + kRecoveryGap, .members = {{self}}},
+          .timestamp = timestamp};
 }
 
 absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index,
@@ -56,12 +65,9 @@ absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index
       checkpoint.record.index() != index) {
     return absl::AbortedError("the replica changed during the recovery");
   }
-  const Term term(replica->GetTerm().value() + kRecoveryGap);
-  raft::SnapshotPosition position{
-      .index = index + kRecoveryGap,
-      .term = term,
-      .configuration = {.index = index + kRecoveryGap, .members = {{replica->group().self()}}},
-      .timestamp = checkpoint.record.index_timestamp()};
+  raft::SnapshotPosition position = MakeFirstPosition(
+      replica->group().self(), index, replica->GetTerm(), checkpoint.record.index_timestamp());
+  const Term term = position.term;
   const Snapshot snapshot{checkpoint.record.state(), checkpoint.extents};
   absl::Status status = replicas.ReplaceState(*replica, std::move(position), term, snapshot);
   if (status.ok()) {
@@ -99,35 +105,138 @@ void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
   });
 }
 
-void RecoverReplicas(ReplicaSet& replicas, const proto::RecoverReplicasRequest& request,
-                     rpc::ServerCallPtr call) {
+void BanLostServers(ReplicaSet& replicas, const proto::RecoverReplicasRequest& request) {
+  for (const uint64_t server_id : request.lost_server_ids()) {
+    replicas.dependencies().history_checker.BanServer(ServerId(server_id));
+  }
+}
+
+// The replica is a member of no configuration until FoundGroup(), so it neither votes nor leads.
+absl::StatusOr<HostedReplica*> AddImportedReplica(ReplicaSet& replicas, TabletId tablet_id,
+                                                  ImportedReplica imported) {
+  RecoveredReplica& recovered = imported.recovered;
+  NYALA_ASSIGN_OR_RETURN(raft::SnapshotPosition position,
+                         GetSnapshotPosition(*recovered.checkpoint));
+  const LogIndex added_index = position.index + recovered.entries.size() + kRecoveryGap;
+  if (replicas.FindReplica(tablet_id) != nullptr || replicas.IsDeleted(tablet_id, added_index)) {
+    return absl::AbortedError("the tablet changed during the import; repeat the command");
+  }
+  // Their offsets are those of another log. The first checkpoint covers them all.
+  for (raft::Entry& entry : recovered.entries) {
+    entry.stored_offset = replicas.dependencies().log.file_log().GetAppendedOffset();
+  }
+  return replicas.AddReplica(
+      std::make_unique<HostedReplica>(replicas, tablet_id, added_index, recovered.hard_state,
+                                      std::move(position), std::move(recovered.entries),
+                                      recovered.commit_index),
+      {recovered.checkpoint->state(), std::move(imported.extents)});
+}
+
+void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
+                           const std::string& directory_name,
+                           const std::vector<TabletResult*>& results,
+                           const std::shared_ptr<RecoveryCall>& recovery) {
+  std::vector<TabletId> tablet_ids;
+  tablet_ids.reserve(results.size());
+  for (const TabletResult* result : results) tablet_ids.emplace_back(result->tablet_id());
+  ++recovery->pending_count;
+  auto on_imported = [&replicas, results, recovery](absl::StatusOr<ImportedDirectory> imported) {
+    HostEnvironment& environment = replicas.dependencies().environment;
+    absl::Status status = imported.status();
+    if (status.ok()) {
+      environment.hybrid_clock.ObserveTimestamp(imported->server.clock);
+      const std::optional<std::string>& shared_state = imported->server.shared_state;
+      if (shared_state) status = environment.delegate->MergeSharedState(*shared_state);
+    }
+    for (TabletResult* result : results) {
+      const TabletId id(result->tablet_id());
+      const absl::StatusOr<HostedReplica*> replica =
+          status.ok() ? AddImportedReplica(replicas, id, std::move(imported->replicas.at(id)))
+                      : status;
+      result->set_refusal(std::string(replica.status().message()));
+      if (!replica.ok()) continue;
+      environment.runtime.metrics.CountEvent("quarantined_replicas_imported_total");
+      RecoverReplica(replicas, **replica, recovery, *result);
+    }
+    FinishStep(replicas, recovery);
+  };
+  quarantine.ImportReplicas(directory_name, std::move(tablet_ids), std::move(on_imported));
+}
+
+void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
+                     const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call) {
   const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
   // This server may have waited for the lost ones as its witnesses.
   for (const uint64_t server_id : request.lost_server_ids()) {
     replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
   }
   replicas.dependencies().publisher.UpdateWitnessedOffset();
+  std::map<uint64_t, std::optional<std::string>> directory_names;
+  for (const proto::QuarantinedReplica& replica : request.quarantined_replicas()) {
+    directory_names[replica.tablet_id()] = quarantine.FindDirectory(replica);
+  }
+  std::map<std::string, std::vector<TabletResult*>> imports;
+  bool are_servers_banned = false;
   for (const uint64_t tablet_id : request.tablet_ids()) {
     TabletResult& result = *recovery->response.add_results();
     result.set_tablet_id(tablet_id);
     HostedReplica* replica = replicas.FindReplica(TabletId(tablet_id));
-    result.set_refusal(CheckRecovery(replicas, replica, request));
-    if (!result.refusal().empty()) continue;
-    if (recovery->pending_count == 1) {
-      for (const uint64_t server_id : request.lost_server_ids()) {
-        replicas.dependencies().history_checker.BanServer(ServerId(server_id));
-      }
+    const std::optional<std::string>& directory_name = directory_names[tablet_id];
+    if (replica != nullptr || !directory_name) {
+      result.set_refusal(CheckRecovery(replicas, replica, request));
+    } else if (quarantine.is_importing()) {
+      result.set_refusal("the server is still importing quarantined data; repeat the command");
     }
-    RecoverReplica(replicas, *replica, recovery, result);
+    if (!result.refusal().empty()) continue;
+    if (!std::exchange(are_servers_banned, true)) BanLostServers(replicas, request);
+    if (replica != nullptr) {
+      RecoverReplica(replicas, *replica, recovery, result);
+    } else if (directory_name) {
+      imports[*directory_name].push_back(&result);
+    }
+  }
+  for (const auto& [directory_name, results] : imports) {
+    RecoverFromQuarantine(replicas, quarantine, directory_name, results, recovery);
   }
   FinishStep(replicas, recovery);
 }
 
 }  // namespace
 
-void RegisterRecoveryService(ReplicaSet& replicas) {
+proto::QuarantinedReplica SummarizeLog(const HostedReplica& replica) {
+  const raft::Group& group = replica.group();
+  const raft::Log& log = group.log();
+  proto::QuarantinedReplica summary;
+  summary.set_tablet_id(replica.GetTabletId().value());
+  summary.set_added_index(group.self().added_index);
+  *summary.mutable_configuration() = ToProto(group.GetActiveConfiguration());
+  summary.set_last_index(log.last_index());
+  summary.set_last_term(log.last_term().value());
+  summary.set_last_timestamp(log.size() == 0 ? group.applied_timestamp()
+                                             : log.GetEntry(log.last_index()).timestamp);
+  return summary;
+}
+
+absl::Status FoundGroupFromState(ReplicaSet& replicas, const proto::QuarantinedReplica& origin,
+                                 std::string state) {
+  const raft::ReplicaId self{replicas.dependencies().server_state.server_id(),
+                             origin.last_index() + kRecoveryGap};
+  const raft::SnapshotPosition position = MakeFirstPosition(
+      self, origin.last_index(), Term(origin.last_term()), origin.last_timestamp());
+  Snapshot snapshot{.state = std::move(state)};
+  auto created =
+      std::make_unique<HostedReplica>(replicas, TabletId(origin.tablet_id()), self.added_index,
+                                      raft::HardState{position.term}, position);
+  NYALA_ASSIGN_OR_RETURN(HostedReplica * replica,
+                         replicas.AddReplica(std::move(created), snapshot));
+  replicas.checkpointer().StoreInitialCheckpoint(*replica, std::move(snapshot));
+  return absl::OkStatus();
+}
+
+void RegisterRecoveryService(ReplicaSet& replicas, QuarantineStore& quarantine) {
   replicas.dependencies().environment.rpc_server.RegisterMethod<proto::RecoverReplicasRequest>(
-      proto::METHOD_RECOVER_REPLICAS, std::bind_front(&RecoverReplicas, std::ref(replicas)));
+      proto::METHOD_RECOVER_REPLICAS,
+      std::bind_front(&RecoverReplicas, std::ref(replicas), std::ref(quarantine)));
 }
 
 }  // namespace nyala::replication

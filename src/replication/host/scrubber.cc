@@ -3,15 +3,13 @@
 #include <algorithm>
 #include <vector>
 
-#include "absl/strings/str_format.h"
-#include "base/check.h"
-#include "base/checksum.h"
+#include "replication/host/extent_verification.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
 
 constexpr Duration kRoundInterval = 1s;
-constexpr uint64_t kReadBytes = 256 * kKiB;
 constexpr uint64_t kMinExtentCostBytes = 16 * kKiB;
 
 struct ScrubItem {
@@ -19,20 +17,6 @@ struct ScrubItem {
   storage::ExtentRef extent;
   absl::Status status;
 };
-
-absl::Status VerifyExtent(const storage::Extent& extent) {
-  const storage::ExtentLocation& location = extent.location();
-  std::vector<char> buffer(std::min(kReadBytes, location.size));
-  ChecksumBuilder checksum;
-  for (uint64_t offset = 0; offset < location.size; offset += kReadBytes) {
-    const std::span part = std::span(buffer).first(std::min(kReadBytes, location.size - offset));
-    NYALA_RETURN_IF_ERROR(extent.Read(offset, part, CacheMode::kBypass));
-    checksum.Append({part.data(), part.size()});
-  }
-  if (checksum.GetChecksum() == location.checksum) return absl::OkStatus();
-  return absl::DataLossError(absl::StrFormat(
-      "the extent at offset %d of file %d failed its checksum", location.offset, location.file_id));
-}
 
 }  // namespace
 
@@ -67,7 +51,7 @@ void Scrubber::RunRound() {
   }
 
   ComputeOnWorker(
-      environment_.runtime.executor, WorkQueue::kBackground,
+      environment_.runtime.scheduler, SchedulingGroup::kVerification,
       [items = std::move(items)]() mutable {
         for (ScrubItem& item : items) item.status = VerifyExtent(*item.extent);
         return std::move(items);

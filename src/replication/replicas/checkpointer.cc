@@ -143,6 +143,12 @@ void Checkpointer::OnLogSynced() {
   if (IsPlanDue()) ScheduleRound();
 }
 
+void Checkpointer::ReleaseDamagedLog() {
+  damage_end_offset_ = log_.file_log().GetAppendedOffset();
+  log_.file_log().EndFile();
+  RequestPlan();
+}
+
 void Checkpointer::RequestPlan() {
   planned_offset_ = 0;
   ScheduleRound();
@@ -151,12 +157,13 @@ void Checkpointer::RequestPlan() {
 bool Checkpointer::IsPlanDue() const {
   const wal::LogOffset end_offset = log_.file_log().GetAppendedOffset();
   return end_offset - planned_offset_ >= environment_.options.log_file_bytes ||
-         (release_target_ == 0 && HasTooManyFiles());
+         (release_target_ == 0 && NeedsFullRelease());
 }
 
 // Each restart leaves a partly filled file, whose unused space the offsets do not show.
-bool Checkpointer::HasTooManyFiles() const {
+bool Checkpointer::NeedsFullRelease() const {
   const wal::WriteAheadLog& log = log_.file_log();
+  if (log.GetStartOffset() < damage_end_offset_) return true;
   const uint64_t used_bytes = log.GetAppendedOffset() - log.GetStartOffset();
   return (log.GetFileCount() - 1) * environment_.options.log_file_bytes >
          used_bytes + environment_.options.max_log_bytes;
@@ -197,9 +204,9 @@ void Checkpointer::PlanRelease() {
   if (end_offset - std::max(start_offset, release_target_) > max_unflushed_bytes) {
     release_target_ = end_offset - max_unflushed_bytes * 3 / 4;
   }
-  if (HasTooManyFiles()) release_target_ = end_offset;
+  if (NeedsFullRelease()) release_target_ = end_offset;
   wal::LogOffset drop_offset =
-      HasTooManyFiles() ? end_offset : end_offset - std::min(end_offset, max_bytes);
+      NeedsFullRelease() ? end_offset : end_offset - std::min(end_offset, max_bytes);
   if (entry_count > options.max_retained_entry_count) {
     drop_offset = std::max(drop_offset, first_entry_offset + (end_offset - first_entry_offset) / 4);
   }
@@ -226,7 +233,7 @@ void Checkpointer::ReleaseLog() {
   }
   const wal::LogOffset previous_offset =
       std::max(released_offset_, log_.file_log().GetStartOffset());
-  const uint64_t min_released_bytes = HasTooManyFiles() ? 1 : environment_.options.log_file_bytes;
+  const uint64_t min_released_bytes = NeedsFullRelease() ? 1 : environment_.options.log_file_bytes;
   if (offset < previous_offset + min_released_bytes) return;
   released_offset_ = offset;
   environment_.runtime.metrics.CountEvent("log_releases_total");

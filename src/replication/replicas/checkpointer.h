@@ -43,6 +43,9 @@ class Checkpointer {
 
   void OnLogSynced();
 
+  // Releases every record that was appended so far, so that no start has to replay it.
+  void ReleaseDamagedLog();
+
   // Applies lowered log limits without waiting for the log to grow.
   void RequestPlan();
 
@@ -71,7 +74,7 @@ class Checkpointer {
   RunningSnapshot CapturePosition(HostedReplica& replica);
   void StoreCheckpoint(HostedReplica& replica, RunningSnapshot running, Snapshot snapshot);
   bool IsPlanDue() const;
-  bool HasTooManyFiles() const;
+  bool NeedsFullRelease() const;
   void PlanRelease();
   void ReleaseLog();
 
@@ -88,6 +91,7 @@ class Checkpointer {
   wal::LogOffset planned_offset_ = 0;  // The end of the log at the last PlanRelease().
   wal::LogOffset release_target_ = 0;  // Replicas are moving their records past this offset.
   wal::LogOffset released_offset_ = 0;
+  wal::LogOffset damage_end_offset_ = 0;
   uint64_t rewrite_bytes_ = 0;
 };
 

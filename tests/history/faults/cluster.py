@@ -52,13 +52,13 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name
 
-    def start_server(self, name: str) -> None:
+    def start_server(self, name: str, *flags: str) -> None:
         role, _, index = name.partition("-")
         # With 4 threads, a busy server applies writes in parallel. With 2, it does not.
         thread_count = 2 if int(index) % 2 else 4
         command = [*self._network.get_command_prefix(name), find_executable("nyalad"), role]
         command += ["--data-dir", self.get_data_directory(name), "--listen", self.get_address(name)]
-        command += ["--masters", self.format_masters(), "--threads", str(thread_count)]
+        command += ["--masters", self.format_masters(), "--threads", str(thread_count), *flags]
         certs_dir = os.environ.get("NYALA_CERTS_DIR")
         command += ["--certs-dir", certs_dir] if certs_dir else ["--insecure"]
         if role == "master":

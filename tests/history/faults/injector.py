@@ -14,6 +14,7 @@ from contextlib import ExitStack, contextmanager
 from random import Random
 
 from history.faults.cluster import REPAIR_DELAY_SECONDS, Cluster, list_server_hosts
+from history.faults.damage import DAMAGE_PROCEDURE_NAMES, DamageProcedures
 from history.faults.network import LoopbackNetwork, NamespaceNetwork
 from history.faults.transient import (
     NETWORK_FAULT_NAMES,
@@ -44,6 +45,7 @@ PROCEDURE_NAMES = [
     "roll_back_without_witness",
     "damage_extents",
     "damage_log",
+    *DAMAGE_PROCEDURE_NAMES,
     "maintain_tserver",
     "replace_tserver",
     "replace_master",
@@ -70,6 +72,7 @@ class Injector:
         self._fault_names = fault_names
         self._transient_names = [name for name in fault_names if name not in PROCEDURE_NAMES]
         self._max_seconds = max_seconds
+        self._damage = DamageProcedures(cluster, recorder, random, self.require_health)
 
     def run_faults(self, seconds: float) -> None:
         """Injects every kind at least once, even if that takes longer than `seconds`."""
@@ -85,7 +88,7 @@ class Injector:
             if name in PROCEDURE_NAMES:
                 self.require_health(f"before {name}")
                 start = read_clock()
-                targets = getattr(self, name)()
+                targets = getattr(self._damage if name in DAMAGE_PROCEDURE_NAMES else self, name)()
                 self._recorder.record_event("fault", start, name=name, targets=targets)
                 self.require_health(f"after {name}")
             else:

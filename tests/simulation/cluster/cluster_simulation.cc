@@ -3,6 +3,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "base/check.h"
+#include "simulation/cluster/damage_scenarios.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/forced_recovery.h"
 #include "simulation/cluster/workloads.h"
@@ -13,6 +14,7 @@ namespace {
 // "A lost replica is replaced within minutes."
 constexpr Duration kConvergenceTimeout = 3min;
 constexpr uint64_t kForcedRecoveryPercent = 10;
+constexpr uint64_t kDamageScenarioPercent = 20;
 
 class ClusterSimulation {
  public:
@@ -66,7 +68,14 @@ class ClusterSimulation {
     for (SimulatedServer* server : cluster_.servers()) server->node.Crash(CrashKind::kPowerLoss);
     NYALA_RETURN_IF_ERROR(
         workloads_.ReadEverything(*context_.random().ChooseElement(workloads_.clients()).session));
-    return WaitUntilHealthy();
+    NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
+    if (options_.fault_names || !context_.random().GenerateBool(kDamageScenarioPercent) ||
+        !fault_injector_.IsAllDamageRepaired()) {
+      return absl::OkStatus();
+    }
+    NYALA_RETURN_IF_ERROR(
+        DamageScenarios(context_, cluster_, workloads_, fault_injector_).RunRandomScenario());
+    return VerifyAvailability();
   }
 
   absl::Status VerifyForcedRecovery() {
@@ -74,6 +83,10 @@ class ClusterSimulation {
     if (!fault_injector_.IsAllDamageRepaired()) return absl::OkStatus();
     NYALA_RETURN_IF_ERROR(
         LoseMajorityAndRecover(context_, cluster_, fault_injector_, workloads_.GetFirstCore()));
+    return VerifyAvailability();
+  }
+
+  absl::Status VerifyAvailability() {
     NYALA_RETURN_IF_ERROR(WaitUntilHealthy());
     ClientSession& session = *context_.random().ChooseElement(workloads_.clients()).session;
     NYALA_RETURN_IF_ERROR(workloads_.ReadEverything(session));

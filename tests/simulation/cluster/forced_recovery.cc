@@ -32,6 +32,26 @@ absl::Status RunRecovery(SimulationContext& context, client::ClientCore& core,
 
 }  // namespace
 
+absl::Status RecoverTablets(SimulationContext& context, const SimulatedCluster& cluster,
+                            FaultInjector& fault_injector, client::ClientCore& core,
+                            std::vector<std::string> lost_addresses) {
+  // Faults interrupt the first attempts, which the operator repeats.
+  for (uint64_t count = context.random().GenerateBelow(4); count > 0; --count) {
+    core.RecoverTablets(lost_addresses, /*is_dry_run=*/false, 2s, [](const RecoveryResult&) {});
+    NYALA_RETURN_IF_ERROR(context.RunFor(context.random().GenerateDuration(100us, 100ms)));
+    NYALA_RETURN_IF_ERROR(fault_injector.InjectBriefFault(
+        {"kill", "power_loss", "shared_power_loss", "crash_at_file_operation", "pause", "partition",
+         "connection_reset"}));
+  }
+  return context.PollUntilOk(
+      [&] {
+        NYALA_RETURN_IF_ERROR(RunRecovery(context, core, lost_addresses, /*is_dry_run=*/false));
+        NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 2s));
+        return RunRecovery(context, core, lost_addresses, /*is_dry_run=*/true);
+      },
+      1s, 3min);
+}
+
 absl::Status LoseMajorityAndRecover(SimulationContext& context, SimulatedCluster& cluster,
                                     FaultInjector& fault_injector, client::ClientCore& core) {
   SeededRandom& random = context.random();
@@ -53,21 +73,8 @@ absl::Status LoseMajorityAndRecover(SimulationContext& context, SimulatedCluster
   }
   NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 1s));
 
-  // Faults interrupt the first attempts, which the operator repeats.
-  for (uint64_t count = random.GenerateBelow(4); count > 0; --count) {
-    core.RecoverTablets(lost_addresses, /*is_dry_run=*/false, 2s, [](const RecoveryResult&) {});
-    NYALA_RETURN_IF_ERROR(context.RunFor(random.GenerateDuration(100us, 100ms)));
-    NYALA_RETURN_IF_ERROR(fault_injector.InjectBriefFault(
-        {"kill", "power_loss", "shared_power_loss", "crash_at_file_operation", "pause", "partition",
-         "connection_reset"}));
-  }
-  NYALA_RETURN_IF_ERROR(context.PollUntilOk(
-      [&] {
-        NYALA_RETURN_IF_ERROR(RunRecovery(context, core, lost_addresses, /*is_dry_run=*/false));
-        NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 2s));
-        return RunRecovery(context, core, lost_addresses, /*is_dry_run=*/true);
-      },
-      1s, 3min));
+  NYALA_RETURN_IF_ERROR(
+      RecoverTablets(context, cluster, fault_injector, core, std::move(lost_addresses)));
   context.CountEvent("forced_recoveries");
   for (SimulatedServer* server : victims) --server->restart_block_count;
   return absl::OkStatus();

@@ -6,6 +6,11 @@
 
 namespace nyala::simulation {
 
+// Repeats the command until no tablet is left to recover.
+absl::Status RecoverTablets(SimulationContext& context, const SimulatedCluster& cluster,
+                            FaultInjector& fault_injector, client::ClientCore& core,
+                            std::vector<std::string> lost_addresses);
+
 // Requires that no client writes and that all replicas are equal, so that no write may be lost.
 // Returns once the command has succeeded and the lost machines are back, with empty or old disks.
 absl::Status LoseMajorityAndRecover(SimulationContext& context, SimulatedCluster& cluster,

@@ -61,6 +61,15 @@ absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configu
   return has_leader ? absl::OkStatus() : make_error("no leader");
 }
 
+// Nothing proves that such a directory is superseded, so only an operator removes it.
+bool IsInUnidentifiedQuarantine(replication::Host& host, const std::string& path) {
+  const replication::Quarantine& quarantine = host.GetQuarantine();
+  return quarantine.IsLoaded() &&
+         std::ranges::any_of(quarantine.GetDirectories(), [&](const auto& directory) {
+           return directory.cluster_id() == 0 && absl::StrContains(path, directory.name());
+         });
+}
+
 }  // namespace
 
 class SimulatedCluster::RaftObserver final : public replication::HostObserver {
@@ -218,7 +227,7 @@ bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
 
 absl::Status SimulatedCluster::CheckEmpty() const {
   for (const SimulatedServer* server : servers_) {
-    const replication::Host* host = server->GetHost();
+    replication::Host* host = server->GetHost();
     if (host == nullptr) continue;
     const auto make_error = [&](const std::string& garbage) {
       return absl::UnavailableError(absl::StrCat(server->node.name(), " keeps ", garbage));
@@ -231,6 +240,7 @@ absl::Status SimulatedCluster::CheckEmpty() const {
         server->is_master ? scenario_.master.host : scenario_.tserver.host;
     uint64_t log_bytes = 0;
     for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
+      if (IsInUnidentifiedQuarantine(*host, path)) continue;
       if (!absl::StartsWith(path, absl::StrCat(kStateDirectory, "/log/"))) {
         return make_error(absl::StrCat("the file ", path));
       }

@@ -62,9 +62,10 @@ TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
   cluster.tservers[1].node.Start();
   cluster.world.RunFor(5s);
   EXPECT_NE(cluster.tservers[0].GetHost().GetServerId(), old_id);
-  EXPECT_TRUE(cluster.tservers[0].GetHost().HasDiscardedData());
+  EXPECT_TRUE(cluster.tservers[0].GetHost().HasQuarantinedData());
   cluster.world.RunFor(1min);
-  EXPECT_FALSE(cluster.tservers[0].GetHost().HasDiscardedData());
+  // It may hold the writes that the recovery gave up.
+  EXPECT_TRUE(cluster.tservers[0].GetHost().HasQuarantinedData());
   EXPECT_TRUE(cluster.HasHealthyTablets(40));
 }
 
@@ -175,11 +176,11 @@ TEST(RecoveryTest, DiscardedDataIsKeptWhileATabletIsUnhealthy) {
   restored.node.disk().RestoreImage(image);
   restored.node.Start();
   cluster.world.RunFor(5min);
-  EXPECT_TRUE(restored.GetHost().HasDiscardedData());
+  EXPECT_TRUE(restored.GetHost().HasQuarantinedData());
   cluster.tservers[1].node.Start();
   cluster.world.RunFor(1min);
   EXPECT_TRUE(cluster.HasHealthyTablets(4));
-  EXPECT_FALSE(restored.GetHost().HasDiscardedData());
+  EXPECT_FALSE(restored.GetHost().HasQuarantinedData());
 }
 
 }  // namespace

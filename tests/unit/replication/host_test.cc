@@ -302,8 +302,9 @@ TEST(HostTest, ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers) {
   ASSERT_TRUE(cluster.HasConverged());
   EXPECT_EQ(cluster.FindList(3, kTablet)->commands().size(), 4);
 
-  ASSERT_TRUE(cluster.GetHost(2).HasDiscardedData());
-  cluster.GetHost(2).RemoveDiscardedData();
+  ASSERT_TRUE(cluster.GetHost(2).HasQuarantinedData());
+  Quarantine& quarantine = cluster.GetHost(2).GetQuarantine();
+  quarantine.RemoveDirectory(std::string(quarantine.GetDirectories().front().name()));
   cluster.world().RunFor(1s);
   EXPECT_EQ(ListFiles(cluster, 2, "/data"), std::vector<std::string>{"current"});
 }

@@ -1,0 +1,80 @@
+// The quarantined directories of a server's data directory.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/host_environment.h"
+#include "replication/log/log_replay.h"
+#include "replication/quarantine.h"
+
+namespace nyala::replication {
+
+struct ImportedReplica {
+  RecoveredReplica recovered;
+  std::vector<storage::ExtentRef> extents;  // In the server's current extent store.
+};
+
+struct ImportedDirectory {
+  RecoveredServer server;
+  std::map<TabletId, ImportedReplica> replicas;
+};
+
+class QuarantineStore final : public Quarantine {
+ public:
+  QuarantineStore(HostEnvironment& environment, storage::ExtentStore& extent_store,
+                  const std::vector<std::string>& directory_names);
+
+  // Starts to read the directories, and serves InspectQuarantine.
+  void Start();
+
+  // The directory of a replica that InspectQuarantine has listed.
+  std::optional<std::string> FindDirectory(const proto::QuarantinedReplica& replica) const;
+
+  // Reads the replicas, and copies their extents. The directory stays as it is.
+  void ImportReplicas(const std::string& directory_name, std::vector<TabletId> tablet_ids,
+                      absl::AnyInvocable<void(absl::StatusOr<ImportedDirectory>)> on_done);
+  bool is_importing() const { return import_count_ > 0; }
+
+  const std::vector<proto::QuarantinedDirectory>& GetDirectories() const override {
+    return directories_;
+  }
+  bool IsLoaded() const override { return unloaded_count_ == 0; }
+  void ReadReplica(const std::string& directory_name, TabletId tablet_id,
+                   absl::AnyInvocable<void(absl::StatusOr<ReplicaContents>)> on_done) override;
+  void RemoveDirectory(const std::string& directory_name) override;
+
+ private:
+  enum class Integrity { kUnknown, kVerifying, kIntact, kCorrupt };
+
+  struct StoredReplica {
+    proto::QuarantinedReplica summary;
+    ClusterId cluster_id;  // Zero if unknown.
+    std::vector<storage::ExtentLocation> extents;
+    Integrity integrity = Integrity::kUnknown;
+  };
+
+  struct Inspection {
+    proto::InspectQuarantineRequest request;
+    rpc::ServerCallPtr call;
+  };
+
+  std::string GetPath(const std::string& directory_name) const;
+  void AddReplicas(proto::QuarantinedDirectory& directory, LogReplay& replay);
+  void StartInspection(proto::InspectQuarantineRequest request, rpc::ServerCallPtr call);
+  void VerifyReplicas(const std::string& directory_name, std::vector<StoredReplica> replicas);
+  // Returns false if a replica is still being verified.
+  bool AnswerInspection(const Inspection& inspection);
+
+  HostEnvironment& environment_;
+  storage::ExtentStore& extent_store_;
+  std::vector<proto::QuarantinedDirectory> directories_;
+  std::map<TabletId, std::map<std::string, StoredReplica>> replicas_;  // Then by directory name.
+  std::vector<Inspection> inspections_;
+  size_t unloaded_count_;
+  size_t import_count_ = 0;
+};
+
+}  // namespace nyala::replication

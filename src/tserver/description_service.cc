@@ -1,0 +1,75 @@
+#include "tserver/description_service.h"
+
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "proto/quarantine.pb.h"
+#include "tserver/tablet.h"
+
+namespace nyala::tserver {
+namespace {
+
+struct FinalState {
+  schema::SchemaRef schema;
+  bool is_sealed = false;
+};
+
+// The catalog commits an alteration before any tablet logs it, so an uncommitted entry counts too.
+absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& tablet) {
+  FinalState state{tablet.table().schema(), tablet.is_sealed()};
+  NYALA_ASSIGN_OR_RETURN(const auto commands, host.ListUnappliedCommands(tablet.id()));
+  for (const replication::CommittedCommand& encoded : commands) {
+    NYALA_ASSIGN_OR_RETURN(const auto command, TabletCommand::Decode(encoded.payload.view()));
+    state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
+    if (command.kind == TabletCommand::Kind::kAlterSchema) {
+      NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
+    }
+  }
+  return state;
+}
+
+absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& context) {
+  replication::Host& host = *context.host;
+  proto::DescribeTabletsResponse response;
+  response.set_server_id(host.GetServerId().value());
+  response.set_timestamp(host.GetHybridClock().GetLatestTimestamp());
+  std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
+  std::set<std::string> peer_addresses;
+  for (const TabletId tablet_id : host.ListTablets()) {
+    const Tablet& tablet = *context.tablets.FindTablet(tablet_id);
+    const TableMetadata& table = tablet.table();
+    NYALA_ASSIGN_OR_RETURN(const FinalState state, GetFinalState(host, tablet));
+    if (described_schemas.emplace(table.table_id(), state.schema->version()).second) {
+      proto::DescribeTabletsResponse::Table& output = *response.add_tables();
+      output.set_table_id(table.table_id().value());
+      output.set_schema(state.schema->encoded());
+      output.set_partition_schema(table.partition_schema().Encode());
+      output.set_history_retention_ms(table.GetHistoryRetention() / 1ms);
+    }
+    proto::DescribeTabletsResponse::Tablet& output = *response.add_tablets();
+    output.set_tablet_id(tablet_id.value());
+    output.set_table_id(table.table_id().value());
+    output.set_partition_start(tablet.partition().lower);
+    output.set_partition_end(tablet.partition().upper);
+    output.set_is_sealed(state.is_sealed);
+    *output.mutable_configuration() = tablet.replica().GetStatus().committed_configuration();
+    for (const proto::Member& member : output.configuration().members()) {
+      peer_addresses.insert(host.GetServerAddress(ServerId(member.server_id())));
+    }
+  }
+  response.mutable_peer_addresses()->Assign(peer_addresses.begin(), peer_addresses.end());
+  return response;
+}
+
+}  // namespace
+
+void RegisterDescriptionService(ServerContext& context, rpc::RpcServer& rpc_server) {
+  rpc_server.RegisterMethod<proto::DescribeTabletsRequest>(
+      proto::METHOD_DESCRIBE_TABLETS, [&context](const auto& /*request*/, rpc::ServerCallPtr call) {
+        const auto response = DescribeTablets(context);
+        response.ok() ? call->Respond(*response) : call->RespondWithError(response.status());
+      });
+}
+
+}  // namespace nyala::tserver

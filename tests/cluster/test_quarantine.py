@@ -1,0 +1,192 @@
+"""Damage costs only what it touched, and nothing deletes what may be the last copy of a row."""
+
+import shutil
+import subprocess
+import time
+from random import Random
+
+import pytest
+
+from nyala.executables import find_executable
+from support.damage import (
+    destroy_first_batch_header,
+    destroy_parity,
+    flip_random_bit,
+    list_log_files,
+    list_quarantined_directories,
+    overwrite_bytes,
+)
+from support.load import wait_until, wait_until_healthy
+from support.pages import read_metrics
+from support.tables import SIMPLE_SCHEMA, list_rows
+
+
+def make_rows(first_id, row_count):
+    return [
+        {"id": index, "name": f"row {index}", "count": 0}
+        for index in range(first_id, first_id + row_count)
+    ]
+
+
+def create_filled_table(client, name="rows", **options):
+    table = client.create_table(name, SIMPLE_SCHEMA, ["id"], hash_buckets=4, **options)
+    table.insert(make_rows(0, 100))
+    return table
+
+
+def kill_processes(cluster, processes):
+    for process in processes:
+        cluster.kill(process.name)
+
+
+def restart_processes(cluster, processes):
+    for process in processes:
+        cluster.restart(process.name)
+
+
+def count_quarantined_directories(processes):
+    return [len(list_quarantined_directories(each.data_directory)) for each in processes]
+
+
+def test_flipped_bit_in_every_log_file_costs_nothing(start_cluster):
+    cluster = start_cluster(tserver_count=3)
+    table = create_filled_table(cluster.connect())
+    processes = cluster.list_processes()
+    kill_processes(cluster, processes)
+    random = Random(1)
+    for process in processes:
+        for path in list_log_files(process.data_directory):
+            flip_random_bit(path, random)
+    restart_processes(cluster, processes)
+    wait_until_healthy(cluster.connect())
+    assert list_rows(table) == make_rows(0, 100)
+    assert count_quarantined_directories(processes) == [0] * 6
+
+
+def test_recovery_takes_each_tablet_from_its_most_recent_quarantined_replica(
+    start_cluster, run_nyala
+):
+    cluster = start_cluster(tserver_count=3, repair_delay="2s")
+    table = create_filled_table(cluster.connect())
+    other_table = create_filled_table(cluster.connect(), "other_rows")
+    *damaged, lagging = cluster.list_processes("tserver")
+    cluster.kill(lagging.name)
+    rows = [{"id": 100, "name": Random(index).randbytes(16).hex(), "count": 0} for index in (0, 1)]
+    for each, row in zip([table, other_table], rows, strict=True):
+        each.insert([row])
+        each.insert(make_rows(101, 100))
+    kill_processes(cluster, damaged)
+    for process, row in zip(damaged, rows, strict=True):  # Each log loses another entry.
+        path = list_log_files(process.data_directory)[0]
+        overwrite_bytes(path, path.read_bytes().index(row["name"].encode()), bytes(32))
+        destroy_parity(path)
+    restart_processes(cluster, [*damaged, lagging])
+    wait_until(lambda: count_quarantined_directories(damaged) == [1, 1])
+    time.sleep(3)
+
+    addresses = [each.address for each in damaged]
+    run_nyala("cluster", "recover", *addresses, "--yes", masters=cluster.masters)
+    for each, row in zip([table, other_table], rows, strict=True):
+        assert list_rows(each) == [*make_rows(0, 100), row, *make_rows(101, 100)]
+    wait_until_healthy(cluster.connect())
+    time.sleep(6)  # Without a forced recovery, the directories are removed after 4 s.
+    assert count_quarantined_directories(damaged) == [1, 1]
+
+
+def test_server_that_advertises_a_live_address_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    create_filled_table(cluster.connect())
+    command = [find_executable("nyalad"), "tserver", "--data-dir", tmp_path / "second"]
+    command += ["--listen", "127.0.0.1:0", "--masters", cluster.masters]
+    command += ["--advertise", cluster.find_process("tserver-0").address]
+    master_address = cluster.find_process("master-0").http_address
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            counter_name = "master_refused_address_claims_total"
+            wait_until(lambda: read_metrics(master_address).get(counter_name, 0) >= 10)
+            assert cluster.connect().check_cluster()["healthy"]
+        finally:
+            process.terminate()
+        assert "correct --advertise" in process.stderr.read()
+    assert not list_quarantined_directories(tmp_path / "second")
+    assert read_metrics(master_address).get("master_requested_repairs_total", 0) == 0
+
+
+def wipe_two_masters(masters):
+    for master in masters[:2]:
+        shutil.rmtree(master.data_directory)
+
+
+def damage_all_masters(masters):
+    for master in masters:
+        destroy_first_batch_header(master.data_directory)
+
+
+@pytest.mark.parametrize("destroy_majority", [wipe_two_masters, damage_all_masters])
+def test_master_group_is_rebuilt_after_an_outage(start_cluster, run_nyala, destroy_majority):
+    cluster = start_cluster(tserver_count=3)
+    create_filled_table(cluster.connect())
+    refusal = run_nyala("master", "recover", "--yes", masters=cluster.masters, exit_code=1)
+    assert "has its majority" in refusal.stderr
+    kill_processes(cluster, cluster.list_processes())
+    destroy_majority(cluster.list_processes("master"))
+    restart_processes(cluster, cluster.list_processes())
+
+    run_nyala("cluster", "init", masters=cluster.masters, exit_code=1)
+    result = run_nyala("master", "recover", masters=cluster.masters, input="y\n")
+    assert "nothing that the copy lacks" in result.stdout
+    client = cluster.connect()
+    wait_until_healthy(client)
+    assert len(client.get_cluster_status()["masters"]) == 3
+    assert list_rows(client.open_table("rows")) == make_rows(0, 100)
+    assert list_rows(create_filled_table(client, "later")) == make_rows(0, 100)
+
+
+def test_master_group_is_rebuilt_from_an_old_backup(start_cluster, run_nyala, tmp_path):
+    cluster = start_cluster(tserver_count=3)
+    client = cluster.connect()
+    masters = cluster.list_processes("master")
+    ranges = {"range_columns": ["id"], "range_splits": [50], "range_bounds": (0, 100)}
+    altered = create_filled_table(client, "altered", **ranges)
+    renamed = create_filled_table(client, "old_name")
+    create_filled_table(client, "dropped")
+    wait_until_healthy(client)
+    cluster.kill(masters[0].name)
+    shutil.copytree(masters[0].data_directory, tmp_path / "backup")
+    cluster.restart(masters[0].name)
+
+    client.drop_table("dropped")
+    renamed.alter(new_name="new_name")
+    create_filled_table(client, "created")
+    altered.alter(drop_ranges=[(0, 50)], add_ranges=[(100, 200)])
+    altered.insert(make_rows(100, 100))
+    altered.alter(rename_columns={"count": "amount"})
+    expected_rows = list_rows(altered)
+    kill_processes(cluster, cluster.list_processes())
+    for master in masters:
+        master.data_directory.rename(tmp_path / master.name)
+    shutil.copytree(tmp_path / "backup", masters[0].data_directory)
+    restart_processes(cluster, cluster.list_processes())
+
+    plan = run_nyala("master", "recover", "--dry-run", masters=cluster.masters).stdout
+    assert "'dropped' was dropped" in plan
+    assert "'altered' has altered columns" in plan
+    assert "'altered' has 1 added and 1 dropped ranges" in plan
+    assert "'recovered_4' was created" in plan
+    assert run_nyala("master", "recover", "--yes", masters=cluster.masters).stdout == plan
+    client = cluster.connect()
+    create_filled_table(client, "later")
+    wait_until_healthy(client)
+    table_names = ["altered", "later", "old_name", "recovered_4"]
+    assert client.list_tables() == table_names
+    assert list_rows(client.open_table("altered")) == expected_rows
+    for name in table_names[1:]:
+        assert list_rows(client.open_table(name)) == make_rows(0, 100)
+
+    # A majority of the former group returns, and must not serve its catalog.
+    kill_processes(cluster, masters)
+    for master in masters[1:]:
+        shutil.rmtree(master.data_directory)
+        (tmp_path / master.name).rename(master.data_directory)
+    restart_processes(cluster, masters[1:])
+    wait_until(lambda: count_quarantined_directories(masters) == [1, 1, 1])

@@ -1,0 +1,214 @@
+#include "simulation/cluster/damage_scenarios.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "simulation/cluster/forced_recovery.h"
+#include "wal/log_format.h"
+
+namespace nyala::simulation {
+namespace {
+
+// The paths of the files in `subdirectory`, with their sizes up to the last nonzero byte.
+std::map<std::string, size_t> ListFiles(SimulatedServer& server, const char* subdirectory) {
+  std::map<std::string, size_t> files;
+  for (const auto& [path, bytes] : server.node.disk().SaveImage().files) {
+    if (path.starts_with(absl::StrCat(kStateDirectory, subdirectory)) &&
+        !path.ends_with("unfinished")) {
+      files[path] = bytes.find_last_not_of('\0') + 1;
+    }
+  }
+  return files;
+}
+
+void CorruptBytes(SimulatedServer& server, const std::string& path, size_t begin, size_t end) {
+  for (size_t index = begin; index < end; ++index) server.node.disk().FlipBit(path, 8 * index);
+}
+
+// The server cannot repair this and quarantines its data, although every record is intact.
+void DestroyFirstBatchHeader(SimulatedServer& server) {
+  server.has_lost_data = true;
+  const std::string path = ListFiles(server, "/log/").begin()->first;
+  const std::string bytes = server.node.disk().SaveImage().files.at(path);
+  CorruptBytes(server, path, wal::kFileHeaderBytes, wal::kFileHeaderBytes + wal::kBatchHeaderBytes);
+  // The parity follows the sync marker.
+  const auto salt = LoadFixed<uint64_t>(&bytes[wal::kFileHeaderBytes]);
+  size_t position = wal::kFileHeaderBytes;
+  while (const auto header =
+             wal::DecodeBatchHeader(std::string_view(bytes).substr(position), salt, position)) {
+    position += wal::kBatchHeaderBytes;
+    if (header->payload_bytes == wal::BatchHeader::kSyncMarker) {
+      return CorruptBytes(server, path, position, position + header->retained_sequence);
+    }
+    position += header->payload_bytes;
+  }
+}
+
+int64_t CountQuarantines(const SimulatedCluster& cluster) {
+  int64_t count = 0;
+  for (SimulatedServer* server : cluster.servers()) {
+    count += server->node.metrics().GetMetric("data_directories_discarded_total").value();
+  }
+  return count;
+}
+
+}  // namespace
+
+absl::Status DamageScenarios::RunRandomScenario() {
+  constexpr std::array kScenarios = {
+      &DamageScenarios::FlipBitInEveryLog, &DamageScenarios::RemoveExtentFile,
+      &DamageScenarios::QuarantineTabletMajority, &DamageScenarios::LoseMasterMajority};
+  return (this->*context_.random().ChooseElement(kScenarios))();
+}
+
+absl::Status DamageScenarios::FlipBitInEveryLog() {
+  for (SimulatedServer* server : cluster_.servers()) {
+    if (server->is_lost) continue;
+    server->node.Crash(CrashKind::kKill);
+    const auto files = ListFiles(*server, "/log/");
+    const auto& [path, size] = context_.random().ChooseElement(files);
+    const uint64_t bit_index = context_.random().GenerateBelow(8 * size);
+    context_.logger().LogInfo("flipping bit %d of %s on %s", bit_index, path, server->node.name());
+    server->node.disk().FlipBit(path, bit_index);
+  }
+  context_.CountEvent("bit_flips_in_every_log");
+  return RestartWithoutQuarantine();
+}
+
+absl::Status DamageScenarios::RemoveExtentFile() {
+  SimulatedServer& server = *ChooseServers(cluster_.tservers(), 1).front();
+  const auto files = ListFiles(server, "/extents/");
+  if (files.empty()) return absl::OkStatus();
+  server.node.Crash(CrashKind::kKill);
+  server.has_lost_data = true;
+  const std::string& path = context_.random().ChooseElement(files).first;
+  context_.logger().LogInfo("removing %s from %s", path, server.node.name());
+  DiskImage image = server.node.disk().SaveImage();
+  image.files.erase(path);
+  server.node.disk().RestoreImage(image);
+  context_.CountEvent("removed_extent_files");
+  return RestartWithoutQuarantine();
+}
+
+// While one server is down, two others acknowledge writes. Then one of those loses random records.
+absl::Status DamageScenarios::QuarantineTabletMajority() {
+  if (cluster_.scenario().replication_factor != 3) return absl::OkStatus();
+  std::vector<SimulatedServer*> victims = ChooseServers(cluster_.tservers(), 3);
+  SimulatedServer& lagging = *victims.back();
+  victims.pop_back();
+  context_.logger().LogInfo("quarantining %s and %s while %s lags", victims[0]->node.name(),
+                            victims[1]->node.name(), lagging.node.name());
+  ++lagging.restart_block_count;
+  lagging.node.Crash(CrashKind::kKill);
+  NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*workloads_.clients().front().session));
+
+  const bool has_shared_tablet = std::ranges::any_of(
+      victims[0]->GetHost()->ListTablets(),
+      [&](TabletId tablet_id) { return victims[1]->GetHost()->FindReplica(tablet_id) != nullptr; });
+  std::vector<std::string> addresses;
+  for (SimulatedServer* server : victims) {
+    addresses.push_back(server->address);
+    cluster_.AddLostWitness(server->GetHost()->GetServerId());
+    server->node.Crash(CrashKind::kKill);
+    DestroyFirstBatchHeader(*server);
+  }
+  const auto files = ListFiles(*victims[0], "/log/");
+  const auto& [path, size] = context_.random().ChooseElement(files);
+  const size_t begin =
+      wal::kFileHeaderBytes + wal::kBatchHeaderBytes + context_.random().GenerateBelow(size);
+  CorruptBytes(*victims[0], path, begin,
+               std::min(size, begin + context_.random().GenerateLogUniform(2, 8 * kKiB)));
+  --lagging.restart_block_count;
+  if (!has_shared_tablet) return absl::OkStatus();
+
+  NYALA_RETURN_IF_ERROR(CheckQuarantineIsKept(victims));
+  NYALA_RETURN_IF_ERROR(
+      RecoverTablets(context_, cluster_, fault_injector_, workloads_.GetFirstCore(), addresses));
+  context_.CountEvent("recoveries_from_quarantine");
+  return CheckQuarantineIsKept(victims);
+}
+
+absl::Status DamageScenarios::LoseMasterMajority() {
+  const size_t master_count = cluster_.masters().size();
+  const size_t victim_count = context_.random().GenerateInRange(master_count / 2 + 1, master_count);
+  NYALA_RETURN_IF_ERROR(context_.RunFor(5s));
+  std::vector<SimulatedServer*> copy_holders = cluster_.masters();
+  for (SimulatedServer* server : ChooseServers(cluster_.masters(), victim_count)) {
+    server->node.Crash(CrashKind::kKill);
+    DestroyFirstBatchHeader(*server);
+    if (copy_holders.size() > 1 && context_.random().GenerateBool()) {
+      server->node.disk().Wipe();
+      std::erase(copy_holders, server);
+    }
+  }
+  context_.logger().LogInfo("rebuilding the master group after damage to %d masters", victim_count);
+  for (SimulatedServer* server : cluster_.masters()) server->has_lost_data = true;
+  if (context_.random().GenerateBool()) {
+    for (SimulatedServer* server : cluster_.tservers()) server->node.Crash(CrashKind::kPowerLoss);
+  }
+  NYALA_RETURN_IF_ERROR(context_.RunFor(5s));
+  NYALA_RETURN_IF_ERROR(RebuildMasterGroup());
+  NYALA_RETURN_IF_ERROR(CheckQuarantineIsKept(copy_holders));
+
+  // Only the operator removes these directories.
+  for (SimulatedServer* server : copy_holders) {
+    replication::Quarantine& quarantine = server->GetHost()->GetQuarantine();
+    for (const auto& directory : std::vector(quarantine.GetDirectories())) {
+      quarantine.RemoveDirectory(directory.name());
+    }
+  }
+  context_.CountEvent("rebuilt_master_groups");
+  return context_.RunFor(5s);
+}
+
+absl::Status DamageScenarios::RebuildMasterGroup() {
+  client::ClientCore& core = workloads_.GetFirstCore();
+  const auto recovery = context_.WaitForResult<absl::StatusOr<MasterRecoveryResult>>(
+      "RecoverMasters",
+      [&](auto on_done) { core.RecoverMasters(/*is_dry_run=*/false, 2min, on_done); });
+  NYALA_RETURN_IF_ERROR(recovery.status());
+  for (const std::string& address : cluster_.GetMasterAddresses()) {
+    const auto add_master = [&]() -> absl::Status {
+      const auto is_added = context_.WaitForResult<absl::StatusOr<bool>>(
+          "ChangeMasters",
+          [&](auto on_done) { core.ChangeMasters(MasterChange::kAdd, address, 10s, on_done); });
+      NYALA_RETURN_IF_ERROR(is_added.status());
+      return *is_added ? absl::OkStatus()
+                       : absl::UnavailableError(address + " is not a member yet");
+    };
+    NYALA_RETURN_IF_ERROR(context_.PollUntilOk(add_master, 500ms, 3min));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DamageScenarios::RestartWithoutQuarantine() {
+  const int64_t earlier_count = CountQuarantines(cluster_);
+  NYALA_RETURN_IF_ERROR(
+      context_.PollUntilOk([this] { return cluster_.CheckFullyReplicated(); }, 500ms, 3min));
+  if (CountQuarantines(cluster_) == earlier_count) return absl::OkStatus();
+  return absl::InternalError("limited damage has quarantined a whole server");
+}
+
+absl::Status DamageScenarios::CheckQuarantineIsKept(const std::vector<SimulatedServer*>& servers) {
+  const master::MasterOptions& options = cluster_.scenario().master;
+  NYALA_RETURN_IF_ERROR(context_.RunFor(options.repair_delay + 2 * options.liveness_timeout + 15s));
+  for (SimulatedServer* server : servers) {
+    if (server->GetHost() == nullptr || !server->GetHost()->HasQuarantinedData()) {
+      return absl::InternalError(server->node.name() + " has removed what may be a last copy");
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<SimulatedServer*> DamageScenarios::ChooseServers(
+    std::vector<SimulatedServer*> candidates, size_t count) {
+  std::erase_if(candidates, [](const SimulatedServer* server) { return server->is_lost; });
+  std::vector<SimulatedServer*> servers;
+  while (servers.size() < count) {
+    std::erase(candidates, servers.emplace_back(context_.random().ChooseElement(candidates)));
+  }
+  return servers;
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "proto/quarantine.pb.h"
+#include "unit/master/model/table_requests.h"
+#include "unit/master_cluster/test_cluster.h"
+
+namespace nyala::master {
+namespace {
+
+using simulation::CrashKind;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using Request = proto::RecoverCatalogRequest;
+
+absl::StatusOr<proto::RecoverCatalogResponse> RunStep(TestCluster& cluster, Request::Step step) {
+  cluster.world.RunFor(5s);
+  Request request;
+  request.set_step(step);
+  return cluster.CallServer<proto::RecoverCatalogResponse>(
+      cluster.masters[0], proto::METHOD_RECOVER_CATALOG, request, 1min);
+}
+
+// Leaves only master 0, on `backup`.
+proto::RecoverCatalogResponse RebuildFromBackup(TestCluster& cluster,
+                                                const simulation::DiskImage& backup) {
+  for (TestServer& master : cluster.masters) master.node.Crash(CrashKind::kKill);
+  cluster.masters[0].node.disk().RestoreImage(backup);
+  cluster.masters[0].node.Start();
+  RunStep(cluster, Request::QUARANTINE).IgnoreError();  // The restart closes the connection.
+  return RunStep(cluster, Request::FOUND).value();
+}
+
+size_t CountReplicas(TestCluster& cluster) {
+  size_t replica_count = 0;
+  for (const TestServer& server : cluster.tservers)
+    replica_count += server.GetHost().ListTablets().size();
+  return replica_count;
+}
+
+TEST(CatalogRecoveryTest, TabletsThatNobodyReportedAreNeverDeletedAndTheirIdsNeverReused) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("known", 2)).ok());
+  cluster.world.RunFor(1s);
+  const auto backup = cluster.masters[0].node.disk().SaveImage();
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("unknown", 4)).ok());
+  cluster.world.RunFor(1s);
+  for (TestServer& server : cluster.tservers) server.node.Crash(CrashKind::kKill);
+  EXPECT_THAT(RebuildFromBackup(cluster, backup).findings(),
+              Contains(HasSubstr("does not answer")).Times(3));
+
+  for (TestServer& server : cluster.tservers) server.node.Start();
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("later", 8)).ok());
+  cluster.masters[0].node.Crash(CrashKind::kPowerLoss);
+  cluster.masters[0].node.Start();
+  EXPECT_EQ(cluster.DropTable("known"), absl::OkStatus());
+  EXPECT_EQ(cluster.DropTable("later"), absl::OkStatus());
+  cluster.world.RunFor(2min);
+  EXPECT_EQ(CountReplicas(cluster), 4 * 3);
+}
+
+TEST(CatalogRecoveryTest, AdoptedTableIsRepairedAlteredAndDroppedLikeAnyOther) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  const auto backup = cluster.masters[0].node.disk().SaveImage();
+  const proto::TableInfo original = cluster.CreateTable(MakeCreateRequest("a", 4, 3)).value();
+  EXPECT_THAT(RebuildFromBackup(cluster, backup).findings(),
+              Contains(HasSubstr("'recovered_1' was created")));
+  const proto::TableInfo adopted = cluster.GetTable("recovered_1").value();
+  EXPECT_EQ(adopted.schema(), original.schema());
+  EXPECT_EQ(adopted.partition_schema(), original.partition_schema());
+  EXPECT_EQ(adopted.ranges_size(), 3);
+  EXPECT_EQ(adopted.replication_factor(), 3);
+  EXPECT_EQ(adopted.history_retention_ms(), original.history_retention_ms());
+
+  cluster.tservers[0].RestartWithEmptyDisk();
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(12); }));
+  proto::AlterTableRequest alteration;
+  alteration.set_table_id(adopted.table_id());
+  alteration.set_new_name("a");
+  alteration.set_schema_alteration(EncodeColumnAddition("note"));
+  EXPECT_TRUE(cluster.AlterTable(alteration).ok());
+  EXPECT_EQ(cluster.DropTable("a"), absl::OkStatus());
+  EXPECT_TRUE(cluster.PollUntil([&] { return CountReplicas(cluster) == 0; }));
+}
+
+}  // namespace
+}  // namespace nyala::master

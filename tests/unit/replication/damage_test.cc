@@ -1,0 +1,59 @@
+// Damage to a server's files costs only what it touched.
+#include <gtest/gtest.h>
+
+#include "unit/replication/list_cluster.h"
+
+namespace nyala::replication {
+namespace {
+
+using simulation::CrashKind;
+
+constexpr const char* kExtentDirectory = "/data/current/extents";
+
+// Gives each of the tablets its own extent file on server 0.
+void CreateTabletsWithExtents(ListCluster& cluster, uint64_t tablet_count) {
+  cluster.CreateTablets(tablet_count);
+  cluster.AppendToAll(3);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    cluster.GetHost(0).FindReplica(tablet_id)->RequestCheckpoint();
+    cluster.world().RunFor(1s);
+  }
+}
+
+TEST(DamageTest, ExtentFilesWithoutALogAreQuarantined) {
+  ListCluster cluster(3);
+  CreateTabletsWithExtents(cluster, 2);
+  simulation::SimulatedNode& node = cluster.GetNode(0);
+  ASSERT_TRUE(node.disk().Remove("/data/current/log").ok());
+  node.Crash(CrashKind::kKill);
+  node.Start();
+  cluster.world().RunFor(5s);
+  EXPECT_TRUE(node.disk().ListDirectory(kExtentDirectory)->empty());
+  const auto& directories = cluster.GetHost(0).GetQuarantine().GetDirectories();
+  ASSERT_EQ(directories.size(), 1);
+  EXPECT_EQ(node.disk().ListDirectory("/data/" + directories[0].name() + "/extents")->size(), 2);
+}
+
+TEST(DamageTest, RunningLeaderReplacesItsDamagedLogByCheckpoints) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(3);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.AppendToAll(200);
+  simulation::SimulatedNode& leader = cluster.GetNode(0);
+  for (uint64_t position = 600; position < 12'000; ++position) {
+    leader.disk().FlipBit("/data/current/log/000000000001.wal", 8 * position);
+  }
+  cluster.GetNode(2).Start();
+  cluster.world().RunFor(10s);
+  EXPECT_GT(cluster.GetCounter("damaged_log_reads_total"), 0);
+  EXPECT_TRUE(cluster.HasConverged());
+
+  leader.Crash(CrashKind::kPowerLoss);
+  leader.Start();
+  cluster.world().RunFor(5s);
+  EXPECT_TRUE(cluster.HasConverged());
+  EXPECT_FALSE(cluster.GetHost(0).HasQuarantinedData());
+}
+
+}  // namespace
+}  // namespace nyala::replication
