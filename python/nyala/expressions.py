@@ -24,6 +24,8 @@ class Kind(IntEnum):
     QUOTIENT = 9
     REMAINDER = 10
     IF = 11
+    FLOOR = 13
+    ROUND = 14
     AND = 32
     OR = 33
     NOT = 34

@@ -38,6 +38,8 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {Kind::kRemainder, "a remainder", 1, 1},
     {Kind::kIf, "IF", 3},
     {Kind::kHash, "a hash", kAnyCount},
+    {Kind::kFloor, "floor", 1},
+    {Kind::kRound, "round", 1},
     {Kind::kAnd, "AND", kAnyCount},
     {Kind::kOr, "OR", kAnyCount},
     {Kind::kNot, "NOT", 1},
@@ -249,6 +251,11 @@ absl::StatusOr<CompiledExpression> ExpressionCompiler::CompileValue(
     case Kind::kQuotient:
     case Kind::kRemainder:
       NYALA_RETURN_IF_ERROR(CompileDivisor(expression.values[0], node));
+      return node;
+    case Kind::kFloor:
+    case Kind::kRound:
+      node.type = node.arguments[0].type;
+      if (node.type.kind != TypeKind::kFloat64) return MakeTypeError(node);
       return node;
     case Kind::kHash:
       return node;

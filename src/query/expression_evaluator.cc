@@ -42,6 +42,9 @@ void ExpressionEvaluator::ComputeValue(const CompiledExpression& expression, Vec
       return FillWithConstant(expression.constant, row_count(), output);
     case Kind::kToFloat:
       return ConvertToFloat(EvaluateValue(arguments[0]), arguments[0].type.scale, output);
+    case Kind::kFloor:
+    case Kind::kRound:
+      return RoundFloats(expression.kind, EvaluateValue(arguments[0]), output);
     case Kind::kBucket:
     case Kind::kQuotient:
     case Kind::kRemainder:

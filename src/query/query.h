@@ -25,7 +25,9 @@ enum class ExpressionKind : uint8_t {
   kQuotient = 9,  // Rounds toward zero.
   kRemainder = 10,
   kIf = 11,
-  kHash = 12,  // A non-negative int64 that is equal for rows of one group.
+  kHash = 12,   // A non-negative int64 that is equal for rows of one group.
+  kFloor = 13,  // Of a float64.
+  kRound = 14,  // Of a float64. Halves round away from zero.
 
   // Conditions, in SQL's three-valued logic.
   kAnd = 32,

@@ -80,6 +80,13 @@ NYALA_VECTORIZED void WriteFloats(const Vector& input, double divisor, double* _
   });
 }
 
+NYALA_VECTORIZED void WriteRounded(Kind kind, std::span<const double> values,
+                                   double* __restrict results) {
+  std::ranges::transform(values, results, [=](double value) {
+    return kind == Kind::kFloor ? std::floor(value) : std::round(value);
+  });
+}
+
 uint64_t GetHashWord(int64_t value) { return value; }
 uint64_t GetHashWord(double value) { return ConvertFloatToOrdinal(value); }
 uint64_t GetHashWord(Int128 value) {
@@ -106,6 +113,12 @@ void ComputeArithmetic(Kind kind, const Vector& left, const Vector& right, Vecto
 void DivideByConstant(Kind kind, const Vector& input, int64_t divisor, Vector& output) {
   WriteDivisions(kind, {input.GetValues<int64_t>(), input.size()}, divisor, output.kind(),
                  output.Extend<int64_t>(input.size()));
+  output.AddNullsFrom(input);
+}
+
+void RoundFloats(Kind kind, const Vector& input, Vector& output) {
+  WriteRounded(kind, {input.GetValues<double>(), input.size()},
+               output.Extend<double>(input.size()));
   output.AddNullsFrom(input);
 }
 

@@ -23,6 +23,8 @@ void ComputeArithmetic(ExpressionKind kind, const Vector& left, const Vector& ri
                        Vector& output);
 // `kind` is kBucket, kQuotient or kRemainder, and `divisor` is positive.
 void DivideByConstant(ExpressionKind kind, const Vector& input, int64_t divisor, Vector& output);
+// `kind` is kFloor or kRound.
+void RoundFloats(ExpressionKind kind, const Vector& input, Vector& output);
 void ConvertToFloat(const Vector& input, int input_scale, Vector& output);
 void ConvertToDecimal(const Vector& input, int added_scale, Vector& output);
 void SelectByMask(const uint8_t* mask, const Vector& if_set, const Vector& if_clear,

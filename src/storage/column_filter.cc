@@ -203,10 +203,15 @@ void ColumnFilter::FilterIntegers(const ColumnVector& vector, std::span<uint8_t>
     }
     return;
   }
-  for (size_t index = 0; index < mask.size(); ++index) {
-    if (mask[index] == 0) continue;
-    mask[index] = listed_integers_.Contains(vector.GetInteger(index));
-  }
+  // The first key column has long runs of one value.
+  vector.VisitCodes([&](const auto* codes) {
+    bool is_listed = false;
+    for (size_t index = 0; index < mask.size(); ++index) {
+      if (index == 0 || codes[index] != codes[index - 1])
+        is_listed = listed_integers_.Contains(vector.GetInteger(index));
+      mask[index] &= is_listed ? 1 : 0;
+    }
+  });
 }
 
 void ColumnFilter::FilterStrings(const ColumnVector& vector, std::span<uint8_t> mask) const {

@@ -12,6 +12,8 @@ namespace nyala::tserver {
 
 // The partial results that a server's queries are building.
 struct QueryMemory {
+  explicit QueryMemory(int64_t budget) : budget_bytes(budget) {}
+
   const int64_t budget_bytes;
   std::atomic<int64_t> used_bytes = 0;
 };

@@ -21,7 +21,7 @@ def read_examples(page, language):
     return "\n".join(blocks)
 
 
-@pytest.mark.parametrize("page", ["python-client.md", "schema-design.md"])
+@pytest.mark.parametrize("page", ["python-client.md", "queries.md", "schema-design.md"])
 def test_python_examples(page, shared_cluster):
     subprocess.run(
         [sys.executable, "-c", read_examples(page, "python")],

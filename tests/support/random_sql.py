@@ -40,6 +40,7 @@ TIME_KEYS = [
         for width in ("7 minutes", "5 hours", "1 week", "3 months")
     ),
     *("{}::DATE", "hour({})", "extract(dow FROM {})", "time_bucket('1500 milliseconds', {})"),
+    "strftime({}, '%Y-%m-%d %H:%M')",
     "date_trunc('day', {} AT TIME ZONE 'Asia/Kathmandu')",
 ]
 # None of them overflows in DuckDB. Their floats have few bits, so that no sum depends on the order.
@@ -132,6 +133,7 @@ class StatementGenerator:
             "medium // 1000",
             "lower(label)",
             "wide > 1",
+            *("floor(wide / 2)", "ceil(wide)", "round(abs(wide))", "-(id // 100)"),
             "coalesce(label, 'none')",
         ]
         return choose(
@@ -187,7 +189,7 @@ class StatementGenerator:
         if self.random.random() < 0.1:
             return f"SELECT DISTINCT {keys} FROM {self.generate_source()}"
         grouping = self.random.choice(
-            [keys, "ALL", f"ROLLUP ({keys})", f"{keys} HAVING count(*) > 2"]
+            [keys, "ALL ORDER BY ALL", f"ROLLUP ({keys})", f"{keys} HAVING count(*) > 2"]
         )
         return f"SELECT {keys}, {aggregates} FROM {self.generate_source()} GROUP BY {grouping}"
 

@@ -17,7 +17,7 @@ from nyala.sql.from_clause import FromClause
 from nyala.sql.session import NAME_PREFIX
 from nyala.sql.syntax import Node, find_expressions, fold_case, get_function_name
 from nyala.sql.time_buckets import find_bucket
-from nyala.sql.translator import INTEGER_TYPES, Translator, select_by_truth
+from nyala.sql.translator import ARITHMETIC_KINDS, INTEGER_TYPES, Translator, select_by_truth
 
 FUNCTIONS = {
     **dict.fromkeys(["count", "count_star"], AggregateFunction.COUNT),
@@ -45,6 +45,7 @@ IDEMPOTENT_AGGREGATES = {
     **dict.fromkeys(["arg_min", "arg_max", "min_by", "max_by"], 2),
     "approx_count_distinct": 1,
 }
+COARSENING_FUNCTIONS = ("//", "%", "floor", "ceil", "round")
 # The expressions that depend on nothing but their children.
 TRANSPARENT_CLASSES = (
     "BETWEEN",
@@ -127,8 +128,9 @@ class _AggregationPlanner:
         )
         self._visit_tree([join.node["condition"] for join in self._from_clause.joins])
         self._visit_tree(select["having"], prefers_aliases=True)
-        for modifier in select["modifiers"]:
-            for node in syntax.list_outermost_expressions(modifier):
+        modifiers = [each for each in select["modifiers"] if each["type"] != "ORDER_MODIFIER"]
+        for node in syntax.list_outermost_expressions([modifiers, syntax.list_orders(select)]):
+            if not any(node is item for item in select["select_list"]):
                 self._visit_expression(node, prefers_aliases=node["class"] == "COLUMN_REF")
 
     def _visit_tree(self, tree: object, prefers_aliases: bool = False) -> None:
@@ -243,6 +245,18 @@ class _AggregationPlanner:
                 column = self._translator.translate_value(reference)
                 bucket = Expression(Kind.BUCKET, (column,), (width,), column.type)
                 return self._computed_keys.append((reference, bucket, "a"))
+        # Of `id % 3 > 0`, GROUP BY may have only the remainder. DuckDB keeps other arithmetic,
+        # which can overflow its type.
+        descendants = syntax.walk_tree(
+            node,
+            is_leaf=lambda each: (
+                each is not node and get_function_name(each) in COARSENING_FUNCTIONS
+            ),
+        )
+        if get_function_name(node) in ARITHMETIC_KINDS or not any(
+            "column_names" in each for each in descendants
+        ):
+            raise Untranslatable
         key = self._translator.translate_value(node)
         self._computed_keys.append((node, key, f"CAST(a AS {self._translator.get_sql_type(node)})"))
 
@@ -270,7 +284,7 @@ class _AggregationPlanner:
         keys |= {
             key
             for node, key, _ in self._computed_keys
-            if key.kind != Kind.BUCKET and node not in items
+            if key.kind not in (Kind.BUCKET, Kind.FLOOR, Kind.ROUND) and node not in items
         }
         has_continuous_key = any(
             pa.types.is_floating(key.type) or pa.types.is_timestamp(key.type) for key in keys

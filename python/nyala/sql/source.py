@@ -96,14 +96,11 @@ class SourceDataset(Dataset):
     """
 
     def __init__(self, source: Source, timestamp: int, errors: list[Error]) -> None:
-        fields = list(source.schema)
+        fields = {each.name: each for each in source.schema}
         if source.query.is_aggregation:
-            fields += [
-                each
-                for each in source.describe_result(source.query)
-                if source.find_field(each.name) is None
-            ]
-        super().__init__(source.table, pa.schema(fields), timestamp)
+            # These come first, since DuckDB reads the first column if it needs none.
+            fields = {each.name: each for each in source.describe_result(source.query)} | fields
+        super().__init__(source.table, pa.schema(fields.values()), timestamp)
         self._source = source
         self._errors = errors
 

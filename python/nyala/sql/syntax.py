@@ -1,9 +1,8 @@
 """Reads, builds and prints the syntax trees of DuckDB's json_serialize_sql()."""
 
-import copy
 import json
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+from typing import Any, ClassVar
 
 import duckdb
 
@@ -121,6 +120,26 @@ def get_modifier(select: Node, kind: str) -> Node | None:
     return next((each for each in select["modifiers"] if each["type"] == f"{kind}_MODIFIER"), None)
 
 
+def list_orders(select: Node) -> list[Node]:
+    """Returns the keys of the ORDER BY clause, with ALL replaced by the select items."""
+    orders: list[Node] = (get_modifier(select, "ORDER") or {"orders": []})["orders"]
+    match orders:
+        case [
+            {
+                "expression": {
+                    "class": "STAR",
+                    "columns": True,
+                    "expr": None,
+                    "relation_name": "",
+                    "exclude_list": [],
+                    "replace_list": [],
+                }
+            }
+        ]:
+            return [orders[0] | {"expression": item} for item in select["select_list"]]
+    return orders
+
+
 def quote_text(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
@@ -128,7 +147,7 @@ def quote_text(text: str) -> str:
 class Syntax:
     """Converts between text and trees, through one connection."""
 
-    _templates: dict[str, Node] = {}  # noqa: RUF012  # Shared by all connections.
+    _templates: ClassVar[dict[str, str]] = {}  # Their trees, as JSON.
 
     def __init__(self, connection: duckdb.DuckDBPyConnection) -> None:
         self._connection = connection
@@ -147,8 +166,8 @@ class Syntax:
     def create_query(self, template: str, **fields: Any) -> Node:
         """`template` is one of a fixed set of texts. `fields` replace those of its tree."""
         if template not in self._templates:
-            self._templates[template] = self.parse_query(template)
-        return copy.deepcopy(self._templates[template]) | fields
+            self._templates[template] = json.dumps(self.parse_query(template))
+        return dict(json.loads(self._templates[template])) | fields
 
     def create_select(self, expressions: Sequence[Node], **fields: Any) -> Node:
         return self.create_query(

@@ -5,6 +5,7 @@ and time zones are DuckDB's alone. The session's time zone is UTC.
 """
 
 import math
+import re
 
 import pyarrow as pa
 
@@ -22,6 +23,16 @@ DATE_UNITS = (
 UNIT_WIDTHS = {"second": SECOND, "minute": 60 * SECOND, "hour": 3600 * SECOND} | dict.fromkeys(
     DATE_UNITS, MICROSECONDS_PER_DAY
 )
+SPECIFIER_WIDTHS = {
+    specifier: UNIT_WIDTHS[unit]
+    for unit, specifiers in {
+        "day": "YymdjaAbB",
+        "hour": "HIp",
+        "minute": "M",
+        "second": "S",
+    }.items()
+    for specifier in specifiers
+}
 
 
 def find_bucket(translator: Translator, node: Node) -> tuple[Node, int]:
@@ -35,6 +46,8 @@ def find_bucket(translator: Translator, node: Node) -> tuple[Node, int]:
             pass
         case "date_trunc" | "datetrunc" | "date_part" | "datepart" | "time_bucket", [_, argument]:
             pass
+        case "strftime", [argument, _]:
+            arguments.reverse()
         case _:
             raise Untranslatable
     max_width = 0
@@ -46,19 +59,24 @@ def find_bucket(translator: Translator, node: Node) -> tuple[Node, int]:
     return argument, math.gcd(max_width, _get_width(translator, function, arguments[0]))
 
 
-def _get_width(translator: Translator, function: str, first_argument: Node) -> int:
+def _get_width(translator: Translator, function: str, parameter: Node) -> int:
+    if function == "strftime":
+        specifiers = re.findall("%-?(.)", translator.constants.evaluate_text(parameter))
+        return math.gcd(
+            MICROSECONDS_PER_DAY, *(SPECIFIER_WIDTHS.get(each, 1) for each in specifiers)
+        )
     if function == "time_bucket":
         # Buckets are counted from a midnight, and a month is 30 days here. So a width that divides
         # both a day and the interval also divides the start of every bucket.
         length = translator.session.syntax.create_expression(
-            "epoch_us(CAST(a AS INTERVAL))", a=first_argument
+            "epoch_us(CAST(a AS INTERVAL))", a=parameter
         )
         microseconds = translator.constants.evaluate_nodes([length])[0].as_py()
         return math.gcd(microseconds or 0, MICROSECONDS_PER_DAY)
     unit = (
         function
         if function in UNIT_WIDTHS
-        else translator.constants.evaluate_text(first_argument).lower().removesuffix("s")
+        else translator.constants.evaluate_text(parameter).lower().removesuffix("s")
     )
     if unit not in UNIT_WIDTHS:
         raise Untranslatable

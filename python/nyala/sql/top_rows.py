@@ -14,6 +14,7 @@ from nyala.sql.syntax import (
     get_bare_name,
     get_integer_literal,
     get_modifier,
+    list_orders,
     normalize_tree,
     split_conjunction,
 )
@@ -40,7 +41,7 @@ def push_down_top_rows(translator: Translator, select: Node, outer_terms: list[N
         raise Untranslatable
     if any(
         star["columns"] or star["replace_list"] or star["rename_list"]
-        for star in find_expressions(outputs, "STAR")
+        for star in find_expressions(select["select_list"], "STAR")
     ):
         raise Untranslatable
     if windows := find_expressions(outputs, "WINDOW"):
@@ -49,7 +50,7 @@ def push_down_top_rows(translator: Translator, select: Node, outer_terms: list[N
     def translate_key(node: Node) -> Expression:
         return _translate_key(translator, select, _resolve_select_item(select, node))
 
-    orders = (get_modifier(select, "ORDER") or {"orders": []})["orders"]
+    orders = list_orders(select)
     if distinct := get_modifier(select, "DISTINCT"):
         if not distinct["distinct_on_targets"]:
             raise Untranslatable
@@ -108,6 +109,8 @@ def _get_row_limit(select: Node) -> int:
 def _resolve_select_item(select: Node, node: Node) -> Node:
     """Returns the item whose number or alias `node` is, or else `node`."""
     items: list[Node] = select["select_list"]
+    if any(node is item for item in items):
+        return node
     if (number := get_integer_literal(node)) is not None:
         if find_expressions(items[:number], "STAR"):
             raise Untranslatable

@@ -30,6 +30,9 @@ NULL_TEST_KINDS = {
 }
 ARITHMETIC_KINDS = {"+": Kind.ADD, "-": Kind.SUBTRACT, "*": Kind.MULTIPLY, "/": Kind.DIVIDE}
 DIVISION_KINDS = {"//": Kind.QUOTIENT, "%": Kind.REMAINDER}
+ROUNDING_KINDS = {"floor": Kind.FLOOR, "round": Kind.ROUND}
+# Functions of one argument, `a`, in terms of those that the servers have.
+DEFINITIONS = {"-": "a * -1", "abs": "CASE WHEN a <= 0 THEN 0 - a ELSE a END", "ceil": "-floor(-a)"}
 SUBSTRING_TEMPLATES = {
     **dict.fromkeys(["starts_with", "prefix", "^@"], "{}%"),
     **dict.fromkeys(["ends_with", "suffix"], "%{}"),
@@ -97,6 +100,12 @@ class Translator:
                 dividend = self.translate_value(left)
                 return self._add_type(
                     Expression(DIVISION_KINDS[function], (dividend,), (get_integer_literal(right),))
+                )
+            case _, [child] if function in ROUNDING_KINDS:
+                return self._create_call(ROUNDING_KINDS[function], self.translate_value(child))
+            case _, [child] if function in DEFINITIONS:
+                return self.translate_value(
+                    self.session.syntax.create_expression(DEFINITIONS[function], a=child)
                 )
             case {"case_checks": checks, "else_expr": otherwise}, _:
                 *branches, result = self._translate_operands(

@@ -1,0 +1,79 @@
+# Evaluating queries on the servers
+
+## Problem
+
+DuckDB computed everything in one client. Over 30 million rows, `count(*)` moved 256 MB, a top 10 moved
+1.5 GB, and `value > 30` moved 1.2 GB for 482 rows. A billion rows were out of reach.
+
+## Where the split is decided
+
+| Option | Finding |
+|---|---|
+| DuckDB's dataset interface | It offers projections and some filters. It withholds `>` on floats, because pyarrow prunes by statistics that omit NaN, and has no aggregates. |
+| `json_serialize_plan` | Has every cast and type, but fails on a registered Arrow source ("process-local bind input"), and a plan cannot be printed as SQL again. |
+| `json_serialize_sql` and its inverse (chosen) | 0.3 to 0.8 ms a call. The tree has no types, so DuckDB evaluates each constant and binds each computed value on request. |
+
+The rewrite replaces a table with the servers' partial results under the same alias, and each aggregate
+with its merge. The servers may group by more than the statement does. That one rule covers unknown
+functions of a key, remaining `WHERE` terms, `count(DISTINCT)` and joins. Calendars stay in DuckDB in the
+same way: the servers round a timestamp down by a width that cannot change the function's result.
+
+The rewritten statement must bind to the same names and types, or the original runs. That would hide a
+broken rewrite as slowness, so the differential test also counts how many statements were pushed down.
+
+## How rows reach the evaluator
+
+Pages of the existing scan would end every few hundred KiB, and each end decodes the key pages of all
+blocks that straddle it. So the evaluator is a sink of the storage scan, and takes each block in the
+processor's cache. The price: rows cannot be taken back. When a scan restarts a page, or fails, the sink
+drops its partial result, and its earlier tablets are reported as unread.
+
+Arithmetic has no run-time errors: each result type is wide enough, or the expression is refused. So
+`CASE` and `AND` need no order of evaluation.
+
+## What each change gained
+
+Server CPU per query over 30 million flushed rows, on a busy 32-core machine; runs vary by about 25%.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| One masked, vectorized pass per group, for up to 12 groups. Updates of one group waited for each other. | 6 statuses | 307 to 332 ms | 218 to 292 ms |
+| Bucket keys index the dense cache after a shift. Their values are far apart, so they had been hashed. | 5-minute buckets | 389 to 421 ms | 226 to 280 ms |
+
+Wrong guess: that the servers would be the bottleneck. `count(*)` took 5 ms through the scan API and 26 ms
+through SQL. Planning took 14 ms, in about 15 small calls. DuckDB took 29 ms to pass on 482 rows that came
+in 48 batches, with 32 threads, and 10 ms with one. Small batches are now joined, and a statement that leaves
+DuckDB nothing to do bypasses it.
+
+## Many scans, and long lists
+
+Three servers with `--memory-limit 256MiB`, and 300,000 rows of 400 bytes:
+
+| 200 concurrent full scans | Time | Peak server memory | Retries |
+|---|---|---|---|
+| Each scan with its own window of 64 MiB | 31.9 s | 514 to 568 MiB | 302,964 |
+| Tasks wait for unsent responses, and a client's scans share a window per server | 9.5 s | 168 to 170 MiB | 0 |
+
+The two were measured together. 100 separate clients, which only the servers' part limits, also stayed at
+170 MiB. A plain budget would let one paused client stop all scans, so responses stop counting after 100 ms
+in which none was sent.
+
+An `IN` list was sorted again for each tablet's page, and sent with each request. It is now compiled once per
+server and found by its checksum: 100,000 values take 0.13 s on 1 tablet and on 1,000.
+
+## A billion rows
+
+`bench/scale_queries.py`: 480 tablets, four-core virtual machines over tunnels with a 2 ms round trip,
+`--memory-limit 12GiB`. Each row is 12 s of back-to-back statements, in the order run, starting seconds after
+the load ended. Every result was right.
+
+| Ingest, rows/s | 10 machines: first / p50 | 30 machines: first / p50 | Speed-up of p50 |
+|---|---|---|---|
+| 400,000 | 5.52 / 1.67 s | 1.29 / 0.45 s | 3.7 |
+| 400,000 | 1.90 / 0.93 s | 0.68 / 0.29 s | 3.2 |
+| 10 | 0.74 / 0.56 s | 0.41 / 0.20 s | 2.9 |
+| 400,000 | 0.84 / 0.53 s | 0.59 / 0.29 s, with a server paused | 1.8 |
+
+The first statement of a run includes about 0.2 s in which the client opens DuckDB. The early rows flatter the
+speed-up, because the 10 machines were still compacting the load. With one of the 30 servers paused in each of
+three runs, the slowest statements took 0.67, 0.76 and 0.67 s.
