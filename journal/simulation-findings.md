@@ -125,7 +125,20 @@ last column: unless noted, each of those tests was run with its fix undone, and 
 | By reading | A tablet keeps two good copies for ever | The leader allowed the replacement of a voter whose copy kept failing, but no master asked for it: the server was live. | The leader reports that voter (70708ca) | `VoterWhoseCopyKeepsFailingIsReplaced` |
 | By reading | A dropped tablet's replica could return without its seal | The copy could end before what the replica had acknowledged | 18f0161 | `copy_reaches_acknowledged_entries` |
 
-Seeds 7520227, 9180093, 9470160 and 9720054 had a pending learner too, and were not diagnosed.
+Seeds 7520227, 9180093, 9470160 and 9720054 had a pending learner too. They were replayed later at their
+commits, with each server's copy counters logged every 30 s, and failed at the same simulated times. All
+four show the cause of the table's first row: a shrunken chunk, fetched once per round trip. In each, the
+learner's server was still receiving bytes in the last interval, and none of its copies had failed since
+the faults ended.
+
+| Seed | Chunk | Copy rate at the end | Allowed rate | Remark |
+|---|---|---|---|---|
+| 7520227 | 303 bytes | 16 kB/s | 200 MiB/s | No new copy began in the last 150 s |
+| 9180093 | 260 bytes | 38 kB/s | 1.6 MB/s | Began 116 s into the 180 s, after repairs at the same rate |
+| 9470160 | 455 bytes | 35 kB/s | 1.9 MB/s | 12 MB in 150 s, for 26 other replicas |
+| 9720054 | 309 bytes | 27 kB/s (the repair before it) | 0.86 MB/s | Began 145 s into the 180 s, after that repair |
+
+The fix shifts these seeds, so they cannot confirm it.
 
 Three fixes first had no test that failed without them. The probe's timeout and the number of spare
 files had none. `MastersWithSlowClocksDelayNoScan` filtered a table with an unbounded range, so its

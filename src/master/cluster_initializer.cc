@@ -83,7 +83,7 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
     host.SetServerAddress(ServerId(master.server_id()), master.address());
   }
   NYALA_RETURN_IF_ERROR(
-      host.CreateReplica(kCatalogTabletId, configuration.ToProto(), Catalog().EncodeSnapshot()));
+      host.CreateReplica(kCatalogTabletId, configuration.ToProto(), {Catalog().EncodeSnapshot()}));
   host.JoinCluster(cluster_id);
   context_.runtime.logger.LogInfo("Initialized cluster %016x with %d masters", cluster_id.value(),
                                   masters.size());

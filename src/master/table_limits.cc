@@ -14,6 +14,8 @@ constexpr uint64_t kReplicaMemoryDivisor = 2;
 
 constexpr uint64_t kWindowReplicasPerServer = 1024;
 constexpr uint64_t kWindowBytesPerServer = 4 * kMiB;
+// Of the schemas in the requests that the master holds for one batch.
+constexpr uint64_t kMaxBufferedSchemaBytes = 32 * kMiB;
 
 uint64_t CountRangeBoundBytes(const proto::TableInfo& info) {
   uint64_t byte_count = 0;
@@ -23,11 +25,13 @@ uint64_t CountRangeBoundBytes(const proto::TableInfo& info) {
   return byte_count;
 }
 
-// A checkpoint holds its replica's bounds and schema, and a starting server reads all checkpoints.
-uint64_t EstimateMemoryBytes(const proto::TableInfo& info, uint64_t bucket_count) {
-  return bucket_count * info.replication_factor() *
-         (info.ranges_size() * (kReplicaMemoryBytes + info.schema().size()) +
-          2 * CountRangeBoundBytes(info));
+// Each replica holds its bounds, and each server a few forms of the schema.
+uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& info,
+                             uint64_t bucket_count) {
+  const uint64_t replicas_per_range = bucket_count * info.replication_factor();
+  const uint64_t replica_count = replicas_per_range * info.ranges_size();
+  return replica_count * kReplicaMemoryBytes + 2 * replicas_per_range * CountRangeBoundBytes(info) +
+         4 * info.schema().size() * std::min<uint64_t>(replica_count, view.servers().size());
 }
 
 absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
@@ -44,10 +48,10 @@ absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
   if (available_bytes == 0) return absl::UnavailableError("no tablet server has reported");
   for (const auto& [table_id, table] : catalog.tables()) {
     if (table_id.value() == target.table_id()) continue;
-    available_bytes -=
-        std::min(available_bytes, EstimateMemoryBytes(table.GetLatestInfo(), table.bucket_count));
+    available_bytes -= std::min(
+        available_bytes, EstimateMemoryBytes(view, table.GetLatestInfo(), table.bucket_count));
   }
-  const uint64_t needed_bytes = EstimateMemoryBytes(target, bucket_count);
+  const uint64_t needed_bytes = EstimateMemoryBytes(view, target, bucket_count);
   if (needed_bytes <= available_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the %d tablets of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB "
@@ -85,13 +89,17 @@ absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
                                                 : absl::OkStatus();
 }
 
-size_t ComputeTabletWindow(const ClusterView& view, const proto::TableInfo& info) {
+size_t ComputeTabletWindow(const ClusterView& view, const proto::TableInfo& info,
+                           uint64_t added_replica_bytes) {
   const uint64_t replica_bytes =
-      1 + info.schema().size() + CountRangeBoundBytes(info) / std::max(info.ranges_size(), 1);
+      1 + added_replica_bytes + CountRangeBoundBytes(info) / std::max(info.ranges_size(), 1);
   const uint64_t replica_count =
       std::min(kWindowReplicasPerServer, kWindowBytesPerServer / replica_bytes);
-  return std::max<size_t>(2, replica_count * view.CountServersAcceptingReplicas() /
-                                 std::max(info.replication_factor(), 1U));
+  const uint64_t max_request_count = kMaxBufferedSchemaBytes / (1 + info.schema().size());
+  const uint64_t server_count = view.servers().size();
+  const uint64_t total_count =
+      server_count <= max_request_count ? replica_count * server_count : max_request_count;
+  return std::max<size_t>(2, total_count / std::max(info.replication_factor(), 1U));
 }
 
 }  // namespace nyala::master

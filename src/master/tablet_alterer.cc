@@ -12,7 +12,9 @@ bool TabletAlterer::RunStep(const Table& table) {
     next_retry_time_ = context_.view.running_time() + context_.options.tick_interval;
   }
   std::map<ServerId, absl::btree_set<TabletId>> ids_by_leader;
-  const size_t window_count = ComputeTabletWindow(context_.view, table.info);
+  // A tablet logs only the changed columns, which at worst are all of them.
+  const size_t window_count =
+      ComputeTabletWindow(context_.view, table.info, change_.schema().size());
   const size_t max_count =
       std::min<size_t>(context_.options.batch_tablet_count,
                        window_count - std::min(window_count, sent_tablet_count_));

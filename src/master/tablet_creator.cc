@@ -6,6 +6,7 @@
 #include "master/locations.h"
 #include "master/table_limits.h"
 #include "proto/tserver.pb.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::master {
 namespace {
@@ -141,79 +142,91 @@ bool TabletCreator::HasLostMember(TabletId tablet_id) const {
 // lasts until the server's next boot. A request that names a boot ID which was known before the
 // confirmation therefore cannot revive it.
 void TabletCreator::ConfirmAndSend(Batch& batch) {
-  replication::Replica* replica = context_.FindCatalogReplica();
-  std::map<ServerId, BootId> boot_ids;
+  batch.boot_ids.clear();
+  batch.encoded_slot_count = 0;
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (server.IsLive()) boot_ids.emplace_hint(boot_ids.end(), server_id, server.boot_id);
+    if (server.IsLive())
+      batch.boot_ids.emplace_hint(batch.boot_ids.end(), server_id, server.boot_id);
   }
   batch.next_send_time = context_.view.running_time() + context_.options.command_retry_interval;
   ++batch.open_call_count;
-  replica->ConfirmRead(guard_.Wrap(
-      [this, &batch, boot_ids = std::move(boot_ids)](const absl::StatusOr<LogIndex>& index) {
+  context_.FindCatalogReplica()->ConfirmRead(
+      guard_.Wrap([this, &batch](const absl::StatusOr<LogIndex>& index) {
+        if (index.ok()) return ContinueSending(batch);
         --batch.open_call_count;
-        if (!index.ok() || !context_.catalog.changing_table_ids().contains(table_id_)) return;
-        const Table& table = context_.catalog.GetTable(table_id_);
-        if (table.operation->request_id() == request_id_ &&
-            table.operation->stage() == proto::TableOperation::CREATING) {
-          SendCreateReplicas(table, batch, boot_ids);
-        }
       }));
 }
 
-void TabletCreator::SendCreateReplicas(const Table& table, Batch& batch,
-                                       const std::map<ServerId, BootId>& boot_ids) {
-  struct Recipient {
-    std::string encoded_tablets;
-    absl::btree_set<ServerId> member_ids;
-  };
-  const proto::TableInfo& target = table.operation->target();
-  std::map<ServerId, Recipient> recipients;
-  proto::CreateReplicasRequest::Tablet tablet;
-  std::string encoded_tablet;
-  for (const Slot slot : batch.slots) {
-    const TabletId tablet_id = GetSlotTablet(table, slot);
-    const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
-    tablet.set_tablet_id(tablet_id.value());
-    *tablet.mutable_configuration() = configuration.ToProto();
-    GetSlotPartition(target, table.bucket_count, slot, *tablet.mutable_partition_start(),
-                     *tablet.mutable_partition_end());
-    encoded_tablet.clear();
-    AppendEncodedField(encoded_tablet, proto::CreateReplicasRequest::kTabletsFieldNumber, tablet);
-    for (const Member& member : configuration.members) {
-      if (!boot_ids.contains(member.server_id) ||
-          batch.finished_server_ids.contains(member.server_id)) {
-        continue;
+void TabletCreator::ContinueSending(Batch& batch) {
+  auto run_slice = guard_.Wrap([this](Batch* sent) {
+    if (!context_.catalog.changing_table_ids().contains(table_id_)) return;
+    const Table& table = context_.catalog.GetTable(table_id_);
+    if (table.operation->request_id() != request_id_ ||
+        table.operation->stage() != proto::TableOperation::CREATING) {
+      return;
+    }
+    while (sent->encoded_slot_count < sent->slots.size() || !sent->recipients.empty()) {
+      if (sent->encoded_slot_count < sent->slots.size()) {
+        EncodeNextSlot(table, *sent);
+      } else {
+        SendNextRequest(table.operation->target(), *sent);
       }
-      Recipient& recipient = recipients[member.server_id];
-      recipient.encoded_tablets += encoded_tablet;
-      for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
+      if (context_.runtime.scheduler.ShouldYield()) return ContinueSending(*sent);
     }
-  }
+    if (--sent->open_call_count == 0) context_.request_step();
+  });
+  context_.runtime.scheduler.Post(
+      SchedulingGroup::kControl,
+      [run_slice = std::move(run_slice), &batch]() mutable { run_slice(&batch); });
+}
 
-  for (auto& [server_id, recipient] : recipients) {
-    proto::CreateReplicasRequest request;
-    request.set_boot_id(boot_ids.at(server_id).value());
-    request.set_table_id(table_id_.value());
-    request.set_schema(target.schema());
-    request.set_partition_schema(target.partition_schema());
-    request.set_history_retention_ms(target.history_retention_ms());
-    for (const ServerId member_id : recipient.member_ids) {
-      *request.add_servers() = context_.GetTabletServerAddress(member_id);
+void TabletCreator::EncodeNextSlot(const Table& table, Batch& batch) const {
+  const Slot slot = batch.slots[batch.encoded_slot_count++];
+  const TabletId tablet_id = GetSlotTablet(table, slot);
+  const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
+  proto::CreateReplicasRequest::Tablet tablet;
+  tablet.set_tablet_id(tablet_id.value());
+  *tablet.mutable_configuration() = configuration.ToProto();
+  GetSlotPartition(table.operation->target(), table.bucket_count, slot,
+                   *tablet.mutable_partition_start(), *tablet.mutable_partition_end());
+  std::string encoded_tablet;
+  AppendEncodedField(encoded_tablet, proto::CreateReplicasRequest::kTabletsFieldNumber, tablet);
+  for (const Member& member : configuration.members) {
+    if (!batch.boot_ids.contains(member.server_id) ||
+        batch.finished_server_ids.contains(member.server_id)) {
+      continue;
     }
-    ++batch.open_call_count;
-    context_.CallTabletServer<proto::CreateReplicasResponse>(
-        server_id, proto::METHOD_CREATE_REPLICAS,
-        AddEncodedFields(request, std::move(recipient.encoded_tablets)),
-        guard_.Wrap([this, &batch, recipient_id = server_id](const auto& reply) {
-          if (reply.ok() && !reply->is_last) return;
-          if (reply.ok()) {
-            batch.finished_server_ids.insert(recipient_id);
-          } else {
-            context_.runtime.metrics.CountEvent("master_failed_creations_total");
-          }
-          if (--batch.open_call_count == 0) context_.request_step();
-        }));
+    Recipient& recipient = batch.recipients[member.server_id];
+    recipient.encoded_tablets += encoded_tablet;
+    for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
   }
+}
+
+void TabletCreator::SendNextRequest(const proto::TableInfo& target, Batch& batch) {
+  const auto recipient = batch.recipients.extract(batch.recipients.begin());
+  const ServerId server_id = recipient.key();
+  proto::CreateReplicasRequest request;
+  request.set_boot_id(batch.boot_ids.at(server_id).value());
+  request.set_table_id(table_id_.value());
+  request.set_schema(target.schema());
+  request.set_partition_schema(target.partition_schema());
+  request.set_history_retention_ms(target.history_retention_ms());
+  for (const ServerId member_id : recipient.mapped().member_ids) {
+    *request.add_servers() = context_.GetTabletServerAddress(member_id);
+  }
+  ++batch.open_call_count;
+  context_.CallTabletServer<proto::CreateReplicasResponse>(
+      server_id, proto::METHOD_CREATE_REPLICAS,
+      AddEncodedFields(request, std::move(recipient.mapped().encoded_tablets)),
+      guard_.Wrap([this, &batch, server_id](const auto& reply) {
+        if (reply.ok() && !reply->is_last) return;
+        if (reply.ok()) {
+          batch.finished_server_ids.insert(server_id);
+        } else {
+          context_.runtime.metrics.CountEvent("master_failed_creations_total");
+        }
+        if (--batch.open_call_count == 0) context_.request_step();
+      }));
 }
 
 }  // namespace nyala::master

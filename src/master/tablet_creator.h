@@ -25,12 +25,22 @@ class TabletCreator final : public StageTask {
  private:
   using Slot = uint32_t;  // An index into TableOperation::tablet_ids.
 
+  struct Recipient {
+    std::string encoded_tablets;
+    absl::btree_set<ServerId> member_ids;
+  };
+
   struct Batch {
     std::vector<Slot> slots;                        // Those not yet known to be complete.
     absl::btree_set<ServerId> finished_server_ids;  // Have all their replicas of `slots`.
     size_t open_call_count = 0;                     // Includes the confirmation of leadership.
 
     Duration next_send_time{};
+
+    // The requests that are being built and sent.
+    std::map<ServerId, BootId> boot_ids;
+    size_t encoded_slot_count = 0;
+    std::map<ServerId, Recipient> recipients;
   };
 
   void PlaceNextBatch(const Table& table);
@@ -41,8 +51,10 @@ class TabletCreator final : public StageTask {
   bool IsTabletComplete(const Batch& batch, TabletId tablet_id) const;
   bool HasLostMember(TabletId tablet_id) const;
   void ConfirmAndSend(Batch& batch);
-  void SendCreateReplicas(const Table& table, Batch& batch,
-                          const std::map<ServerId, BootId>& boot_ids);
+  // Works for one time slice, and posts the rest.
+  void ContinueSending(Batch& batch);
+  void EncodeNextSlot(const Table& table, Batch& batch) const;
+  void SendNextRequest(const proto::TableInfo& target, Batch& batch);
 
   MasterContext& context_;
   TableId table_id_;

@@ -61,7 +61,7 @@ class Host {
   // Creates one of a new tablet's first replicas from a snapshot without extents. Does nothing if
   // the replica exists, or was deleted during this boot. The host itself creates later replicas.
   virtual absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,
-                                     std::string initial_state) = 0;
+                                     Snapshot snapshot) = 0;
 
   // Deletes the replica if the committed `configuration` is newer than the one that added it, and
   // leaves it out.

@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/ids.h"
 #include "base/shared_buffer.h"
+#include "replication/common_state.h"
 #include "runtime/executor.h"
 #include "storage/extent_store.h"
 
@@ -23,6 +24,7 @@ class Replica;
 struct Snapshot {
   std::string state;
   std::vector<storage::ExtentRef> extents;
+  CommonStateRef common_state = nullptr;
 };
 
 struct CommittedCommand {

@@ -95,12 +95,16 @@ absl::StatusOr<SchemaRef> SchemaAlteration::ApplyTo(const Schema& schema) const 
     column.is_version = false;
     columns.push_back(std::move(column));
   }
+  return CreateLaterVersion(schema, schema.version() + 1, next_column_id, std::move(columns));
+}
+
+absl::StatusOr<SchemaRef> CreateLaterVersion(const Schema& schema, SchemaVersion version,
+                                             ColumnId next_column_id, std::vector<Column> columns) {
   std::vector<ColumnId> key_column_ids;
   for (const uint32_t index : schema.key_column_indexes()) {
     key_column_ids.push_back(schema.column(index).id);
   }
-  return Schema::CreateVersion(schema.version() + 1, next_column_id, std::move(columns),
-                               key_column_ids);
+  return Schema::CreateVersion(version, next_column_id, std::move(columns), key_column_ids);
 }
 
 }  // namespace nyala::schema

@@ -31,4 +31,8 @@ struct SchemaAlteration {
   absl::StatusOr<SchemaRef> ApplyTo(const Schema& schema) const;
 };
 
+// Makes a schema with the primary key of `schema`, from columns whose IDs are assigned.
+absl::StatusOr<SchemaRef> CreateLaterVersion(const Schema& schema, SchemaVersion version,
+                                             ColumnId next_column_id, std::vector<Column> columns);
+
 }  // namespace nyala::schema

@@ -20,9 +20,9 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
                                                ", but this is boot ", host.GetBootId().value()));
   }
   if (!host.GetClusterId()) return absl::UnavailableError("the server has not joined a cluster");
-  const std::string table =
+  const auto table = std::make_shared<const replication::CommonState>(
       TableMetadata::Encode(TableId(request.table_id()), request.schema(),
-                            request.partition_schema(), request.history_retention_ms());
+                            request.partition_schema(), request.history_retention_ms()));
   // Validates the table, and keeps it decoded while its tablets are restored.
   NYALA_ASSIGN_OR_RETURN(const auto metadata, context.tables.InternTable(table));
   for (const proto::ServerAddress& server : request.servers()) {
@@ -36,7 +36,8 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
     }
     NYALA_RETURN_IF_ERROR(host.CreateReplica(
         tablet_id, tablet.configuration(),
-        Tablet::EncodeInitialState(table, {tablet.partition_start(), tablet.partition_end()})));
+        {.state = Tablet::EncodeInitialState({tablet.partition_start(), tablet.partition_end()}),
+         .common_state = metadata->encoded()}));
   }
   return absl::OkStatus();
 }

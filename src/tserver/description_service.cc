@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "proto/quarantine.pb.h"
+#include "tserver/schema_patch.h"
 #include "tserver/tablet.h"
 
 namespace nyala::tserver {
@@ -24,6 +25,8 @@ absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& 
     state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
     if (command.kind == TabletCommand::Kind::kAlterSchema) {
       NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
+    } else if (command.kind == TabletCommand::Kind::kPatchSchema) {
+      NYALA_ASSIGN_OR_RETURN(state.schema, ApplySchemaPatch(*state.schema, command.body));
     }
   }
   return state;

@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/coding.h"
+#include "tserver/schema_patch.h"
 
 namespace nyala::tserver {
 
@@ -18,22 +19,24 @@ std::string TableMetadata::Encode(TableId table_id, std::string_view schema,
   return bytes;
 }
 
-absl::StatusOr<std::shared_ptr<TableMetadata>> TableMetadata::Decode(std::string_view bytes) {
-  ByteReader reader(bytes);
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableMetadata::Decode(
+    replication::CommonStateRef encoded) {
+  ByteReader reader(encoded->bytes);
   const TableId table_id(reader.ReadVarint());
   const uint64_t history_retention_ms = reader.ReadVarint();
   NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema,
                          schema::Schema::Decode(reader.ReadLengthPrefixed()));
   NYALA_ASSIGN_OR_RETURN(schema::PartitionSchema partition_schema,
                          schema::PartitionSchema::Decode(*schema, reader.ReadLengthPrefixed()));
-  return std::make_shared<TableMetadata>(table_id, std::move(schema), std::move(partition_schema),
-                                         history_retention_ms);
+  return std::make_shared<TableMetadata>(std::move(encoded), table_id, std::move(schema),
+                                         std::move(partition_schema), history_retention_ms);
 }
 
-TableMetadata::TableMetadata(TableId table_id, schema::SchemaRef schema,
-                             schema::PartitionSchema partition_schema,
+TableMetadata::TableMetadata(replication::CommonStateRef encoded, TableId table_id,
+                             schema::SchemaRef schema, schema::PartitionSchema partition_schema,
                              uint64_t history_retention_ms)
-    : table_id_(table_id),
+    : encoded_(std::move(encoded)),
+      table_id_(table_id),
       schema_(std::move(schema)),
       partition_schema_(std::move(partition_schema)),
       history_retention_ms_(history_retention_ms),
@@ -44,8 +47,13 @@ Duration TableMetadata::GetHistoryRetention() const {
   return std::chrono::milliseconds(std::min(history_retention_ms_, kMaxMilliseconds));
 }
 
-std::string TableMetadata::EncodeWithSchema(std::string_view schema) const {
-  return Encode(table_id_, schema, partition_schema_.Encode(), history_retention_ms_);
+absl::StatusOr<std::string_view> TableMetadata::EncodePatch(const schema::SchemaRef& later_schema) {
+  if (proposed_schema_ != later_schema) {
+    NYALA_RETURN_IF_ERROR(CheckSuccessor(*later_schema));
+    proposed_schema_ = later_schema;
+    proposed_patch_ = EncodeSchemaPatch(*schema_, *later_schema);
+  }
+  return std::string_view(proposed_patch_);
 }
 
 absl::Status TableMetadata::ValidateKey(std::string_view key, const schema::KeyRange& partition,
@@ -80,14 +88,41 @@ absl::Status TableMetadata::CheckSuccessor(const schema::Schema& later_schema) c
                    schema_->version(), " of table ", table_id_.value()));
 }
 
-absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::InternTable(std::string_view bytes) {
-  if (const auto entry = tables_.find(bytes); entry != tables_.end()) {
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::InternTable(
+    replication::CommonStateRef encoded) {
+  if (const auto entry = tables_.find(encoded->id); entry != tables_.end()) {
     if (std::shared_ptr<TableMetadata> table = entry->second.lock()) return table;
   }
-  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> table, TableMetadata::Decode(bytes));
+  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> table,
+                         TableMetadata::Decode(std::move(encoded)));
   std::erase_if(tables_, [](const auto& entry) { return entry.second.expired(); });
-  tables_.emplace(bytes, table);
+  tables_.emplace(table->encoded()->id, table);
   return table;
+}
+
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplySchema(
+    const TableMetadata& table, std::string_view schema) {
+  NYALA_ASSIGN_OR_RETURN(
+      std::shared_ptr<TableMetadata> successor,
+      InternTable(std::make_shared<const replication::CommonState>(
+          TableMetadata::Encode(table.table_id_, schema, table.partition_schema_.Encode(),
+                                table.history_retention_ms_))));
+  NYALA_RETURN_IF_ERROR(table.CheckSuccessor(*successor->schema()));
+  return successor;
+}
+
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplyPatch(TableMetadata& table,
+                                                                         std::string_view patch) {
+  if (std::shared_ptr<TableMetadata> known = table.successor_.lock();
+      known && table.applied_patch_ == patch) {
+    return known;
+  }
+  NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, ApplySchemaPatch(*table.schema(), patch));
+  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> successor,
+                         ApplySchema(table, schema->encoded()));
+  table.applied_patch_ = patch;
+  table.successor_ = successor;
+  return successor;
 }
 
 }  // namespace nyala::tserver

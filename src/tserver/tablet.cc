@@ -14,14 +14,13 @@
 namespace nyala::tserver {
 namespace {
 
-constexpr uint8_t kSnapshotFormatVersion = 1;
+constexpr uint8_t kEmbeddedTableFormatVersion = 1;
+constexpr uint8_t kSnapshotFormatVersion = 2;
 
 // A snapshot's state continues with the retry records, and ends with the store's state.
-std::string EncodeStateHeader(std::string_view table, const schema::KeyRange& partition,
-                              bool is_sealed) {
+std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed) {
   std::string state;
   AppendVarint(state, kSnapshotFormatVersion, is_sealed);
-  AppendLengthPrefixed(state, table);
   AppendLengthPrefixed(state, partition.lower);
   AppendLengthPrefixed(state, partition.upper);
   return state;
@@ -29,8 +28,8 @@ std::string EncodeStateHeader(std::string_view table, const schema::KeyRange& pa
 
 }  // namespace
 
-std::string Tablet::EncodeInitialState(std::string_view table, const schema::KeyRange& partition) {
-  std::string state = EncodeStateHeader(table, partition, /*is_sealed=*/false);
+std::string Tablet::EncodeInitialState(const schema::KeyRange& partition) {
+  std::string state = EncodeStateHeader(partition, /*is_sealed=*/false);
   AppendVarint(state, 0);  // No retry records.
   return state;
 }
@@ -40,9 +39,14 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
                                                         replication::Snapshot snapshot) {
   std::unique_ptr<Tablet> tablet(new Tablet(context, replica));
   ByteReader reader(snapshot.state);
-  if (reader.ReadVarint() != kSnapshotFormatVersion) reader.MarkFailed();
+  const uint64_t format_version = reader.ReadVarint();
   tablet->is_sealed_ = reader.ReadVarint() != 0;
-  const std::string_view table = reader.ReadLengthPrefixed();
+  if (format_version == kEmbeddedTableFormatVersion) {
+    snapshot.common_state =
+        std::make_shared<const replication::CommonState>(std::string(reader.ReadLengthPrefixed()));
+  } else if (format_version != kSnapshotFormatVersion || !snapshot.common_state) {
+    reader.MarkFailed();
+  }
   tablet->partition_.lower = reader.ReadLengthPrefixed();
   tablet->partition_.upper = reader.ReadLengthPrefixed();
   tablet->retry_records_.ReadFrom(reader);
@@ -50,7 +54,7 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
     return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
                                             " is malformed or has an unknown format version"));
   }
-  NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(table));
+  NYALA_ASSIGN_OR_RETURN(tablet->table_, context.tables.InternTable(snapshot.common_state));
   const storage::TabletStoreOptions options{tablet->table_->table_id(),
                                             tablet->table_->GetHistoryRetention()};
   NYALA_ASSIGN_OR_RETURN(tablet->store_,
@@ -114,10 +118,9 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
     is_sealed_ = true;
     return absl::OkStatus();
   }
-  NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> table,
-                         context_.tables.InternTable(table_->EncodeWithSchema(command.body)));
-  NYALA_RETURN_IF_ERROR(table_->CheckSuccessor(*table->schema()));
-  table_ = std::move(table);
+  NYALA_ASSIGN_OR_RETURN(table_, command.kind == TabletCommand::Kind::kPatchSchema
+                                     ? context_.tables.ApplyPatch(*table_, command.body)
+                                     : context_.tables.ApplySchema(*table_, command.body));
   store_->SetSchema(table_->schema());
   return absl::OkStatus();
 }
@@ -172,12 +175,11 @@ bool Tablet::UpdateDataBytes() {
 }
 
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
-  std::string state =
-      EncodeStateHeader(table_->EncodeWithSchema(schema().encoded()), partition_, is_sealed_);
+  std::string state = EncodeStateHeader(partition_, is_sealed_);
   retry_records_.AppendTo(state);
-  store_->CreateSnapshot([state = std::move(state),
+  store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
-    on_done({std::move(state) + snapshot.state, std::move(snapshot.extents)});
+    on_done({std::move(state) + snapshot.state, std::move(snapshot.extents), std::move(table)});
   });
 }
 

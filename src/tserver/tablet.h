@@ -22,8 +22,8 @@ struct ServerContext;
 // The leader has already evaluated each write, so applying one reads nothing and decides nothing.
 class Tablet final : public replication::StateMachine, private storage::TabletStoreListener {
  public:
-  // The snapshot state of a new tablet. `table` is from TableMetadata::Encode().
-  static std::string EncodeInitialState(std::string_view table, const schema::KeyRange& partition);
+  // The snapshot state of a new tablet. Its common state is TableMetadata::encoded().
+  static std::string EncodeInitialState(const schema::KeyRange& partition);
 
   static absl::StatusOr<std::unique_ptr<Tablet>> Restore(ServerContext& context,
                                                          replication::Replica& replica,
@@ -65,7 +65,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   TabletId id() const { return id_; }
   ServerContext& context() const { return context_; }
   replication::Replica& replica() const { return replica_; }
-  const TableMetadata& table() const { return *table_; }
+  TableMetadata& table() const { return *table_; }
   const schema::Schema& schema() const { return *table_->schema(); }
   const schema::KeyRange& partition() const { return partition_; }
   bool is_sealed() const { return is_sealed_; }

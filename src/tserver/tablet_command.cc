@@ -46,7 +46,7 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
   }
   command.body = reader.remaining();
   if (!reader.ok() || format_version != kFormatVersion || command.kind < Kind::kWrite ||
-      command.kind > Kind::kSeal || identity.watermark > identity.sequence_number) {
+      command.kind > Kind::kPatchSchema || identity.watermark > identity.sequence_number) {
     return absl::DataLossError("a tablet command is malformed or has an unknown format version");
   }
   return command;

@@ -22,7 +22,8 @@ struct WriteIdentity {
 
 // A view of a log entry's payload.
 struct TabletCommand {
-  enum class Kind : uint8_t { kWrite = 1, kAlterSchema = 2, kSeal = 3 };
+  // Only the logs of earlier releases have kAlterSchema.
+  enum class Kind : uint8_t { kWrite = 1, kAlterSchema = 2, kSeal = 3, kPatchSchema = 4 };
 
   SharedBuffer Encode() const;
   static absl::StatusOr<TabletCommand> Decode(std::string_view payload);
@@ -34,6 +35,7 @@ struct TabletCommand {
   schema::SchemaVersion schema_version = 0;  // kWrite only.
   std::string_view row_errors;               // kWrite only. From AppendRowError().
   // For kWrite, a write batch of full upserts and deletes. For kAlterSchema, the new schema.
+  // For kPatchSchema, the result of EncodeSchemaPatch().
   std::string_view body;
 };
 

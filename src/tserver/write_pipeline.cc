@@ -84,17 +84,19 @@ void WritePipeline::ProcessAlteration() {
   std::optional<proto::TabletError> error;
   // A seal supersedes every schema.
   if (!tablet_.is_sealed() && (!schema || schema->version() > tablet_.schema().version())) {
-    const absl::Status status = schema ? tablet_.table().CheckSuccessor(*schema) : absl::OkStatus();
-    if (status.ok()) {
-      TabletCommand command{schema ? TabletCommand::Kind::kAlterSchema
+    const absl::StatusOr<std::string_view> patch =
+        schema ? tablet_.table().EncodePatch(schema) : std::string_view();
+    if (patch.ok()) {
+      TabletCommand command{schema ? TabletCommand::Kind::kPatchSchema
                                    : TabletCommand::Kind::kSeal};
-      if (schema) command.body = schema->encoded();
+      command.body = *patch;
       if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {
         alteration.index = proposal->index;
         return;
       }
     }
-    error = status.ok() ? tablet_.replica().MakeNotLeaderError() : MakeInvalidRequestError(status);
+    error = patch.ok() ? tablet_.replica().MakeNotLeaderError()
+                       : MakeInvalidRequestError(patch.status());
   }
   alteration.on_done(std::move(error));
   alterations_.pop_front();

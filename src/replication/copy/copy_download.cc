@@ -172,6 +172,9 @@ class Download : public std::enable_shared_from_this<Download> {
   DownloadedCopy VerifyCheckpoints(const std::vector<storage::ExtentRef>& extents,
                                    proto::EndCopyRequest& end_request) {
     DownloadedCopy copy{.shared_state = std::move(*manifest_.mutable_shared_state())};
+    for (std::string& bytes : *manifest_.mutable_common_states()) {
+      copy.common_states.push_back(std::make_shared<const CommonState>(std::move(bytes)));
+    }
     for (const uint64_t tablet_id : manifest_.postponed_tablet_ids()) {
       copy.postponed_tablet_ids.emplace_back(tablet_id);
     }

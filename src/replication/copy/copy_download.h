@@ -17,6 +17,7 @@ struct DownloadedCopy {
   std::vector<StoredCheckpoint> checkpoints;  // Verified, with durable local extents.
   std::vector<TabletId> postponed_tablet_ids;
   std::string shared_state;
+  std::vector<CommonStateRef> common_states;
 };
 
 using DownloadCallback = absl::AnyInvocable<void(absl::StatusOr<DownloadedCopy>)>;

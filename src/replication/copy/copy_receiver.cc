@@ -193,6 +193,9 @@ void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>&
   if (status.ok() && !copy->checkpoints.empty()) {
     status = environment_.delegate->MergeSharedState(copy->shared_state);
     server_state_.AppendSharedState();
+    for (const CommonStateRef& state : copy->common_states) {
+      server_state_.common_states().StoreState(state);
+    }
   }
   if (!status.ok() && !absl::IsAborted(status)) {
     environment_.runtime.metrics.CountEvent("copy_failures_total");
@@ -270,7 +273,8 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
   environment_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
   const Term term =
       std::max(Term(checkpoint.record.term()), request.order ? request.order->leader.term : Term());
-  Snapshot snapshot{std::move(*checkpoint.record.mutable_state()), std::move(checkpoint.extents)};
+  Snapshot snapshot{std::move(*checkpoint.record.mutable_state()), std::move(checkpoint.extents),
+                    server_state_.common_states().FindState(checkpoint.record.common_state_id())};
   if (replica == nullptr) {
     NYALA_ASSIGN_OR_RETURN(
         replica, replicas_.AddReplica(

@@ -100,7 +100,11 @@ void CopySource::RespondToBegin(Copy& copy) {
   proto::BeginCopyResponse response = std::exchange(copy.response, {});
   response.set_shared_state(environment_.delegate->EncodeSharedState());
   absl::btree_set<ServerId> member_ids;
+  absl::btree_set<uint64_t> state_ids;
   for (const proto::Checkpoint& checkpoint : response.checkpoints()) {
+    const CommonStateRef state =
+        server_state_.common_states().FindState(checkpoint.common_state_id());
+    if (state && state_ids.insert(state->id).second) response.add_common_states(state->bytes);
     for (const proto::Member& member : checkpoint.configuration().members()) {
       member_ids.insert(ServerId(member.server_id()));
     }

@@ -100,7 +100,7 @@ class AssembledHost final : public Host {
   }
 
   absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,
-                             std::string initial_state) override {
+                             Snapshot snapshot) override {
     raft::SnapshotPosition position;
     NYALA_ASSIGN_OR_RETURN(position.configuration, FromProto(configuration));
     if (configuration.index() != 0 || !position.configuration.Contains({GetServerId(), 0})) {
@@ -110,7 +110,6 @@ class AssembledHost final : public Host {
     if (FindReplica(tablet_id) != nullptr || replicas_.IsDeleted(tablet_id, 0)) {
       return absl::OkStatus();
     }
-    Snapshot snapshot{.state = std::move(initial_state)};
     NYALA_ASSIGN_OR_RETURN(
         HostedReplica * replica,
         replicas_.AddReplica(std::make_unique<HostedReplica>(
@@ -209,7 +208,8 @@ class AssembledHost final : public Host {
     auto restored = std::make_unique<HostedReplica>(
         replicas_, tablet_id, checkpoint.added_index(), recovered.hard_state, std::move(position),
         std::move(recovered.entries), recovered.commit_index);
-    Snapshot snapshot{std::move(*checkpoint.mutable_state()), recovery.extents};
+    Snapshot snapshot{std::move(*checkpoint.mutable_state()), recovery.extents,
+                      server_state_.common_states().FindState(checkpoint.common_state_id())};
     restored->recovery() = std::move(recovery);
     NYALA_ASSIGN_OR_RETURN(HostedReplica * replica,
                            replicas_.AddReplica(std::move(restored), std::move(snapshot)));

@@ -68,7 +68,9 @@ absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index
   raft::SnapshotPosition position = MakeFirstPosition(
       replica->group().self(), index, replica->GetTerm(), checkpoint.record.index_timestamp());
   const Term term = position.term;
-  const Snapshot snapshot{checkpoint.record.state(), checkpoint.extents};
+  const Snapshot snapshot{checkpoint.record.state(), checkpoint.extents,
+                          replicas.dependencies().server_state.common_states().FindState(
+                              checkpoint.record.common_state_id())};
   absl::Status status = replicas.ReplaceState(*replica, std::move(position), term, snapshot);
   if (status.ok()) {
     replicas.checkpointer().StoreInitialCheckpoint(*replica, snapshot);
@@ -113,7 +115,8 @@ void BanLostServers(ReplicaSet& replicas, const proto::RecoverReplicasRequest& r
 
 // The replica is a member of no configuration until FoundGroup(), so it neither votes nor leads.
 absl::StatusOr<HostedReplica*> AddImportedReplica(ReplicaSet& replicas, TabletId tablet_id,
-                                                  ImportedReplica imported) {
+                                                  ImportedReplica imported,
+                                                  const RecoveredServer& server) {
   RecoveredReplica& recovered = imported.recovered;
   NYALA_ASSIGN_OR_RETURN(raft::SnapshotPosition position,
                          GetSnapshotPosition(*recovered.checkpoint));
@@ -125,11 +128,13 @@ absl::StatusOr<HostedReplica*> AddImportedReplica(ReplicaSet& replicas, TabletId
   for (raft::Entry& entry : recovered.entries) {
     entry.stored_offset = replicas.dependencies().log.file_log().GetAppendedOffset();
   }
+  const auto common_state = server.common_states.find(recovered.checkpoint->common_state_id());
   return replicas.AddReplica(
       std::make_unique<HostedReplica>(replicas, tablet_id, added_index, recovered.hard_state,
                                       std::move(position), std::move(recovered.entries),
                                       recovered.commit_index),
-      {recovered.checkpoint->state(), std::move(imported.extents)});
+      {recovered.checkpoint->state(), std::move(imported.extents),
+       common_state == server.common_states.end() ? nullptr : common_state->second});
 }
 
 void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
@@ -151,7 +156,8 @@ void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
     for (TabletResult* result : results) {
       const TabletId id(result->tablet_id());
       const absl::StatusOr<HostedReplica*> replica =
-          status.ok() ? AddImportedReplica(replicas, id, std::move(imported->replicas.at(id)))
+          status.ok() ? AddImportedReplica(replicas, id, std::move(imported->replicas.at(id)),
+                                           imported->server)
                       : status;
       result->set_refusal(std::string(replica.status().message()));
       if (!replica.ok()) continue;

@@ -97,6 +97,10 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
   for (const proto::WitnessRecord& witness_record : record.witness_records()) {
     MergeWitnessRecord(witness_record, server_.witness_records);
   }
+  for (std::string& bytes : *record.mutable_common_states()) {
+    const auto state = std::make_shared<const CommonState>(std::move(bytes));
+    server_.common_states[state->id] = state;
+  }
   if (record.has_shared_state()) server_.shared_state = std::move(*record.mutable_shared_state());
   return absl::OkStatus();
 }

@@ -12,6 +12,7 @@
 #include "base/coding.h"
 #include "proto/replica_storage.pb.h"
 #include "raft/environment.h"
+#include "replication/common_state.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
@@ -27,6 +28,7 @@ struct RecoveredServer {
   proto::WitnessConfiguration witness_configuration;
   WitnessRecordMap witness_records;
   std::optional<std::string> shared_state;
+  absl::btree_map<uint64_t, CommonStateRef> common_states;
 };
 
 struct RecoveredReplica {

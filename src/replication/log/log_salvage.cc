@@ -35,6 +35,10 @@ absl::StatusOr<LogReplay> SalvageReplicas(FileSystem& file_system,
   NYALA_RETURN_IF_ERROR(wal::SalvageLog(file_system, log_directory, add_record));
   std::erase_if(replay.replicas(), [](const auto& entry) { return !IsComplete(entry.second); });
   replay.replicas().merge(replicas_before_gap);
+  std::erase_if(replay.replicas(), [&](const auto& entry) {
+    const uint64_t state_id = entry.second.checkpoint->common_state_id();
+    return state_id != 0 && !replay.server().common_states.contains(state_id);
+  });
   return replay;
 }
 

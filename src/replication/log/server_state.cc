@@ -17,6 +17,7 @@ constexpr Timestamp kClockBoundLead = Duration(1s).count();
 ServerState::ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered)
     : environment_(environment),
       log_(log),
+      common_states_(log, recovered.common_states),
       witness_configuration_(std::move(recovered.witness_configuration)),
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
@@ -73,6 +74,7 @@ void ServerState::AppendFullRecord() {
   }
   record.set_shared_state(environment_.delegate->EncodeSharedState());
   log_.AppendServerRecord(record);
+  common_states_.AppendAllStates();
 }
 
 void ServerState::AppendSharedState() {

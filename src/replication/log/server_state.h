@@ -10,6 +10,7 @@
 #include "absl/container/btree_set.h"
 #include "proto/replica_storage.pb.h"
 #include "replication/host_environment.h"
+#include "replication/log/common_state_store.h"
 #include "replication/log/log_replay.h"
 #include "replication/log/shared_log.h"
 
@@ -51,6 +52,8 @@ class ServerState {
   // Logs the delegate's shared state. It must precede the checkpoints that rely on it.
   void AppendSharedState();
 
+  CommonStateStore& common_states() { return common_states_; }
+
   // See raft::Environment::StoreFence().
   bool StoreFence(Timestamp fence);
 
@@ -76,6 +79,7 @@ class ServerState {
 
   HostEnvironment& environment_;
   SharedLog& log_;
+  CommonStateStore common_states_;
   proto::HostRecord::Identity identity_;
   proto::WitnessConfiguration witness_configuration_;
   wal::LogOffset witnessed_offset_ = 0;

@@ -124,7 +124,8 @@ void Checkpointer::StoreCheckpoint(HostedReplica& replica, RunningSnapshot runni
   for (const storage::ExtentRef& extent : stored.extents) {
     *record.add_extents() = ToProto(extent->location());
   }
-  const wal::RecordLocation location = log_.AppendCheckpoint(record);
+  const wal::RecordLocation location =
+      server_state_.common_states().AppendCheckpoint(record, snapshot.common_state);
 
   RecoveryState& recovery = replica.recovery();
   recovery.start_offset = running.start_offset;
@@ -179,7 +180,7 @@ void Checkpointer::PlanRelease() {
   wal::LogOffset first_entry_offset = end_offset;
   wal::LogOffset first_command_offset = end_offset;
   uint64_t entry_count = 0;
-  uint64_t rewrite_bytes = 0;
+  uint64_t rewrite_bytes = server_state_.common_states().CountBytes();
   for (const auto& [tablet_id, replica] : replicas_.replicas()) {
     const raft::Log& log = replica->group().log();
     first_entry_offset = std::min(first_entry_offset, GetFirstEntryOffset(log, end_offset));

@@ -1,11 +1,57 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
+#include "schema/schema_alteration.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
 namespace nyala::master {
 namespace {
+
+// Each added column has a default of the maximum size.
+proto::CreateTableRequest MakeWideCreateRequest(uint32_t bucket_count, int added_column_count) {
+  proto::CreateTableRequest request = MakeCreateRequest("wide", bucket_count);
+  schema::SchemaAlteration alteration;
+  for (int index = 0; index < added_column_count; ++index) {
+    alteration.add_columns.push_back({.name = absl::StrCat("column", index),
+                                      .type = {schema::TypeKind::kBinary},
+                                      .default_bytes = std::string(schema::kMaxDefaultBytes, 'x')});
+  }
+  request.set_schema(
+      alteration.ApplyTo(*schema::Schema::Decode(request.schema()).value()).value()->encoded());
+  return request;
+}
+
+TEST(DdlLimitsTest, OversizedSchemaIsRefused) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  EXPECT_TRUE(absl::IsInvalidArgument(cluster.CreateTable(MakeWideCreateRequest(1, 64)).status()));
+}
+
+TEST(DdlLimitsTest, SchemaIsStoredOncePerServerThroughAlterationCopyAndRestart) {
+  constexpr uint32_t kTabletCount = 100;
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  proto::AlterTableRequest request;
+  request.set_table_id(
+      cluster.CreateTable(MakeWideCreateRequest(kTabletCount, 16)).value().table_id());
+  request.set_schema_alteration(EncodeColumnAddition("note"));
+  ASSERT_EQ(cluster.AlterTable(request).status(), absl::OkStatus());
+  cluster.tservers[0].RestartWithEmptyDisk();
+  ASSERT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(kTabletCount); }));
+
+  for (TestServer& server : cluster.tservers) {
+    server.node.Crash(simulation::CrashKind::kPowerLoss);
+    uint64_t stored_bytes = 0;
+    for (const auto& [path, bytes] : server.node.disk().SaveImage().files)
+      stored_bytes += bytes.size();
+    EXPECT_LT(stored_bytes, kTabletCount * kMiB / 2);  // The schema has 1 MiB.
+    server.node.Start();
+  }
+  request.set_schema_alteration(EncodeColumnAddition("other"));
+  EXPECT_EQ(cluster.AlterTable(request).status(), absl::OkStatus());
+}
 
 TEST(DdlLimitsTest, TableThatExceedsTheServersMemoryIsRefused) {
   TestCluster cluster(3);

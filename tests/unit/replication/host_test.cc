@@ -197,7 +197,7 @@ TEST(HostTest, DeletedReplicaIsNotCreatedAgainInTheSameBoot) {
   ASSERT_NE(cluster.FindList(2, kTablet), nullptr);
 
   cluster.GetHost(2).DeleteDroppedReplica(kTablet);
-  ASSERT_TRUE(cluster.GetHost(2).CreateReplica(kTablet, first, "").ok());
+  ASSERT_TRUE(cluster.GetHost(2).CreateReplica(kTablet, first, {}).ok());
   cluster.AppendToAll(1);
   cluster.world().RunFor(10s);
   EXPECT_EQ(cluster.FindList(2, kTablet), nullptr);

@@ -43,7 +43,7 @@ void ListCluster::CreateTablet(const std::vector<size_t>& servers) {
     for (const size_t peer : servers) {
       GetHost(server).SetServerAddress(GetHost(peer).GetServerId(), GetAddress(peer));
     }
-    ASSERT_TRUE(GetHost(server).CreateReplica(tablet_id, configuration, "").ok());
+    ASSERT_TRUE(GetHost(server).CreateReplica(tablet_id, configuration, {}).ok());
   }
 }
 
