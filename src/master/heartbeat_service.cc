@@ -94,10 +94,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   for (const uint64_t id : context_.catalog.retired_master_ids())
     response.add_retired_master_ids(id);
   context_.host.SetServerAddress(server_id, request.server().address());
-  for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
-    context_.host.DeclareServerLost(lost_id);
-    response.add_lost_server_ids(lost_id.value());
-  }
+  AddLeavingServers(response);
   replication::HybridClock& clock = context_.host.GetHybridClock();
   clock.ObserveTimestamp(request.timestamp());
   response.set_timestamp(clock.GetLatestTimestamp());
@@ -148,6 +145,22 @@ void HeartbeatService::AddSuspectServers(proto::HeartbeatResponse& response) {
     for (const ServerView* server : servers) suspect_server_ids_.push_back(server->id);
   }
   for (const ServerId id : suspect_server_ids_) response.add_suspect_server_ids(id.value());
+}
+
+void HeartbeatService::UpdateLeavingServers() {
+  draining_server_ids_.clear();
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (server.mode == proto::SERVER_MODE_DRAINING) draining_server_ids_.push_back(server_id);
+  }
+  context_.host.SetDrainingServers(draining_server_ids_);
+  for (const ServerId id : context_.catalog.lost_server_ids()) context_.host.DeclareServerLost(id);
+}
+
+void HeartbeatService::AddLeavingServers(proto::HeartbeatResponse& response) const {
+  for (const ServerId id : context_.catalog.lost_server_ids()) {
+    response.add_lost_server_ids(id.value());
+  }
+  for (const ServerId id : draining_server_ids_) response.add_draining_server_ids(id.value());
 }
 
 void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,

@@ -20,10 +20,14 @@ class HeartbeatService {
   // time to contradict its boot history.
   bool HaveWitnessesAnswered() const;
 
+  // Called with each tick. Lost and draining servers must be replaced as witnesses.
+  void UpdateLeavingServers();
+
  private:
   void AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
+  void AddLeavingServers(proto::HeartbeatResponse& response) const;
   void AddSuspectServers(proto::HeartbeatResponse& response);
   void AddDirectoryChanges(const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
@@ -34,6 +38,7 @@ class HeartbeatService {
   PacedTaskQueue large_reports_;
   // The running time at which a tablet server first confirmed this boot's history.
   std::optional<Duration> first_confirmation_time_;
+  std::vector<ServerId> draining_server_ids_;
   std::vector<ServerId> suspect_server_ids_;
   Duration suspect_list_time_{-1};  // The running time at which that list was made.
 };

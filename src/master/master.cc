@@ -182,6 +182,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
       is_activation_allowed_ = true;
       host_->AllowActivation();
     }
+    heartbeat_service_.UpdateLeavingServers();
     cluster_initializer_.SearchForCluster();
     RunStep();
     UpdateGauges(context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr);

@@ -228,6 +228,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   for (const uint64_t server_id : response.lost_server_ids()) {
     host_.DeclareServerLost(ServerId(server_id));
   }
+  host_.SetDrainingServers(std::vector<ServerId>(response.draining_server_ids().begin(),
+                                                 response.draining_server_ids().end()));
 }
 
 void MasterReporter::OnFailure(Link& link, const absl::Status& status) {

@@ -139,3 +139,19 @@ def test_operator_starts_a_server_whose_witnesses_are_lost(start_cluster):
     master.arguments.append(f"--lost-witnesses={','.join(witness_ids)}")
     master.spawn(find_executable("nyalad"), cluster.masters)
     assert cluster.connect().list_tables() == ["counter"]
+
+
+def test_servers_restart_after_most_of_their_witnesses_were_drained_and_stopped(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=9)
+    client = cluster.connect()
+    time.sleep(2)  # Until every server has five witnesses.
+    removed_names = [f"tserver-{index}" for index in range(3, 9)]
+    for name in removed_names:
+        client.set_server_mode(cluster.find_process(name).address, "draining")
+    kill_together(cluster, removed_names)
+    time.sleep(8)  # A silent witness is replaced after 3 s.
+    remaining_names = ["master-0", "tserver-0", "tserver-1", "tserver-2"]
+    kill_together(cluster, remaining_names)
+    for name in remaining_names:
+        cluster.restart(name)
+    assert create_counter(cluster).get({"id": 1})["count"] == 1

@@ -158,6 +158,9 @@ class AssembledHost final : public Host {
     return history_checker_.CheckBootHistory(server_id, history);
   }
 
+  void SetDrainingServers(std::vector<ServerId> server_ids) override {
+    publisher_.SetDrainingServers(std::move(server_ids));
+  }
   void DeclareServerLost(ServerId server_id) override {
     history_checker_.DeclareServerLost(server_id);
   }

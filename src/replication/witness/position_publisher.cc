@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "replication/witness/witness_selection.h"
 
 namespace nyala::replication {
 namespace {
@@ -72,9 +73,10 @@ bool PositionPublisher::IsDeclaredLost(ServerId server_id) const {
          history_checker_.IsBanned(server_id);
 }
 
-bool PositionPublisher::IsLost(ServerId server_id) const {
+bool PositionPublisher::IsLeaving(ServerId server_id) const {
   const auto link = links_.find(server_id);
-  return IsDeclaredLost(server_id) || (link != links_.end() && link->second->is_replaced);
+  return IsDeclaredLost(server_id) || std::ranges::count(draining_server_ids_, server_id) != 0 ||
+         (link != links_.end() && link->second->is_replaced);
 }
 
 Duration PositionPublisher::GetFailureDuration(ServerId witness_id) const {
@@ -87,9 +89,11 @@ absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberLi
   for (const proto::WitnessConfiguration::Member& member : members) {
     const ServerId server_id(member.server_id());
     const Link& link = *links_.at(server_id);
+    const bool is_decommissioned = std::ranges::count(draining_server_ids_, server_id) != 0 &&
+                                   GetFailureDuration(server_id) >= kWitnessReplacementDelay;
     states.push_back({.answered_offset = link.answered_offset,
                       .has_same_role = member.is_master() == server_state_.is_master(),
-                      .is_declared_lost = IsDeclaredLost(server_id),
+                      .is_declared_lost = is_decommissioned || IsDeclaredLost(server_id),
                       .is_replaced = link.is_replaced});
   }
   return states;
@@ -175,11 +179,21 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
       });
 }
 
+// Two servers of one list have run at the same time, so they have only exchanged their addresses.
+bool PositionPublisher::IsSuccessor(ServerId responder_id, ServerId witness_id) const {
+  const auto contains_both = [&](const MemberList& members) {
+    using Member = proto::WitnessConfiguration::Member;
+    return std::ranges::count(members, responder_id.value(), &Member::server_id) != 0 &&
+           std::ranges::count(members, witness_id.value(), &Member::server_id) != 0;
+  };
+  return responder_id != server_state_.server_id() && !contains_both(configuration().members()) &&
+         !contains_both(configuration().previous_members());
+}
+
 bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                                        const proto::WitnessResponse& response, bool was_confirmed) {
   const ServerId responder_id(response.server_id());
-  // Servers that have exchanged their addresses are not lost.
-  link.is_replaced = !links_.contains(responder_id) && responder_id != server_state_.server_id();
+  link.is_replaced = IsSuccessor(responder_id, witness_id);
   if (responder_id != witness_id) return false;
   link.has_diverged = history_checker_.CheckBootHistory(witness_id, response.boot_history()) ==
                       proto::HISTORY_DIVERGED;

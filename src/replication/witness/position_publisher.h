@@ -1,8 +1,10 @@
 // Has this server's boot confirmed, and its log positions synced, by its witnesses.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/inlined_vector.h"
@@ -44,8 +46,13 @@ class PositionPublisher {
   // Starts a change of witnesses, which ends once the old and the new ones have synced it.
   void ChangeWitnesses(MemberList members);
 
-  // An operator has said so, or another server answers at the address of this witness.
-  bool IsLost(ServerId server_id) const;
+  // See Host::SetDrainingServers().
+  void SetDrainingServers(std::vector<ServerId> server_ids) {
+    draining_server_ids_ = std::move(server_ids);
+  }
+
+  // The server is draining or declared lost, or is a witness at whose address another one answers.
+  bool IsLeaving(ServerId server_id) const;
 
   // Since the first of the calls to the witness that have failed in a row.
   Duration GetFailureDuration(ServerId witness_id) const;
@@ -71,6 +78,7 @@ class PositionPublisher {
   void UseConfiguration();
   void Tick();
   void CallWitness(ServerId witness_id, Link& link);
+  bool IsSuccessor(ServerId responder_id, ServerId witness_id) const;
   bool AcceptResponse(ServerId witness_id, Link& link, const proto::WitnessResponse& response,
                       bool was_confirmed);
 
@@ -81,6 +89,7 @@ class PositionPublisher {
   Callbacks callbacks_;
   // Shared with open calls, which may outlast a change of witnesses.
   absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
+  std::vector<ServerId> draining_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
   Timer tick_timer_;
 };

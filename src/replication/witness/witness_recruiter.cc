@@ -56,7 +56,7 @@ Duration WitnessRecruiter::GetProbeInterval() const {
   size_t same_role_count = 0;
   for (const auto& member : server_state_.witness_configuration().members()) {
     const ServerId server_id(member.server_id());
-    if (publisher_.IsLost(server_id) ||
+    if (publisher_.IsLeaving(server_id) ||
         publisher_.GetFailureDuration(server_id) >= kWitnessReplacementDelay) {
       continue;
     }
@@ -143,7 +143,7 @@ void WitnessRecruiter::FinishProbes() {
   }
   std::erase_if(candidates, [&](const WitnessCandidate& candidate) {
     return candidate.server_id == server_state_.server_id() ||
-           publisher_.IsLost(candidate.server_id);
+           publisher_.IsLeaving(candidate.server_id);
   });
   // In the order of their answers, all servers would choose the same few.
   std::ranges::stable_sort(candidates, {}, [&](const WitnessCandidate& candidate) {

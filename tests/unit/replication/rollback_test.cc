@@ -142,6 +142,17 @@ TEST(RollbackTest, ThreeServersNeedTheThirdOrItsReplacementOrAnOperator) {
   }
 }
 
+TEST(RollbackTest, OnlyWitnessIsReplacedByItsSuccessor) {
+  ListCluster cluster(2);
+  CreateWitnessedTablets(cluster, /*tablet_count=*/0);
+  cluster.GetNode(0).Crash(CrashKind::kKill);
+  cluster.GetNode(0).disk().Wipe();
+  cluster.GetNode(0).Start();
+  cluster.world().RunFor(5s);
+  RestartAfterPowerLoss(cluster, {1});
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 5s));
+}
+
 TEST(RollbackTest, ServerThatMissedARestoreOfAllOthersStaysOut) {
   ListCluster cluster(5);
   CreateWitnessedTablets(cluster, /*tablet_count=*/0);

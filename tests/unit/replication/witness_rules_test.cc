@@ -1,0 +1,159 @@
+// The rules of witnessing that need no I/O.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "raft/straggler_tracker.h"
+#include "replication/proto_conversion.h"
+#include "replication/witness/witness_quorum.h"
+#include "replication/witness/witness_record.h"
+#include "replication/witness/witness_selection.h"
+
+namespace nyala::replication {
+namespace {
+
+using testing::ElementsAre;
+
+// The first `same_role_count` witnesses have the server's role.
+std::vector<WitnessState> MakeStates(size_t count, size_t same_role_count, unsigned answer_mask) {
+  std::vector<WitnessState> states(count);
+  for (size_t index = 0; index < count; ++index) {
+    states[index] = {.answered_offset = answer_mask >> index & 1U,
+                     .has_same_role = index < same_role_count};
+  }
+  return states;
+}
+
+TEST(WitnessQuorumTest, NoQuorumIsDisjointFromAConfirmationQuorum) {
+  for (size_t count = 1; count <= kMaxWitnessCount; ++count) {
+    for (size_t same_role_count = 0; same_role_count <= count; ++same_role_count) {
+      for (unsigned mask = 0; mask < 1U << count; ++mask) {
+        if (!HasConfirmationQuorum(MakeStates(count, same_role_count, mask))) continue;
+        const std::vector<WitnessState> others = MakeStates(count, same_role_count, ~mask);
+        EXPECT_EQ(GetWitnessedOffset(others), 0);
+        EXPECT_FALSE(HasConfirmationQuorum(others));
+      }
+    }
+  }
+}
+
+TEST(WitnessQuorumTest, ThreeOrMoreWitnessesNeedNoParticularOne) {
+  for (size_t count = 3; count <= kMaxWitnessCount; ++count) {
+    for (size_t same_role_count = 0; same_role_count <= count; ++same_role_count) {
+      for (size_t missing_index = 0; missing_index < count; ++missing_index) {
+        const auto states = MakeStates(count, same_role_count, ~(1U << missing_index));
+        EXPECT_TRUE(HasConfirmationQuorum(states));
+        EXPECT_EQ(GetWitnessedOffset(states), 1);
+      }
+    }
+  }
+}
+
+TEST(WitnessQuorumTest, OnlyAnOperatorWaivesAMajority) {
+  std::vector<WitnessState> states = MakeStates(5, 5, 0b00011);
+  for (size_t index = 2; index < 5; ++index) states[index].is_replaced = true;
+  EXPECT_FALSE(HasConfirmationQuorum(states));
+  for (size_t index = 2; index < 5; ++index) states[index].is_declared_lost = true;
+  EXPECT_TRUE(HasConfirmationQuorum(states));
+  states[0].answered_offset = 0;
+  EXPECT_FALSE(HasConfirmationQuorum(states));
+}
+
+proto::BootHistory MakeHistory(const std::vector<std::pair<uint64_t, uint64_t>>& positions,
+                               uint32_t confirmed_boot_count) {
+  proto::BootHistory history;
+  for (const auto& [boot_id, offset] : positions) {
+    *history.add_positions() = MakeLogPosition(boot_id, offset);
+  }
+  history.set_confirmed_boot_count(confirmed_boot_count);
+  return history;
+}
+
+TEST(WitnessRecordTest, OnlyABootConfirmedAfterTheLossOverridesARecord) {
+  using enum HistoryRelation;
+  const proto::WitnessRecord record = MakeWitnessRecord(9, MakeHistory({{1, 10}, {2, 20}}, 1));
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {2, 15}}, 2), record), kContainsRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {2, 20}, {3, 30}}, 2), record), kContainsRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {2, 19}, {3, 30}}, 2), record), kLacksRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {3, 30}}, 1), record), kLacksRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 99}}, 1), record), kLacksRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {2, 19}, {3, 30}}, 3), record), kOverridesRecord);
+  EXPECT_EQ(CompareHistory(MakeHistory({{1, 10}, {3, 30}, {4, 40}}, 2), record), kOverridesRecord);
+}
+
+// For a tablet server at "a:1" in location "x". Returns addresses, in the order of `candidates`.
+std::vector<std::string> SelectAddresses(std::vector<WitnessCandidate> candidates,
+                                         const std::vector<std::string>& peer_addresses = {}) {
+  uint64_t last_id = 0;
+  for (WitnessCandidate& candidate : candidates) candidate.server_id = ServerId(++last_id);
+  std::vector<std::string> addresses;
+  for (const WitnessCandidate& witness :
+       SelectWitnesses({.address = "a:1", .location = "x"}, candidates, peer_addresses)) {
+    addresses.push_back(witness.address);
+  }
+  return addresses;
+}
+
+TEST(WitnessSelectionTest, TakesOneProcessOfEachOtherMachineAndPrefersItsOwnRole) {
+  EXPECT_THAT(SelectAddresses({{.address = "a:2"},
+                               {.address = "a:3", .is_master = true},
+                               {.address = "b:3", .is_master = true},
+                               {.address = "b:1"},
+                               {.address = "b:2"},
+                               {.address = "c:3", .is_master = true}}),
+              ElementsAre("b:1", "c:3"));
+  EXPECT_THAT(SelectAddresses({{.address = "a:2"}, {.address = "a:3"}}), ElementsAre("a:2", "a:3"));
+}
+
+TEST(WitnessSelectionTest, KeepsAMinorityInEachOfThreeLocations) {
+  std::vector<WitnessCandidate> candidates;
+  for (const char* location : {"x", "y", "z"}) {
+    for (const char* suffix : {"1:1", "2:1", "3:1"}) {
+      candidates.push_back({.address = std::string(location) + suffix, .location = location});
+    }
+  }
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("x1:1", "y1:1", "y2:1", "z1:1", "z2:1"));
+}
+
+TEST(WitnessSelectionTest, KeepsASilentWitnessOnlyWhereTooFewOthersRemain) {
+  std::vector<WitnessCandidate> candidates = {
+      {.address = "b:1", .is_witness = true, .failure_duration = 10s},
+      {.address = "c:1"},
+      {.address = "d:1"}};
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("b:1", "c:1", "d:1"));
+  candidates[0].failure_duration = 1h;
+  EXPECT_THAT(SelectAddresses(candidates, {"b:1"}), ElementsAre("c:1", "d:1"));
+  candidates.pop_back();
+  EXPECT_THAT(SelectAddresses(candidates, {"b:2"}), ElementsAre("b:1", "c:1"));
+}
+
+TEST(StragglerTrackerTest, ExpiresOnlyOpenWaitsAndFollowsTheirDuration) {
+  raft::StragglerTracker tracker;
+  MonotonicTime now;
+  tracker.BeginWait(TabletId(1), now);
+  tracker.EndWait(tracker.BeginWait(TabletId(2), now), now);
+  EXPECT_FALSE(tracker.TakeExpiredWait(now + 1ms).has_value());
+  EXPECT_EQ(tracker.TakeExpiredWait(now + 2ms).value().tablet_id, TabletId(1));
+  EXPECT_FALSE(tracker.GetDeadline().has_value());
+  for (int count = 0; count < 100; ++count) {
+    now += 10ms;
+    tracker.EndWait(tracker.BeginWait(TabletId(1), now), now + 2ms);
+  }
+  EXPECT_GT(tracker.GetTimeout(), 7ms);
+  EXPECT_LE(tracker.GetTimeout(), 8ms);
+}
+
+TEST(StragglerTrackerTest, OneFrameOfTimelyAnswersLeavesAServerOverdue) {
+  raft::StragglerTracker tracker;
+  const ServerId server_id(1);
+  MonotonicTime now;
+  tracker.MarkOverdue(server_id);
+  for (int count = 0; count < 100; ++count) tracker.RecordTimelyAnswer(server_id, now);
+  EXPECT_TRUE(tracker.IsOverdue(server_id));
+  for (int count = 0; count < 3; ++count) tracker.RecordTimelyAnswer(server_id, now += 1ms);
+  EXPECT_FALSE(tracker.IsOverdue(server_id));
+}
+
+}  // namespace
+}  // namespace nyala::replication
