@@ -1,5 +1,7 @@
 # A restore that no reachable witness has seen
 
+Superseded by [witnesses.md](witnesses.md), which removed the file times.
+
 **Problem.** C is down. B's directory is copied, A and B acknowledge a write, and both are killed with the
 masters. B gets the copy back and A stays down. B and C elected a leader and served the old row: in 3 of 3
 runs on real processes, one each with `cp --archive`, with `cp --recursive` over the existing files, and

@@ -1,7 +1,6 @@
 """Injects faults in rounds, within the assumptions of docs/guarantees.md.
 
-Data is destroyed on one server at a time, and only while the cluster is healthy. A server starts on
-an old copy of its files only if every other server runs, or starts within seconds.
+Data is destroyed on one server at a time, and only while the cluster is healthy.
 """
 
 import itertools
@@ -51,8 +50,6 @@ PROCEDURE_NAMES = [
     "replace_master",
     "restart_one_by_one",
 ]
-# Long enough for a heartbeat and a sync on each witness, and shorter than the repair delay.
-WITNESS_SECONDS = 2.5
 FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
 
 
@@ -157,7 +154,7 @@ class Injector:
         lagging_name, restored_name = first_names
         cluster.stop_servers([lagging_name])
         cluster.copy_data_directory(restored_name)
-        time.sleep(WITNESS_SECONDS)
+        time.sleep(self._random.choice([0.01, 0.1, 0.5, 2.5]))  # Below the repair delay.
         cluster.stop_servers([name for name in cluster.server_names if name != lagging_name])
         cluster.restore_data_directory(restored_name)
         other_names = [name for name in cluster.server_names if name not in first_names]
@@ -170,18 +167,21 @@ class Injector:
         return first_names
 
     def roll_back_without_witness(self):
-        """Two servers acknowledge writes alone. One gets older files, and the other returns last.
+        """Two servers take writes, alone or with a few others, and then all of them are killed.
 
-        No server that runs meanwhile has seen a later state than that of the files.
+        One of the two gets older files, and the other returns last.
         """
         cluster = self._cluster
-        pair = self._random.sample(cluster.tserver_names, 2)
+        role_names = self._random.choice([cluster.master_names, *[cluster.tserver_names] * 3])
+        pair = self._random.sample(role_names, 2)
         restored_name, late_name = pair
-        cluster.stop_servers([name for name in cluster.server_names if name not in pair])
+        other_names = [name for name in cluster.server_names if name not in pair]
+        running_names = self._random.sample(other_names, self._random.choice([0, 1, 2, 3]))
+        cluster.stop_servers([name for name in other_names if name not in running_names])
         with pause_processes([cluster.get_process(restored_name)]):
             cluster.copy_data_directory(restored_name)
         time.sleep(1.5)
-        cluster.stop_servers(pair)
+        cluster.stop_servers(pair + running_names)
         cluster.restore_data_directory(restored_name)
         for name in cluster.server_names:
             if name != late_name:
