@@ -66,8 +66,9 @@ void ImbalanceSurvey::CompareCounts(const ReplicaLoad::TableLoad& load,
   if (max_count - min_count <= tolerance) return;
 
   // Of two counts that differ by more than the tolerance, one is outside these limits.
-  const int32_t upper_limit = mean_count + (tolerance + 1) / 2;
-  const int32_t lower_limit = upper_limit - tolerance;
+  const int32_t high_count = mean_count + (tolerance + 1) / 2;
+  const int32_t upper_limit = std::max(high_count, min_count + tolerance);
+  const int32_t lower_limit = std::min(high_count, max_count) - tolerance;
   for (const auto& [server_id, counts] : load) {
     if (counts.replica_count > upper_limit && view_.IsServerLive(server_id))
       server_ids_.insert(server_id);

@@ -21,6 +21,7 @@ constexpr uint64_t kHostConflictScore = kMaxReplicationFactor + 1;
 
 // The unit of work is the visit to one candidate, which takes about 10 ns.
 constexpr size_t kMaxVisitsPerStep = 150'000;
+constexpr size_t kMaxUnderloadedNodeCount = 32;
 constexpr size_t kVisitsPerChoice = 50;
 constexpr size_t kVisitsPerLoadedCount = 4;
 
@@ -343,15 +344,15 @@ std::optional<Placer::Candidate> Placer::FindCheapestNode(
       }
     }
   };
-  if (node_indexes != nullptr) {
-    visit_nodes(node_indexes->size(), [&](size_t position) { return (*node_indexes)[position]; });
-  } else {
-    // Any other node would be an excess peer of every saturated member.
-    if (saturated_kept_count > 0 && !peer_indexes.empty()) {
-      visit_nodes(peer_indexes.size(), [&](size_t position) { return peer_indexes[position]; });
-    }
-    if (best_cost.first >= get_min_cost(saturated_kept_count)) {
+  // Any other node would be an excess peer of every saturated member.
+  if (saturated_kept_count > 0 && !peer_indexes.empty()) {
+    visit_nodes(peer_indexes.size(), [&](size_t position) { return peer_indexes[position]; });
+  }
+  if (best_cost.first >= get_min_cost(saturated_kept_count)) {
+    if (node_indexes == nullptr) {
       visit_nodes(nodes_.size(), std::identity());
+    } else {
+      visit_nodes(node_indexes->size(), [&](size_t position) { return (*node_indexes)[position]; });
     }
   }
 
@@ -401,15 +402,28 @@ Placer::TableCounts& Placer::GetTableCounts(TableId table_id) {
 const std::vector<uint32_t>& Placer::ListUnderloadedNodes(TableCounts& table) {
   if (table.underloaded_nodes) return *table.underloaded_nodes;
   std::vector<uint32_t>& node_indexes = table.underloaded_nodes.emplace();
-  const int32_t table_limit = table.max_replica_count - GetTableTolerance(table.mean_replica_count);
-  const int32_t total_limit =
-      all_tables_.max_replica_count - GetTotalTolerance(all_tables_.mean_replica_count);
+  const bool is_total = &table == &all_tables_;
+  if (!is_total) node_indexes = ListUnderloadedNodes(all_tables_);
+  const int32_t limit =
+      table.max_replica_count -
+      (is_total ? GetTotalTolerance : GetTableTolerance)(table.mean_replica_count);
+  std::vector<std::pair<int32_t, uint32_t>> candidates;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
-    const Node& node = nodes_[index];
-    if (node.accepts_replicas &&
-        std::cmp_less(node.incoming_count, options_.max_moves_per_server) &&
-        (table.counts[index].replica_count < table_limit ||
-         node.counts.replica_count < total_limit)) {
+    if (table.counts[index].replica_count < limit && nodes_[index].accepts_replicas &&
+        std::cmp_less(nodes_[index].incoming_count, options_.max_moves_per_server) &&
+        space_.StaysBelowCeiling(index, 0)) {
+      candidates.emplace_back(table.counts[index].replica_count, index);
+    }
+  }
+  std::ranges::sort(candidates);
+  visit_count_ += kVisitsPerLoadedCount * candidates.size();
+  // A tablet's other members may rule out any one location.
+  absl::flat_hash_map<uint32_t, size_t> counts_by_location;
+  const size_t max_count = node_indexes.size() + kMaxUnderloadedNodeCount;
+  for (const auto& [replica_count, index] : candidates) {
+    if (node_indexes.size() == max_count) break;
+    if (counts_by_location[nodes_[index].location_index]++ <
+        kMaxUnderloadedNodeCount / (kMaxReplicationFactor + 1)) {
       node_indexes.push_back(index);
     }
   }

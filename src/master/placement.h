@@ -117,7 +117,7 @@ class Placer {
 
   // `get_cost` maps a Candidate to a std::optional<Cost>. A node that still holds an old replica of
   // `tablet_id` is skipped. `get_min_cost` maps a number of excess peers to a lower bound on the
-  // first part of a Cost. If `node_indexes` is given, only those nodes are visited.
+  // first part of a Cost. If `node_indexes` is given, only those nodes and the peers are visited.
   template <typename GetCost, typename GetMinCost>
   std::optional<Candidate> FindCheapestNode(TabletId tablet_id, const NodeIndexes& kept,
                                             GetCost get_cost, GetMinCost get_min_cost,
@@ -126,7 +126,7 @@ class Placer {
   std::vector<uint32_t>& GetLivePeers(uint32_t node_index);
 
   TableCounts& GetTableCounts(TableId table_id);
-  // The nodes that can take another move, and have a count far enough below some other node's.
+  // The nodes with the lowest counts, of the table or in total, among those that can take a move.
   const std::vector<uint32_t>& ListUnderloadedNodes(TableCounts& table);
   void SummarizeCounts(TableCounts& table) const;
   NodeIndexes ListNodes(const Configuration& configuration, ServerId excluded_id) const;

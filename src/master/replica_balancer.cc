@@ -6,6 +6,12 @@
 #include "master/placement.h"
 
 namespace nyala::master {
+namespace {
+
+// After this many moves in a row that exceed the peer bound, a better one is unlikely to exist.
+constexpr size_t kMaxDeferredMoveCount = 1024;
+
+}  // namespace
 
 ReplicaBalancer::ReplicaBalancer(const Catalog& catalog, const ClusterView& view,
                                  PendingReplacements& pending, const MasterOptions& options,
@@ -80,6 +86,8 @@ std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
       add_move(tablet_id, *move);
     }
   }
+  deferred_move_count_ += deferred_moves.size();
+  is_stalled_ |= deferred_move_count_ >= kMaxDeferredMoveCount;
   // A move that exceeds the peer bound is the last resort of both servers, and later moves reuse
   // its new peers. A target that is at the bound itself first uses up the peers that it has.
   for (const auto& [tablet_id, move] : deferred_moves) {
@@ -92,6 +100,7 @@ std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
   if (!moves.empty()) {
     has_round_moved_ = true;
     is_stalled_ = false;
+    deferred_move_count_ = 0;
   }
   return moves;
 }

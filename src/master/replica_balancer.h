@@ -41,7 +41,8 @@ class ReplicaBalancer {
   Random& random_;
   bool needs_round_ = true;
   bool has_round_moved_ = true;
-  bool is_stalled_ = false;  // No move since the start of the previous round.
+  bool is_stalled_ = false;  // A whole round, or many deferred moves, have passed without a move.
+  size_t deferred_move_count_ = 0;  // Since the last move.
   std::optional<ImbalanceSurvey> survey_;
   std::optional<TabletSampler> sampler_;
   Duration next_batch_time_;
