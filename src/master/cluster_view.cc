@@ -38,25 +38,35 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
   UpdateAddress(server, request);
   if (request.has_disk()) UpdateDisk(server, request.disk());
 
-  if (!request.is_full_report() &&
-      !(is_same_boot && request.sequence_number() == server.sequence_number + 1)) {
-    // A server is live only with a known boot ID and inventory.
-    if (is_same_boot && server.is_active) server.silence_start_time = running_time_;
-    return false;
+  if (!is_same_boot) server.report_state = ReportState::kMissing;
+  if (request.is_full_report()) {
+    ClearInventory(server);
+    server.report_state = ReportState::kUnfinished;
+  }
+  if (server.report_state == ReportState::kUnfinished && !request.is_full_report_unfinished()) {
+    server.report_state = ReportState::kComplete;
   }
   server.boot_id = boot_id;
   server.sequence_number = request.sequence_number();
   server.is_active = request.is_active();
   if (server.is_active) server.silence_start_time = running_time_;
   UpdateState(server);
+  if (server.report_state == ReportState::kMissing) return false;
 
-  if (request.is_full_report()) RemoveMissingReplicas(server, request);
   for (const uint64_t tablet_id : request.deleted_tablet_ids()) {
     ClearLeader(server, TabletId(tablet_id));
     server.inventory.erase(TabletId(tablet_id));
     server.unlisted_ids.erase(TabletId(tablet_id));
   }
-  for (const proto::ReplicaStatus& status : request.replicas()) ApplyReplicaStatus(server, status);
+  constexpr int kPrefetchDistance = 8;
+  for (int index = 0; index < request.replicas_size(); ++index) {
+    if (index + kPrefetchDistance < request.replicas_size()) {
+      const TabletId next_id(request.replicas(index + kPrefetchDistance).tablet_id());
+      catalog_.tablets().Prefetch(next_id);
+      leaders_.Prefetch(next_id);
+    }
+    ApplyReplicaStatus(server, request.replicas(index));
+  }
   return true;
 }
 
@@ -119,12 +129,14 @@ ServerState ClusterView::ComputeState(const ServerView& server) const {
     return ServerState::kLost;
   }
   const Duration silence = running_time_ - server.silence_start_time;
-  if (silence < options_.liveness_timeout) {
-    if (server.is_active && !unreachable_ids_.contains(server.id)) return ServerState::kLive;
+  if (silence < GetLivenessTimeout()) {
+    if (server.is_active && server.report_state == ReportState::kComplete &&
+        !unreachable_ids_.contains(server.id))
+      return ServerState::kLive;
     return server.state == ServerState::kUnknown ? ServerState::kUnknown : ServerState::kSilent;
   }
-  return silence < options_.heartbeat_interval + options_.repair_delay ? ServerState::kSilent
-                                                                       : ServerState::kDead;
+  return silence < GetHeartbeatInterval() + options_.repair_delay ? ServerState::kSilent
+                                                                  : ServerState::kDead;
 }
 
 void ClusterView::UpdateState(ServerView& server) {
@@ -171,26 +183,16 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
   }
 }
 
-void ClusterView::RemoveMissingReplicas(ServerView& server,
-                                        const proto::HeartbeatRequest& full_report) {
-  std::vector<TabletId> reported_ids;
-  reported_ids.reserve(full_report.replicas_size());
-  for (const auto& status : full_report.replicas()) reported_ids.emplace_back(status.tablet_id());
-  std::ranges::sort(reported_ids);
-  for (auto entry = server.inventory.begin(); entry != server.inventory.end();) {
-    if (std::ranges::binary_search(reported_ids, entry->first)) {
-      ++entry;
-    } else {
-      ClearLeader(server, entry->first);
-      server.unlisted_ids.erase(entry->first);
-      entry = server.inventory.erase(entry);
-    }
-  }
+void ClusterView::ClearInventory(ServerView& server) {
+  for (const auto& [tablet_id, added_index] : server.inventory) ClearLeader(server, tablet_id);
+  server.inventory.clear();
+  server.unlisted_ids.clear();
 }
 
 void ClusterView::ClearLeader(ServerView& server, TabletId tablet_id) {
-  TabletLeader* leader = leaders_.Find(tablet_id);
-  if (leader != nullptr && leader->server_id == server.id) SetLeader(tablet_id, *leader, {});
+  if (server.leader_count != 0 && GetLeader(tablet_id).server_id == server.id) {
+    SetLeader(tablet_id, leaders_.FindOrInsert(tablet_id), {});
+  }
 }
 
 void ClusterView::SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id) {
@@ -255,7 +257,7 @@ void ClusterView::PruneUnlistedReplicas(ServerId server_id) {
 
 void ClusterView::RemoveServer(ServerId server_id) {
   ServerView& server = FindOrAddServer(server_id);
-  for (const auto& [tablet_id, added_index] : server.inventory) ClearLeader(server, tablet_id);
+  ClearInventory(server);
   directory_.erase(server.directory_counter);
   server_index_.erase(server_id);
   servers_.erase(server_id);

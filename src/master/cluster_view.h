@@ -17,12 +17,15 @@
 namespace nyala::master {
 
 enum class ServerState {
-  kUnknown,  // Not yet heard from, and this master has not waited for the liveness timeout.
-  kLive,     // Active, and heard from within the liveness timeout.
+  kUnknown,  // Not yet live, nor silent for the liveness timeout.
+  kLive,     // Active, fully reported, and heard from within the liveness timeout.
   kSilent,   // Not live, for less than the repair delay.
   kDead,     // Not live for the repair delay.
   kLost,     // Another server ID has appeared at its address, or an operator declared it lost.
 };
+
+// The progress of the full report of a server's current boot.
+enum class ReportState { kMissing, kUnfinished, kComplete };
 
 const char* DescribeServerState(ServerState state);
 
@@ -46,7 +49,8 @@ struct ServerView {
   Duration silence_start_time{};
   bool is_active = false;
 
-  BootId boot_id;  // Zero until the first full report.
+  BootId boot_id;
+  ReportState report_state = ReportState::kMissing;
   uint64_t sequence_number = 0;
   absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
   // Includes every replica of `inventory` that the catalog does not list as a member.
@@ -95,7 +99,18 @@ class ClusterView final : public CatalogObserver {
   // Updates the servers' states. An `elapsed` time of many ticks counts as a pause.
   void AdvanceTime(Duration elapsed);
 
-  // Returns false if the report is incremental and does not follow the previous one.
+  // Heartbeats become rarer with each thousand servers, which bounds what they cost an idle master.
+  int GetHeartbeatIntervalFactor() const {
+    return std::max(1, static_cast<int>((servers_.size() + 500) / 1000));
+  }
+  Duration GetHeartbeatInterval() const {
+    return GetHeartbeatIntervalFactor() * options_.heartbeat_interval;
+  }
+  Duration GetLivenessTimeout() const {
+    return GetHeartbeatIntervalFactor() * options_.liveness_timeout;
+  }
+
+  // Returns false if the heartbeat is outdated, or if its boot has not started a full report.
   bool ApplyHeartbeat(const proto::HeartbeatRequest& request);
 
   // From the next AdvanceTime() on, these servers are silent although they send heartbeats.
@@ -174,7 +189,7 @@ class ClusterView final : public CatalogObserver {
   ServerState ComputeState(const ServerView& server) const;
   void UpdateState(ServerView& server);
   void ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status);
-  void RemoveMissingReplicas(ServerView& server, const proto::HeartbeatRequest& full_report);
+  void ClearInventory(ServerView& server);
   void ClearLeader(ServerView& server, TabletId tablet_id);
   void SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id);
   void SetFailedVoter(TabletId tablet_id, ServerId server_id);

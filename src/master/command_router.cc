@@ -26,7 +26,7 @@ void CommandRouter::UpdateReachability() {
   for (const auto& [address, route] : client_.routes()) {
     const ServerView* server = view_.FindServer(route.target.server_id);
     if (server == nullptr || server->address != address ||
-        view_.running_time() - server->silence_start_time >= options_.liveness_timeout) {
+        view_.running_time() - server->silence_start_time >= view_.GetLivenessTimeout()) {
       silent_addresses.push_back(address);
     } else if (route.relay_address.empty()) {
       if (now - route.failure_time >= kUnreachableTimeout) unreachable_ids.insert(server->id);

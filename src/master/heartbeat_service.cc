@@ -4,13 +4,17 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::master {
 namespace {
 
-constexpr size_t kMinLargeReportBytes = 1 * kKiB;
-// A report that waits until its timeout causes a full report, which is larger still.
-constexpr Duration kMaxPacedDuration = 1s;
+// A heartbeat without credit is usually smaller, and so does not wait behind reports.
+constexpr size_t kMinLargeReportBytes = 4 * kKiB;
+// Only reports whose credit has expired can reach this.
+constexpr size_t kMaxQueuedReportBytes = 32 * kMiB;
+// After a start, each server is sent the address of every other, which must not delay the reports.
+constexpr int kMaxDirectoryEntriesPerResponse = 128;
 
 absl::Status MakeDivergenceError() {
   return absl::FailedPreconditionError(
@@ -21,21 +25,38 @@ absl::Status MakeDivergenceError() {
 }  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
-    : context_(context), large_reports_(context.runtime, kMaxPacedDuration) {
-  rpc_server.RegisterRawMethod(
-      proto::METHOD_HEARTBEAT, [this](std::string_view bytes, rpc::ServerCallPtr call) {
-        if (bytes.size() < kMinLargeReportBytes) return AnswerHeartbeat(bytes, *call);
-        // Parsing is half of the cost of a report, so it is deferred too.
-        large_reports_.AddTask([this, bytes = std::string(bytes), call = std::move(call)] {
-          if (context_.runtime.clock.GetMonotonicTime() >= call->deadline()) return;
+    : context_(context) {
+  rpc_server.RegisterRawMethod(proto::METHOD_HEARTBEAT,
+                               [this](std::string_view bytes, rpc::ServerCallPtr call) {
+                                 if (bytes.size() < kMinLargeReportBytes)
+                                   return AnswerHeartbeat(bytes, *call);
+                                 QueueHeartbeat(bytes, std::move(call));
+                               });
+}
+
+// Parsing is half of the cost of a report, so it is deferred too.
+void HeartbeatService::QueueHeartbeat(std::string_view encoded_request, rpc::ServerCallPtr call) {
+  if (queued_report_bytes_ + encoded_request.size() > kMaxQueuedReportBytes) {
+    return call->RespondWithError(absl::ResourceExhaustedError(
+        absl::StrFormat("%d bytes of reports are already queued", queued_report_bytes_)));
+  }
+  queued_report_bytes_ += encoded_request.size();
+  context_.runtime.scheduler.Post(
+      SchedulingGroup::kControl,
+      [this, bytes = std::string(encoded_request), call = std::move(call)] {
+        queued_report_bytes_ -= bytes.size();
+        if (context_.runtime.clock.GetMonotonicTime() < call->deadline())
           AnswerHeartbeat(bytes, *call);
-        });
       });
 }
 
 void HeartbeatService::AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call) {
   proto::HeartbeatRequest request;
   if (!rpc::RpcServer::ParseRequest(encoded_request, request, call)) return;
+  // The rest of that report may have gone to an earlier boot of this master.
+  if (request.directory_version().master_boot_id() != context_.host.GetBootId().value()) {
+    request.set_is_full_report(false);
+  }
   const absl::StatusOr<proto::HeartbeatResponse> response = HandleHeartbeat(request);
   if (response.ok()) {
     call.Respond(*response);
@@ -101,6 +122,9 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
 
   if (request.is_full_report()) context_.runtime.metrics.CountEvent("master_full_reports_total");
   response.set_needs_full_report(!context_.view.ApplyHeartbeat(request));
+  response.set_report_credit(
+      credit_.RenewGrant(server_id, request.unreported_count(), context_.view.running_time()));
+  response.set_interval_factor(context_.view.GetHeartbeatIntervalFactor());
   if (context_.view.has_changes()) context_.request_step();
   response.set_is_cluster_healthy(HasClusterStayedHealthy(*context_.view.FindServer(server_id)));
 
@@ -114,10 +138,9 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
 
 // A catalog without tablets may have no tablet servers to wait for.
 bool HeartbeatService::HaveWitnessesAnswered() const {
-  if (large_reports_.size() > 0) return false;
   if (!first_confirmation_time_ && context_.catalog.tablets().size() > 0) return false;
   return context_.view.running_time() - first_confirmation_time_.value_or(Duration()) >=
-         2 * context_.options.heartbeat_interval;
+         2 * context_.view.GetHeartbeatInterval();
 }
 
 // The period outlasts the liveness timeout, so it shows the loss of the server's earlier identity.
@@ -125,7 +148,7 @@ bool HeartbeatService::HasClusterStayedHealthy(const ServerView& server) const {
   if (!context_.healthy_since_time || !server.IsLive()) return false;
   const Duration start_time = std::max(*context_.healthy_since_time, server.state_start_time);
   return context_.view.running_time() - start_time >=
-         std::max(context_.options.repair_delay, 2 * context_.options.liveness_timeout);
+         std::max(context_.options.repair_delay, 2 * context_.view.GetLivenessTimeout());
 }
 
 // The list is made once per tick, so that a heartbeat's cost does not follow the number of servers.
@@ -171,7 +194,10 @@ void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_
     version.set_counter(known_version.counter());
   }
   const auto& directory = context_.view.directory();
-  for (auto entry = directory.upper_bound(version.counter()); entry != directory.end(); ++entry) {
+  for (auto entry = directory.upper_bound(version.counter());
+       entry != directory.end() &&
+       response.changed_servers_size() < kMaxDirectoryEntriesPerResponse;
+       ++entry) {
     *response.add_changed_servers() = context_.GetTabletServerAddress(entry->second);
     version.set_counter(entry->first);
   }

@@ -6,7 +6,7 @@
 
 #include "master/address_arbiter.h"
 #include "master/master_context.h"
-#include "master/paced_task_queue.h"
+#include "master/report_credit.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {
@@ -24,6 +24,7 @@ class HeartbeatService {
   void UpdateLeavingServers();
 
  private:
+  void QueueHeartbeat(std::string_view encoded_request, rpc::ServerCallPtr call);
   void AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
@@ -34,8 +35,9 @@ class HeartbeatService {
 
   MasterContext& context_;
   AddressArbiter address_arbiter_{context_};
-  // After a start or a pause of this master, all servers send their full reports at once.
-  PacedTaskQueue large_reports_;
+  // After a start of this master, all servers have a full report for it.
+  ReportCredit credit_{context_.options.GetTabletsPerCatalogCommand()};
+  uint64_t queued_report_bytes_ = 0;
   // The running time at which a tablet server first confirmed this boot's history.
   std::optional<Duration> first_confirmation_time_;
   std::vector<ServerId> draining_server_ids_;

@@ -129,7 +129,7 @@ bool MasterMembership::HaveServersHeardOf(LogIndex configuration_index) {
   const Duration now = context_.view.running_time();
   if (std::exchange(observed_index_, configuration_index) != configuration_index)
     observed_time_ = now;
-  return now - observed_time_ >= 2 * context_.options.heartbeat_interval;
+  return now - observed_time_ >= 2 * context_.view.GetHeartbeatInterval();
 }
 
 absl::Status MasterMembership::ReplaceMember(ServerId old_id, ServerId new_id,

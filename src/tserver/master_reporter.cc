@@ -44,9 +44,7 @@ void MasterReporter::Start() {
 }
 
 void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
-  for (const LinkRef& link : links_) {
-    if (!link->needs_full_report) link->changed_tablet_ids.insert(tablet_id);
-  }
+  for (const LinkRef& link : links_) link->reports.AddTablet(tablet_id);
   ScheduleReport();
 }
 
@@ -54,8 +52,13 @@ void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
 void MasterReporter::OnHeartbeatTimer() {
   for (const LinkRef& link : links_) link->is_heartbeat_due = true;
   SendHeartbeats();
-  const Duration interval =
-      options_.master_heartbeat_interval / (host_.IsActive() ? 1 : kStartupSpeedup);
+  uint32_t factor = 0;
+  for (const LinkRef& link : links_) {
+    if (link->state == Link::State::kConfirmed && (factor == 0 || link->interval_factor < factor))
+      factor = link->interval_factor;
+  }
+  const Duration interval = std::max(factor, 1U) * options_.master_heartbeat_interval /
+                            (host_.IsActive() ? 1 : kStartupSpeedup);
   const Duration delay = interval - interval / 10 + runtime_.random.AddJitter(interval / 10);
   heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] { OnHeartbeatTimer(); });
 }
@@ -68,7 +71,8 @@ void MasterReporter::ScheduleReport() {
 
 void MasterReporter::SendHeartbeats() {
   for (const LinkRef& link : links_) {
-    if (!link->is_in_flight && (link->is_heartbeat_due || HasNews(*link)) && !IsAlias(*link)) {
+    if (!link->is_in_flight && (link->is_heartbeat_due || HasPendingReport(*link)) &&
+        !IsAlias(*link)) {
       SendHeartbeat(link);
     }
   }
@@ -77,14 +81,14 @@ void MasterReporter::SendHeartbeats() {
 }
 
 // A master that did not answer is tried again only at the regular interval.
-bool MasterReporter::HasNews(const Link& link) const {
+bool MasterReporter::HasPendingReport(const Link& link) const {
   return link.state == Link::State::kConfirmed &&
-         (link.needs_full_report || !link.changed_tablet_ids.empty() ||
+         ((link.reports.HasPendingReport() && !link.reports.is_waiting_for_credit()) ||
           link.has_reported_active != host_.IsActive());
 }
 
-// A master can be configured under one address and advertise another. Two links to it would break
-// each other's sequence numbers.
+// A master can be configured under one address and advertise another. The reports of two links to
+// it could overtake each other.
 bool MasterReporter::IsAlias(const Link& link) const {
   const uint64_t boot_id = link.directory_version.master_boot_id();
   for (const LinkRef& other : links_) {
@@ -110,29 +114,18 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
   request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
   request.set_is_active(link->has_reported_active = host_.IsActive());
-  request.set_sequence_number(++link->sequence_number);
+  request.set_sequence_number(++sequence_number_);
   *request.mutable_directory_version() = link->directory_version;
   request.set_rolled_back_master_boot_id(link->rolled_back_boot_id);
 
-  // An unreachable master is probed without a report, and asks for a full one when it is back. So
-  // is one whose history is unchecked: the tablet IDs of a restored cluster may mean other tablets.
-  std::vector<TabletId> tablet_ids(link->changed_tablet_ids.begin(),
-                                   link->changed_tablet_ids.end());
-  link->changed_tablet_ids.clear();
-  if (link->state != Link::State::kConfirmed) {
-    request.set_sequence_number(++link->sequence_number);
-  } else if (std::exchange(link->needs_full_report, false)) {
-    runtime_.metrics.CountEvent("full_reports_sent_total");
-    request.set_is_full_report(true);
-    tablet_ids = host_.ListTablets();
+  // An unreachable master is probed without a report. So is one whose history is unchecked: the
+  // tablet IDs of a restored cluster may mean other tablets.
+  if (link->state == Link::State::kConfirmed) {
+    link->reports.FillRequest(host_, request);
+  } else {
+    link->reports.FillProbe(request);
   }
-  for (const TabletId tablet_id : tablet_ids) {
-    if (const replication::Replica* replica = host_.FindReplica(tablet_id)) {
-      *request.add_replicas() = replica->GetStatus();
-    } else {
-      request.add_deleted_tablet_ids(tablet_id.value());
-    }
-  }
+  if (request.is_full_report()) runtime_.metrics.CountEvent("full_reports_sent_total");
 
   link->is_in_flight = true;
   link->is_heartbeat_due = false;
@@ -151,7 +144,8 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
         UpdateLinks();
         UpdateSuspects();
         UpdateActivation();
-        if (link->is_heartbeat_due || HasNews(*link)) ScheduleReport();
+        if (link->reports.has_credit()) SendHeartbeats();
+        if (link->is_heartbeat_due || HasPendingReport(*link)) ScheduleReport();
       });
 }
 
@@ -211,7 +205,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   }
   link.state = Link::State::kConfirmed;
   has_been_confirmed_ = true;
-  link.needs_full_report |= response.needs_full_report();
+  link.reports.OnResponse(response);
+  link.interval_factor = std::max(response.interval_factor(), 1U);
   link.directory_version = response.directory_version();
   for (const proto::ServerAddress& server : response.changed_servers()) {
     host_.SetServerAddress(ServerId(server.server_id()), server.address());
@@ -238,8 +233,7 @@ void MasterReporter::OnFailure(Link& link, const absl::Status& status) {
                                status.message());
   }
   link.state = Link::State::kFailed;
-  link.needs_full_report = true;
-  link.changed_tablet_ids.clear();
+  link.reports.OnFailure();
   link.is_in_another_cluster = absl::IsPermissionDenied(status);
 
   // One address may have passed to another cluster. A majority, at the start, is a wrong --masters.

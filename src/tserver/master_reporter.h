@@ -14,6 +14,7 @@
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 #include "tserver/quarantine_cleaner.h"
+#include "tserver/replica_report_queue.h"
 #include "tserver/suspect_list.h"
 #include "tserver/tablet_server_options.h"
 
@@ -41,11 +42,10 @@ class MasterReporter {
     bool is_in_another_cluster = false;
     bool is_in_flight = false;
     bool is_heartbeat_due = true;
-    bool needs_full_report = true;
     bool has_reported_active = false;
-    uint64_t sequence_number = 0;
     uint64_t rolled_back_boot_id = 0;  // A boot of the master that failed the rejoin check.
-    absl::btree_set<TabletId> changed_tablet_ids;  // Unused while a full report is needed.
+    ReplicaReportQueue reports;
+    uint32_t interval_factor = 1;
     proto::DirectoryVersion directory_version;
     std::vector<std::string> listed_addresses;  // The masters in its last response.
     std::vector<uint64_t> suspect_server_ids;   // Likewise.
@@ -55,7 +55,7 @@ class MasterReporter {
   void OnHeartbeatTimer();
   void ScheduleReport();
   void SendHeartbeats();
-  bool HasNews(const Link& link) const;
+  bool HasPendingReport(const Link& link) const;
   bool IsAlias(const Link& link) const;
   void SendHeartbeat(const LinkRef& link);
   std::string SelectRelay() const;
@@ -76,6 +76,7 @@ class MasterReporter {
   absl::btree_set<uint64_t> banned_master_ids_;
   Timer heartbeat_timer_;
   Timer report_timer_;
+  uint64_t sequence_number_ = 0;
   bool has_been_confirmed_ = false;  // By any master, since the start.
   bool is_activation_allowed_ = false;
   bool is_waiting_for_peers_ = false;

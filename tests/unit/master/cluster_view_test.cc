@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "master/garbage_collector.h"
+#include "master/report_credit.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -76,17 +77,37 @@ TEST_F(ClusterViewTest, NewAddressEntersTheDirectory) {
   EXPECT_EQ(GetState(leader_id_), ServerState::kLive);
 }
 
-TEST_F(ClusterViewTest, LostOrReorderedReportsNeedAFullReport) {
+TEST_F(ClusterViewTest, ServerIsNeitherLiveNorDeadDuringALongFullReport) {
+  model_.StopServer(follower_id_);
+  for (Duration elapsed{}; elapsed < 2 * model_.options.repair_delay; elapsed += 500ms) {
+    proto::HeartbeatRequest heartbeat = model_.MakeHeartbeat(follower_id_);
+    heartbeat.set_is_full_report(elapsed == Duration());
+    heartbeat.set_is_full_report_unfinished(true);
+    ASSERT_TRUE(view_.ApplyHeartbeat(heartbeat));
+    model_.AdvanceTime(500ms);
+    ASSERT_EQ(GetState(follower_id_), ServerState::kSilent);
+  }
+  ASSERT_TRUE(view_.ApplyHeartbeat(model_.MakeHeartbeat(follower_id_)));
+  EXPECT_EQ(GetState(follower_id_), ServerState::kLive);
+}
+
+TEST(ReportCreditTest, BoundsTheOpenGrantsUntilTheyAreUsedOrExpire) {
+  ReportCredit credit(100);
+  for (uint64_t server_id = 1; server_id <= ReportCredit::kMaxGrantCount; ++server_id) {
+    ASSERT_EQ(credit.RenewGrant(ServerId(server_id), 500, 0s), 100);
+  }
+  EXPECT_EQ(credit.RenewGrant(ServerId(1000), 500, 0s), 0);
+  EXPECT_EQ(credit.RenewGrant(ServerId(1), 400, 0s), 100);
+  EXPECT_EQ(credit.RenewGrant(ServerId(1), 0, 0s), 0);
+  EXPECT_EQ(credit.RenewGrant(ServerId(1000), 500, 0s), 100);
+  EXPECT_EQ(credit.RenewGrant(ServerId(1001), 500, 900ms), 0);
+  EXPECT_EQ(credit.RenewGrant(ServerId(1001), 500, 1s), 100);
+}
+
+TEST_F(ClusterViewTest, OvertakenReportIsIgnoredAndANewBootNeedsAFullReport) {
   proto::HeartbeatRequest delayed = model_.MakeHeartbeat(leader_id_);
   delayed.set_is_full_report(true);
-  EXPECT_FALSE(view_.ApplyHeartbeat(model_.MakeHeartbeat(leader_id_)));
-  proto::HeartbeatRequest full = model_.MakeHeartbeat(leader_id_);
-  full.set_is_full_report(true);
-  proto::ReplicaStatus& status = *full.add_replicas();
-  status.set_tablet_id(tablet_id_.value());
-  status.set_term(1);
-  status.set_is_leader(true);
-  EXPECT_TRUE(view_.ApplyHeartbeat(full));
+  EXPECT_TRUE(view_.ApplyHeartbeat(model_.MakeHeartbeat(leader_id_)));
   EXPECT_FALSE(view_.ApplyHeartbeat(delayed));
   EXPECT_EQ(view_.FindLiveLeader(tablet_id_), leader_id_);
 
@@ -94,6 +115,7 @@ TEST_F(ClusterViewTest, LostOrReorderedReportsNeedAFullReport) {
   rebooted.mutable_boot_history()->add_positions()->set_boot_id(2);
   EXPECT_FALSE(view_.ApplyHeartbeat(rebooted));
   rebooted.set_is_full_report(true);
+  rebooted.set_sequence_number(rebooted.sequence_number() + 1);
   EXPECT_TRUE(view_.ApplyHeartbeat(rebooted));
   EXPECT_FALSE(view_.FindLiveLeader(tablet_id_));
   EXPECT_TRUE(view_.FindServer(leader_id_)->inventory.empty());

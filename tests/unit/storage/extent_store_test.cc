@@ -47,6 +47,19 @@ class ExtentStoreTest : public testing::Test {
   std::unique_ptr<ExtentStore> store_ = ExtentStore::Open(node_.runtime(), "/extents").value();
 };
 
+TEST_F(ExtentStoreTest, LowSpaceSelectsTheSparsestFilesThatFitTheBudget) {
+  const ExtentRef sparser = WriteFile({std::string(500, 'a'), std::string(500, 'b')})[0];
+  const ExtentRef denser = WriteFile({std::string(800, 'a'), std::string(200, 'b')})[0];
+  const ExtentRef whole = WriteFile({std::string(1000, 'a')})[0];
+  EXPECT_FALSE(store_->IsInSparseFile(*sparser));
+  store_->SetSpaceBudget({.writable_bytes = 1000, .is_low = true});
+  EXPECT_TRUE(store_->IsInSparseFile(*sparser));
+  EXPECT_FALSE(store_->IsInSparseFile(*denser));
+  store_->SetSpaceBudget({.writable_bytes = 3000, .is_low = true});
+  EXPECT_TRUE(store_->IsInSparseFile(*denser));
+  EXPECT_FALSE(store_->IsInSparseFile(*whole));
+}
+
 TEST_F(ExtentStoreTest, FinishedExtentsSurvivePowerLoss) {
   const std::vector<std::string> contents = {"first", "", std::string(1 * kMiB, 'x'), "last"};
   std::vector<ExtentRef> extents = WriteFile(contents);

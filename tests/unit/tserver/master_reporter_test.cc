@@ -1,5 +1,6 @@
 // Heartbeats, joining and the rejoin check, against the mock master.
 #include <algorithm>
+#include <set>
 
 #include "unit/tserver/tserver_fixture.h"
 
@@ -39,17 +40,50 @@ TEST_F(MasterReporterTest, ReportsOnlyChangesAndDoesSoPromptly) {
       30ms));
 }
 
-TEST_F(MasterReporterTest, SendsAFullReportAfterAFailedCall) {
+TEST_F(MasterReporterTest, RepeatsOnlyTheChangesOfAFailedCall) {
   StartCluster();
   world_.network().Partition({"master"});
+  GetHost(0).DeleteDroppedReplica(kTabletId);
   world_.RunFor(3s);
   world_.network().Heal();
   heartbeats_.clear();
   world_.RunFor(2s);
-  const auto report =
-      std::ranges::find_if(heartbeats_["ts0:1"], &proto::HeartbeatRequest::is_full_report);
-  ASSERT_NE(report, heartbeats_["ts0:1"].end());
-  EXPECT_EQ(report->replicas_size(), 1);
+  const std::vector<proto::HeartbeatRequest>& heartbeats = heartbeats_["ts0:1"];
+  EXPECT_TRUE(std::ranges::none_of(heartbeats, &proto::HeartbeatRequest::is_full_report));
+  EXPECT_TRUE(std::ranges::any_of(heartbeats, &proto::HeartbeatRequest::deleted_tablet_ids_size));
+}
+
+TEST_F(MasterReporterTest, FullReportStaysWithinItsCreditAndResumesAfterAFailedCall) {
+  StartCluster();
+  for (uint64_t tablet_id = 100; tablet_id < 199; ++tablet_id) {
+    StartCall<proto::CreateReplicasResponse>(0, proto::METHOD_CREATE_REPLICAS,
+                                             MakeCreateRequest(0, TabletId(tablet_id)));
+  }
+  world_.RunFor(10s);
+  std::vector<proto::HeartbeatRequest>& heartbeats = heartbeats_["ts0:1"];
+  heartbeats.clear();
+  heartbeat_response_.set_needs_full_report(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return !heartbeats.empty(); }));
+  heartbeat_response_.set_needs_full_report(false);
+  heartbeats.clear();
+  world_.RunFor(100ms);
+  ASSERT_EQ(heartbeats.size(), 1);
+  EXPECT_EQ(heartbeats[0].replicas_size(), 16);
+  EXPECT_EQ(heartbeats[0].unreported_count(), 84);
+
+  world_.network().Partition({"master"});
+  world_.RunFor(3s);
+  world_.network().Heal();
+  heartbeat_response_.set_report_credit(40);
+  world_.RunFor(3s);
+  std::set<uint64_t> tablet_ids;
+  for (const proto::HeartbeatRequest& heartbeat : heartbeats) {
+    EXPECT_EQ(heartbeat.is_full_report(), tablet_ids.empty());
+    EXPECT_LE(heartbeat.replicas_size(), 40);
+    for (const auto& status : heartbeat.replicas()) tablet_ids.insert(status.tablet_id());
+    EXPECT_TRUE(heartbeat.is_full_report_unfinished() || tablet_ids.size() == 100);
+  }
+  EXPECT_FALSE(heartbeats.back().is_full_report_unfinished());
 }
 
 TEST_F(MasterReporterTest, FollowsTheListOfMasters) {

@@ -158,6 +158,23 @@ TEST(WriteAheadLogTest, FailedSyncStopsTheServerAndConfirmsNothing) {
   EXPECT_EQ(checked.confirmed_offset(), confirmed_offset);
 }
 
+TEST(WriteAheadLogTest, FullDiskDelaysTheSyncAndLosesNothing) {
+  CheckedLog checked(1, 2 * kKiB);
+  ASSERT_TRUE(checked.Open().ok());
+  for (int round = 0; round < 10; ++round) {
+    checked.node().disk().SetFull(true);
+    for (int index = 0; index < 5; ++index) checked.AppendRecord(/*max_size=*/16 * kKiB);
+    checked.log().RequestSync();
+    checked.world().RunFor(1s);
+    checked.node().disk().SetFull(false);
+    ASSERT_TRUE(checked.SyncAndWait());
+  }
+  EXPECT_GT(checked.GetCounter("wal_disk_full_retries_total"), 0);
+  checked.Crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(checked.Open().ok());
+  EXPECT_EQ(checked.records().size(), 50);
+}
+
 TEST(WriteAheadLogTest, ReportsTheDurationOfAHangingSync) {
   CheckedLog checked(1, 16 * kMiB);
   ASSERT_TRUE(checked.Open().ok());
