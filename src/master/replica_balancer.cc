@@ -91,8 +91,8 @@ std::vector<Replacement> ReplicaBalancer::ExamineBatch(TabletSampler& sampler) {
   // A move that exceeds the peer bound is the last resort of both servers, and later moves reuse
   // its new peers. A target that is at the bound itself first uses up the peers that it has.
   for (const auto& [tablet_id, move] : deferred_moves) {
-    if (!busy_server_ids.contains(move.source_id) && !busy_server_ids.contains(move.target_id) &&
-        placer.GetIncomingCount(move.target_id) == 0 &&
+    if (!pending_.contains(tablet_id) && !busy_server_ids.contains(move.source_id) &&
+        !busy_server_ids.contains(move.target_id) && placer.GetIncomingCount(move.target_id) == 0 &&
         (is_stalled_ || !move.is_target_at_peer_bound)) {
       add_move(tablet_id, move);
     }

@@ -1,8 +1,26 @@
 #include "master/replica_load.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace nyala::master {
+namespace {
+
+// The threshold differs by server, so that a large drop does not compact all lists in one step.
+void RemoveTabletId(ServerId server_id, TabletId tablet_id, ServerLoad& load) {
+  load.removed_ids.push_back(tablet_id);
+  const size_t max_removed_percent = 20 + server_id.value() % 41;
+  if (load.removed_ids.size() * 100 <= load.tablet_ids.size() * max_removed_percent) return;
+  std::ranges::sort(load.tablet_ids);
+  std::ranges::sort(load.removed_ids);
+  std::vector<TabletId> current_ids;
+  current_ids.reserve(load.member_count);
+  std::ranges::set_difference(load.tablet_ids, load.removed_ids, std::back_inserter(current_ids));
+  load.tablet_ids = std::move(current_ids);
+  load.removed_ids.clear();
+}
+
+}  // namespace
 
 const ServerLoad& ReplicaLoad::GetServerLoad(ServerId server_id) const {
   const auto entry = servers_.find(server_id);
@@ -22,9 +40,9 @@ void ReplicaLoad::CountTablet(TabletId tablet_id, TableId table_id,
     ServerLoad& load = servers_[member.server_id];
     load.member_count += delta;
     if (delta > 0) {
-      load.tablet_ids.insert(load.tablet_ids.end(), tablet_id);
+      load.tablet_ids.push_back(tablet_id);
     } else {
-      load.tablet_ids.erase(tablet_id);
+      RemoveTabletId(member.server_id, tablet_id, load);
     }
     if (!member.IsVoter()) load.incoming_count += delta;
     if (std::ranges::find(final_ids, member.server_id) == final_ids.end()) {

@@ -1,7 +1,8 @@
 // Per-server counts that are derived from the catalog's configurations and updated with them.
 #pragma once
 
-#include "absl/container/btree_set.h"
+#include <vector>
+
 #include "absl/container/flat_hash_map.h"
 #include "master/configuration.h"
 
@@ -19,7 +20,10 @@ struct ServerLoad {
   int32_t incoming_count = 0;  // Learners.
   int32_t outgoing_count = 0;  // Voters that a pending change replaces.
   absl::flat_hash_map<ServerId, int32_t> shared_tablet_counts;  // By peer; never zero.
-  absl::btree_set<TabletId> tablet_ids;                         // Current memberships.
+  // The current memberships, and once more each of `removed_ids`, in no order. A tree would double
+  // the cost of adding or removing a tablet.
+  std::vector<TabletId> tablet_ids;
+  std::vector<TabletId> removed_ids;
 };
 
 // The iteration order of the hash maps must not affect any decision.

@@ -15,7 +15,7 @@ TabletSampler::TabletSampler(const Catalog& catalog, const absl::btree_set<Serve
                              Random& random)
     : catalog_(catalog) {
   for (const ServerId server_id : server_ids)
-    tablet_count_ += catalog.load().GetServerLoad(server_id).member_count;
+    tablet_count_ += catalog.load().GetServerLoad(server_id).tablet_ids.size();
   if (tablet_count_ < std::min(catalog.tablets().size(), kMaxListedTabletCount)) {
     tablet_ids_.reserve(tablet_count_);
     for (const ServerId server_id : server_ids) {

@@ -17,10 +17,10 @@ void TabletWorklist::NoteChanges(const ClusterChanges& changes) {
 
 void TabletWorklist::AddServer(ServerId server_id) {
   if (next_cursor_ == kCatalogTabletId) return;
-  server_cursors_[server_id] = {};
+  server_ids_.insert(server_id);
   // Each tablet has several servers, and a range is read sequentially.
-  if (server_cursors_.size() > view_.servers().size() / 4 + 1) {
-    server_cursors_.clear();
+  if (server_ids_.size() > view_.servers().size() / 4 + 1) {
+    server_ids_.clear();
     AddRange(kCatalogTabletId);
   }
 }
@@ -52,14 +52,16 @@ void TabletWorklist::VisitTablets(size_t max_count, absl::FunctionRef<void(Table
 }
 
 void TabletWorklist::TakeTabletsOfServers(size_t max_count, std::vector<TabletId>& output) {
-  while (!server_cursors_.empty()) {
-    auto& [server_id, last_id] = *server_cursors_.begin();
-    const auto& tablet_ids = catalog_.load().GetServerLoad(server_id).tablet_ids;
-    for (auto next = tablet_ids.upper_bound(last_id); next != tablet_ids.end(); ++next) {
-      if (output.size() == max_count) return;
-      output.push_back(last_id = *next);
+  while (output.size() < max_count) {
+    if (!server_tablet_ids_.empty()) {
+      output.push_back(server_tablet_ids_.back());
+      server_tablet_ids_.pop_back();
+    } else if (!server_ids_.empty()) {
+      server_tablet_ids_ = catalog_.load().GetServerLoad(*server_ids_.begin()).tablet_ids;
+      server_ids_.erase(server_ids_.begin());
+    } else {
+      return;
     }
-    server_cursors_.erase(server_cursors_.begin());
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/functional/function_ref.h"
 #include "master/cluster_view.h"
 
@@ -22,7 +22,9 @@ class TabletWorklist {
 
   bool empty() const { return tablet_ids_.empty() && !IsSweeping(); }
   // Whether it holds a server or a range.
-  bool IsSweeping() const { return !server_cursors_.empty() || cursor_ || next_cursor_; }
+  bool IsSweeping() const {
+    return !server_ids_.empty() || !server_tablet_ids_.empty() || cursor_ || next_cursor_;
+  }
 
   // Visits up to `max_count` single tablets, and as many of the others. A tablet may be visited
   // more than once, and may no longer exist. `visit` may add to this list.
@@ -35,7 +37,8 @@ class TabletWorklist {
   const Catalog& catalog_;
   const ClusterView& view_;
   std::deque<TabletId> tablet_ids_;
-  absl::btree_map<ServerId, TabletId> server_cursors_;  // The last visited tablet of each server.
+  absl::btree_set<ServerId> server_ids_;
+  std::vector<TabletId> server_tablet_ids_;  // The unvisited tablets of one more server.
   // Each range reaches to the last tablet. Zero is no range.
   TabletId cursor_;
   TabletId next_cursor_ = kCatalogTabletId;

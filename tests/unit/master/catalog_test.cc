@@ -229,6 +229,22 @@ TEST_F(CatalogTest, RejectsDamagedSnapshotsAndUnknownVersions) {
   EXPECT_TRUE(absl::IsFailedPrecondition(catalog_.ApplyCommand(command, 1)));
 }
 
+TEST(ReplicaLoadTest, ListsEachTabletOfAServerAndBoundsTheRemovedOnes) {
+  ClusterModel model;
+  model.AddServers(3);
+  model.CreateTable("events", 300);
+  model.AddServers(9);
+  BalanceReplicas(model);
+  for (const auto& [server_id, server] : model.view.servers()) {
+    const std::vector<TabletId>& listed_ids =
+        model.catalog.load().GetServerLoad(server_id).tablet_ids;
+    for (const auto& [tablet_id, added_index] : server.inventory) {
+      EXPECT_GE(std::ranges::count(listed_ids, tablet_id), 1);
+    }
+    EXPECT_LE(listed_ids.size(), 3 * server.inventory.size());
+  }
+}
+
 TEST(CatalogSnapshotTest, EncoderIgnoresLaterCommands) {
   ClusterModel model;
   model.AddServers(3);
