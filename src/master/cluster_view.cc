@@ -246,8 +246,14 @@ bool ClusterView::IsListedReplica(ServerId server_id, TabletId tablet_id,
   return member != nullptr && member->added_index == added_index;
 }
 
-void ClusterView::PruneUnlistedReplicas(ServerId server_id) {
+void ClusterView::UpdateUnlistedReplicas(ServerId server_id) {
   ServerView& server = *server_index_.at(server_id);
+  if (std::exchange(server.needs_inventory_check, false)) {
+    for (const auto& [tablet_id, added_index] : server.inventory) {
+      if (!IsListedReplica(server_id, tablet_id, added_index))
+        server.unlisted_ids.insert(tablet_id);
+    }
+  }
   for (auto next = server.unlisted_ids.begin();
        next != server.unlisted_ids.end() &&
        IsListedReplica(server_id, *next, server.inventory.at(*next));) {
@@ -409,12 +415,7 @@ void ClusterView::OnTabletsCreated(TabletId first_id) {
 }
 
 void ClusterView::OnCatalogRestored() {
-  for (auto& [server_id, server] : servers_) {
-    for (const auto& [tablet_id, added_index] : server.inventory) {
-      if (!IsListedReplica(server_id, tablet_id, added_index))
-        server.unlisted_ids.insert(tablet_id);
-    }
-  }
+  for (auto& [server_id, server] : servers_) server.needs_inventory_check = true;
   for (const auto& [server_id, record] : catalog_.servers()) OnServerRecordChanged(server_id);
   while (!counted_changes_.empty()) UncountPendingChange(counted_changes_.begin()->first);
   catalog_.tablets().VisitAll([&](TabletId tablet_id, const Tablet& tablet) {

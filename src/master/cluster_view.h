@@ -55,6 +55,7 @@ struct ServerView {
   absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
   // Includes every replica of `inventory` that the catalog does not list as a member.
   absl::btree_set<TabletId> unlisted_ids;
+  bool needs_inventory_check = false;  // A restored catalog may have made that set incomplete.
   uint32_t leader_count = 0;
   uint64_t directory_counter = 0;
 
@@ -157,9 +158,9 @@ class ClusterView final : public CatalogObserver {
   // Rises with each addition to ClusterChanges::server_ids.
   uint64_t server_version() const { return server_version_; }
 
-  // Removes the replicas that the catalog has come to list from the server's `unlisted_ids`. It
-  // stops at the first one that it keeps.
-  void PruneUnlistedReplicas(ServerId server_id);
+  // Performs a due inventory check, and removes the leading `unlisted_ids` that the catalog has
+  // come to list.
+  void UpdateUnlistedReplicas(ServerId server_id);
 
   bool has_changes() const { return !changes_.empty(); }
   ClusterChanges TakeChanges() { return std::exchange(changes_, {}); }

@@ -62,7 +62,8 @@ void GarbageCollector::RunStep() {
       scan_times_.erase(entry);  // Its return is a change.
       continue;
     }
-    context_.view.PruneUnlistedReplicas(server->id);
+    if (server->needs_inventory_check) budget -= std::min(budget, server->inventory.size());
+    context_.view.UpdateUnlistedReplicas(server->id);
     if (!server->unlisted_ids.empty())
       budget -= std::min(budget, server->unlisted_ids.size() + kReplicasPerCall);
 
