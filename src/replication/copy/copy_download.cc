@@ -39,7 +39,8 @@ class Download : public std::enable_shared_from_this<Download> {
                                  1, environment_.options.copy_chunk_bytes)),
         on_done_(std::move(on_done)) {}
 
-  void Begin(const proto::BeginCopyRequest& request) {
+  void Begin(const proto::BeginCopyRequest& request, HeldExtents held_extents) {
+    held_extents_ = std::move(held_extents);
     environment_.rpc_client.Call<proto::BeginCopyResponse>(
         call_options_, proto::METHOD_BEGIN_COPY, request, {},
         std::bind_front(&Download::OnBegun, shared_from_this()));
@@ -56,6 +57,7 @@ class Download : public std::enable_shared_from_this<Download> {
     manifest_ = std::move(reply->message);
     for (const proto::Checkpoint& checkpoint : manifest_.checkpoints()) {
       for (const proto::Checkpoint::Extent& extent : checkpoint.extents()) {
+        if (held_extents_.contains({checkpoint.tablet_id(), extent.checksum()})) continue;
         extent_sizes_.push_back(extent.size());
         total_bytes_ += extent.size();
       }
@@ -183,8 +185,11 @@ class Download : public std::enable_shared_from_this<Download> {
       StoredCheckpoint checkpoint{.record = std::move(record)};
       bool is_intact = true;
       for (const proto::Checkpoint::Extent& expected : checkpoint.record.extents()) {
-        is_intact &= (*extent)->location().checksum == expected.checksum();
-        checkpoint.extents.push_back(*extent++);
+        const auto held = held_extents_.find({checkpoint.record.tablet_id(), expected.checksum()});
+        const storage::ExtentLocation& location =
+            checkpoint.extents.emplace_back(held != held_extents_.end() ? held->second : *extent++)
+                ->location();
+        is_intact &= location.checksum == expected.checksum() && location.size == expected.size();
       }
       if (is_intact) {
         copy.checkpoints.push_back(std::move(checkpoint));
@@ -203,6 +208,7 @@ class Download : public std::enable_shared_from_this<Download> {
   const rpc::CallOptions call_options_;
   const uint64_t chunk_bytes_;
   DownloadCallback on_done_;  // Null once the download has finished.
+  HeldExtents held_extents_;
   proto::BeginCopyResponse manifest_;
   std::unique_ptr<storage::ExtentFileWriter> writer_;
   std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
@@ -220,10 +226,11 @@ class Download : public std::enable_shared_from_this<Download> {
 
 void DownloadCopy(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
                   ByteRateLimiter& rate_limiter, ServerId source_id,
-                  const proto::BeginCopyRequest& request, DownloadCallback on_done) {
+                  const proto::BeginCopyRequest& request, HeldExtents held_extents,
+                  DownloadCallback on_done) {
   std::make_shared<Download>(dependencies, extent_store, rate_limiter, source_id,
                              std::move(on_done))
-      ->Begin(request);
+      ->Begin(request, std::move(held_extents));
 }
 
 }  // namespace nyala::replication

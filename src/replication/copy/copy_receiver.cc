@@ -165,16 +165,24 @@ void CopyReceiver::StartDownloads() {
 
 void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids) {
   proto::BeginCopyRequest begin_request;
+  HeldExtents held_extents;
   for (const TabletId tablet_id : tablet_ids) {
     Request& request = requests_.at(tablet_id);
     request.is_running = true;
     NotifyLeader(tablet_id, request, raft::CopyStartNotice{});
+    proto::BeginCopyRequest::Tablet& tablet = *begin_request.add_tablets();
     LogIndex minimum_index = request.order ? request.order->details.minimum_index : 0;
     if (HostedReplica* replica = FindReplica(tablet_id, request)) {
       replica->SetApplyPaused(replica->is_corrupt() && !replica->group().is_leader());
       minimum_index = std::max(minimum_index, replica->group().applied_index());
+      // So each copy of a tablet that outruns the log is shorter than the one before.
+      for (const storage::ExtentRef& extent : replica->recovery().extents) {
+        if (replica->is_corrupt()) break;
+        tablet.add_held_extent_checksums(extent->location().checksum);
+        held_extents[{tablet_id.value(), extent->location().checksum}] = extent;
+      }
     }
-    proto::BeginCopyRequest::Tablet& tablet = *begin_request.add_tablets();
+    request.reuses_extents = !tablet.held_extent_checksums().empty();
     tablet.set_tablet_id(tablet_id.value());
     tablet.set_minimum_index(minimum_index);
   }
@@ -182,6 +190,7 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
   environment_.runtime.metrics.CountEvent("copies_started_total");
   DownloadCopy(
       replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
+      std::move(held_extents),
       std::bind_front(&CopyReceiver::OnDownloaded, this, source_id, std::move(tablet_ids)));
 }
 
@@ -269,6 +278,9 @@ absl::Status CopyReceiver::Install(TabletId tablet_id, const Request& request,
           ? position.index < replica->group().applied_index()
           : !position.configuration.Contains({server_state_.server_id(), request.added_index});
   if (is_stale) return absl::FailedPreconditionError("the copy is outdated");
+  if (replica != nullptr && replica->is_corrupt() && request.reuses_extents) {
+    return absl::FailedPreconditionError("the copy reuses extents of a corrupt replica");
+  }
 
   environment_.hybrid_clock.ObserveTimestamp(checkpoint.record.clock());
   const Term term =

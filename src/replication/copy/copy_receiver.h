@@ -45,6 +45,7 @@ class CopyReceiver {
     MonotonicTime retry_time;
     std::optional<MonotonicTime> first_failure_time;
     bool is_running = false;
+    bool reuses_extents = false;  // In the last download.
   };
 
   Request& GetRequest(TabletId tablet_id, LogIndex added_index);

@@ -78,6 +78,9 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
     for (const storage::ExtentRef& extent : replica->recovery().extents) {
       stored_bytes += extent->location().size;
     }
+    for (const uint64_t checksum : tablet.held_extent_checksums()) {
+      copy.held_extents.emplace(tablet.tablet_id(), checksum);
+    }
     ++copy.awaited_checkpoint_count;
     replicas_.checkpointer().RequestCheckpoint(
         replica->GetTabletId(), std::bind_front(&CopySource::OnCheckpoint, this, copy_id));
@@ -91,7 +94,12 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
   Copy& copy = found->second;
   if (checkpoint != nullptr) {
     *copy.response.add_checkpoints() = checkpoint->record;
-    copy.extents.insert(copy.extents.end(), checkpoint->extents.begin(), checkpoint->extents.end());
+    for (const storage::ExtentRef& extent : checkpoint->extents) {
+      if (!copy.held_extents.contains(
+              {checkpoint->record.tablet_id(), extent->location().checksum})) {
+        copy.extents.push_back(extent);
+      }
+    }
   }
   if (--copy.awaited_checkpoint_count == 0) RespondToBegin(copy);
 }

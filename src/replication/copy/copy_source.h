@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "proto/replica_storage.pb.h"
@@ -23,7 +25,8 @@ class CopySource {
     rpc::ServerCallPtr begin_call;
     proto::BeginCopyResponse response;
     size_t awaited_checkpoint_count = 0;
-    std::vector<storage::ExtentRef> extents;
+    std::set<std::pair<uint64_t, uint64_t>> held_extents;  // The tablet ID and the checksum.
+    std::vector<storage::ExtentRef> extents;               // Those to send.
     Timer expiry_timer;
   };
 
