@@ -46,6 +46,9 @@ class Replica {
   virtual ServerId GetLeaderId() const = 0;
   virtual Term GetTerm() const = 0;
 
+  // While true, new writes should be refused for a moment, so that a learner can catch up.
+  virtual bool IsThrottled() const = 0;
+
   // Appends a command. It is applied with the returned index and timestamp, unless leadership is
   // lost first. Gives Unavailable, and appends nothing, unless IsReadyLeader().
   virtual absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) = 0;

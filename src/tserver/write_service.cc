@@ -165,7 +165,14 @@ void WriteService::SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspe
     TabletWrite& write = writes[index];
     const TabletId tablet_id = write.tablet_id;
     if (Tablet* tablet = tablets.FindReadyLeader(tablet_id)) {
-      tablet->pipeline().SubmitWrite(std::move(write.attempt));
+      if (tablet->replica().IsThrottled()) {
+        write.attempt.call->AddRefusal(
+            write.attempt.write_index,
+            MakeOverloadedError("a new replica of the tablet is catching up",
+                                context_.runtime.random.AddJitter(20ms)));
+      } else {
+        tablet->pipeline().SubmitWrite(std::move(write.attempt));
+      }
       continue;
     }
     tablets.WaitForLeader(

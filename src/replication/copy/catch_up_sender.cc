@@ -5,12 +5,14 @@
 #include "replication/log/log_record.h"
 #include "replication/log/shared_log.h"
 #include "replication/transport/peer_transport.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
 
 constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
-constexpr Duration kMaxPause = 50ms;
+// A learner that stalls holds writes back for no longer than this.
+constexpr Duration kThrottleTimeout = 200ms;
 
 }  // namespace
 
@@ -32,7 +34,8 @@ void CatchUpSender::Resume(ServerId server_id) {
     queues_.erase(found);
   } else if (transport_.GetSendWindow(server_id) > 0) {
     found->second.is_busy = true;
-    environment_.runtime.executor.Post([this, server_id] { StartRound(server_id); });
+    environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
+                                        [this, server_id] { StartRound(server_id); });
   }
 }
 
@@ -110,15 +113,30 @@ void CatchUpSender::FinishRound(ServerId server_id, std::vector<Batch> batches,
     HostedReplica* replica = replicas_.FindReplica(batch.tablet_id);
     if (replica != nullptr && replica->group().is_leader() && replica->GetTerm() == batch.term) {
       replica->GetGroupForInput().ResumeSending(server_id, batch.first_index, batch.entries);
+      if (!batch.entries.empty()) {
+        ThrottleWrites(server_id, *replica, batch.first_index + batch.entries.size() - 1);
+      }
     }
   }
-  // Reading the log back yields to client traffic, by pausing longer the slower the disk is.
-  const Duration pause = records.empty() ? Duration() : log_.GetSyncLatency();
-  environment_.runtime.executor.ScheduleTimer(environment_.GetTime() + std::min(pause, kMaxPause),
-                                              [this, server_id] {
-                                                queues_.at(server_id).is_busy = false;
-                                                Resume(server_id);
-                                              });
+  queues_.at(server_id).is_busy = false;
+  Resume(server_id);
+}
+
+void CatchUpSender::ThrottleWrites(ServerId server_id, HostedReplica& replica,
+                                   LogIndex sent_index) {
+  const raft::Member* member = replica.group().GetActiveConfiguration().FindMember(server_id);
+  if (member == nullptr || member->role != raft::Role::kLearner) return;
+  auto& throttles = queues_.at(server_id).throttles;
+  const LogIndex last_index = replica.group().log().last_index();
+  const MonotonicTime now = environment_.GetTime();
+  if (sent_index >= last_index) {
+    throttles.erase(replica.GetTabletId());
+    replica.ThrottleProposals(0, now);
+  } else if (const auto max_index =
+                 throttles[replica.GetTabletId()].RecordRound(sent_index, last_index, now)) {
+    environment_.runtime.metrics.CountEvent("catch_up_throttled_rounds_total");
+    replica.ThrottleProposals(*max_index, now + kThrottleTimeout);
+  }
 }
 
 }  // namespace nyala::replication

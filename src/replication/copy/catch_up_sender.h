@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_map.h"
 #include "raft/log.h"
+#include "replication/copy/learner_throttle.h"
 #include "replication/replicas/replica_set.h"
 #include "wal/write_ahead_log.h"
 
@@ -30,6 +31,7 @@ class CatchUpSender {
  private:
   struct PeerQueue {
     std::deque<TabletId> tablet_ids;
+    absl::btree_map<TabletId, LearnerThrottle> throttles;
     bool is_busy = false;  // A round is scheduled, or is reading.
   };
 
@@ -42,6 +44,7 @@ class CatchUpSender {
 
   void StartRound(ServerId server_id);
   void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
+  void ThrottleWrites(ServerId server_id, HostedReplica& replica, LogIndex sent_index);
   void FinishRound(ServerId server_id, std::vector<Batch> batches,
                    const std::vector<SharedBuffer>& records);
 

@@ -77,6 +77,10 @@ class HostedReplica final : public Replica, private raft::Environment {
   StateMachine& GetStateMachine() override { return *state_machine_; }
   void PrefetchState() const override { storage::PrefetchBytes(this, sizeof(*this)); }
   bool IsReadyLeader() const override;
+  bool IsThrottled() const override {
+    return throttle_index_ != 0 && group_.log().last_index() >= throttle_index_ &&
+           environment_.GetTime() < throttle_end_time_;
+  }
   ServerId GetLeaderId() const override { return group_.leader_id(); }
   Term GetTerm() const override { return group_.term(); }
   absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) override;
@@ -104,6 +108,12 @@ class HostedReplica final : public Replica, private raft::Environment {
 
   // While set, GetStatus() omits the configuration, which a power loss could still undo.
   void SetConfigurationUnsynced(bool is_unsynced) { is_configuration_unsynced_ = is_unsynced; }
+
+  // Makes IsThrottled() true once the log has reached `index`, until `end_time`. Zero ends that.
+  void ThrottleProposals(LogIndex index, MonotonicTime end_time) {
+    throttle_index_ = index;
+    throttle_end_time_ = end_time;
+  }
 
  private:
   using ServerIdList = absl::InlinedVector<ServerId, 2>;
@@ -163,6 +173,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   ServerId reported_leader_id_;
   ServerId reported_failed_voter_id_;
   Term reported_ready_term_;
+  LogIndex throttle_index_ = 0;
+  MonotonicTime throttle_end_time_;
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;
   bool is_configuration_unsynced_ = false;

@@ -51,6 +51,42 @@ TEST(CopyTest, IdleServerCopiesSmallTabletsWithoutPauses) {
   EXPECT_TRUE(WaitForConvergence(cluster, 1s));
 }
 
+TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
+  ListCluster cluster(4, {.peer_window_bytes = 4 * kKiB});
+  cluster.CreateTablets(1);
+  const TabletId tablet_id = cluster.tablet_ids().front();
+  cluster.GetNode(3).SetCapacity({.link = {.per_mib = 10s}});
+  StartMoves(cluster, 2, 3);
+  while (!cluster.GetHost(2).ListTablets().empty()) {
+    ASSERT_LT(cluster.world().now(), 60s);
+    if (cluster.HasAllLeaders() && !cluster.GetLeader(tablet_id).IsThrottled()) {
+      std::string command;
+      while (command.size() < 200)
+        absl::StrAppend(&command, cluster.world().random().GenerateUint64());
+      ASSERT_TRUE(cluster.GetLeader(tablet_id).Propose(SharedBuffer(command)).ok());
+    }
+    cluster.world().RunFor(1ms);
+  }
+  EXPECT_GT(cluster.GetCounter("catch_up_throttled_rounds_total"), 0);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+}
+
+TEST(CopyTest, LaggingReplicaGetsOnlyTheExtentsThatItLacks) {
+  ListCluster cluster(4, {.log_file_bytes = 8 * kKiB, .max_retained_entry_count = 4});
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(2000);
+  StartMoves(cluster, 2, 3);
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  const int64_t whole_bytes = cluster.GetCounter("copy_bytes_received_total");
+  cluster.GetNode(3).Pause();
+  cluster.AppendToAll(400);
+  cluster.world().RunFor(5s);
+  cluster.GetNode(3).Resume();
+  ASSERT_TRUE(WaitForConvergence(cluster));
+  EXPECT_EQ(cluster.GetCounter("copies_installed_in_place_total"), 1);
+  EXPECT_LT(cluster.GetCounter("copy_bytes_received_total") - whole_bytes, whole_bytes / 4);
+}
+
 TEST(CopyTest, SourceWithoutAFreeSlotRefusesAtOnceAndIsAskedAgain) {
   HostOptions options = MakeSlowCopyOptions();
   options.max_concurrent_copies = 1;
