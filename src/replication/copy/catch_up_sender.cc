@@ -32,6 +32,9 @@ void CatchUpSender::Resume(ServerId server_id) {
   if (found == queues_.end() || found->second.is_busy) return;
   if (found->second.tablet_ids.empty()) {
     queues_.erase(found);
+    absl::erase_if(throttles_, [now = environment_.GetTime()](const auto& entry) {
+      return entry.second.IsExpired(now);
+    });
   } else if (transport_.GetSendWindow(server_id) > 0) {
     found->second.is_busy = true;
     environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
@@ -126,14 +129,13 @@ void CatchUpSender::ThrottleWrites(ServerId server_id, HostedReplica& replica,
                                    LogIndex sent_index) {
   const raft::Member* member = replica.group().GetActiveConfiguration().FindMember(server_id);
   if (member == nullptr || member->role != raft::Role::kLearner) return;
-  auto& throttles = queues_.at(server_id).throttles;
   const LogIndex last_index = replica.group().log().last_index();
   const MonotonicTime now = environment_.GetTime();
   if (sent_index >= last_index) {
-    throttles.erase(replica.GetTabletId());
+    throttles_.erase(replica.GetTabletId());
     replica.ThrottleProposals(0, now);
   } else if (const auto max_index =
-                 throttles[replica.GetTabletId()].RecordRound(sent_index, last_index, now)) {
+                 throttles_[replica.GetTabletId()].RecordRound(sent_index, last_index, now)) {
     environment_.runtime.metrics.CountEvent("catch_up_throttled_rounds_total");
     replica.ThrottleProposals(*max_index, now + kThrottleTimeout);
   }

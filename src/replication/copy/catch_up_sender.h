@@ -31,7 +31,6 @@ class CatchUpSender {
  private:
   struct PeerQueue {
     std::deque<TabletId> tablet_ids;
-    absl::btree_map<TabletId, LearnerThrottle> throttles;
     bool is_busy = false;  // A round is scheduled, or is reading.
   };
 
@@ -53,6 +52,7 @@ class CatchUpSender {
   PeerTransport& transport_;
   ReplicaSet& replicas_;
   absl::btree_map<ServerId, PeerQueue> queues_;
+  absl::btree_map<TabletId, LearnerThrottle> throttles_;  // A tablet has at most one learner.
 };
 
 }  // namespace nyala::replication

@@ -84,6 +84,10 @@ std::vector<ServerId> CopyReceiver::ListSources(TabletId tablet_id, const Reques
     for (const raft::Member& member : replica->group().GetActiveConfiguration().members) {
       if (member.id != replica->group().self()) source_ids.push_back(member.id.server_id);
     }
+    if (const auto previous = previous_source_ids_.find(tablet_id);
+        previous != previous_source_ids_.end()) {
+      std::ranges::rotate(source_ids, std::ranges::find(source_ids, previous->second));
+    }
   }
   std::erase_if(source_ids,
                 [&](ServerId server_id) { return server_state_.GetAddress(server_id).empty(); });
@@ -122,8 +126,9 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
       } else if (const std::vector<ServerId> source_ids = ListSources(tablet_id, request);
                  !source_ids.empty() && !environment_.space->is_full()) {
         tablets_by_source[source_ids[0]].push_back(tablet_id);
-        if (request.order && request.attempt_count == 0 && source_ids.size() > 1 &&
-            source_ids[1] != source_ids[0] && active_source_ids_.contains(source_ids[0])) {
+        if (FindReplica(tablet_id, request) == nullptr && request.attempt_count == 0 &&
+            source_ids.size() > 1 && source_ids[1] != source_ids[0] &&
+            active_source_ids_.contains(source_ids[0])) {
           alternatives.emplace_back(source_ids[1], tablet_id);
         }
       } else {
@@ -197,6 +202,11 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
 void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                                 absl::StatusOr<DownloadedCopy> copy) {
   active_source_ids_.erase(active_source_ids_.find(source_id));
+  if (previous_source_ids_.size() > 2 * replicas_.replicas().size()) {
+    absl::erase_if(previous_source_ids_, [&](const auto& entry) {
+      return replicas_.FindReplica(entry.first) == nullptr;
+    });
+  }
   ScheduleStart(environment_.GetTime());
   absl::Status status = copy.status();
   if (status.ok() && !copy->checkpoints.empty()) {
@@ -230,6 +240,7 @@ void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>&
     if (checkpoint != copy->checkpoints.end() &&
         Install(tablet_id, Request(request), std::move(*checkpoint)).ok()) {
       requests_.erase(tablet_id);
+      previous_source_ids_[tablet_id] = source_id;
     } else {
       RetryLater(tablet_id, requests_.at(tablet_id), true);
     }

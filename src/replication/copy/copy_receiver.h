@@ -69,6 +69,8 @@ class CopyReceiver {
   storage::ExtentStore& extent_store_;
   ByteRateLimiter rate_limiter_;
   absl::btree_map<TabletId, Request> requests_;
+  // Replicas flush at different times, so only the same source has the same extents.
+  absl::btree_map<TabletId, ServerId> previous_source_ids_;
   Timer start_timer_;
   std::multiset<ServerId> active_source_ids_;  // One for each download in progress.
 };

@@ -15,6 +15,8 @@ class LearnerThrottle {
  public:
   // Returns the index up to which the leader may append, or nullopt if there is no limit.
   std::optional<LogIndex> RecordRound(LogIndex sent_index, LogIndex last_index, MonotonicTime now) {
+    if (IsExpired(now)) *this = {};
+    last_round_time_ = now;
     if (!start_) start_ = {sent_index, last_index, now};
     if (!is_active_ && now - start_->time >= kObservationPeriod) {
       is_active_ = last_index > GetMaxIndex(sent_index);
@@ -22,6 +24,8 @@ class LearnerThrottle {
     }
     return is_active_ ? std::optional(GetMaxIndex(sent_index)) : std::nullopt;
   }
+
+  bool IsExpired(MonotonicTime now) const { return now - last_round_time_ > kObservationPeriod; }
 
  private:
   static constexpr Duration kObservationPeriod = 3s;
@@ -39,6 +43,7 @@ class LearnerThrottle {
   }
 
   std::optional<Round> start_;
+  MonotonicTime last_round_time_;
   bool is_active_ = false;
 };
 

@@ -75,7 +75,9 @@ TEST(CopyTest, LaggingReplicaGetsOnlyTheExtentsThatItLacks) {
   ListCluster cluster(4, {.log_file_bytes = 8 * kKiB, .max_retained_entry_count = 4});
   cluster.CreateTablets(1);
   cluster.AppendToAll(2000);
-  StartMoves(cluster, 2, 3);
+  const ServerId lost_server_id = cluster.GetHost(2).GetServerId();
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  ASSERT_TRUE(cluster.ReplaceReplica(kTablet, lost_server_id, 3).ok());
   ASSERT_TRUE(WaitForConvergence(cluster));
   const int64_t whole_bytes = cluster.GetCounter("copy_bytes_received_total");
   cluster.GetNode(3).Pause();

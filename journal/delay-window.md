@@ -1,0 +1,63 @@
+# A delay-based window for copies and scans
+
+**Problem.** On nine machines with 500 Mbit/s links, a repair of 5.8 GB raised the write p99 from 18 to
+316 ms. The default copy rate of 200 MiB/s was above the link's, so TCP filled its queue.
+
+## Where to control
+
+| Option | Verdict |
+|---|---|
+| A window of copy requests | Not built. A flow's share is about 35 KiB, so it needs thousands of small requests and disk reads a second, and does nothing for scans. |
+| The kernel's pacing, steered by `TCP_INFO` | Not built. Delayed acknowledgements lengthen its round trips as the rate falls, and the simulator could not run it. |
+| Receipts and a window in `FrameConnection` | Chosen. Requests stay large, and any large response can use it. |
+
+## First version: the base is the shortest round trip
+
+Nine four-core machines with 500 Mbit/s links and 125 MiB/s disks, 40,000 rows/s, 5.4 GB copied. Single
+runs; the new rows were read back. Rates are for each server.
+
+| Target delay | Load | Write p99 before and in the repair, ms | Rate in the first half | Repair |
+|---|---|---|---|---|
+| 1.5 ms | `freight` | 87, 92 | 38 MB/s | 26 s |
+| 2.5 ms | Batches up to 1,000 rows, 20 small clients | 29, 62 | 37 MB/s | 27 s |
+| 1.5 ms | The same | 33, 59 | 37 MB/s | 44 s |
+
+The released version copied 56 MB/s under the second load, and its slowest writes took 0.6 to 1.2 s. That
+run's script loaded the wrong client, whose scans failed, so it has no percentiles.
+
+Each repair had a long tail, in which a few flows ran at several MB/s.
+
+## Options, without the database
+
+Eight three-core machines at 500 Mbit/s. Each fetched from all seven others for 3 s, and sent 1,000 calls of
+4 KB a second. Single runs; the mean over the machines. An idle call took 2.4 to 2.7 ms, with a p99 of 5.7 to
+7.0 (3.3 and 9.1 in the series of the first four rows).
+
+| Sender | MB/s | Slowest machine | Call p50, p99, ms |
+|---|---|---|---|
+| Plain TCP | 57 | 56 | 113, 256 |
+| First version | 40 | 24 | 9.9, 18.8 |
+| With the minimum of 16 samples, not 4 | 38 | 13 | 14.0, 22.3 |
+| With a smoothed base | 39 | 7 | 20.7, 32.0 |
+| Base from probes at each whole second, target 0.5 ms | 36 | 31 | 6.0, 12.3 |
+| The same, with paced writes | 37 | 31 | 6.0, 12.8 |
+| Paced, target 1 ms, half the increment | 40 | 28 | 6.0, 12.6 |
+| Paced, with each machine's probes 120 ms after the last one's | 41 | 36 | 7.2, 14.9 |
+| No window, evenly paced at a fixed rate | 29; 39; 46; 52 | | p99 12.1; 16.9; 17.9; 21.8 |
+
+**Wrong guess.** The tail looked like jitter that starves a flow, so the first fixes filtered more. They made
+it worse. Flows that start together take each other's queue for their base, and the one with the highest
+base takes the link. Probes that drain the queue together fix that.
+
+**The roofline.** The last row shows that these tunnels double a call's p99 at half of the link's rate, with no
+queue at the link at all. The window is at least as good as any fixed rate there.
+
+**Choice.** Probes, without pacing, which gained nothing measurable and costs a timer for each write. With a
+target of 0.5 ms, one flow reached 16 MB/s and three reached 30; with 1.5 ms, three reached 37. So the target is a third
+of the base, and at least 1 ms. Reno in place of the kernel's BBR changed nothing.
+
+**Removed.** Commit `f2d2155` let foreground bytes earn permits to exceed the window, as a guaranteed share.
+A probed base contains any queue that others keep up, which guarantees a share too.
+
+**Slow links.** At 10 Mbit/s in the simulator, a round outlasted the probe, so four flows missed each other's
+probes and queued 100 ms. A probe now starts with any sample, and lasts four round trips.
