@@ -209,7 +209,8 @@ and 100521158). It counted consecutive answers of that kind, which had meant one
 call began to skip a silent one. It now counts distinct masters. `SilentMasterMayBelongToACluster` fails
 without that. The 500 seeds that the change was first tested with could not have shown a rate of 1 in 25,000.
 
-**Open: a learner never catches up** (seed 131150248). Two tablets keep a pending change for 180 s without
+**A learner never catches up** (seed 131150248; large-tablets.md has the fix, which that seed predates).
+Two tablets keep a pending change for 180 s without
 faults. Their learner is streaming, but takes about three entries for every four that the clients write.
 That seed's peer window is 289 bytes, against 8 MiB by default, so a catch-up round carries one or two
 entries. Nothing slows the writers for a learner, because the two voters commit without it. The first guess
