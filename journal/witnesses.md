@@ -75,6 +75,7 @@ Five witnesses with three boots did not finish in five minutes, so that shape ha
 | A master waited for ever after `cluster recover` | It could not apply the entry that declared its witnesses lost. Witnesses now pass those IDs on. |
 | `cluster recover` refused a survivor that had restarted | It was inactive without its lost witnesses. |
 | Servers waited for ever after a witness was wiped, in 4 of 1,500 seeds | The successor had joined the new set, and was then taken for a witness that had changed its address. |
+| A tablet with two live voters never elected after `cluster recover` | Of five witnesses, two were declared lost and a third was dead, and a position needed all remaining ones. |
 
 ## Not built
 

@@ -67,10 +67,14 @@ void PositionPublisher::ChangeWitnesses(MemberList members) {
   StoreConfiguration(std::move(joint));
 }
 
-bool PositionPublisher::IsDeclaredLost(ServerId server_id) const {
-  return std::ranges::count(environment_.options.lost_witness_ids, server_id) != 0 ||
-         history_checker_.lost_server_ids().contains(server_id) ||
+bool PositionPublisher::IsBanned(ServerId server_id) const {
+  return history_checker_.lost_server_ids().contains(server_id) ||
          history_checker_.IsBanned(server_id);
+}
+
+bool PositionPublisher::IsDeclaredLost(ServerId server_id) const {
+  return IsBanned(server_id) ||
+         std::ranges::count(environment_.options.lost_witness_ids, server_id) != 0;
 }
 
 bool PositionPublisher::IsLeaving(ServerId server_id) const {
@@ -94,6 +98,7 @@ absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberLi
     states.push_back({.answered_offset = link.answered_offset,
                       .has_same_role = member.is_master() == server_state_.is_master(),
                       .is_declared_lost = is_decommissioned || IsDeclaredLost(server_id),
+                      .is_banned = IsBanned(server_id),
                       .is_replaced = link.is_replaced});
   }
   return states;

@@ -72,6 +72,7 @@ class PositionPublisher {
     return server_state_.witness_configuration();
   }
   bool IsChangingWitnesses() const { return !configuration().previous_members().empty(); }
+  bool IsBanned(ServerId server_id) const;
   bool IsDeclaredLost(ServerId server_id) const;
   absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
   void StoreConfiguration(proto::WitnessConfiguration configuration);

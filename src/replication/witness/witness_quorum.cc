@@ -50,7 +50,8 @@ OffsetList GetPairOffsets(std::span<const WitnessState> witnesses) {
 }  // namespace
 
 uint64_t GetWitnessedOffset(std::span<const WitnessState> witnesses) {
-  const uint64_t offset = GetQuorumOffset(witnesses, (witnesses.size() + 1) / 2);
+  const size_t count = std::ranges::count(witnesses, false, &WitnessState::is_banned);
+  const uint64_t offset = GetQuorumOffset(witnesses, (count + 1) / 2);
   const OffsetList pair_offsets = GetPairOffsets(witnesses);
   return pair_offsets.empty() ? offset : std::min(offset, pair_offsets.back());
 }

@@ -60,6 +60,15 @@ TEST(WitnessQuorumTest, OnlyAnOperatorWaivesAMajority) {
   EXPECT_FALSE(HasConfirmationQuorum(states));
 }
 
+TEST(WitnessQuorumTest, PositionNeedsHalfOfTheWitnessesThatAreNotBanned) {
+  std::vector<WitnessState> states = MakeStates(5, 5, 0b00011);
+  for (const size_t index : {3, 4}) states[index].is_declared_lost = true;
+  EXPECT_EQ(GetWitnessedOffset(states), 0);
+  for (const size_t index : {3, 4}) states[index].is_banned = true;
+  EXPECT_EQ(GetWitnessedOffset(states), 1);
+  EXPECT_FALSE(HasConfirmationQuorum(states));
+}
+
 proto::BootHistory MakeHistory(const std::vector<std::pair<uint64_t, uint64_t>>& positions,
                                uint32_t confirmed_boot_count) {
   proto::BootHistory history;
