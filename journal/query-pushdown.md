@@ -45,6 +45,32 @@ through SQL. Planning took 14 ms, in about 15 small calls. DuckDB took 29 ms to 
 in 48 batches, with 32 threads, and 10 ms with one. Small batches are now joined, and a statement that leaves
 DuckDB nothing to do bypasses it.
 
+A second, single-threaded DuckDB for small results was tried by changing the thread count. It saved 0 to 14 ms
+of 22 to 83, and cost 16 ms on the query with the largest result, so it was not built.
+
+## Against DuckDB on Parquet
+
+`bench/compare_queries.py --repeats 5` at commit d55aa78, three runs on a quiet 32-core machine. Times are in
+ms, as the range of the runs' medians. "First" is the query's first execution, seconds after the load.
+
+| Query | First | Median | DuckDB | Ratio | Sent |
+|---|---|---|---|---|---|
+| `count(*)` | 55 to 65 | 22 to 25 | 7 to 12 | 2.1 to 3.0 | 0.1 kB |
+| 6 statuses | 111 to 123 | 58 to 65 | 49 to 57 | 1.15 to 1.19 | 0.8 kB |
+| 5-minute buckets | 114 to 155 | 53 to 66 | 85 to 96 | 0.62 to 0.69 | 5 kB |
+| 100,000 sensors | 71 to 91 | 60 to 73 | 148 to 188 | 0.39 to 0.43 | 3.2 MB |
+| Top 10 | 54 to 99 | 36 to 38 | 52 to 57 | 0.65 to 0.70 | 1.7 kB |
+| `LIKE` | 103 to 114 | 40 to 48 | 160 to 162 | 0.25 to 0.30 | 96 kB |
+| `OR` | 36 to 39 | 38 to 47 | 146 to 157 | 0.25 to 0.30 | 36 kB |
+| Float `>` | 23 to 25 | 20 to 23 | 100 to 107 | 0.19 to 0.22 | 26 kB |
+| Latest row per sensor | 111 to 134 | 98 to 106 | 892 to 944 | 0.11 | 5.0 MB |
+| Join | 48 to 58 | 47 to 54 | 66 to 67 | 0.70 to 0.81 | 85 kB |
+
+Five miss the target of 0.5. About 17 ms of every statement is fixed work in the client, and DuckDB answers
+`count(*)` from the file's metadata. Not tried: a plan cache, and starting the scan while DuckDB binds.
+
+A planted bug, in which a third of the partial results continued one row early, failed 11 of 40 simulated seeds.
+
 ## Many scans, and long lists
 
 Three servers with `--memory-limit 256MiB`, and 300,000 rows of 400 bytes:
@@ -55,7 +81,8 @@ Three servers with `--memory-limit 256MiB`, and 300,000 rows of 400 bytes:
 | Tasks wait for unsent responses, and a client's scans share a window per server | 9.5 s | 168 to 170 MiB | 0 |
 
 The two were measured together. 100 separate clients, which only the servers' part limits, also stayed at
-170 MiB. A plain budget would let one paused client stop all scans, so responses stop counting after 100 ms
+170 MiB. 200 concurrent group-bys of 300,000 groups each reached 298 to 335 MiB, so the reservation
+of a query's task was doubled. A plain budget would let one paused client stop all scans, so responses stop counting after 100 ms
 in which none was sent.
 
 An `IN` list was sorted again for each tablet's page, and sent with each request. It is now compiled once per
