@@ -81,9 +81,13 @@ Three servers with `--memory-limit 256MiB`, and 300,000 rows of 400 bytes:
 | Tasks wait for unsent responses, and a client's scans share a window per server | 9.5 s | 168 to 170 MiB | 0 |
 
 The two were measured together. 100 separate clients, which only the servers' part limits, also stayed at
-170 MiB. 200 concurrent group-bys of 300,000 groups each reached 298 to 335 MiB, so the reservation
-of a query's task was doubled. A plain budget would let one paused client stop all scans, so responses stop counting after 100 ms
+170 MiB. A plain budget would let one paused client stop all scans, so responses stop counting after 100 ms
 in which none was sent.
+
+200 concurrent group-bys of 300,000 groups each still reached 298 to 335 MiB. Wrong guess: too many running
+tasks; doubling their reservation gave 225 to 376 MiB. The client was too busy merging to read, so its responses
+kept counting as stalled. The wait now doubles, up to 1.6 s, with the bytes that stalled responses hold: 203 to
+211 MiB. The client itself held 4 to 6 GB, since each scan has its own merge budget.
 
 An `IN` list was sorted again for each tablet's page, and sent with each request. It is now compiled once per
 server and found by its checksum: 100,000 values take 0.13 s on 1 tablet and on 1,000.

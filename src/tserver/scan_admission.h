@@ -34,6 +34,7 @@ class ScanAdmission {
     Task start;
   };
 
+  Duration ComputeStallTimeout();
   void StartTasks();
 
   const Runtime& runtime_;
@@ -41,6 +42,7 @@ class ScanAdmission {
   std::deque<WaitingTask> waiting_tasks_;
   int64_t reserved_bytes_ = 0;
   std::shared_ptr<Counter> unsent_bytes_ = std::make_shared<Counter>();
+  std::vector<std::shared_ptr<Counter>> stalled_bytes_;  // Earlier values of `unsent_bytes_`.
   int64_t last_unsent_bytes_ = 0;
   MonotonicTime last_progress_time_;
   Timer timer_;
