@@ -17,6 +17,12 @@ int64_t GetTolerance(size_t tablet_count, size_t server_count) {
 void LeaderBalancer::NoteChanges(const ClusterChanges& changes) {
   counts_.NoteChanges(changes);
   changed_server_ids_.insert(changes.server_ids.begin(), changes.server_ids.end());
+  if (!changes.has_placement_changed) return;
+  // A new member may be the better leader.
+  for (const TabletId tablet_id : changes.tablet_ids) {
+    const ServerId leader_id = view_.GetLeader(tablet_id).server_id;
+    if (leader_id) changed_server_ids_.insert(leader_id);
+  }
 }
 
 std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {

@@ -161,6 +161,25 @@ TEST(BalancingTest, RoundLimitsTransfersForBalanceButNotThoseForMaintenance) {
   EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 450 * 4 / 100);
 }
 
+TEST(BalancingTest, ServerThatReplacesOnlyFollowersGetsLeaderships) {
+  ClusterModel model;
+  model.AddServers(3);
+  const TableId table_id = model.CreateTable("events", 30);
+  const ServerId new_id = model.AddServer();
+  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  const auto count_transfers = [&] {
+    model.AdvanceTime(10s);
+    balancer.NoteChanges(model.view.TakeChanges());
+    return balancer.PlanTransfers().size();
+  };
+  EXPECT_EQ(count_transfers(), 0);
+  for (const TabletId tablet_id : model.catalog.GetTable(table_id).tablet_ids) {
+    model.CompleteReplacement(
+        {tablet_id, 0, model.GetConfiguration(tablet_id).members[1].server_id, new_id});
+  }
+  EXPECT_GT(count_transfers(), 0);
+}
+
 TEST(BalancingTest, SurveyListsOnlyTheServersThatAMoveMayInvolve) {
   ClusterModel model({.max_peer_count = 8});
   model.AddServers(100);
