@@ -55,6 +55,6 @@ The salvage test overwrote the last batch together with its marker, and expected
 exactly like a torn write, as it always did; only the witnesses detect it.
 
 On real processes, 18 rounds each killed all servers after 150,000 new rows, and then flipped a bit or
-zeroed a block in a random file of two servers. No row was lost. Of the 17 damaged log files, one
+zeroed a block in a random file of two servers. No row was lost. Of the 15 damaged log files, one
 quarantined its server: a zeroed block in the middle of a 2 MB file. The likely cause, which was not
 confirmed, is a kill between that file's last sync and its marker, which leaves no parity.
