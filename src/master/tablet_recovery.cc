@@ -76,10 +76,18 @@ absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
     // After the loss of a disk, a live server with a new ID may have the same address.
     bool is_known = false;
     bool has_lost_server = false;
+    // While that server starts, it is not live either, but it may hold quarantined replicas.
+    ServerId successor_id;
+    for (const auto& [server_id, server] : context_.view.servers()) {
+      if (server.address == address && server.state == ServerState::kLost &&
+          context_.view.IsServerListed(server)) {
+        successor_id = FindSuccessor(server_id);
+      }
+    }
     for (const auto& [server_id, server] : context_.view.servers()) {
       if (server.address != address) continue;
       is_known = true;
-      if (server.IsLive()) continue;
+      if (server.IsLive() || server_id == successor_id) continue;
       has_lost_server = true;
       recovery.lost_ids.insert(server_id);
     }
@@ -142,7 +150,8 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
 ServerId TabletRecovery::FindSuccessor(ServerId lost_id) const {
   const ServerView* server =
       context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
-  return server != nullptr && server->IsLive() ? server->id : ServerId();
+  const bool may_answer = server != nullptr && server->state != ServerState::kDead;
+  return may_answer && server->id != lost_id ? server->id : ServerId();
 }
 
 void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,

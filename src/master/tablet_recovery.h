@@ -42,7 +42,7 @@ class TabletRecovery {
 
   void InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,
                          const proto::InspectQuarantineRequest& request);
-  // The live server at the address of `lost_id`, or zero.
+  // The server that now has the address of `lost_id`. Zero if there is none, or if it is dead.
   ServerId FindSuccessor(ServerId lost_id) const;
   absl::StatusOr<ServerId> ChooseSurvivor(const Recovery& recovery, TabletId tablet_id) const;
 

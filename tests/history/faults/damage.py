@@ -54,8 +54,11 @@ class DamageProcedures:
         for name in names:
             destroy_first_batch_header(cluster.get_data_directory(name))
             cluster.start_server(name)
-        time.sleep(3)
-        directories = self._list_quarantined_directories(names) - earlier_directories
+        directories = set()
+        deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
+        while len(directories) < len(names) and time.monotonic() < deadline:
+            time.sleep(0.1)
+            directories |= self._list_quarantined_directories(names) - earlier_directories
         recovered_count = self._recover_tablets([cluster.get_address(name) for name in names])
         self._require_health(f"after the recovery of {names}")
         if len(directories) != len(names):
@@ -83,7 +86,11 @@ class DamageProcedures:
         with self._cluster.connect_client() as client:
             while time.monotonic() < deadline and not client.check_cluster()["healthy"]:
                 with suppress(nyala.Error):
-                    tablet_ids |= {each["tablet_id"] for each in client.recover_tablets(addresses)}
+                    servers = client.get_cluster_status()["tservers"]
+                    if set(addresses) <= {each["address"] for each in servers if each["live"]}:
+                        tablet_ids |= {
+                            each["tablet_id"] for each in client.recover_tablets(addresses)
+                        }
                 time.sleep(1)
         return len(tablet_ids)
 
