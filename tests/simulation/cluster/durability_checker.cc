@@ -36,6 +36,10 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
   } else if (const auto* witnessed = std::get_if<raft::WitnessAck>(&message)) {
     sender.witnessed_entry =
         std::max(sender.witnessed_entry, {header.term, witnessed->match_index});
+    const auto fence = tablet.fences.find({header.term, witnessed->round});
+    if (fence != tablet.fences.end()) {
+      sender.witnessed_fence = std::max(sender.witnessed_fence, fence->second);
+    }
   } else if (const auto* request = std::get_if<raft::ConfirmRequest>(&message)) {
     if (request->fence != 0) tablet.fences[{header.term, request->round}] = request->fence;
   } else if (const auto* confirmation = std::get_if<raft::ConfirmAck>(&message)) {
@@ -48,12 +52,13 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
              grant != nullptr && !grant->is_pre_vote) {
     sender.vote_term = std::max(sender.vote_term, header.term);
     const Timestamp clock = recipient.GetHybridClock().GetLatestTimestamp();
-    if (sender.fence_term < header.term && clock < sender.fence &&
-        sender_id != recipient.GetServerId()) {
+    const Timestamp fence =
+        rolled_back_server_ids_.contains(sender_id) ? sender.witnessed_fence : sender.fence;
+    if (sender.fence_term < header.term && clock < fence && sender_id != recipient.GetServerId()) {
       return AddTablet(header.tablet_id,
                        absl::InternalError(absl::StrFormat(
                            "a candidate's clock %d is below the fence %d that its voter confirmed",
-                           clock, sender.fence)));
+                           clock, fence)));
     }
   }
   return absl::OkStatus();

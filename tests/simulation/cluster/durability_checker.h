@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,9 @@ class DurabilityChecker {
   absl::Status RecordAppliedEntry(replication::Host& host, TabletId tablet_id, LogIndex index,
                                   const raft::Entry& entry);
 
+  // The server may have forgotten what it has acknowledged, unless that was witnessed.
+  void RecordRollback(ServerId server_id) { rolled_back_server_ids_.insert(server_id); }
+
   // Compares a server that has lost no data with what it has acknowledged and applied.
   absl::Status CheckServer(replication::Host& host) const;
 
@@ -42,6 +46,7 @@ class DurabilityChecker {
     std::pair<Term, LogIndex> witnessed_entry;
     Term fence_term;
     Timestamp fence = 0;  // The highest up to `fence_term`.
+    Timestamp witnessed_fence = 0;
   };
 
   struct AppliedWrite {
@@ -65,6 +70,7 @@ class DurabilityChecker {
   static absl::Status CheckTabletState(const TabletRecord& tablet, replication::Replica& replica);
 
   absl::flat_hash_map<TabletId, TabletRecord> tablets_;
+  std::set<ServerId> rolled_back_server_ids_;
 };
 
 }  // namespace nyala::simulation

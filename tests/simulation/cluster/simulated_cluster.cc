@@ -336,7 +336,9 @@ void SimulatedCluster::SuperviseProcesses() {
 }
 
 void SimulatedCluster::CheckDurability(SimulatedServer& server) {
-  if (server.has_lost_data) return;
+  if (server.has_lost_data) {
+    return durability_checker_.RecordRollback(server.last_host->GetServerId());
+  }
   if (const absl::Status status = durability_checker_.CheckServer(*server.last_host);
       !status.ok()) {
     context_.ReportFailure(absl::StrCat(server.node.name(), ", ", status.message()));
