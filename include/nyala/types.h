@@ -237,6 +237,7 @@ struct TabletServerStatus {
   uint64_t stored_bytes = 0;
   uint64_t free_bytes = 0;
   DiskLevel disk_level = DiskLevel::kNormal;
+  std::string degradation;  // Why it leads no tablet although it runs. Usually empty.
 };
 
 // The leader master's view.

@@ -14,6 +14,10 @@ struct WriterOptions {
   // eighth of the writes' timeout if that is shorter, plus 1 MiB unless writes take twice as long.
   // So an overloaded cluster blocks the caller instead of making writes time out.
   Duration target_latency = std::chrono::seconds(2);
+  // A write that waits only for unavailable tablets is exempt from that second limit, so that
+  // writes to other tablets continue. It keeps all of its rows in memory, up to this many bytes in
+  // all.
+  uint64_t max_stalled_bytes = 512 * kMiB;
 };
 
 // Thread-safe. Keeps the order per key, like Table::WriteAsync(). Destroying a writer does not wait

@@ -44,6 +44,7 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
     tserver["version"] = server.version;
     tserver["stored_bytes"] = server.stored_bytes;
     tserver["free_bytes"] = server.free_bytes;
+    tserver["degradation"] = server.degradation;
     tserver["disk"] = kDiskLevelNames.at(static_cast<size_t>(server.disk_level));
     tservers.append(tserver);
   }

@@ -28,6 +28,13 @@ inline bool IsTransient(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }
 
+// Whether `status` says that no usable server is at the call's address: it is down, belongs to
+// another cluster, or has failed the TLS handshake.
+inline bool IsConnectionFailure(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsPermissionDenied(status) ||
+         (absl::IsUnauthenticated(status) && rpc::WasNeverSent(status));
+}
+
 // Names the server in `cause`, unless the RPC layer has.
 inline std::string AddAddress(const std::string& address, absl::string_view cause) {
   return absl::StartsWith(cause, address) ? std::string(cause) : absl::StrCat(address, ": ", cause);

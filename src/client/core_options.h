@@ -21,6 +21,8 @@ struct CoreOptions {
   Duration min_retry_delay = 2ms;
   Duration max_retry_delay = 1s;
   uint32_t immediate_retry_count = 4;
+  // A request or a probe is overdue after this time, or later if recent ones took longer.
+  Duration min_hedge_delay = 10ms;
 
   // A call that no replica has served for this long asks a master for the tablet's members.
   Duration lookup_delay = 2s;

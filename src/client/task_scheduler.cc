@@ -44,6 +44,11 @@ TaskScheduler::TimerKey TaskScheduler::ScheduleTimer(MonotonicTime deadline, Tas
   return key;
 }
 
+TaskScheduler::TimerKey TaskScheduler::ScheduleTimerAfterIo(MonotonicTime deadline, Task task) {
+  return ScheduleTimer(deadline,
+                       [this, task = std::move(task)]() mutable { RunAfterIo(std::move(task)); });
+}
+
 void TaskScheduler::CancelTimer(TimerKey key) {
   // The task is destroyed after the map has been updated, since its destructor may use the map.
   const auto timer = timers_.extract(key);

@@ -35,6 +35,10 @@ class TaskScheduler {
   TimerKey ScheduleTimer(MonotonicTime deadline, Task task);
   void CancelTimer(TimerKey key);
 
+  // Responses that arrived while this process was paused or busy are read before `task` runs. So
+  // it may still run if it is cancelled after `deadline`.
+  TimerKey ScheduleTimerAfterIo(MonotonicTime deadline, Task task);
+
   // Counts a failure, and returns the time since the first.
   Duration RecordFailure(RetryState& state) const;
 

@@ -1,6 +1,7 @@
 #include "master/admin_service.h"
 
 #include "absl/strings/str_format.h"
+#include "rpc/degradation.h"
 
 namespace nyala::master {
 
@@ -41,6 +42,7 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
     output.set_replica_count(load.member_count);
     output.set_leader_count(server.IsLive() ? server.leader_count : 0);
     output.set_mode(server.mode);
+    if (server.IsDegraded()) *output.mutable_degradation() = server.degradation;
     output.set_version(server.version);
     if (server.disk) *output.mutable_disk() = *server.disk;
     output.set_peer_count(static_cast<uint32_t>(load.shared_tablet_counts.size()));
@@ -85,6 +87,40 @@ void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& reques
   };
   context_.FindCatalogReplica()->ConfirmRead(
       AnswerOnSuccess<Response>(std::move(call), change_mode));
+}
+
+void AdminService::DrainDegradedServer() {
+  constexpr size_t kServersPerDrainedServer = 10;
+  const ClusterView& view = context_.view;
+  if (view.running_time() < next_drain_check_time_) return;
+  next_drain_check_time_ = view.running_time() + context_.options.command_retry_interval;
+  const ServerView* candidate = nullptr;
+  size_t affected_count = 0;
+  for (const auto& [server_id, server] : view.servers()) {
+    if (server.IsDegraded() || (server.IsLive() && server.mode == proto::SERVER_MODE_DRAINING)) {
+      ++affected_count;
+    }
+    if (server.IsDegraded() && server.IsInService() &&
+        std::chrono::milliseconds(server.degradation.duration_ms()) >=
+            context_.options.degraded_drain_delay) {
+      candidate = &server;
+    }
+  }
+  if (candidate == nullptr ||
+      affected_count > std::max<size_t>(1, view.servers().size() / kServersPerDrainedServer)) {
+    return;
+  }
+  proto::SetServerModeRequest request;
+  request.set_address(candidate->address);
+  request.set_mode(proto::SERVER_MODE_DRAINING);
+  if (!ValidateModeChange(request).ok() ||
+      catalog_writer_.WriteServerMode(*candidate, request.mode()) == 0) {
+    return;
+  }
+  context_.runtime.metrics.CountEvent("master_degraded_drains_total");
+  context_.runtime.logger.LogWarning("Draining tablet server %s, which stays degraded: %s",
+                                     candidate->address,
+                                     rpc::DescribeDegradation(candidate->degradation));
 }
 
 proto::SetServerModeResponse AdminService::DescribeProgress(ServerId server_id) const {

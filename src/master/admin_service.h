@@ -21,6 +21,10 @@ class AdminService {
   void HandleGetClusterStatus(rpc::ServerCallPtr call);
   void HandleSetServerMode(const proto::SetServerModeRequest& request, rpc::ServerCallPtr call);
 
+  // Drains a server that has been degraded for `degraded_drain_delay`, unless more than one server
+  // in ten is degraded or drained: the cause is then hardly one machine.
+  void DrainDegradedServer();
+
  private:
   // Returns a callback for the catalog replica that calls `answer` with `call` on success.
   template <typename Response, typename Answer>
@@ -35,6 +39,7 @@ class AdminService {
   const OperationDriver& operation_driver_;
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
+  Duration next_drain_check_time_{};
   CallbackGuard guard_;
 };
 

@@ -36,6 +36,7 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
   const bool is_same_boot = boot_id == server.boot_id;
   if (is_same_boot && request.sequence_number() <= server.sequence_number) return false;
   UpdateAddress(server, request);
+  server.degradation = request.degradation();
   if (request.has_disk()) UpdateDisk(server, request.disk());
 
   if (!is_same_boot) server.report_state = ReportState::kMissing;
@@ -141,6 +142,9 @@ ServerState ClusterView::ComputeState(const ServerView& server) const {
 
 void ClusterView::UpdateState(ServerView& server) {
   const ServerState state = ComputeState(server);
+  server.leadership_backoff.SetHealthy(
+      state == ServerState::kLive && server.degradation.reason() == proto::Degradation::NONE,
+      running_time_, options_.leader_balance_delay);
   if (state == server.state) return;
   server.state = state;
   server.state_start_time = running_time_;

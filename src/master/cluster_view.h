@@ -11,6 +11,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "master/catalog.h"
+#include "master/leadership_backoff.h"
 #include "master/master_options.h"
 #include "proto/master.pb.h"
 
@@ -32,6 +33,7 @@ const char* DescribeServerState(ServerState state);
 struct ServerView {
   bool IsLive() const { return state == ServerState::kLive; }
   bool IsInService() const { return IsLive() && mode == proto::SERVER_MODE_NORMAL; }
+  bool IsDegraded() const { return IsLive() && degradation.reason() != proto::Degradation::NONE; }
   bool IsLowOnSpace() const { return disk && disk->level() != proto::DiskStatus::NORMAL; }
   bool AcceptsReplicas() const { return IsInService() && !IsLowOnSpace(); }
 
@@ -48,6 +50,8 @@ struct ServerView {
   Duration state_start_time{};
   Duration silence_start_time{};
   bool is_active = false;
+  proto::Degradation degradation;
+  LeadershipBackoff leadership_backoff;
 
   BootId boot_id;
   ReportState report_state = ReportState::kMissing;

@@ -39,6 +39,7 @@ struct Leader {
     replica_manager.RunStep();
     garbage_collector.RunStep();
     master_membership.RunStep();
+    admin_service.DrainDegradedServer();
   }
 
   Term term;

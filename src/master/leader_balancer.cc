@@ -93,13 +93,16 @@ ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView&
           (table_difference <= 0 || leader_counts.second - counts.second <= total_tolerance)) {
         continue;
       }
-      if (view_.running_time() - server->state_start_time < options_.leader_balance_delay) {
+      if (!server->leadership_backoff.HasEnded(view_.running_time())) {
         changed_server_ids_.insert(server->id);
         continue;
       }
       const auto window = windows_.find(server->id);
       if (window != windows_.end() && window->second.transfer_count == window->second.limit)
         continue;
+    } else if (server->IsDegraded()) {
+      changed_server_ids_.insert(leader.id);
+      continue;
     }
     if (!best_id || counts < best_counts) {
       best_id = server->id;

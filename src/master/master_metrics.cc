@@ -39,6 +39,9 @@ void UpdateGauges(const MasterContext& context, const RepairPlanner* planner) {
   set_gauge("master_live_tservers",
             std::ranges::count_if(context.view.servers(),
                                   [](const auto& entry) { return entry.second.IsLive(); }));
+  set_gauge("master_degraded_tservers",
+            std::ranges::count_if(context.view.servers(),
+                                  [](const auto& entry) { return entry.second.IsDegraded(); }));
   set_gauge("master_low_space_tservers",
             std::ranges::count_if(context.view.servers(), [](const auto& entry) {
               return entry.second.IsLive() && entry.second.IsLowOnSpace();

@@ -41,8 +41,10 @@ struct MasterOptions {
   // saturate the network; see journal/master-change-cost.md.
   uint32_t initial_repair_window = 4096;
 
-  // A server is given leaderships once it has been live for this long.
+  // A server is given leaderships once it has been healthy for this long. See LeadershipBackoff.
   Duration leader_balance_delay = 3s;
+  // A tablet server that stays degraded for this long is drained.
+  Duration degraded_drain_delay = 10min;
   // Replicas are rebalanced once no server has joined, returned or gone silent for this long.
   Duration replica_balance_delay = 10s;
   // The number of replicas that rebalancing or a drain moves to or from one server at a time.

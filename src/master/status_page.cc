@@ -6,6 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_replace.h"
+#include "rpc/degradation.h"
 
 namespace nyala::master {
 namespace {
@@ -207,7 +208,8 @@ void AppendServers(const MasterContext& context, std::string& page) {
     if (context.view.IsServerListed(server)) servers.push_back(&server);
   }
   std::ranges::stable_sort(servers, {}, [](const ServerView* server) {
-    return std::pair<bool, std::string_view>(server->AcceptsReplicas(), server->address);
+    return std::pair<bool, std::string_view>(server->AcceptsReplicas() && !server->IsDegraded(),
+                                             server->address);
   });
   page +=
       "<h2>Tablet servers</h2><table id=servers><tr><th>Address</th><th>Location</th><th>State</th>"
@@ -229,7 +231,10 @@ void AppendServers(const MasterContext& context, std::string& page) {
     const proto::DiskStatus disk = server->disk.value_or(proto::DiskStatus());
     if (disk.level() == proto::DiskStatus::LOW) state += ", low on disk space";
     if (disk.level() == proto::DiskStatus::FULL) state += ", disk full";
-    const char* live_style = server->AcceptsReplicas() ? "good" : "warn";
+    if (server->IsDegraded()) {
+      state += ", degraded: " + EscapeHtml(rpc::DescribeDegradation(server->degradation));
+    }
+    const char* live_style = server->AcceptsReplicas() && !server->IsDegraded() ? "good" : "warn";
     absl::StrAppend(
         &page, "<tr><td>", EscapeHtml(server->address), "</td><td>", EscapeHtml(server->location),
         "</td><td class=", server->IsLive() ? live_style : "bad", ">", state, "</td>",

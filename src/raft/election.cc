@@ -92,6 +92,10 @@ bool Group::AwaitsWitnessedVotes() const {
              [&](size_t position) { return election_.votes >> position & 1U; });
 }
 
+void Group::Campaign() {
+  if (!is_leader() && !avoids_leadership_ && CanCampaign() && IsQuorumReachable()) StartElection();
+}
+
 void Group::StartElection() {
   environment_.CountEvent("elections_started_total");
   ClearLeadership();

@@ -87,6 +87,9 @@ class Group {
   // Such a replica (damaged, or about to stop) votes and logs, but leads only if no other can.
   void SetAvoidsLeadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
 
+  // Starts an election although the leader is live, as its TimeoutNow would (3.10).
+  void Campaign();
+
   // Sends what the inputs have made due.
   void Flush();
 

@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "proto/common.pb.h"
+#include "proto/health.pb.h"
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
 #include "replication/quarantine.h"
@@ -76,8 +77,12 @@ class Host {
   virtual void SetServerAddress(ServerId server_id, const std::string& address) = 0;
   virtual std::string GetServerAddress(ServerId server_id) const = 0;  // Empty if unknown.
 
-  // The servers that share a tablet with this one, and are silent or refuse connections.
-  virtual std::vector<ServerId> ListSuspectPeers() const = 0;
+  // The peers that are silent, refuse connections or are degraded. Empty while this server is
+  // degraded itself. Cheap enough for every response.
+  virtual const std::vector<ServerId>& ListSuspectPeers() = 0;
+
+  // Whether this server or one of its peers runs, but should not lead.
+  virtual proto::Degradation GetDegradation(ServerId server_id) const = 0;
 
   // The least time between two frames to a peer. Zero unless small frames queue on their way.
   virtual Duration GetFrameInterval() const = 0;

@@ -9,7 +9,7 @@
 namespace nyala::rpc {
 namespace {
 
-constexpr size_t kMaxHeaderBytes = 4 * kMaxVarintBytes + 2 * sizeof(uint64_t);
+constexpr size_t kMaxHeaderBytes = 4 * kMaxVarintBytes + 3 * sizeof(uint64_t);
 
 // A large frame starts its read buffer, so this padding aligns a response's attachment, and the
 // client can use column data in place.
@@ -37,6 +37,8 @@ std::string EncodeRequest(const RequestHeader& header,
   AppendVarint(output, header.call_id, header.method, header.timeout.count());
   AppendFixed(output, header.cluster_id.value());
   AppendFixed(output, header.server_id.value());
+  AppendFixed(output, header.caller_id);
+  AppendFixed(output, header.route);
   AppendMessage(output, message, message_bytes);
   return output;
 }
@@ -68,9 +70,11 @@ std::optional<RequestEnvelope> DecodeRequest(std::string_view body) {
       Duration(std::min<uint64_t>(reader.ReadVarint(), kMaxCallTimeout.count()));
   request.header.cluster_id = ClusterId(reader.ReadFixed<uint64_t>());
   request.header.server_id = ServerId(reader.ReadFixed<uint64_t>());
+  request.header.caller_id = reader.ReadFixed<uint32_t>();
+  request.header.route = reader.ReadFixed<Route>();
   request.message = reader.ReadLengthPrefixed();
   request.attachment = reader.remaining();
-  if (!reader.ok()) return std::nullopt;
+  if (!reader.ok() || request.header.route > Route::kFromRelay) return std::nullopt;
   return request;
 }
 

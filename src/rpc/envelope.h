@@ -19,12 +19,21 @@ namespace nyala::rpc {
 // Longer timeouts are shortened to this, so that deadlines cannot overflow.
 inline constexpr Duration kMaxCallTimeout = std::chrono::hours(24 * 365);
 
+// The values are on the wire.
+enum class Route : uint8_t {
+  kDirect,
+  kToRelay,    // The recipient forwards the request to the server that it names.
+  kFromRelay,  // A server has forwarded it.
+};
+
 struct RequestHeader {
   uint64_t call_id = 0;  // Unique within a connection.
   uint64_t method = 0;
   Duration timeout{};
   ClusterId cluster_id;
   ServerId server_id;
+  uint32_t caller_id = 0;  // Random per client. A relay keeps it.
+  Route route = Route::kDirect;
 };
 
 // The views point into the frame's body.

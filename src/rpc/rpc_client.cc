@@ -69,6 +69,7 @@ class FrameRpcClient final : public RpcClient {
 
   const Runtime runtime_;
   const RpcClientOptions options_;
+  const uint32_t caller_id_ = static_cast<uint32_t>(runtime_.random.GenerateUint64());
   // A callback may destroy the client; whoever runs one checks this afterwards.
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   // By lane, then by address. The only owners, apart from running callbacks.
@@ -82,7 +83,8 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
   const uint64_t call_id = next_call_id_++;
   const Duration timeout = std::clamp(options.timeout, Duration::zero(), kMaxCallTimeout);
   const std::string prefix = EncodeRequest(
-      {call_id, static_cast<uint64_t>(method), timeout, options.cluster_id, options.server_id},
+      {call_id, static_cast<uint64_t>(method), timeout, options.cluster_id, options.server_id,
+       options.route == Route::kFromRelay ? options.original_caller_id : caller_id_, options.route},
       request);
   if (absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
     status.SetPayload(kNeverSentPayloadKey, absl::Cord());

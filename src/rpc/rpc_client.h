@@ -12,6 +12,7 @@
 #include "absl/status/statusor.h"
 #include "base/shared_buffer.h"
 #include "proto/method.pb.h"
+#include "rpc/envelope.h"
 #include "runtime/runtime.h"
 
 namespace nyala::rpc {
@@ -23,12 +24,17 @@ enum class Lane {
   kBackground,  // For large responses, which yield to all other traffic on their path.
 };
 
+// A server may leave a request of twice this size in its socket, with any point read behind it.
+inline constexpr uint64_t kMinBulkRequestBytes = 64 * kKiB;
+
 struct CallOptions {
   std::string address;
   ClusterId cluster_id;  // Zero matches any cluster.
   ServerId server_id;    // Zero matches any server.
   Duration timeout = 10s;
   Lane lane = Lane::kInteractive;
+  Route route = Route::kDirect;     // With kToRelay, `address` is the relay's.
+  uint32_t original_caller_id = 0;  // With kFromRelay.
 };
 
 template <typename Response>

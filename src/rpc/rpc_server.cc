@@ -69,6 +69,10 @@ class FrameRpcServer final : public RpcServer {
   }
 
   void SetPeerHandler(PeerHandler handler) override { peer_handler_ = std::move(handler); }
+  void SetRelayHandler(RelayHandler handler) override { relay_handler_ = std::move(handler); }
+  void SetRequestObserver(RequestObserver observer) override {
+    request_observer_ = std::move(observer);
+  }
 
   // May close `connection`.
   void SendFrame(Connection& connection, FrameType type, std::string_view prefix,
@@ -91,6 +95,9 @@ class FrameRpcServer final : public RpcServer {
   void HandleRequest(const std::shared_ptr<Connection>& connection, const SharedBuffer& body);
   void HandlePeerHello(Connection& connection, SharedBuffer hello);
   absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
+  bool ShouldRelay(const RequestHeader& header) const {
+    return header.route == Route::kToRelay && header.server_id != server_id_ && relay_handler_;
+  }
   void HandlePartialFrame(const std::shared_ptr<Connection>& connection);
   bool NeedsReservation(const Connection& connection) const;
   void NoteInput(Connection& connection);
@@ -108,6 +115,8 @@ class FrameRpcServer final : public RpcServer {
   ServerId server_id_;
   absl::btree_map<uint64_t, RawHandler> handlers_;
   PeerHandler peer_handler_;
+  RelayHandler relay_handler_;
+  RequestObserver request_observer_;
   // The only owners, apart from running callbacks.
   absl::btree_map<uint64_t, std::shared_ptr<Connection>> connections_;
   uint64_t next_connection_id_ = 1;
@@ -275,6 +284,11 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
     call->RespondWithError(status);
     return;
   }
+  if (request_observer_) request_observer_(header);
+  if (ShouldRelay(header)) {
+    runtime_.metrics.CountEvent("rpc_relayed_requests_total");
+    return relay_handler_(header, request->message, std::move(call));
+  }
   handlers_.at(header.method)(request->message, std::move(call));
 }
 
@@ -285,7 +299,7 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
         absl::StrFormat("the request names cluster %016x, but %s belongs to cluster %016x",
                         header.cluster_id.value(), GetAddress(), cluster_id_.value()));
   }
-  if (header.server_id && server_id_ && header.server_id != server_id_) {
+  if (header.server_id && server_id_ && header.server_id != server_id_ && !ShouldRelay(header)) {
     return absl::UnavailableError(
         absl::StrFormat("the request names server %016x, but %s is server %016x",
                         header.server_id.value(), GetAddress(), server_id_.value()));
@@ -298,12 +312,14 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
   }
   const auto method = static_cast<proto::Method>(header.method);
   const PeerRole role = connection.frames->GetPeerRole();
-  if (role < GetRequiredRole(method)) {
+  const PeerRole required_role =
+      header.route == Route::kFromRelay ? PeerRole::kNode : GetRequiredRole(method);
+  if (role < required_role) {
     runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
     // PermissionDenied would tell the client that the address belongs to another cluster.
-    return absl::UnauthenticatedError(absl::StrFormat(
-        "%s needs a certificate with the role %s, but the caller's role is %s",
-        proto::Method_Name(method), GetRoleName(GetRequiredRole(method)), GetRoleName(role)));
+    return absl::UnauthenticatedError(
+        absl::StrFormat("%s needs a certificate with the role %s, but the caller's role is %s",
+                        proto::Method_Name(method), GetRoleName(required_role), GetRoleName(role)));
   }
   return absl::OkStatus();
 }

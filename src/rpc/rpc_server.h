@@ -11,6 +11,7 @@
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
 #include "proto/method.pb.h"
+#include "rpc/envelope.h"
 #include "rpc/frame_connection.h"
 #include "runtime/runtime.h"
 
@@ -78,6 +79,9 @@ struct RpcServerOptions {
 class RpcServer {
  public:
   using RawHandler = absl::AnyInvocable<void(std::string_view request, ServerCallPtr)>;
+  using RelayHandler =
+      absl::AnyInvocable<void(const RequestHeader&, std::string_view request, ServerCallPtr)>;
+  using RequestObserver = absl::AnyInvocable<void(const RequestHeader&)>;
   using PeerHandler =
       absl::AnyInvocable<void(std::unique_ptr<FrameConnection>, SharedBuffer hello)>;
 
@@ -117,6 +121,13 @@ class RpcServer {
   // Takes over each connection whose first frame is kPeerHello and whose role is kNode. `handler`
   // calls SetCallbacks() on the connection, or destroys it, before it returns.
   virtual void SetPeerHandler(PeerHandler handler) = 0;
+
+  // Takes the requests with Route::kToRelay for another server, once the caller's role has been
+  // checked against their method.
+  virtual void SetRelayHandler(RelayHandler handler) = 0;
+
+  // Sees each admitted request before its handler does.
+  virtual void SetRequestObserver(RequestObserver observer) = 0;
 };
 
 }  // namespace nyala::rpc

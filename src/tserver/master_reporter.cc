@@ -109,6 +109,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   *request.mutable_boot_history() = host_.GetBootHistory();
   request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
   request.set_location(options_.location);
+  *request.mutable_degradation() = host_.GetDegradation(host_.GetServerId());
   request.set_http_address(options_.http_address);
   request.set_version(options_.version);
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());

@@ -84,9 +84,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     }
     if constexpr (requires { response.durable_timestamp(); }) {
       response.set_durable_timestamp(server_.GetHybridClock().GetDurableTimestamp());
-      const std::vector<uint64_t>& suspects =
-          server_.suspects.GetServerIds(*server_.host, server_.runtime.clock.GetMonotonicTime());
-      response.mutable_suspect_server_ids()->Add(suspects.begin(), suspects.end());
+      server_.suspects.AppendServerIds(*server_.host, *response.mutable_suspect_server_ids());
     }
   }
 

@@ -91,7 +91,9 @@ def _print_health(health: dict[str, Any]) -> None:
         (
             [
                 server["address"],
-                "live" if server["live"] else "unreachable",
+                ("degraded" if server["degradation"] else "live")
+                if server["live"]
+                else "unreachable",
                 server["mode"],
                 server["location"],
                 server["replica_count"],

@@ -8,12 +8,15 @@
 #include "absl/strings/str_cat.h"
 #include "client/admin/checksum_verifier.h"
 #include "client/admin/tablet_health.h"
+#include "rpc/degradation.h"
 
 namespace nyala::client {
 namespace {
 
 // The responses in flight must not saturate this client's link, or servers would seem silent.
 constexpr size_t kMaxSurveyCallCount = 48;
+// One stall makes a server degraded for a few seconds, which needs no operator.
+constexpr Duration kMinReportedDegradation = 10s;
 
 class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
  public:
@@ -82,10 +85,18 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
       TabletServerStatus& tserver = health_.status.tservers[index];
       const SurveyCall call{&cluster_.tservers(index).server(), &tserver,
                             is_paced && tserver.is_live};
+      ReportDegradation("tablet server " + tserver.address, cluster_.tservers(index).degradation());
       // The wait for a silent server overlaps the other calls.
       tserver.is_live ? queue_.push_back(call) : queue_.push_front(call);
     }
     ContinueSurvey();
+  }
+
+  void ReportDegradation(const std::string& server, const proto::Degradation& degradation) {
+    const Duration duration = std::chrono::milliseconds(degradation.duration_ms());
+    if (duration < kMinReportedDegradation) return;
+    health_.problems.push_back(absl::StrCat(server, " has been degraded for ", duration / 1s,
+                                            " s: ", rpc::DescribeDegradation(degradation)));
   }
 
   void ContinueSurvey() {
@@ -110,6 +121,10 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
         [self = shared_from_this(), server_id, call](const auto& reply) mutable {
           if (reply.ok()) {
             self->survey_.AddReplicas(server_id, reply->message);
+            if (call.tserver == nullptr) {
+              self->ReportDegradation("master " + call.server->address(),
+                                      reply->message.degradation());
+            }
             if (reply->message.disk().level() == proto::DiskStatus::FULL) {
               self->health_.problems.push_back(absl::StrCat(
                   "the disk of ", call.tserver != nullptr ? "tablet server " : "master ",
@@ -249,7 +264,8 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                                .version = tserver.version(),
                                .stored_bytes = tserver.disk().stored_bytes(),
                                .free_bytes = tserver.disk().free_bytes(),
-                               .disk_level = static_cast<DiskLevel>(tserver.disk().level())});
+                               .disk_level = static_cast<DiskLevel>(tserver.disk().level()),
+                               .degradation = rpc::DescribeDegradation(tserver.degradation())});
   }
   return status;
 }

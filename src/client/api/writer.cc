@@ -25,10 +25,48 @@ struct Writer::State {
     std::optional<client::Promise<absl::Status>> flush;
   };
 
-  explicit State(const WriterOptions& options)
-      : window(options.max_pending_bytes, options.target_latency) {}
+  struct PendingWrite {
+    uint64_t byte_count = 0;
+    Duration timeout{};
+    MonotonicTime start_time = std::chrono::steady_clock::now();
+    std::optional<uint64_t> unavailable_bytes;  // Set once it is stalled.
+  };
 
-  bool HasCapacity() const { return pending_bytes < window.GetSizeBytes() || pending_bytes == 0; }
+  explicit State(const WriterOptions& options)
+      : options(options), window(options.max_pending_bytes, options.target_latency) {}
+
+  bool HasCapacity() const {
+    if (active_bytes + stalled_bytes == 0) return true;
+    return (active_bytes < window.GetSizeBytes() || active_bytes == 0) &&
+           active_bytes + unavailable_bytes < options.max_pending_bytes &&
+           stalled_bytes <= options.max_stalled_bytes;
+  }
+
+  void LeaveWindow(const PendingWrite& write, uint64_t completed_bytes) {
+    active_bytes -= write.byte_count;
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    window.RecordResult({completed_bytes, now - write.start_time, write.timeout}, now);
+  }
+
+  void MarkStalled(PendingWrite& write, uint64_t unresolved_bytes) {
+    const std::lock_guard lock(mutex);
+    write.unavailable_bytes = unresolved_bytes + kBytesPerWrite;
+    unavailable_bytes += *write.unavailable_bytes;
+    stalled_bytes += write.byte_count;
+    LeaveWindow(write, write.byte_count - *write.unavailable_bytes);
+    has_capacity.notify_all();
+  }
+
+  void ReleaseCapacity(const PendingWrite& write, WriteOutcome outcome) {
+    if (write.unavailable_bytes) {
+      unavailable_bytes -= *write.unavailable_bytes;
+      stalled_bytes -= write.byte_count;
+      return;
+    }
+    const bool is_complete =
+        outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kRowErrors;
+    LeaveWindow(write, is_complete ? write.byte_count : 0);
+  }
 
   // Releases `lock` before it runs the callbacks of flushes.
   void CompleteFlushes(std::unique_lock<std::mutex> lock) {
@@ -40,10 +78,13 @@ struct Writer::State {
     for (Group& group : finished) (*group.flush)(group.status);
   }
 
+  const WriterOptions options;
   client::WriteWindow window;
   std::mutex mutex;
   std::condition_variable has_capacity;
-  uint64_t pending_bytes = 0;
+  uint64_t active_bytes = 0;  // Of the pending writes that are not stalled.
+  uint64_t stalled_bytes = 0;
+  uint64_t unavailable_bytes = 0;                 // The part of `stalled_bytes` that has no result.
   std::list<Group> groups = std::list<Group>(1);  // Only the last has no flush.
 };
 
@@ -56,24 +97,24 @@ Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Durat
   const uint64_t byte_count = write->byte_count() + kBytesPerWrite;
   std::unique_lock lock(state_->mutex);
   state_->has_capacity.wait(lock, [this] { return state_->HasCapacity(); });
-  state_->pending_bytes += byte_count;
+  state_->active_bytes += byte_count;
   State::Group& group = state_->groups.back();
   ++group.pending_count;
   lock.unlock();
 
-  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  const auto pending =
+      std::make_shared<State::PendingWrite>(State::PendingWrite{byte_count, timeout});
+  write->on_stalled = [state = state_, pending](uint64_t unresolved_bytes) {
+    state->MarkStalled(*pending, unresolved_bytes);
+  };
   client::Promise<WriteResult> promise;
   Future<WriteResult> future = promise.GetFuture();
   table_.host_->StartWrite(std::move(write), timeout)
-      .OnReady([state = state_, &group, byte_count, start_time, timeout,
+      .OnReady([state = state_, &group, pending,
                 promise = std::move(promise)](WriteResult result) mutable {
         // A flush must find the results of its writes ready, and a callback its capacity released.
         std::unique_lock state_lock(state->mutex);
-        state->pending_bytes -= byte_count;
-        const bool is_complete =
-            result.outcome == WriteOutcome::kApplied || result.outcome == WriteOutcome::kRowErrors;
-        const MonotonicTime now = std::chrono::steady_clock::now();
-        state->window.RecordResult({is_complete ? byte_count : 0, now - start_time, timeout}, now);
+        state->ReleaseCapacity(*pending, result.outcome);
         group.status.Update(result.status);
         state_lock.unlock();
         state->has_capacity.notify_all();

@@ -9,141 +9,247 @@
 namespace nyala::client {
 namespace {
 
-constexpr Duration kElectionPollInterval = 50ms;
+std::string JoinAddresses(const std::deque<Server>& servers) {
+  return absl::StrJoin(
+      servers, ",", [](std::string* text, const Server& server) { text->append(server.address); });
+}
 
 }  // namespace
 
 MasterClient::MasterClient(CoreContext& context)
     : context_(context),
       request_count_(context.runtime().metrics.GetMetric("master_requests_total")),
-      addresses_(context.options().master_addresses),
-      any_master_index_(
-          context.runtime().random.GenerateBelow(std::max<size_t>(addresses_.size(), 1))) {}
-
-void MasterClient::StartAttempt(const CallRef& call) {
-  const Duration remaining = call->deadline - context_.scheduler().GetTime();
-  if (remaining <= Duration::zero() && call->is_held_by_leader) {
-    return call->Fail(absl::UnavailableError(
-        absl::StrCat("the leader master ", addresses_[call->master_index],
-                     " has not finished the operation in time, and it may "
-                     "still take effect; `nyala cluster check` shows what it waits for")));
-  }
-  if (remaining <= Duration::zero() || addresses_.empty()) {
-    call->Fail(absl::UnavailableError(absl::StrCat("no leader among the masters ",
-                                                   absl::StrJoin(addresses_, ","),
-                                                   " answered in time: ", call->last_error)));
-    return;
-  }
-  if (call->fallback && call->retry.failure_count >= addresses_.size()) {
-    call->request = std::move(call->fallback);
-  }
-  // The other masters name a silent leader until they suspect it too.
-  const MonotonicTime now = context_.scheduler().GetTime();
-  if (size_t& index = GetNextIndex(*call);
-      index == call->silent_master_index && now < call->silent_master_retry_time) {
-    index = (index + 1) % addresses_.size();
-    context_.scheduler().ScheduleTimer(now + std::min(remaining, kElectionPollInterval),
-                                       [this, call] { StartAttempt(call); });
-    return;
-  }
-  call->attempt_start_time = now;
-  call->master_index = GetNextIndex(*call);
-  const Duration attempt_timeout =
-      context_.options().attempt_timeout * (1 + call->retry.failure_count / addresses_.size());
-  const rpc::CallOptions options{.address = addresses_[call->master_index],
-                                 .cluster_id = context_.cluster_id(),
-                                 .timeout = std::min(remaining, attempt_timeout)};
-  request_count_.Add();
-  if (context_.cluster_id()) {
-    call->Send(*this, options, call);
-  } else {
-    DiscoverCluster(call, options);
+      prober_(context, [](Server&) {}),
+      any_master_index_(context.runtime().random.GenerateBelow(
+          std::max<size_t>(context.options().master_addresses.size(), 1))) {
+  for (const std::string& address : context.options().master_addresses) {
+    masters_.push_back({.address = address, .is_master = true});
   }
 }
 
+void MasterClient::StartAttempt(const CallRef& call) {
+  const MonotonicTime now = context_.scheduler().GetTime();
+  if (now >= call->deadline && call->is_held_by_leader) {
+    return call->Fail(absl::UnavailableError(
+        absl::StrCat("the leader master ", masters_[call->master_index].address,
+                     " has not finished the operation in time, and it may "
+                     "still take effect; `nyala cluster check` shows what it waits for")));
+  }
+  if (now >= call->deadline || masters_.empty()) {
+    return call->Fail(
+        absl::UnavailableError(absl::StrCat("no leader among the masters ", JoinAddresses(masters_),
+                                            " answered in time: ", call->last_error)));
+  }
+  if (call->fallback && call->retry.failure_count >= masters_.size()) {
+    call->request = std::move(call->fallback);
+  }
+  size_t& index = GetNextIndex(*call);
+  for (size_t count = 0; count < masters_.size(); ++count) {
+    if (call->retry.failure_count == 0 && masters_[index].is_avoided) {
+      index = (index + 1) % masters_.size();
+    }
+  }
+  call->master_index = index;
+  const Attempt attempt{call, call->attempt_number, index, masters_[index].relay};
+  SendAttempt(attempt);
+  // A new client has measured nothing yet, so it asks all masters and continues with the fastest.
+  if (!context_.cluster_id() && call->retry.failure_count == 0) HedgeAttempt(attempt);
+  ScheduleCheck(attempt, now);
+}
+
+void MasterClient::SendAttempt(const Attempt& attempt) {
+  MasterCall& call = *attempt.call;
+  const Duration attempt_timeout =
+      context_.options().attempt_timeout * (1 + call.retry.failure_count / masters_.size());
+  const rpc::CallOptions options = prober_.PrepareRequest(
+      masters_[attempt.master_index],
+      std::min(call.deadline - context_.scheduler().GetTime(), attempt_timeout));
+  request_count_.Add();
+  if (context_.cluster_id()) {
+    call.Send(*this, options, attempt);
+  } else {
+    DiscoverCluster(attempt, options);
+  }
+}
+
+void MasterClient::EndAttempt(MasterCall& call) {
+  ++call.attempt_number;
+  call.hedged_indexes.clear();
+  context_.scheduler().CancelTimer(call.check_timer);
+}
+
+void MasterClient::ScheduleCheck(const Attempt& attempt, MonotonicTime start_time) {
+  const MonotonicTime now = context_.scheduler().GetTime();
+  attempt.call->check_timer = context_.scheduler().ScheduleTimerAfterIo(
+      now + prober_.GetCheckInterval(now - start_time),
+      [this, attempt, start_time] { CheckOverdueAttempt(attempt, start_time); });
+}
+
+// DDL may take any time, so only the silence of a master causes a hedge.
+void MasterClient::CheckOverdueAttempt(const Attempt& attempt, MonotonicTime start_time) {
+  if (attempt.number != attempt.call->attempt_number) return;
+  Server& master = masters_[attempt.master_index];
+  if (master.relay != nullptr && master.relay != attempt.relay) {
+    return RetryCall(attempt, "it answers only through another master");
+  }
+  ProbeMaster(attempt.master_index);
+  if (prober_.IsSilent(master)) {
+    master.is_avoided = true;
+    HedgeAttempt(attempt);
+  }
+  ScheduleCheck(attempt, start_time);
+}
+
+// Followers only redirect a request for the leader, so all of them get it. They would each serve
+// any other request, so one more gets that at each check.
+void MasterClient::HedgeAttempt(const Attempt& attempt) {
+  for (size_t step = 1; step < masters_.size(); ++step) {
+    const size_t index = (attempt.master_index + step) % masters_.size();
+    if (!attempt.call->hedged_indexes.insert(index).second) continue;
+    SendAttempt({attempt.call, attempt.number, index, masters_[index].relay, /*is_hedge=*/true});
+    if (attempt.call->accepts_follower) return;
+  }
+}
+
+// The relay candidate is the other master that answered last.
+void MasterClient::ProbeMaster(size_t master_index) {
+  Server* candidate = nullptr;
+  for (Server& master : masters_) {
+    if (&master != &masters_[master_index] && !master.is_suspect &&
+        (candidate == nullptr || master.last_response_time > candidate->last_response_time)) {
+      candidate = &master;
+    }
+  }
+  prober_.ProbeServer(masters_[master_index], candidate);
+}
+
 // Table and tablet IDs are only unique within a cluster, so every later request names the cluster.
-void MasterClient::DiscoverCluster(const CallRef& call, const rpc::CallOptions& options) {
+void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOptions& options) {
   using Response = proto::GetServerStatusResponse;
+  masters_[attempt.master_index].is_avoided = true;  // Until it answers.
   context_.rpc_client().Call<Response>(
       options, proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
-      [this, call](absl::StatusOr<rpc::Reply<Response>> reply) {
-        if (!reply.ok()) {
-          call->uninitialized_indexes.clear();
-          HandleStatus(call, reply.status());
-        } else if (!reply->message.is_master()) {
-          call->Fail(absl::InvalidArgumentError(
-              absl::StrCat(addresses_[call->master_index], " is a tablet server, not a master")));
-        } else if (reply->message.cluster_id() != 0) {
-          if (!context_.cluster_id())
-            context_.set_cluster_id(ClusterId(reply->message.cluster_id()));
-          StartAttempt(call);
+      [this, attempt](absl::StatusOr<rpc::Reply<Response>> reply) {
+        const bool is_accepted = AcceptReply(attempt, reply.status());
+        if (reply.ok() && reply->message.degradation().reason() != proto::Degradation::NONE) {
+          masters_[attempt.master_index].is_avoided = true;
+          // Its peers have found it degraded, so one of them is about to answer.
+          if (is_accepted && attempt.call->retry.failure_count == 0) {
+            if (!attempt.is_hedge) RetryOnNextMaster(attempt, "it is degraded");
+            return;
+          }
+        }
+        if (!is_accepted) return;
+        const Response& status = reply->message;
+        if (status.is_master() && status.cluster_id() != 0) {
+          if (!context_.cluster_id()) context_.set_cluster_id(ClusterId(status.cluster_id()));
+          EndAttempt(*attempt.call);
+          StartAttempt(attempt.call);
+        } else if (attempt.is_hedge) {
+          return;
+        } else if (status.is_master()) {
+          HandleUninitializedMaster(attempt);
         } else {
-          HandleUninitializedMaster(call);
+          FailCall(*attempt.call,
+                   absl::InvalidArgumentError(absl::StrCat(masters_[attempt.master_index].address,
+                                                           " is a tablet server, not a master")));
         }
       });
 }
 
-void MasterClient::HandleUninitializedMaster(const CallRef& call) {
-  call->uninitialized_indexes.insert(call->master_index);
-  if (call->uninitialized_indexes.size() < addresses_.size()) {
-    return RetryOnNextMaster(call, "it belongs to no cluster");
+void MasterClient::HandleUninitializedMaster(const Attempt& attempt) {
+  MasterCall& call = *attempt.call;
+  call.uninitialized_indexes.insert(attempt.master_index);
+  if (call.uninitialized_indexes.size() < masters_.size()) {
+    return RetryOnNextMaster(attempt, "it belongs to no cluster");
   }
-  call->Fail(absl::FailedPreconditionError(
-      absl::StrCat("the masters ", absl::StrJoin(addresses_, ","),
-                   " belong to no cluster; run `nyala cluster init` once")));
+  FailCall(call, absl::FailedPreconditionError(
+                     absl::StrCat("the masters ", JoinAddresses(masters_),
+                                  " belong to no cluster; run `nyala cluster init` once")));
 }
 
-void MasterClient::HandleStatus(const CallRef& call, const absl::Status& status) {
-  call->is_held_by_leader &= absl::IsDeadlineExceeded(status);
-  if (call->is_held_by_leader) return RetryCall(call, status.message());
-  const MonotonicTime now = context_.scheduler().GetTime();
-  const Duration silence_timeout = context_.options().rpc.silence_timeout;
-  if (absl::IsUnavailable(status) && addresses_.size() > 1 &&
-      now - call->attempt_start_time >= silence_timeout) {
-    call->silent_master_index = call->master_index;
-    call->silent_master_retry_time = now + silence_timeout;
+bool MasterClient::AcceptReply(const Attempt& attempt, const absl::Status& status) {
+  Server& master = masters_[attempt.master_index];
+  if (status.ok()) {
+    prober_.RecordResponse(master);
+    master.is_avoided = false;
+  } else if (IsConnectionFailure(status)) {
+    prober_.RecordConnectionFailure(master, attempt.relay);
   }
-  // One master's address may have been taken over by a server of another cluster.
-  const bool may_be_foreign =
-      absl::IsPermissionDenied(status) && call->retry.failure_count < addresses_.size();
-  if (IsTransient(status) || may_be_foreign) {
-    RetryOnNextMaster(call, status.message());
-  } else {
-    call->Fail(status);
+  MasterCall& call = *attempt.call;
+  if (attempt.number != call.attempt_number) return false;
+  call.hedged_indexes.erase(attempt.master_index);
+  if (status.ok()) return true;
+
+  call.uninitialized_indexes.clear();
+  if (!attempt.is_hedge) call.is_held_by_leader &= absl::IsDeadlineExceeded(status);
+  // A server of another cluster may have taken over one address, or one certificate has expired.
+  const bool is_denial = IsConnectionFailure(status) && !IsTransient(status);
+  if (is_denial) call.denying_indexes.insert(attempt.master_index);
+  if (is_denial ? call.denying_indexes.size() > masters_.size() / 2 : !IsTransient(status)) {
+    FailCall(call, status);
+  } else if (!attempt.is_hedge) {
+    call.is_held_by_leader ? RetryCall(attempt, status.message())
+                           : RetryOnNextMaster(attempt, status.message());
   }
+  return false;
 }
 
-void MasterClient::HandleRedirect(const CallRef& call, const proto::TabletError& error) {
-  call->is_held_by_leader = false;
+void MasterClient::HandleSuccess(const Attempt& attempt) {
+  if (attempt.is_hedge) GetNextIndex(*attempt.call) = attempt.master_index;
+  EndAttempt(*attempt.call);
+}
+
+void MasterClient::HandleRedirect(const Attempt& attempt, const proto::TabletError& error) {
+  MasterCall& call = *attempt.call;
+  call.is_held_by_leader &= attempt.is_hedge;
   const absl::string_view cause =
       error.message().empty() ? "it is not the leader" : absl::string_view(error.message());
-  // After the first round, hints alternate with rotation: a hint may name an unreachable leader.
-  const bool follows_hint =
-      call->retry.failure_count < addresses_.size() || call->retry.failure_count % 2 == 0;
-  for (const proto::ServerAddress& voter : error.hint().voters()) {
-    if (voter.server_id() != error.hint().leader_id() || voter.address().empty()) continue;
-    const size_t index = std::ranges::find(addresses_, voter.address()) - addresses_.begin();
-    if (index == addresses_.size()) addresses_.push_back(voter.address());
-    if (index == call->master_index || !follows_hint) break;
-    leader_index_ = index;
-    call->accepts_follower = false;  // This follower's catalog is behind.
-    RetryCall(call, cause);
-    return;
+  const std::optional<size_t> index = FindHintedLeader(error.hint());
+  if (index && masters_[*index].is_suspect) ProbeMaster(*index);
+  // The other masters name a silent leader until they suspect it too.
+  if (index && *index != attempt.master_index && !masters_[*index].is_suspect &&
+      !(attempt.is_hedge &&
+        (*index == call.master_index || call.hedged_indexes.contains(*index)))) {
+    leader_index_ = *index;
+    call.accepts_follower = false;  // This follower's catalog is behind.
+    RetryCall(attempt, cause);
+  } else if (!attempt.is_hedge) {
+    RetryOnNextMaster(attempt, cause);
   }
-  RetryOnNextMaster(call, cause);
 }
 
-void MasterClient::RetryOnNextMaster(const CallRef& call, absl::string_view cause) {
-  size_t& index = GetNextIndex(*call);
-  if (index == call->master_index) index = (index + 1) % addresses_.size();
-  RetryCall(call, cause);
+std::optional<size_t> MasterClient::FindHintedLeader(const proto::LocationHint& hint) {
+  for (const proto::ServerAddress& voter : hint.voters()) {
+    if (voter.server_id() != hint.leader_id() || voter.address().empty()) continue;
+    const size_t index =
+        std::ranges::find(masters_, voter.address(), &Server::address) - masters_.begin();
+    if (index == masters_.size())
+      masters_.push_back({.address = voter.address(), .is_master = true});
+    masters_[index].id = ServerId(voter.server_id());
+    return index;
+  }
+  return std::nullopt;
 }
 
-void MasterClient::RetryCall(const CallRef& call, absl::string_view cause) {
-  call->last_error = AddAddress(addresses_[call->master_index], cause);
+void MasterClient::FailCall(MasterCall& call, absl::Status status) {
+  EndAttempt(call);
+  call.Fail(std::move(status));
+}
+
+void MasterClient::RetryOnNextMaster(const Attempt& attempt, absl::string_view cause) {
+  size_t& index = GetNextIndex(*attempt.call);
+  if (index == attempt.master_index) index = (index + 1) % masters_.size();
+  RetryCall(attempt, cause);
+}
+
+void MasterClient::RetryCall(const Attempt& attempt, absl::string_view cause) {
+  const CallRef call = attempt.call;
+  call->last_error = AddAddress(masters_[attempt.master_index].address, cause);
+  EndAttempt(*call);
   TaskScheduler& scheduler = context_.scheduler();
   scheduler.RecordFailure(call->retry);
-  if (call->retry.failure_count % (addresses_.size() + 1) != 0) {
+  if (call->retry.failure_count % (masters_.size() + 1) != 0) {
     StartAttempt(call);
   } else {
     scheduler.ScheduleRetry(call->retry, [this, call] { StartAttempt(call); });

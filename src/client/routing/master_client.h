@@ -1,13 +1,16 @@
-// Finds the leader master, and retries requests to it.
+// Finds the leader master, retries requests to it, and hedges them if it is silent.
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "client/core_context.h"
+#include "client/routing/route_prober.h"
 #include "proto/common.pb.h"
 
 namespace nyala::client {
@@ -39,9 +42,17 @@ class MasterClient {
   struct MasterCall;
   using CallRef = std::shared_ptr<MasterCall>;
 
+  struct Attempt {
+    CallRef call;
+    uint32_t number = 0;  // A hedge has the number of the attempt that it hedges.
+    size_t master_index = 0;
+    const Server* relay = nullptr;
+    bool is_hedge = false;
+  };
+
   struct MasterCall {
     virtual ~MasterCall() = default;
-    virtual void Send(MasterClient& client, const rpc::CallOptions& options, CallRef self) = 0;
+    virtual void Send(MasterClient& client, const rpc::CallOptions& options, Attempt attempt) = 0;
     virtual void Fail(absl::Status status) = 0;
 
     proto::Method method = proto::METHOD_UNSPECIFIED;
@@ -50,26 +61,28 @@ class MasterClient {
     MonotonicTime deadline;
     bool accepts_follower = false;
     bool is_held_by_leader = false;  // A partial response has arrived, and no failure since.
-    size_t master_index = 0;
+    uint32_t attempt_number = 0;     // Rises when an attempt ends. Other attempts are then ignored.
+    size_t master_index = 0;         // Of the attempt that is no hedge.
+    TaskScheduler::TimerKey check_timer;
+    std::set<size_t> hedged_indexes;         // Of the masters with a hedge in flight.
     std::set<size_t> uninitialized_indexes;  // Of masters without a cluster, since the last error.
-    MonotonicTime attempt_start_time;
-    size_t silent_master_index = 0;  // Not tried again before `silent_master_retry_time`.
-    MonotonicTime silent_master_retry_time = MonotonicTime::min();
+    std::set<size_t> denying_indexes;  // Of masters whose cluster or certificate does not match.
     RetryState retry;
     std::string last_error = "no master was tried";
   };
 
   template <typename Response>
   struct TypedCall : MasterCall {
-    void Send(MasterClient& client, const rpc::CallOptions& options, CallRef self) override {
+    void Send(MasterClient& client, const rpc::CallOptions& options, Attempt attempt) override {
       client.context_.rpc_client().Call<Response>(
           options, method, *request, {},
-          [this, &client, self = std::move(self)](absl::StatusOr<rpc::Reply<Response>> reply) {
-            if (!reply.ok()) {
-              client.HandleStatus(self, reply.status());
-            } else if (reply->message.has_error()) {
-              client.HandleRedirect(self, reply->message.error());
+          [this, &client,
+           attempt = std::move(attempt)](absl::StatusOr<rpc::Reply<Response>> reply) {
+            if (!client.AcceptReply(attempt, reply.status())) return;
+            if (reply->message.has_error()) {
+              client.HandleRedirect(attempt, reply->message.error());
             } else if (reply->is_last) {
+              client.HandleSuccess(attempt);
               on_done(std::move(reply->message));
             } else {
               is_held_by_leader = true;
@@ -98,16 +111,27 @@ class MasterClient {
   }
 
   void StartAttempt(const CallRef& call);
-  void DiscoverCluster(const CallRef& call, const rpc::CallOptions& options);
-  void HandleUninitializedMaster(const CallRef& call);
-  void HandleStatus(const CallRef& call, const absl::Status& status);
-  void HandleRedirect(const CallRef& call, const proto::TabletError& error);
-  void RetryOnNextMaster(const CallRef& call, absl::string_view cause);
-  void RetryCall(const CallRef& call, absl::string_view cause);
+  void SendAttempt(const Attempt& attempt);
+  void EndAttempt(MasterCall& call);
+  void ScheduleCheck(const Attempt& attempt, MonotonicTime start_time);
+  void CheckOverdueAttempt(const Attempt& attempt, MonotonicTime start_time);
+  void HedgeAttempt(const Attempt& attempt);
+  void ProbeMaster(size_t master_index);
+  void DiscoverCluster(const Attempt& attempt, const rpc::CallOptions& options);
+  void HandleUninitializedMaster(const Attempt& attempt);
+  // Returns whether `status` is OK and `attempt` has not ended. Handles any other reply.
+  bool AcceptReply(const Attempt& attempt, const absl::Status& status);
+  void HandleSuccess(const Attempt& attempt);
+  void HandleRedirect(const Attempt& attempt, const proto::TabletError& error);
+  std::optional<size_t> FindHintedLeader(const proto::LocationHint& hint);
+  void FailCall(MasterCall& call, absl::Status status);
+  void RetryOnNextMaster(const Attempt& attempt, absl::string_view cause);
+  void RetryCall(const Attempt& attempt, absl::string_view cause);
 
   CoreContext& context_;
   Metric& request_count_;
-  std::vector<std::string> addresses_;  // The configured masters, then those from hints.
+  RouteProber prober_;
+  std::deque<Server> masters_;  // The configured ones, then those from hints.
   size_t leader_index_ = 0;
   size_t any_master_index_;
 };

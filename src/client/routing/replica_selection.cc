@@ -5,11 +5,17 @@
 namespace nyala::client {
 
 Destination SelectReplica(const TabletCall& call) {
-  if (call.follower != nullptr && call.last_server == nullptr && !call.follower->is_suspect) {
+  if (call.last_server == nullptr && IsHealthy(call.follower)) {
     return {.server = call.follower};
   }
   const Tablet& tablet = *call.tablet;
   Server* leader = tablet.leader;
+  // A voter that still follows an avoided leader redirects the call to it.
+  if (call.last_server == nullptr &&
+      (leader == nullptr || (leader->is_avoided && !leader->is_suspect))) {
+    const auto voter = std::ranges::find_if(tablet.voters, IsHealthy);
+    if (voter != tablet.voters.end()) return {.server = *voter};
+  }
   const bool avoids_leader = call.avoids_last_server && call.last_server == leader;
   if (leader != nullptr && !leader->is_suspect && !avoids_leader) return {.server = leader};
 
@@ -33,6 +39,16 @@ Destination SelectReplica(const TabletCall& call) {
   }
   if (leader != nullptr && leader->is_suspect) destination.suspect = leader;
   return destination;
+}
+
+Server* SelectHedgeReplica(const TabletCall& call, const Server& overdue_server) {
+  const Tablet& tablet = *call.tablet;
+  if (tablet.leader != &overdue_server && IsHealthy(tablet.leader)) return tablet.leader;
+  absl::InlinedVector<Server*, 3> candidates;
+  for (Server* voter : tablet.voters) {
+    if (voter != &overdue_server && IsHealthy(voter)) candidates.push_back(voter);
+  }
+  return candidates.empty() ? nullptr : candidates[call.hedge_count % candidates.size()];
 }
 
 }  // namespace nyala::client

@@ -1,62 +1,55 @@
-// The tablet servers that a client knows, and which of them it suspects.
+// The tablet servers that a client knows, and which of them it avoids.
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "client/core_context.h"
+#include "client/routing/route_prober.h"
+#include "client/routing/server.h"
 #include "proto/common.pb.h"
 
 namespace nyala::client {
 
-// Waits for a suspect server to answer again.
-class RecoveryListener {
+class ServerObserver {
  public:
-  virtual ~RecoveryListener() = default;
-  virtual void OnServerRecovered() = 0;
-};
+  virtual ~ServerObserver() = default;
 
-struct Server {
-  ServerId id;
-  std::string address;
-  // A call to it has failed, or another server has said so, and no call has succeeded since.
-  // Locations that name it stay cached.
-  bool is_suspect = false;
-  bool is_probing = false;
-  std::optional<MonotonicTime> last_response_time;
-  RetryState probe_retry;
-  std::vector<std::weak_ptr<RecoveryListener>> recovery_listeners;
+  // See RouteProber::RecoveryCallback.
+  virtual void OnServerRecovered(Server& server) = 0;
+  virtual void OnServerAvoided(Server& server) = 0;
 };
 
 // A Server lives as long as the directory.
 class ServerDirectory {
  public:
-  explicit ServerDirectory(CoreContext& context) : context_(context) {}
+  explicit ServerDirectory(CoreContext& context);
+
+  // Observers are called in tasks of their own, and live as long as the core.
+  void AddObserver(ServerObserver& observer) { observers_.push_back(&observer); }
+
+  RouteProber& prober() { return prober_; }
 
   Server* FindServer(ServerId server_id) const;
 
-  // An address from a master replaces the known one. One from a hint does so only for a suspect
-  // server.
+  // An address from a master replaces the known one. One from a hint does so only for a server that
+  // does not answer.
   Server& AddServer(const proto::ServerAddress& server, bool is_from_master);
 
-  void MarkSuspect(Server& server);
-  void MarkResponsive(Server& server);
-
-  // Another server cannot reach this one. If that is wrong, the next call to it pays one round trip
-  // for the probe, and hints are then ignored while it keeps answering.
+  // Another server reports this one as down or degraded. If that is wrong, the next calls to it pay
+  // one round trip for a redirect, and hints are then ignored for a while.
   void ApplySuspicionHint(ServerId server_id);
 
-  // Probes the suspect `server`, with rising delays, for as long as a listener is alive. So a
-  // server that no call needs costs nothing.
-  void WaitForRecovery(Server& server, std::weak_ptr<RecoveryListener> listener);
+  // `server` has served, as a leader, a call that was sent at `send_time`.
+  void RecordLeadership(Server& server, MonotonicTime send_time);
 
  private:
-  void ProbeServer(Server& server);
+  void NotifyObservers(void (ServerObserver::*method)(Server&), Server& server);
 
   CoreContext& context_;
+  RouteProber prober_;
+  std::vector<ServerObserver*> observers_;
   absl::flat_hash_map<ServerId, std::unique_ptr<Server>> servers_;
 };
 

@@ -16,13 +16,22 @@ struct CallFailure {
   absl::Status status;
 };
 
+struct TabletRequest;
+
 struct TabletCall {
+  struct Attempt {
+    TabletRequest* request = nullptr;  // Null unless the attempt is in flight.
+    size_t call_index = 0;
+  };
+
   TabletCall(CachedTable& table, TabletRef tablet) : table(table), tablet(std::move(tablet)) {}
   virtual ~TabletCall() = default;
 
   // An abandoned call is not sent again, and gets no result.
   virtual bool IsAbandoned() const = 0;
   virtual void OnFailure(const CallFailure& failure) = 0;
+
+  bool is_in_flight() const { return original.request != nullptr; }
 
   bool IsFollowerAttempt(const Server* server) const {
     return server == follower && last_server == nullptr;
@@ -36,11 +45,13 @@ struct TabletCall {
   uint64_t byte_count = 0;                // Its share of the size limits of a request.
   uint64_t group_id = 0;                  // Only calls of one group share a request.
   bool handles_future_timestamp = false;  // TIMESTAMP_IN_FUTURE goes to OnFailure().
-  // Gets the first attempt, unless it is suspect. After any error from it, the leader decides.
+  // Gets the first attempt, unless it is avoided. After any error from it, the leader decides.
   Server* follower = nullptr;
 
   // The dispatcher maintains the rest.
-  bool is_in_flight = false;
+  Attempt original;
+  Attempt hedge;  // Only while `original` is in flight.
+  uint8_t hedge_count = 0;
   bool may_have_executed = false;  // An attempt that is no longer in flight may take effect.
   uint8_t timeout_count = 0;
   uint8_t denial_count = 0;

@@ -11,8 +11,6 @@ namespace {
 using proto::TabletError;
 
 constexpr uint8_t kMaxTimeoutDoublings = 4;
-// A server may leave a request of twice this size in its socket, with any point read behind it.
-constexpr uint64_t kMinBulkRequestBytes = 64 * kKiB;
 
 std::string DescribeTablet(const TabletCall& call) {
   return absl::StrCat("tablet ", call.tablet->id.value(), " of table '",
@@ -37,7 +35,10 @@ TabletDispatcher::TabletDispatcher(CoreContext& context, ServerDirectory& server
       servers_(servers),
       limits_(limits),
       request_count_(context.runtime().metrics.GetMetric("tserver_requests_total")),
-      retry_count_(context.runtime().metrics.GetMetric("tablet_retries_total")) {}
+      retry_count_(context.runtime().metrics.GetMetric("tablet_retries_total")),
+      hedge_count_(context.runtime().metrics.GetMetric("hedged_requests_total")) {
+  servers.AddObserver(*this);
+}
 
 void TabletDispatcher::Dispatch(TabletCallRef call) {
   ready_calls_.push_back(std::move(call));
@@ -69,15 +70,12 @@ void TabletDispatcher::Flush() {
       load.blocked_calls.push_back(std::move(call));
       continue;
     }
-    load.in_flight_bytes += call->byte_count;
     Request*& request = open_requests[{destination.server, destination.suspect, call->group_id}];
     if (request == nullptr || request->calls.size() >= limits_.request_call_count ||
         request->byte_count + call->byte_count > limits_.request_bytes) {
-      request = requests.emplace_back(std::make_shared<Request>(*this, destination)).get();
+      request = requests.emplace_back(std::make_shared<Request>(Request{destination})).get();
     }
-    call->is_in_flight = true;
-    request->byte_count += call->byte_count;
-    request->calls.push_back(std::move(call));
+    AddAttempt(*request, std::move(call));
   }
   for (const RequestRef& request : requests) StartRequest(request);
   for (const TabletCallRef& call : dropped_calls) {
@@ -89,8 +87,11 @@ void TabletDispatcher::Flush() {
 
 void TabletDispatcher::StartRequest(const RequestRef& request) {
   request_count_.Add();
-  if (Server* suspect = request->destination.suspect) servers_.WaitForRecovery(*suspect, request);
   SendRequest(request);
+  if (request->is_hedge) return hedge_count_.Add();
+  const auto [server, suspect] = request->destination;
+  if (suspect != nullptr) servers_.prober().ProbeServer(*suspect, server);
+  WatchRequest(request);
 }
 
 void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& header) const {
@@ -101,32 +102,78 @@ void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& 
   }
 }
 
-rpc::CallOptions TabletDispatcher::MakeCallOptions(const Request& request, rpc::Lane lane) const {
-  if (request.byte_count >= kMinBulkRequestBytes) lane = rpc::Lane::kBulk;
+rpc::CallOptions TabletDispatcher::PrepareRequest(Request& request, rpc::Lane lane) {
+  if (lane == rpc::Lane::kInteractive && request.byte_count >= rpc::kMinBulkRequestBytes) {
+    lane = rpc::Lane::kBulk;
+  }
   uint8_t timeout_count = 0;
   for (const TabletCallRef& call : request.calls) {
     timeout_count = std::max(timeout_count, call->timeout_count);
   }
-  return {.address = request.destination.server->address,
-          .cluster_id = context_.cluster_id(),
-          .server_id = request.destination.server->id,
-          .timeout = context_.options().attempt_timeout * (1 << timeout_count),
-          .lane = lane};
+  Server& server = *request.destination.server;
+  rpc::CallOptions options = servers_.prober().PrepareRequest(
+      server, context_.options().attempt_timeout * (1 << timeout_count));
+  options.lane = lane;
+  request.relay = server.relay;
+  request.is_bulk = lane != rpc::Lane::kInteractive;
+  request.send_time = server.last_request_time;
+  return options;
 }
 
-// Returns null if the call has been answered or abandoned.
+void TabletDispatcher::AddAttempt(Request& request, TabletCallRef call) {
+  (request.is_hedge ? call->hedge : call->original) = {&request, request.calls.size()};
+  server_loads_[request.destination.server].in_flight_bytes += call->byte_count;
+  request.byte_count += call->byte_count;
+  ++request.pending_call_count;
+  request.calls.push_back(std::move(call));
+}
+
+// A result that arrives later is ignored.
+TabletCallRef TabletDispatcher::EndAttempt(TabletCall::Attempt& attempt) {
+  Request* request = std::exchange(attempt.request, nullptr);
+  if (request == nullptr) return nullptr;
+  TabletCallRef call = std::move(request->calls[attempt.call_index]);
+  --request->pending_call_count;
+  ServerLoad& load = server_loads_[request->destination.server];
+  load.in_flight_bytes -= call->byte_count;
+  ReleaseBlockedCalls(load);
+  return call;
+}
+
+// Ends both attempts. Returns null if the call has been answered or abandoned.
 TabletCallRef TabletDispatcher::TakeCall(Request& request, size_t call_index) {
   if (call_index >= request.calls.size() || !request.calls[call_index]) return nullptr;
-  TabletCallRef call = std::move(request.calls[call_index]);
-  call->is_in_flight = false;
-  server_loads_[request.destination.server].in_flight_bytes -= call->byte_count;
+  TabletCallRef call = EndAttempt(request.calls[call_index]->original);
+  EndAttempt(call->hedge);
   return call->IsAbandoned() ? nullptr : std::move(call);
+}
+
+// The original attempt goes on, unless the hedge has found a newer leader.
+bool TabletDispatcher::DropRedirectedHedge(Request& request, size_t call_index,
+                                           const TabletError& error) {
+  if (call_index >= request.calls.size() || !request.calls[call_index] ||
+      (error.code() != TabletError::NOT_LEADER && error.code() != TabletError::REPLICA_NOT_FOUND)) {
+    return false;
+  }
+  TabletCall& call = *request.calls[call_index];
+  call.tablet->ApplyHint(error.hint(), servers_);
+  const Server* leader = call.tablet->leader;
+  if (leader != nullptr && leader != request.destination.suspect) return false;
+  EndAttempt(call.hedge);
+  return true;
 }
 
 TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_index,
                                               const TabletError* error, bool was_not_executed) {
+  if (request.is_hedge && error != nullptr && DropRedirectedHedge(request, call_index, *error)) {
+    return nullptr;
+  }
   TabletCallRef call = TakeCall(request, call_index);
   if (!call) return nullptr;
+  if (error == nullptr && request.pending_call_count == 0 &&
+      request.destination.suspect == nullptr) {
+    latencies_.AddSample(context_.scheduler().GetTime() - request.send_time);
+  }
   if (call->IsFollowerAttempt(request.destination.server)) {
     if (error == nullptr) return call;
     call->last_server = request.destination.server;
@@ -136,6 +183,7 @@ TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_inde
   }
   if (error == nullptr) {
     call->tablet->leader = request.destination.server;
+    servers_.RecordLeadership(*request.destination.server, request.send_time);
     return call;
   }
   call->may_have_executed |= !was_not_executed;
@@ -204,8 +252,7 @@ void TabletDispatcher::FinishResponse(Request& request, bool is_last) {
     if (TabletCallRef call = TakeCall(request, index))
       RetryMalformedResult(request, std::move(call));
   }
-  servers_.MarkResponsive(*request.destination.server);
-  ReleaseBlockedCalls(*request.destination.server);
+  servers_.prober().RecordResponse(*request.destination.server);
 }
 
 void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status& status) {
@@ -216,8 +263,9 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   const bool was_not_executed = rpc::WasNeverSent(status) || absl::IsPermissionDenied(status) ||
                                 absl::IsUnauthenticated(status) || absl::IsInvalidArgument(status);
   // A server that answers pings is not suspect, but a call that timed out still tries another one.
-  if (absl::IsUnavailable(status) || absl::IsPermissionDenied(status)) servers_.MarkSuspect(server);
+  if (IsConnectionFailure(status)) servers_.prober().RecordConnectionFailure(server, request.relay);
   for (size_t index = 0; index < request.calls.size(); ++index) {
+    if (request.is_hedge && request.calls[index]) EndAttempt(request.calls[index]->hedge);
     TabletCallRef call = TakeCall(request, index);
     if (!call) continue;
     call->may_have_executed |= !was_not_executed;
@@ -234,24 +282,9 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
       RetryOnOtherReplica(std::move(call));
     }
   }
-  ReleaseBlockedCalls(server);
 }
 
-// Every call is resent, whatever the cache says of its leader: the recovered server may have become
-// the leader since, and a follower would then hold the call until its timeout.
-void TabletDispatcher::Request::OnServerRecovered() {
-  for (size_t index = 0; index < calls.size(); ++index) {
-    if (TabletCallRef call = dispatcher.TakeCall(*this, index)) {
-      call->may_have_executed = true;
-      call->avoids_last_server = false;
-      dispatcher.RetryOnOtherReplica(std::move(call));
-    }
-  }
-  dispatcher.ReleaseBlockedCalls(*destination.server);
-}
-
-void TabletDispatcher::ReleaseBlockedCalls(const Server& server) {
-  ServerLoad& load = server_loads_[&server];
+void TabletDispatcher::ReleaseBlockedCalls(ServerLoad& load) {
   if (load.in_flight_bytes > limits_.server_bytes / 2) return;
   for (; !load.blocked_calls.empty(); load.blocked_calls.pop_front()) {
     Dispatch(std::move(load.blocked_calls.front()));

@@ -1,24 +1,26 @@
-// Sends tablet calls in one request per server, and retries them on the right replica.
+// Sends tablet calls in one request per server, retries them on the right replica, and hedges
+// those that are overdue.
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/coding.h"
 #include "client/core_context.h"
-#include "client/routing/replica_selection.h"
+#include "client/routing/hedge_budget.h"
+#include "client/routing/latency_estimator.h"
 #include "client/routing/server_directory.h"
-#include "client/routing/tablet_call.h"
+#include "client/routing/tablet_request.h"
 #include "proto/tserver.pb.h"
 
 namespace nyala::client {
 
 // A subclass supplies the messages of one method. Calls get their results on the loop, never inside
 // Dispatch().
-class TabletDispatcher {
+class TabletDispatcher : private ServerObserver {
  public:
   struct Limits {
     uint64_t request_bytes = 0;
@@ -27,7 +29,6 @@ class TabletDispatcher {
   };
 
   TabletDispatcher(CoreContext& context, ServerDirectory& servers, Limits limits);
-  virtual ~TabletDispatcher() = default;
 
   // The calls of one loop iteration are sent together.
   void Dispatch(TabletCallRef call);
@@ -36,18 +37,7 @@ class TabletDispatcher {
   void Flush();
 
  protected:
-  struct Request : RecoveryListener {
-    Request(TabletDispatcher& dispatcher, Destination destination)
-        : dispatcher(dispatcher), destination(destination) {}
-
-    // A follower may be holding the calls for an election that will not come.
-    void OnServerRecovered() override;
-
-    TabletDispatcher& dispatcher;
-    const Destination destination;
-    std::vector<TabletCallRef> calls;  // Null once answered.
-    uint64_t byte_count = 0;
-  };
+  using Request = TabletRequest;
   using RequestRef = std::shared_ptr<Request>;
 
   // Builds the message for `request->calls`, and passes it to Send().
@@ -59,7 +49,7 @@ class TabletDispatcher {
             std::vector<SharedBuffer> attachment, OnResult on_result) {
     FillHeader(*request, *message.mutable_header());
     context_.rpc_client().Call<Response>(
-        MakeCallOptions(*request, lane), method, message, std::move(attachment),
+        PrepareRequest(*request, lane), method, message, std::move(attachment),
         [this, request, on_result](const absl::StatusOr<rpc::Reply<Response>>& reply) {
           if (!reply.ok()) return HandleRequestFailure(*request, reply.status());
           context_.ObserveTimestamp(reply->message.durable_timestamp());
@@ -96,26 +86,44 @@ class TabletDispatcher {
   };
 
   void FillHeader(const Request& request, proto::RequestHeader& header) const;
-  rpc::CallOptions MakeCallOptions(const Request& request, rpc::Lane lane) const;
+  rpc::CallOptions PrepareRequest(Request& request, rpc::Lane lane);
   void StartRequest(const RequestRef& request);
+  void AddAttempt(Request& request, TabletCallRef call);
+  TabletCallRef EndAttempt(TabletCall::Attempt& attempt);
+  bool DropRedirectedHedge(Request& request, size_t call_index, const proto::TabletError& error);
   TabletCallRef TakeCall(Request& request, size_t call_index);
   TabletCallRef FinishAttempt(Request& request, size_t call_index, const proto::TabletError* error,
                               bool was_not_executed);
   void HandleTabletError(Server& server, TabletCallRef call, const proto::TabletError& error);
   void FinishResponse(Request& request, bool is_last);
   void HandleRequestFailure(Request& request, const absl::Status& status);
-  void ReleaseBlockedCalls(const Server& server);
+  void ReleaseBlockedCalls(ServerLoad& load);
   void RetryOnOtherReplica(TabletCallRef call);
   void RetryAfterDelay(TabletCallRef call, Duration min_delay = {});
+
+  // request_hedging.cc
+  void WatchRequest(const RequestRef& request);
+  void ForgetFinishedRequests();
+  void ScheduleCheck(MonotonicTime time);
+  void CheckRequests();
+  void CheckOverdueRequest(Request& request, MonotonicTime now);
+  void HedgeRequest(const Request& request);
+  void OnServerAvoided(Server& server) override;
+  void OnServerRecovered(Server& server) override;
 
   CoreContext& context_;
   ServerDirectory& servers_;
   const Limits limits_;
   Metric& request_count_;
   Metric& retry_count_;
+  Metric& hedge_count_;
   std::vector<TabletCallRef> ready_calls_;
   bool is_flush_scheduled_ = false;
   absl::flat_hash_map<const Server*, ServerLoad> server_loads_;
+  std::vector<RequestRef> watched_requests_;  // No hedges. May hold finished requests.
+  std::optional<TaskScheduler::TimerKey> check_timer_;
+  LatencyEstimator latencies_;  // Of the requests that their server answered, over all servers.
+  HedgeBudget hedge_budget_;
 };
 
 }  // namespace nyala::client

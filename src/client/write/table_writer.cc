@@ -6,6 +6,11 @@
 #include "client/rows/value_format.h"
 
 namespace nyala::client {
+namespace {
+
+constexpr Duration kStallCheckInterval = 20ms;
+
+}  // namespace
 
 void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
                         WriteCallback on_done) {
@@ -13,6 +18,7 @@ void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
                               [this, operation] { return HandleTimeout(operation); });
   if (operation->order != 0) return;
   operation->order = services_.tracker.AssignOrder();
+  if (operation->on_stalled) ScheduleStallCheck();
   unbound_operations_.push_back(operation);
   BindOperations();
 }
@@ -196,6 +202,34 @@ void TableWriter::AdvanceQueues() {
     StartLookup();
   }
   services_.batches.Flush();
+}
+
+void TableWriter::ScheduleStallCheck() {
+  if (std::exchange(is_stall_check_scheduled_, true)) return;
+  TaskScheduler& scheduler = services_.context.scheduler();
+  scheduler.ScheduleTimer(scheduler.GetTime() + kStallCheckInterval, [this] {
+    is_stall_check_scheduled_ = false;
+    ReportStalledOperations();
+    if (!queues_.empty() || !unrouted_runs_.empty() || !unbound_operations_.empty()) {
+      ScheduleStallCheck();
+    }
+  });
+}
+
+// A tablet whose leader is merely slow or overloaded does not count: that must block the caller.
+void TableWriter::ReportStalledOperations() {
+  absl::flat_hash_map<WriteOperation*, size_t> row_counts;
+  const auto count_rows = [&](const RowRun& run) {
+    WriteOperation& operation = *run.operation;
+    if (!operation.on_stalled) return;
+    const size_t row_count = row_counts[&operation] += run.row_indexes.size();
+    if (row_count != operation.unresolved_row_count()) return;
+    std::exchange(operation.on_stalled,
+                  nullptr)(operation.byte_count() * row_count / operation.row_count());
+  };
+  for (const auto& [tablet_id, queue] : queues_) {
+    if (!IsHealthy(queue->tablet().leader)) queue->VisitRuns(count_rows);
+  }
 }
 
 // An operation that has had no effect is withdrawn. Any other keeps all of its rows in their

@@ -40,6 +40,8 @@ class TableWriter : private TabletWriteQueue::Owner {
   void StartLookup();
   void HandleLookup(uint64_t last_order, const absl::StatusOr<LookupCoverage>& coverage);
   void AdvanceQueues();
+  void ScheduleStallCheck();
+  void ReportStalledOperations();
   absl::Status HandleTimeout(const WriteOperationRef& operation);
 
   const WriteServices& services_;
@@ -57,6 +59,7 @@ class TableWriter : private TabletWriteQueue::Owner {
   absl::flat_hash_map<TabletId, std::unique_ptr<TabletWriteQueue>> queues_;  // None stays idle.
   std::vector<TabletWriteQueue*> ready_queues_;
   bool is_advance_scheduled_ = false;
+  bool is_stall_check_scheduled_ = false;
 };
 
 }  // namespace nyala::client

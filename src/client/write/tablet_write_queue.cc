@@ -255,12 +255,17 @@ bool TabletWriteQueue::HasRowsInBatch(const WriteOperation& operation) const {
 }
 
 bool TabletWriteQueue::MayApplyRows(const WriteOperation& operation) const {
-  return HasRowsInBatch(operation) && (batch_->is_in_flight || batch_->may_have_executed);
+  return HasRowsInBatch(operation) && (batch_->is_in_flight() || batch_->may_have_executed);
 }
 
 void TabletWriteQueue::WithdrawRows(const WriteOperation& operation) {
   if (HasRowsInBatch(operation)) RequeueRuns(std::move(DetachBatch()->runs));
   owner_.OnQueueReady(*this);
+}
+
+void TabletWriteQueue::VisitRuns(absl::FunctionRef<void(const RowRun&)> visitor) const {
+  if (batch_) std::ranges::for_each(batch_->runs, visitor);
+  std::ranges::for_each(runs_, visitor);
 }
 
 std::string TabletWriteQueue::DescribeDelay() const {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "absl/functional/function_ref.h"
 #include "client/routing/timestamp_dispatcher.h"
 #include "client/write/write_dispatcher.h"
 #include "client/write/write_tracker.h"
@@ -58,6 +59,9 @@ class TabletWriteQueue {
 
   // Makes sure that no row of the finished `operation` is sent. Requires !MayApplyRows().
   void WithdrawRows(const WriteOperation& operation);
+
+  // Includes those of the batch in progress.
+  void VisitRuns(absl::FunctionRef<void(const RowRun&)> visitor) const;
 
   // Empty if nothing is in progress.
   std::string DescribeDelay() const;

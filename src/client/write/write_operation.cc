@@ -88,6 +88,7 @@ void WriteOperation::FinishWithError(WriteOutcome outcome, absl::Status status) 
 
 void WriteOperation::SetResult(WriteResult result) {
   result_ = std::move(result);
+  on_stalled = nullptr;
   rows_.reset();
   encoded_rows_.reset();
   row_errors_ = {};

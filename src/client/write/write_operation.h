@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/any_invocable.h"
 #include "client/rows/row_encoder.h"
 #include "nyala/row_batch.h"
 
@@ -44,6 +45,7 @@ class WriteOperation {
   void RecordUnknown(size_t row_count, const absl::Status& cause);
 
   bool has_unresolved_rows() const { return resolved_row_count_ < row_count_; }
+  size_t unresolved_row_count() const { return row_count_ - resolved_row_count_; }
   bool may_have_applied_rows() const { return has_applied_rows_ || !unknown_cause_.ok(); }
 
   // Finishes with what was recorded. `timestamp` is the result's if no batch has supplied one.
@@ -52,6 +54,10 @@ class WriteOperation {
 
   // The result so far, for an unfinished operation.
   WriteResult MakeUnknownResult(absl::Status status) const;
+
+  // Optional. Runs at most once, before the result, when all unresolved rows wait for tablets
+  // without a leader. Gets their share of byte_count().
+  absl::AnyInvocable<void(uint64_t)> on_stalled;
 
   // TableWriter and WriteTracker maintain these.
   uint64_t order = 0;  // Rises with each operation that a core starts; 0 before that.

@@ -54,6 +54,7 @@ void WriteTracker::AddWaiter(const WriteOperationRef& operation, Duration timeou
 void WriteTracker::ReportTimeout(const WriteOperationRef& operation, uint64_t waiter_id,
                                  absl::Status status) {
   context_.runtime().metrics.CountEvent("writes_timed_out_total");
+  operation->on_stalled = nullptr;
   TaskScheduler& scheduler = context_.scheduler();
   WriteResult result = operation->MakeUnknownResult(std::move(status));
   result.operation = operation;

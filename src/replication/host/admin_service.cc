@@ -32,6 +32,7 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerSta
   const ServerState& state = replicas.dependencies().server_state;
   proto::GetServerStatusResponse response;
   response.set_server_id(state.server_id().value());
+  *response.mutable_degradation() = host.GetDegradation(host.GetServerId());
   response.set_boot_id(state.boot_id().value());
   response.set_cluster_id(state.cluster_id().value());
   response.set_is_master(state.is_master());
@@ -74,11 +75,13 @@ void ReplaceReplicas(ReplicaSet& replicas, const proto::ReplaceReplicaRequest& r
   call->Respond(response);
 }
 
-void TransferLeaderships(ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
+void TransferLeaderships(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
                          const proto::TransferLeadershipRequest& request, rpc::ServerCallPtr call) {
   for (const auto& transfer : request.transfers()) {
     HostedReplica* replica = replicas.FindReplica(TabletId(transfer.tablet_id()));
     const ServerId target_id(transfer.new_leader_id());
+    // The master learns of a silent or degraded server later than its peers do.
+    if (std::ranges::count(host.ListSuspectPeers(), target_id) > 0) continue;
     // A server that is still catching up on other tablets would be slow to lead this one.
     if (replica != nullptr && replica->IsReadyLeader() && !catch_up_sender.HasBacklog(target_id)) {
       replica->GetGroupForInput().TransferLeadership(target_id);
@@ -111,7 +114,8 @@ void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender&
       proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(replicas)));
   server.RegisterMethod<proto::TransferLeadershipRequest>(
       proto::METHOD_TRANSFER_LEADERSHIP,
-      std::bind_front(&TransferLeaderships, std::ref(replicas), std::cref(catch_up_sender)));
+      std::bind_front(&TransferLeaderships, std::ref(host), std::ref(replicas),
+                      std::cref(catch_up_sender)));
   server.RegisterMethod<proto::RenewIdentityRequest>(
       proto::METHOD_RENEW_IDENTITY,
       std::bind_front(&RenewIdentity, std::ref(host), std::ref(replicas)));

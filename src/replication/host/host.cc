@@ -10,6 +10,7 @@
 #include "replication/copy/copy_receiver.h"
 #include "replication/copy/copy_source.h"
 #include "replication/entry_coding.h"
+#include "replication/health/health_monitor.h"
 #include "replication/host/admin_service.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/leadership_handover.h"
@@ -62,6 +63,7 @@ class AssembledHost final : public Host {
     witness_service_.Start();
     publisher_.Start();
     recruiter_.ScheduleCheck();
+    health_.Start();
     replicas_.Start();
     scrubber_.ScheduleRound();
     StartSpaceController(replicas_, *data_.extent_store);
@@ -145,7 +147,13 @@ class AssembledHost final : public Host {
   void AllowActivationByAllPeers() override {
     activation_.AllowActivation(ActivationRule::kAllPeers);
   }
-  std::vector<ServerId> ListSuspectPeers() const override { return liveness_.ListSuspectPeers(); }
+
+  const std::vector<ServerId>& ListSuspectPeers() override { return health_.ListSuspectPeers(); }
+
+  proto::Degradation GetDegradation(ServerId server_id) const override {
+    return health_.GetDegradation(server_id);
+  }
+
   Duration GetFrameInterval() const override { return transport_.frame_pacer().GetInterval(); }
   bool IsActive() const override { return liveness_.is_serving(); }
   std::string DescribeInactivity() const override { return activation_.DescribeInactivity(); }
@@ -246,6 +254,7 @@ class AssembledHost final : public Host {
             [this](ServerId server_id, bool is_new_boot) {
               if (is_new_boot) replicas_.outbox().DropMessagesTo(server_id);
               liveness_.OnSessionStarted(server_id, is_new_boot);
+              health_.OnSessionStarted(server_id, is_new_boot);
             },
         .on_connection_refused =
             [this](ServerId server_id) { liveness_.OnConnectionRefused(server_id); },
@@ -253,6 +262,7 @@ class AssembledHost final : public Host {
             [this](ServerId server_id, const ReceivedFrame& frame) {
               history_checker_.OnFrameReceived(server_id, frame);
               liveness_.OnFrameReceived(server_id, frame);
+              health_.OnFrameReceived(server_id, frame);
               activation_.OnFrameReceived(server_id);
             },
         .on_raft_messages =
@@ -279,6 +289,7 @@ class AssembledHost final : public Host {
             .on_peer_suspected =
                 [this](ServerId server_id) {
                   replicas_.OnServerSuspected(server_id);
+                  health_.OnPeerSuspected();
                   activation_.UpdateActivation();
                 }};
   }
@@ -331,6 +342,9 @@ class AssembledHost final : public Host {
   CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;
+  HealthMonitor health_{
+      environment_, server_state_, transport_, liveness_,
+      [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); }};
   Scrubber scrubber_{environment_, replicas_};
   bool is_rejoining_ = false;
 };

@@ -30,6 +30,27 @@ void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
       });
 }
 
+// A TimeoutNow from a slow leader would wait in the queue that makes it slow, so the first healthy
+// voter does not wait for one.
+void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id) {
+  const auto is_healthy_voter = [&](const raft::Member& member) {
+    return member.can_vote() && !verdicts.contains(member.id.server_id) &&
+           replicas.dependencies().liveness.IsReachable(member.id.server_id);
+  };
+  for (const auto& [tablet_id, replica] : replicas.replicas()) {
+    const raft::Group& group = replica->group();
+    const auto& members = group.GetActiveConfiguration().members;
+    const auto* successor = std::ranges::find_if(members, is_healthy_voter);
+    // A follower that is cut off from the leader has lost it, but the others refuse its pre-votes.
+    const bool is_affected = group.leader_id()
+                                 ? group.leader_id() == leader_id
+                                 : group.GetActiveConfiguration().FindMember(leader_id) != nullptr;
+    if (is_affected && successor != members.end() && successor->id == group.self()) {
+      replica->GetGroupForInput().Campaign();
+    }
+  }
+}
+
 }  // namespace
 
 void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done) {
@@ -43,6 +64,20 @@ void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas,
   replicas.AvoidLeaderships();
   WaitForNewLeaders(environment, replicas, std::move(led_tablet_ids),
                     environment.GetTime() + kTimeout, std::move(on_done));
+}
+
+void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id) {
+  const auto verdict = verdicts.find(server_id);
+  const ReplicaDependencies& dependencies = replicas.dependencies();
+  if (server_id == dependencies.server_state.server_id()) {
+    replicas.SetDegraded(verdict != verdicts.end());
+  } else if (verdict == verdicts.end()) {
+    // The leaders probe it, and so learn that it accepts leaderships again.
+    if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
+  } else if (verdict->second.has_quorum &&
+             verdict->second.degradation.reason() == proto::Degradation::SLOW_RESPONSES) {
+    TakeOverLeaderships(replicas, verdicts, server_id);
+  }
 }
 
 }  // namespace nyala::replication

@@ -1,11 +1,15 @@
-// Moves a stopping server's leaderships to other replicas.
+// Moves the leaderships of a stopping or degraded server to other replicas.
 #pragma once
 
+#include "replication/health/verdicts.h"
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
 
 // See Host::HandOverLeaderships().
 void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done);
+
+// Follows a change of the verdict on `server_id`, which may be this server.
+void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id);
 
 }  // namespace nyala::replication

@@ -49,7 +49,7 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   is_corrupt_ = false;
-  GetGroupForInput().SetAvoidsLeadership(replicas_.is_stopping());
+  GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
   NYALA_ASSIGN_OR_RETURN(state_machine_,
                          environment_.delegate->CreateStateMachine(*this, std::move(snapshot)));
   SetPeers(ListPeers());

@@ -197,8 +197,13 @@ void ReplicaSet::OnServerSuspected(ServerId server_id) {
 
 void ReplicaSet::AvoidLeaderships() {
   is_stopping_ = true;
+  SetDegraded(is_degraded_);
+}
+
+void ReplicaSet::SetDegraded(bool is_degraded) {
+  is_degraded_ = is_degraded;
   for (const auto& [tablet_id, replica] : replicas_) {
-    replica->GetGroupForInput().SetAvoidsLeadership(true);
+    replica->GetGroupForInput().SetAvoidsLeadership(AvoidsLeaderships() || replica->is_corrupt());
   }
 }
 

@@ -78,7 +78,9 @@ class ReplicaSet {
 
   // The server is stopping. Also covers the replicas that are added later.
   void AvoidLeaderships();
-  bool is_stopping() const { return is_stopping_; }
+  // Likewise, for as long as the server is degraded.
+  void SetDegraded(bool is_degraded);
+  bool AvoidsLeaderships() const { return is_stopping_ || is_degraded_; }
 
   void ScheduleProcessing(HostedReplica& replica);
 
@@ -118,6 +120,7 @@ class ReplicaSet {
   bool is_flush_scheduled_ = false;
   bool is_stopping_ = false;
   FailoverTimer failover_timer_{environment_.runtime};
+  bool is_degraded_ = false;
 };
 
 }  // namespace nyala::replication

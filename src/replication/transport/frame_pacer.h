@@ -36,7 +36,9 @@ class QueueingDelayEstimator {
 class FramePacer {
  public:
   void RecordFrame(Duration queueing_delay, size_t byte_count) {
-    mean_delay_ += (std::min(queueing_delay, kMaxSampleDelay) - mean_delay_) / kFrameCount;
+    // With this bound, the late frames of a minority of the peers barely move the mean.
+    const Duration max_delay = std::min(2 * mean_delay_ + kMinMeanDelay, kMaxSampleDelay);
+    mean_delay_ += (std::min(queueing_delay, max_delay) - mean_delay_) / kFrameCount;
     mean_byte_count_ += (static_cast<double>(byte_count) - mean_byte_count_) / kFrameCount;
   }
 

@@ -147,9 +147,27 @@ TEST_F(RoutingTest, ConnectionResetDoesNotWaitForAnElection) {
   EXPECT_LT(world().now() - start, 100ms);
 }
 
-TEST_F(RoutingTest, UnreachableLeaderCostsFewRequests) {
-  const std::string leader = GetNode(LocateId(0).leader_address).name();
-  world().network().SetLinkBlocked(client().name(), leader, true);
+TEST_F(RoutingTest, UnreachableLeaderIsCalledThroughARelayUntilItsLinkHeals) {
+  simulation::SimulatedNode& leader = GetNode(LocateId(0).leader_address);
+  world().network().SetLinkBlocked(client().name(), leader.name(), true);
+  EXPECT_LT(TimeWrite(client()), 100ms);
+  EXPECT_LT(TimeWrite(client()), 20ms);
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 3));
+  EXPECT_EQ(client().GetCounter("relays_selected_total"), 1);
+  world().network().Heal();
+  world().RunFor(5s);
+  const int64_t probe_count = client().GetCounter("server_probes_total");
+  world().RunFor(5s);
+  EXPECT_EQ(client().GetCounter("server_probes_total"), probe_count);
+  EXPECT_EQ(leader.metrics().GetMetric("server_degradations_total").value(), 0);
+}
+
+TEST_F(RoutingTest, UnavailableTabletCostsFewRequests) {
+  const TabletLocation tablet = LocateId(0);
+  const std::string& follower =
+      tablet.voter_addresses[tablet.voter_addresses[0] == tablet.leader_address ? 1 : 0];
+  world().network().Partition({GetNode(tablet.leader_address).name()});
+  world().network().Partition({GetNode(follower).name()});
   const int64_t request_count = client().GetCounter("tserver_requests_total");
   EXPECT_THAT(client().GetRows({0}, 20s), HasError(StatusCode::kUnavailable, "timed out"));
   EXPECT_LT(client().GetCounter("tserver_requests_total") - request_count, 30);

@@ -113,10 +113,11 @@ void SimulatedClusterFixture::StartServers() {
                                              .listen_address = host.advertised_address,
                                              .master_addresses = master_addresses_,
                                              .repair_delay = kRepairDelay,
+                                             .degraded_drain_delay = kDrainDelay,
                                              .batch_tablet_count = 50});
     });
   }
-  for (int index = 0; index < 5; ++index) {
+  for (int index = 0; index < tserver_count_; ++index) {
     add_node(absl::StrCat("tserver", index), [this](const Runtime& runtime, const auto& host) {
       return tserver::TabletServer::Start(runtime, {.host = host,
                                                     .listen_address = host.advertised_address,

@@ -88,9 +88,12 @@ class TestClient {
 class SimulatedClusterFixture : public testing::Test {
  protected:
   static constexpr Duration kRepairDelay = 30s;
+  static constexpr Duration kDrainDelay = 1min;
   static constexpr Duration kRetryRecordLifetime = 2min;
 
-  // Starts three masters and five tablet servers, and initializes the cluster.
+  explicit SimulatedClusterFixture(int tserver_count = 5) : tserver_count_(tserver_count) {}
+
+  // Starts three masters and the tablet servers, and initializes the cluster.
   void SetUp() override;
 
   virtual bool ShouldRelayHeartbeats() const { return true; }
@@ -110,6 +113,7 @@ class SimulatedClusterFixture : public testing::Test {
   const std::vector<std::string>& master_addresses() const { return master_addresses_; }
 
  private:
+  const int tserver_count_;
   simulation::SimulatedWorld world_{/*seed=*/1};
   std::vector<std::string> master_addresses_ = {"master0:7051", "master1:7051", "master2:7051"};
   std::vector<std::unique_ptr<TestClient>> clients_;

@@ -1,0 +1,27 @@
+// The attempts of several tablet calls that travel to one server together.
+#pragma once
+
+#include <vector>
+
+#include "client/routing/replica_selection.h"
+#include "client/routing/tablet_call.h"
+
+namespace nyala::client {
+
+struct TabletRequest {
+  Destination destination;
+  // Its calls are also in flight to `destination.suspect`. The first answer to each call counts.
+  bool is_hedge = false;
+  std::vector<TabletCallRef> calls;  // Null once the attempt has ended.
+  size_t pending_call_count = 0;
+  uint64_t byte_count = 0;
+
+  // Set when it is sent.
+  const Server* relay = nullptr;
+  bool is_bulk = false;
+  MonotonicTime send_time;
+  MonotonicTime last_check_time;
+  MonotonicTime next_check_time;
+};
+
+}  // namespace nyala::client

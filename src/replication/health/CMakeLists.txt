@@ -1,0 +1,1 @@
+nyala_add_library(replication_health nyala_replication_liveness)

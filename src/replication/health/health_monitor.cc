@@ -1,0 +1,245 @@
+#include "replication/health/health_monitor.h"
+
+#include <algorithm>
+
+#include "rpc/degradation.h"
+#include "rpc/forwarding.h"
+
+namespace nyala::replication {
+namespace {
+
+using proto::Degradation;
+
+constexpr Duration kEvaluationInterval = 20ms;
+// A longer time between two evaluations may be a pause of this process.
+constexpr Duration kMaxElapsedTime = 50ms;
+// The base round trip follows a permanently longer route by 36 ms per hour.
+constexpr int kBaseRoundTripDivisor = 100'000;
+// A shorter silence is reported as slowness.
+constexpr Duration kMinUnreachableDuration = 500ms;
+constexpr Duration kAddressProbeInterval = 1s;
+constexpr Duration kMinAddressProbeTimeout = 75ms;
+// A TCP and a TLS handshake and the call take three.
+constexpr int kAddressProbeRoundTripCount = 8;
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(HostEnvironment& environment, const ServerState& server_state,
+                             PeerTransport& transport, const Liveness& liveness,
+                             VerdictCallback on_verdict)
+    : environment_(environment),
+      server_state_(server_state),
+      transport_(transport),
+      liveness_(liveness),
+      on_verdict_(std::move(on_verdict)),
+      address_prober_(environment.runtime) {}
+
+void HealthMonitor::Start() {
+  transport_.SetControlHandler<proto::HealthReport>(
+      Channel::kHealth, [this](ServerId sender_id, const proto::HealthReport& report) {
+        OnReportReceived(sender_id, report);
+      });
+  environment_.rpc_server.SetRequestObserver(
+      [this](const rpc::RequestHeader& header) { OnRequest(header); });
+  environment_.rpc_server.SetRelayHandler(
+      [this](const rpc::RequestHeader& header, std::string_view request, rpc::ServerCallPtr call) {
+        rpc::ForwardRequest(environment_.rpc_client, server_state_.GetAddress(header.server_id),
+                            header, request, std::move(call));
+      });
+}
+
+const std::vector<ServerId>& HealthMonitor::ListSuspectPeers() {
+  if (suspect_ids_) return *suspect_ids_;
+  if (verdicts_.contains(server_state_.server_id())) return suspect_ids_.emplace();
+  suspect_ids_ = liveness_.ListSuspectPeers();
+  for (const auto& [server_id, verdict] : verdicts_) suspect_ids_->push_back(server_id);
+  return *suspect_ids_;
+}
+
+Degradation HealthMonitor::GetDegradation(ServerId server_id) const {
+  const auto entry = verdicts_.find(server_id);
+  if (entry == verdicts_.end()) return {};
+  Degradation degradation = entry->second.degradation;
+  degradation.set_duration_ms((environment_.GetTime() - entry->second.start_time) / 1ms);
+  return degradation;
+}
+
+void HealthMonitor::OnSessionStarted(ServerId server_id, bool is_new_boot) {
+  Peer& peer = peers_[server_id];
+  if (is_new_boot) {
+    peer = {.base_round_trip = peer.base_round_trip};
+    round_trips_.RemovePeer(server_id);
+    sync_latencies_.RemovePeer(server_id);
+  }
+  // The peer may have missed a change.
+  if (!is_new_boot || sent_report_.ByteSizeLong() > 0) {
+    transport_.SendControlMessage(server_id, Channel::kHealth, sent_report_);
+  }
+}
+
+void HealthMonitor::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
+  Peer& peer = peers_[server_id];
+  if (const std::optional<Duration> round_trip = frame.round_trip_time) {
+    std::optional<Duration>& base = peer.base_round_trip;
+    base = std::min(base.value_or(*round_trip), *round_trip);
+    // Jitter and the recovery of a lost packet grow with the distance.
+    round_trips_.RecordDelay(server_id, *round_trip - 2 * *base);
+  }
+  if (std::exchange(peer.sync_latency, frame.sync_latency) != frame.sync_latency) {
+    peer.sync_sample_time = frame.arrival_time;
+    sync_latencies_.RecordDelay(server_id, frame.sync_latency);
+  } else if (frame.arrival_time > peer.sync_sample_time + 2 * frame.sync_latency) {
+    sync_latencies_.RecordDelay(server_id, 0s);
+  }
+  if (frame.arrival_time >= evaluation_time_ + kEvaluationInterval) ScheduleEvaluation();
+}
+
+void HealthMonitor::OnRequest(const rpc::RequestHeader& header) {
+  if (header.route == rpc::Route::kToRelay) {
+    ProbeAddress(header.server_id);
+  } else {
+    client_reachability_.RecordRequest(header, environment_.GetTime());
+  }
+}
+
+// A client with few tablets asks one relay only, so the other peers check what that one reports.
+void HealthMonitor::OnReportReceived(ServerId sender_id, const proto::HealthReport& report) {
+  peers_[sender_id].report = report;
+  for (const Degradation& observation : report.observations()) {
+    if (observation.reason() == Degradation::ADDRESS_UNREACHABLE) {
+      ProbeAddress(ServerId(observation.server_id()));
+    }
+  }
+  ScheduleEvaluation();
+}
+
+void HealthMonitor::ProbeAddress(ServerId server_id) {
+  const auto entry = peers_.find(server_id);
+  const MonotonicTime now = environment_.GetTime();
+  if (entry == peers_.end() || now < entry->second.next_probe_time ||
+      liveness_.IsSuspect(server_id)) {
+    return;
+  }
+  const Duration round_trip =
+      2 * entry->second.base_round_trip.value_or(0s) + round_trips_.GetPeakDelay(server_id);
+  const Duration timeout = kMinAddressProbeTimeout + kAddressProbeRoundTripCount * round_trip;
+  entry->second.next_probe_time = now + timeout + kAddressProbeInterval;
+  address_prober_.ProbeAddress(
+      {server_state_.GetAddress(server_id), server_state_.cluster_id(), server_id, timeout},
+      [this, server_id](const absl::Status& status) {
+        // A server that is silent is for Liveness to judge.
+        peers_[server_id].address_error =
+            liveness_.IsSuspect(server_id) ? "" : std::string(status.message());
+        ScheduleEvaluation();
+      });
+}
+
+// After a pause of this process, the frames of all peers are read before any is judged.
+void HealthMonitor::ScheduleEvaluation() {
+  if (std::exchange(is_evaluation_scheduled_, true)) return;
+  environment_.runtime.executor.RunAfterIo([this] { Evaluate(); });
+}
+
+void HealthMonitor::Evaluate() {
+  is_evaluation_scheduled_ = false;
+  suspect_ids_.reset();
+  const MonotonicTime now = environment_.GetTime();
+  UpdatePeers(std::min(now - std::exchange(evaluation_time_, now), kMaxElapsedTime));
+  round_trips_.Evaluate(now);
+  sync_latencies_.Evaluate(now);
+
+  const ServerId self_id = server_state_.server_id();
+  proto::HealthReport report = CollectObservations(now);
+  ReportMap reports = {{self_id, &report}};
+  for (const auto& [server_id, peer] : peers_) {
+    if (liveness_.IsRunning(server_id)) reports.emplace(server_id, &peer.report);
+  }
+  VerdictMap verdicts = ComputeVerdicts(self_id, reports, verdicts_);
+  for (const auto& [server_id, verdict] : verdicts) {
+    if (verdict.has_quorum || server_id == self_id) *report.add_verdicts() = verdict.degradation;
+  }
+  if (report.SerializeAsString() != sent_report_.SerializeAsString()) {
+    sent_report_ = std::move(report);
+    for (const auto& [server_id, peer] : peers_) {
+      transport_.SendControlMessage(server_id, Channel::kHealth, sent_report_);
+    }
+  }
+  ApplyVerdicts(std::move(verdicts));
+}
+
+void HealthMonitor::UpdatePeers(Duration elapsed) {
+  std::erase_if(peers_, [&](const auto& entry) {
+    if (transport_.FindConnection(entry.first) != nullptr) return false;
+    round_trips_.RemovePeer(entry.first);
+    sync_latencies_.RemovePeer(entry.first);
+    return true;
+  });
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.base_round_trip) *peer.base_round_trip += elapsed / kBaseRoundTripDivisor;
+    if (!liveness_.IsSuspect(server_id)) {
+      peer.outage_duration = {};
+      if (!peer.address_error.empty()) ProbeAddress(server_id);
+    } else {
+      peer.outage_duration += elapsed;
+      round_trips_.RecordOutage(server_id, elapsed);
+    }
+  }
+}
+
+Degradation::Reason HealthMonitor::ObservePeer(ServerId server_id, const Peer& peer) const {
+  if (peer.outage_duration >= kMinUnreachableDuration) return Degradation::UNREACHABLE_FOR_PEERS;
+  if (round_trips_.IsOutlier(server_id)) return Degradation::SLOW_RESPONSES;
+  if (!peer.address_error.empty()) return Degradation::ADDRESS_UNREACHABLE;
+  return sync_latencies_.IsOutlier(server_id) ? Degradation::SLOW_DISK : Degradation::NONE;
+}
+
+proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
+  proto::HealthReport report;
+  const auto add_observation = [&](ServerId server_id, Degradation::Reason reason) {
+    Degradation* observation = report.add_observations();
+    observation->set_server_id(server_id.value());
+    observation->set_reason(reason);
+    return observation;
+  };
+  for (const auto& [server_id, peer] : peers_) {
+    const Degradation::Reason reason = ObservePeer(server_id, peer);
+    if (reason == Degradation::NONE) continue;
+    Degradation* observation = add_observation(server_id, reason);
+    if (reason == Degradation::ADDRESS_UNREACHABLE) observation->set_detail(peer.address_error);
+  }
+  // A server to which most peers look degraded is probably degraded itself.
+  if (static_cast<size_t>(report.observations_size()) > peers_.size() / 2) report.Clear();
+  if (client_reachability_.AreMostClientsRelayed(now)) {
+    add_observation(server_state_.server_id(), Degradation::UNREACHABLE_FOR_CLIENTS);
+  }
+  return report;
+}
+
+void HealthMonitor::ApplyVerdicts(VerdictMap verdicts) {
+  const VerdictMap previous = std::exchange(verdicts_, std::move(verdicts));
+  const Runtime& runtime = environment_.runtime;
+  for (const auto& [server_id, verdict] : previous) {
+    if (verdicts_.contains(server_id)) continue;
+    if (server_id == server_state_.server_id()) {
+      runtime.logger.LogInfo("This server is no longer degraded");
+      runtime.metrics.GetMetric("server_is_degraded").Set(0);
+    }
+    on_verdict_(server_id);
+  }
+  for (auto& [server_id, verdict] : verdicts_) {
+    const auto old_verdict = previous.find(server_id);
+    const bool is_new = old_verdict == previous.end();
+    verdict.start_time = is_new ? evaluation_time_ : old_verdict->second.start_time;
+    if (is_new && server_id == server_state_.server_id()) {
+      runtime.logger.LogWarning("This server is degraded, and gives up its leaderships: %s",
+                                rpc::DescribeDegradation(verdict.degradation));
+      runtime.metrics.CountEvent("server_degradations_total");
+      runtime.metrics.GetMetric("server_is_degraded").Set(1);
+    }
+    if (is_new || (verdict.has_quorum && !old_verdict->second.has_quorum)) {
+      on_verdict_(server_id);
+    }
+  }
+}
+
+}  // namespace nyala::replication

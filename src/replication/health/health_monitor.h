@@ -1,0 +1,86 @@
+// Finds the servers, this one included, that run but should not lead.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "replication/health/client_reachability.h"
+#include "replication/health/outlier_detector.h"
+#include "replication/health/verdicts.h"
+#include "replication/host_environment.h"
+#include "replication/liveness/liveness.h"
+#include "replication/transport/peer_transport.h"
+#include "rpc/address_prober.h"
+
+namespace nyala::replication {
+
+// It measures the frames that peers exchange anyway, and has no timer. While all servers are
+// healthy it sends nothing. Nothing here is needed for safety.
+class HealthMonitor {
+ public:
+  // Gets a server, which may be this one, whose entry in verdicts() is new, gone, or has a quorum.
+  using VerdictCallback = absl::AnyInvocable<void(ServerId)>;
+
+  HealthMonitor(HostEnvironment& environment, const ServerState& server_state,
+                PeerTransport& transport, const Liveness& liveness, VerdictCallback on_verdict);
+
+  // Also makes this server relay its clients' requests.
+  void Start();
+
+  const VerdictMap& verdicts() const { return verdicts_; }
+
+  // See Host.
+  const std::vector<ServerId>& ListSuspectPeers();
+  proto::Degradation GetDegradation(ServerId server_id) const;
+
+  void OnPeerSuspected() { suspect_ids_.reset(); }
+
+  // See TransportCallbacks.
+  void OnSessionStarted(ServerId server_id, bool is_new_boot);
+  void OnFrameReceived(ServerId server_id, const ReceivedFrame& frame);
+
+ private:
+  struct Peer {
+    // The link's lowest round trip, so that distance is no degradation. It rises slowly.
+    std::optional<Duration> base_round_trip;
+    proto::HealthReport report;
+    // A frame repeats the duration of the last sync. These are from the last that did not.
+    Duration sync_latency{};
+    MonotonicTime sync_sample_time;
+    Duration outage_duration{};  // Zero while it runs.
+    std::string address_error;   // Of the last probe.
+    MonotonicTime next_probe_time;
+  };
+
+  void OnRequest(const rpc::RequestHeader& header);
+  void OnReportReceived(ServerId sender_id, const proto::HealthReport& report);
+  void ProbeAddress(ServerId server_id);
+  void ScheduleEvaluation();
+  void Evaluate();
+  void UpdatePeers(Duration elapsed);
+  proto::Degradation::Reason ObservePeer(ServerId server_id, const Peer& peer) const;
+  proto::HealthReport CollectObservations(MonotonicTime now);
+  void ApplyVerdicts(VerdictMap verdicts);
+
+  HostEnvironment& environment_;
+  const ServerState& server_state_;
+  PeerTransport& transport_;
+  const Liveness& liveness_;
+  VerdictCallback on_verdict_;
+  std::map<ServerId, Peer> peers_;
+  OutlierDetector round_trips_{
+      {.min_slow_delay = 15ms, .max_slow_time = 100ms, .leak_divisor = 25}};
+  // A leader commits without its own sync, so a slow disk is less urgent.
+  OutlierDetector sync_latencies_{
+      {.min_slow_delay = 100ms, .max_slow_time = 6s, .leak_divisor = 1}};
+  ClientReachability client_reachability_;
+  rpc::AddressProber address_prober_;
+  VerdictMap verdicts_;
+  std::optional<std::vector<ServerId>> suspect_ids_;  // Cached until the next evaluation.
+  proto::HealthReport sent_report_;
+  MonotonicTime evaluation_time_;
+  bool is_evaluation_scheduled_ = false;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,52 @@
+// Finds the peers whose delay is far above that of the other peers. Has no I/O.
+#pragma once
+
+#include <optional>
+
+#include "absl/container/btree_map.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace nyala::replication {
+
+// A sample is slow if it exceeds `min_slow_delay` and several times the median of all peers' recent
+// peaks. So a delay that most peers share, such as an overload or this server's own, marks nobody.
+// Each peer has a leaky bucket of slow time, which one long stall fills as well as many short ones.
+// See journal/server-health.md.
+class OutlierDetector {
+ public:
+  struct Options {
+    Duration min_slow_delay{};
+    Duration max_slow_time{};  // A peer with this much in its bucket is an outlier.
+    int leak_divisor = 1;      // The bucket loses one part in this many of the other time.
+  };
+
+  explicit OutlierDetector(Options options) : options_(options) {}
+
+  void RecordDelay(ServerId server_id, Duration delay);
+  // Counts as slow for `duration`, whatever the other peers do.
+  void RecordOutage(ServerId server_id, Duration duration);
+  void RemovePeer(ServerId server_id) { peers_.erase(server_id); }
+
+  // Judges the samples since the last call together.
+  void Evaluate(MonotonicTime now);
+
+  bool IsOutlier(ServerId server_id) const;
+  Duration GetPeakDelay(ServerId server_id) const;
+
+ private:
+  struct Peer {
+    std::optional<Duration> pending_delay;  // The highest sample since `evaluation_time`.
+    std::optional<MonotonicTime> evaluation_time;
+    Duration peak_delay{};  // Decays exponentially.
+    Duration slow_time{};
+    bool is_outlier = false;
+  };
+
+  void AddSlowTime(Peer& peer, Duration duration) const;
+
+  const Options options_;
+  absl::btree_map<ServerId, Peer> peers_;
+};
+
+}  // namespace nyala::replication

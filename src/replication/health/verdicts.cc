@@ -1,0 +1,56 @@
+#include "replication/health/verdicts.h"
+
+#include <algorithm>
+
+namespace nyala::replication {
+namespace {
+
+// One observer cannot tell a bad link from a bad server. With more peers, two bad links to one
+// server become likely too.
+size_t GetQuorumSize(size_t peer_count) { return peer_count < 7 ? 2 : 3; }
+
+VerdictMap CollectCandidates(ServerId self_id, const ReportMap& reports,
+                             const VerdictMap& previous) {
+  VerdictMap candidates;
+  absl::btree_map<ServerId, size_t> observer_counts;
+  for (const auto& [reporter_id, report] : reports) {
+    // To a degraded server, healthy ones look slow.
+    const bool is_trusted = !previous.contains(reporter_id);
+    for (const proto::Degradation& observation : report->observations()) {
+      const ServerId server_id(observation.server_id());
+      if (server_id == reporter_id) {
+        candidates.try_emplace(server_id, Verdict{observation});
+      } else if (is_trusted && reports.contains(server_id) &&
+                 ++observer_counts[server_id] == GetQuorumSize(reports.size() - 1)) {
+        candidates[server_id] = {observation, /*has_quorum=*/true};
+      }
+    }
+    if (reporter_id == self_id) continue;
+    // A server that is cut off from its observers learns their verdict from its other peers.
+    for (const proto::Degradation& verdict : report->verdicts()) {
+      const ServerId server_id(verdict.server_id());
+      if (server_id == reporter_id || (server_id == self_id && is_trusted)) {
+        candidates.try_emplace(server_id, Verdict{verdict});
+      }
+    }
+  }
+  return candidates;
+}
+
+}  // namespace
+
+VerdictMap ComputeVerdicts(ServerId self_id, const ReportMap& reports, const VerdictMap& previous) {
+  const VerdictMap candidates = CollectCandidates(self_id, reports, previous);
+  const size_t max_count = (reports.size() - 1) / 2;
+  VerdictMap verdicts;
+  for (const bool was_degraded : {true, false}) {
+    for (const auto& [server_id, verdict] : candidates) {
+      if (previous.contains(server_id) == was_degraded && verdicts.size() < max_count) {
+        verdicts.emplace(server_id, verdict);
+      }
+    }
+  }
+  return verdicts;
+}
+
+}  // namespace nyala::replication

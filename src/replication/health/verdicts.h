@@ -1,0 +1,27 @@
+// Combines the health reports of a server and its peers into the set of degraded servers. Has no
+// I/O. See journal/server-health.md.
+#pragma once
+
+#include "absl/container/btree_map.h"
+#include "base/ids.h"
+#include "base/units.h"
+#include "proto/health.pb.h"
+
+namespace nyala::replication {
+
+struct Verdict {
+  proto::Degradation degradation;
+  // Enough servers observe it. Otherwise the degraded server has said so itself, or is this server.
+  bool has_quorum = false;
+  MonotonicTime start_time;  // Set by HealthMonitor.
+};
+
+using VerdictMap = absl::btree_map<ServerId, Verdict>;
+using ReportMap = absl::btree_map<ServerId, const proto::HealthReport*>;
+
+// `reports` has an entry for this server and for each running peer; no other server gets a verdict.
+// A server's observation of itself needs no quorum. At most half as many servers as there are peers
+// are degraded, and those in `previous` come first.
+VerdictMap ComputeVerdicts(ServerId self_id, const ReportMap& reports, const VerdictMap& previous);
+
+}  // namespace nyala::replication

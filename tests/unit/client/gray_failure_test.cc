@@ -1,0 +1,342 @@
+// Latency while servers are degraded rather than dead. Times are simulated, so the bounds are
+// exact.
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using simulation::LinkImpairment;
+using simulation::SimulatedNode;
+
+constexpr int kServerCount = 9;
+constexpr int kRowCount = 1000;
+constexpr Duration kFaultDuration = 5s;
+
+class GrayFailureTest : public SimulatedClusterFixture {
+ protected:
+  struct Sample {
+    Duration start_time{};  // Since the start of RunLoad().
+    Duration latency = Duration::max();
+  };
+  using Samples = std::map<std::string, std::deque<Sample>>;  // By kind of request.
+  using TickCallback = std::function<void(Duration elapsed)>;
+
+  GrayFailureTest() : SimulatedClusterFixture(kServerCount) {}
+
+  void SetUp() override {
+    SimulatedClusterFixture::SetUp();
+    CreateTable(DefineHashTable(90), MakePairs(0, kRowCount));
+    for (int index = 0; index < 3; ++index) busy_clients_.push_back(&OpenOtherClient());
+    for (int index = 0; index < 20; ++index) idle_clients_.push_back(&OpenOtherClient());
+    for (int index = 0; index < 40; ++index) new_clients_.push_back(&AddClient());
+    world().RunFor(5s);
+    baseline_ = RunLoad(2s);
+  }
+
+  // Sends open loop. A request that fails keeps an infinite latency.
+  Samples RunLoad(Duration duration, const TickCallback& on_tick = nullptr) {
+    const auto samples = std::make_shared<Samples>();
+    for (int64_t tick = 0; tick < duration / 1ms; ++tick) {
+      if (on_tick) on_tick(tick * 1ms);
+      const auto start_sample = [&](const char* kind) {
+        Sample& sample = (*samples)[kind].emplace_back(Sample{tick * 1ms});
+        return [this, samples, &sample, start = world().now()](const absl::Status& status) {
+          if (status.ok()) sample.latency = world().now() - start;
+        };
+      };
+      TestClient& busy = *busy_clients_[tick % busy_clients_.size()];
+      TestClient& idle = *idle_clients_[tick / 50 % idle_clients_.size()];
+      if (tick % 20 == 0) StartWrite(busy, start_sample("write"));
+      if (tick % 2 == 1) StartGet(busy, busy.table(), start_sample("get"));
+      if (tick % 100 == 2) StartScan(busy, start_sample("scan"));
+      if (tick % 50 == 3) StartGet(idle, idle.table(), start_sample("idle client"));
+      if (tick % 200 == 4 && !new_clients_.empty()) StartNewClient(start_sample("new client"));
+      world().RunFor(1ms);
+    }
+    world().RunFor(300ms);
+    return *samples;
+  }
+
+  static Duration GetPercentile(const std::deque<Sample>& samples, size_t percent,
+                                Duration min_start_time = {}) {
+    std::vector<Duration> latencies;
+    for (const Sample& sample : samples) {
+      if (sample.start_time >= min_start_time) latencies.push_back(sample.latency);
+    }
+    std::ranges::sort(latencies);
+    return latencies[(latencies.size() - 1) * percent / 100];
+  }
+
+  // A client that has heard nothing of the fault needs a hedge or a probe to find it.
+  void ExpectLatencyIsUnaffected(const TickCallback& on_tick = nullptr) {
+    for (const auto& [kind, samples] : RunLoad(kFaultDuration, on_tick)) {
+      const Duration baseline = GetPercentile(baseline_[kind], 99);
+      const Duration p99 = GetPercentile(samples, 99, 1s);
+      const Duration maximum = GetPercentile(samples, 100);
+      const std::string summary =
+          absl::StrFormat("%s: p99 %.1f ms, and %.1f ms before the fault; maximum %.1f ms", kind,
+                          p99 / 1.0ms, baseline / 1.0ms, maximum / 1.0ms);
+      RecordProperty(kind, summary);
+      EXPECT_LE(maximum, 300ms) << summary;
+      const Duration allowance =
+          absl::EndsWith(kind, "client") ? CoreOptions().min_hedge_delay : 0s;
+      EXPECT_LE(p99, 2 * baseline + allowance) << summary;
+    }
+  }
+
+  // Applies to the links between the nodes whose names start with the prefixes.
+  void ImpairLinks(const std::string& source_prefix, const std::string& target_prefix,
+                   LinkImpairment impairment) {
+    for (const SimulatedNode* source : FindNodes(source_prefix)) {
+      for (const SimulatedNode* target : FindNodes(target_prefix)) {
+        world().network().SetLinkImpairment(source->name(), target->name(), impairment);
+      }
+    }
+  }
+
+  void BlockLinks(const std::string& name, const std::string& other_prefix) {
+    for (const SimulatedNode* other : FindNodes(other_prefix)) {
+      world().network().SetLinkBlocked(name, other->name(), true);
+      world().network().SetLinkBlocked(other->name(), name, true);
+    }
+  }
+
+  TickCallback MakeStutter(const std::string& name, Duration pause, Duration period) {
+    return [&node = GetNode(name), pause, period](Duration elapsed) {
+      if (elapsed % period == 0s) node.Pause();
+      if (elapsed % period == pause) node.Resume();
+    };
+  }
+
+  std::vector<SimulatedNode*> FindNodes(const std::string& prefix) {
+    std::vector<SimulatedNode*> nodes;
+    for (const auto& node : world().nodes()) {
+      if (absl::StartsWith(node->name(), prefix)) nodes.push_back(node.get());
+    }
+    return nodes;
+  }
+
+  int64_t SumMetric(const std::string& node_prefix, std::string_view metric_name) {
+    int64_t sum = 0;
+    for (SimulatedNode* node : FindNodes(node_prefix)) {
+      sum += node->metrics().GetMetric(metric_name).value();
+    }
+    return sum;
+  }
+
+  int64_t CountLeaderships(const std::string& name) {
+    return std::ranges::count(client().ListTablets(), name + ":7051",
+                              &TabletLocation::leader_address);
+  }
+
+  void ExpectDemotedServers(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      EXPECT_EQ(SumMetric(name, "server_is_degraded"), 1) << name;
+      EXPECT_EQ(CountLeaderships(name), 0) << name;
+    }
+    EXPECT_EQ(SumMetric("tserver", "server_is_degraded"), std::ssize(names));
+  }
+
+  std::string FindLeaderMaster() {
+    return GetNode(client().CheckCluster().status.leader_master).name();
+  }
+
+  std::vector<TestClient*> busy_clients_;
+
+ private:
+  using DoneCallback = std::function<void(const absl::Status&)>;
+
+  void StartWrite(TestClient& writer, const DoneCallback& on_done) {
+    const int64_t first_id = ++request_count_ * 37 % (kRowCount - 50);
+    writer.core().Write(PrepareWrite(writer.table(), Operation::kUpsert,
+                                     MakeRows(MakePairs(first_id, first_id + 50))),
+                        60s, [on_done](const WriteResult& result) { on_done(result.status); });
+  }
+
+  void StartGet(TestClient& reader, const TableHandle& table, const DoneCallback& on_done) {
+    reader.core().GetRows(table, {{++request_count_ % kRowCount}}, 60s,
+                          [on_done](const auto& result) { on_done(result.status()); });
+  }
+
+  static void ReadScan(const std::shared_ptr<ScanStream>& scan, const DoneCallback& on_done) {
+    scan->ReadBatch([scan, on_done](const auto& batch) {
+      batch.ok() && *batch ? ReadScan(scan, on_done) : on_done(batch.status());
+    });
+  }
+
+  static void StartScan(TestClient& reader, const DoneCallback& on_done) {
+    reader.core().OpenScan(reader.table(), {}, [on_done](const auto& scan) {
+      scan.ok() ? ReadScan(*scan, on_done) : on_done(scan.status());
+    });
+  }
+
+  void StartNewClient(const DoneCallback& on_done) {
+    TestClient& reader = *new_clients_.back();
+    new_clients_.pop_back();
+    reader.core().OpenTable("events", 60s, [this, &reader, on_done](const auto& table) {
+      table.ok() ? StartGet(reader, **table, on_done) : on_done(table.status());
+    });
+  }
+
+  std::vector<TestClient*> idle_clients_;
+  std::vector<TestClient*> new_clients_;
+  Samples baseline_;
+  int64_t request_count_ = 0;
+};
+
+TEST_F(GrayFailureTest, SilentLoss) {
+  GetNode("tserver0").Crash(simulation::CrashKind::kPowerLoss);
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_F(GrayFailureTest, ServerThatClientsCannotReach) {
+  BlockLinks("tserver0", "client");
+  ExpectLatencyIsUnaffected();
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, ServerThatAcceptsNoNewConnection) {
+  ImpairLinks("", "tserver0", {.drops_new_connections = true});
+  world().network().ResetConnections(busy_clients_[0]->name());
+  ExpectLatencyIsUnaffected();
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, HeavyPacketLoss) {
+  ImpairLinks("tserver0", "", {.loss_percent = 25});
+  ExpectLatencyIsUnaffected();
+  EXPECT_EQ(CountLeaderships("tserver0"), 0);
+}
+
+TEST_F(GrayFailureTest, LightPacketLoss) {
+  ImpairLinks("tserver0", "", {.loss_percent = 5});
+  ExpectLatencyIsUnaffected();
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, DelayedPackets) {
+  ImpairLinks("tserver0", "", {.delay = 100ms});
+  ExpectLatencyIsUnaffected();
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, DelayThatGrowsWithoutASilence) {
+  ExpectLatencyIsUnaffected([&](Duration elapsed) {
+    if (elapsed % 10ms == 0s)
+      ImpairLinks("tserver0", "", {.delay = std::min<Duration>(elapsed / 2, 400ms)});
+  });
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, ServerCutOffFromHalfOfItsPeers) {
+  for (int index = 1; index <= 4; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
+  ExpectLatencyIsUnaffected();
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, StutteringServer) {
+  ExpectLatencyIsUnaffected(MakeStutter("tserver0", 300ms, 350ms));
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, StutterBelowTheSuspicionTimeout) {
+  ExpectLatencyIsUnaffected(MakeStutter("tserver0", 25ms, 30ms));
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, LeaderMasterThatClientsCannotReach) {
+  BlockLinks(FindLeaderMaster(), "client");
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_F(GrayFailureTest, DelayedLeaderMaster) {
+  ImpairLinks(FindLeaderMaster(), "", {.delay = 100ms});
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_F(GrayFailureTest, LossyLeaderMaster) {
+  ImpairLinks(FindLeaderMaster(), "", {.loss_percent = 25});
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_F(GrayFailureTest, StutteringLeaderMaster) {
+  ExpectLatencyIsUnaffected(MakeStutter(FindLeaderMaster(), 300ms, 350ms));
+}
+
+TEST_F(GrayFailureTest, TwoDegradedServersAreBothDemoted) {
+  ImpairLinks("tserver0", "", {.delay = 100ms});
+  ImpairLinks("tserver1", "", {.loss_percent = 5});
+  RunLoad(2s);
+  ExpectDemotedServers({"tserver0", "tserver1"});
+}
+
+TEST_F(GrayFailureTest, SlowThirdOfTheServersIsDemotedButNotDrained) {
+  const std::vector<std::string> names = {"tserver0", "tserver1", "tserver2"};
+  for (const std::string& name : names) ImpairLinks(name, "", {.delay = 100ms});
+  RunLoad(2s);
+  EXPECT_EQ(SumMetric("tserver", "server_is_degraded"), 3);
+  world().RunFor(kDrainDelay + 10s);
+  for (const std::string& name : names) EXPECT_EQ(SumMetric(name, "server_is_degraded"), 1);
+  EXPECT_EQ(SumMetric("master", "master_degraded_drains_total"), 0);
+}
+
+TEST_F(GrayFailureTest, ServerThatStaysDegradedIsReportedAndThenDrained) {
+  ImpairLinks("tserver0", "", {.delay = 100ms});
+  world().RunFor(15s);
+  const ClusterHealth health = client().CheckCluster();
+  EXPECT_FALSE(health.is_healthy);
+  EXPECT_THAT(health.problems, testing::ElementsAre(testing::ContainsRegex(
+                                   "tserver0:7051 has been degraded for .* answers its peers")));
+  world().RunFor(kDrainDelay + 10s);
+  EXPECT_EQ(SumMetric("tserver0", "tablet_replicas"), 0);
+}
+
+TEST_F(GrayFailureTest, FlappingServerWaitsLongerEachTimeForItsLeaderships) {
+  SimulatedNode& node = GetNode("tserver0");
+  for (const Duration backoff : {3s, 6s, 12s}) {
+    RunLoad(500ms, MakeStutter(node.name(), 300ms, 1h));
+    world().RunFor(backoff);
+    EXPECT_EQ(CountLeaderships(node.name()), 0);
+    world().RunFor(6s);
+    EXPECT_GT(CountLeaderships(node.name()), 0);
+  }
+}
+
+TEST_F(GrayFailureTest, ServerWithASlowDiskIsDemoted) {
+  GetNode("tserver0").executor().SetMaxWorkDelay(2s);
+  RunLoad(10s);
+  ExpectDemotedServers({"tserver0"});
+}
+
+TEST_F(GrayFailureTest, ClientWithBadLinksDeposesNobody) {
+  const int64_t election_count = SumMetric("", "elections_started_total");
+  const std::string& name = busy_clients_[0]->name();
+  world().network().SetLinkBlocked(name, "tserver0", true);
+  world().network().SetLinkImpairment(name, "tserver1", {.loss_percent = 25});
+  world().network().SetLinkImpairment("tserver2", name, {.delay = 100ms});
+  for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
+    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 300) << kind;
+  }
+  EXPECT_EQ(SumMetric("", "elections_started_total"), election_count);
+}
+
+TEST_F(GrayFailureTest, GeneralSlownessDemotesNobodyAndAddsFewRequests) {
+  RunLoad(1s, [&](Duration elapsed) {
+    if (elapsed % 10ms == 0s) ImpairLinks("tserver", "", {.delay = elapsed / 20});
+  });
+  const int64_t request_count = SumMetric("client", "tserver_requests_total");
+  const int64_t hedge_count = SumMetric("client", "hedged_requests_total");
+  RunLoad(kFaultDuration);
+  EXPECT_EQ(SumMetric("", "server_degradations_total"), 0);
+  EXPECT_LT(SumMetric("client", "hedged_requests_total") - hedge_count,
+            (SumMetric("client", "tserver_requests_total") - request_count) / 10);
+}
+
+}  // namespace
+}  // namespace nyala::client
