@@ -15,9 +15,12 @@ def test_workload_file_has_its_shape(path):
     workload = load_workload(path)
     tablet_count = sum(table.hash_buckets * table.time_ranges for table in workload.tables.values())
     assert workload.description
-    assert workload.cluster.tserver_count == {"customer": 300, "wide": 3000, "scaling": 3}.get(
-        path.parent.name, 6
-    )
+    assert workload.cluster.tserver_count == {
+        "customer": 300,
+        "wide": 3000,
+        "scaling": 3,
+        "small": 9,
+    }.get(path.parent.name, 6)
     replica_count = 4000 if "4000-replicas" in path.stem else 2000
     assert tablet_count == 24 or 3 * tablet_count == replica_count * workload.cluster.tserver_count
 

@@ -9,7 +9,7 @@ from typing import Any
 
 from nyala.bench.cluster import Cluster
 from nyala.bench.generator import GeneratorProcess
-from nyala.bench.interference import DiskHang, InboundBlock
+from nyala.bench.interference import DiskHang, InboundBlock, Stutter
 from nyala.bench.resources import ResourceMonitor
 from nyala.bench.workload import ALL_PROCESSES, LEADER_MASTER, FaultSpec, Workload
 from nyala.errors import Error
@@ -48,7 +48,7 @@ class FaultDriver:
         self._injection: Future[None] | None = None
         self._watch: Future[None] | None = None
         self._peak_unhealthy_count = 0
-        self._interferences: dict[tuple[str, str], DiskHang | InboundBlock] = {}
+        self._interferences: dict[tuple[str, str], DiskHang | InboundBlock | Stutter] = {}
         self.events: list[dict[str, Any]] = []
         self.health_samples: list[dict[str, Any]] = []
         self.probed_tablet_count = 0
@@ -142,6 +142,8 @@ class FaultDriver:
             key, pid = (fault.action, process.name), process.pid
             if fault.action == "hang_disk" and pid:
                 self._interferences[key] = DiskHang(pid)
+            elif fault.action == "stutter" and pid:
+                self._interferences[key] = Stutter(pid, fault.pause_duration, fault.run_duration)
             elif fault.action == "block_inbound" and pid:
                 self._interferences[key] = InboundBlock(
                     pid, int(process.address.rpartition(":")[2])

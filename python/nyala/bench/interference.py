@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import errno
 import os
+import signal
 import socket
 import threading
 from pathlib import Path
@@ -122,6 +123,32 @@ class InboundBlock:
         with socket.socket(fileno=duplicate) as connection:
             if connection.family != socket.AF_UNIX and connection.getsockname()[1] == self._port:
                 connection.setsockopt(socket.SOL_SOCKET, option, value)
+
+
+class Stutter:
+    """Stops and continues a process in turn, until release() or its exit."""
+
+    def __init__(self, pid: int, pause_seconds: float, run_seconds: float) -> None:
+        self._is_released = threading.Event()
+        self._thread = threading.Thread(
+            target=self._send_signals,
+            args=(os.pidfd_open(pid), pause_seconds, run_seconds),
+            daemon=True,
+        )
+        self._thread.start()
+
+    def release(self) -> None:
+        self._is_released.set()
+        self._thread.join()
+
+    def _send_signals(self, pidfd: int, pause_seconds: float, run_seconds: float) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            while not self._is_released.is_set():
+                signal.pidfd_send_signal(pidfd, signal.SIGSTOP)
+                self._is_released.wait(pause_seconds)
+                signal.pidfd_send_signal(pidfd, signal.SIGCONT)
+                self._is_released.wait(run_seconds)
+        os.close(pidfd)
 
 
 def _read_thread_name(task: Path) -> str:

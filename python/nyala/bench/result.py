@@ -26,6 +26,8 @@ CLIENT_OPERATIONS = {
 MAX_EXAMPLE_COUNT = 5
 # A request that started this long before a fault can still be delayed by it.
 FAULT_MARGIN_SECONDS = 0.5
+# The time that the cluster has to work around a fault that lasts.
+SETTLING_SECONDS = 1
 # An observed fault may begin this long before or after its scheduled time.
 OBSERVATION_TOLERANCE_SECONDS = 15
 # A probe write is stalled if its latency exceeds that of the median interval by this factor.
@@ -264,6 +266,8 @@ def _list_phases(
         end_time = _get_recovery_time(fault) + workload["timeline_interval"]
         phases["before"] = (start_time, fault_time - FAULT_MARGIN_SECONDS)
         phases["during"] = (fault_time - FAULT_MARGIN_SECONDS, end_time)
+        if ends := [event["time"] for event in fault["events"] if not event["is_start"]]:
+            phases["settled"] = (fault_time + SETTLING_SECONDS, ends[0])
         if fault["repair_seconds"] is not None:
             phases["repair"] = (fault_time + workload["cluster"]["repair_delay"], end_time)
         if math.isfinite(end_time):

@@ -121,11 +121,13 @@ class ProbeSpec(Section):
 
 
 class FaultSpec(Section):
-    action: Literal["kill", "pause", "restart", "hang_disk", "block_inbound", "observe"]
+    action: Literal["kill", "pause", "restart", "hang_disk", "block_inbound", "stutter", "observe"]
     target: str
     after: Literal["warmup", "previous_fault", "repair_halfway"] = "warmup"
     delay: NonNegative = 0
     duration: Positive | None = None
+    pause_duration: Positive = 0.3
+    run_duration: Positive = 0.05
 
 
 class Workload(Section):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "simulation/cluster/gray_faults.h"
 #include "simulation/cluster/process_faults.h"
 #include "simulation/cluster/space_faults.h"
 
@@ -48,7 +49,7 @@ absl::StatusOr<std::vector<Fault>> FaultInjector::SelectFaults(
   for (const std::vector<Fault>& group :
        {ListProcessFaults(environment_), ListSpaceFaults(environment_),
         network_faults_.ListFaults(), disk_faults_.ListFaults(), overload_faults_.ListFaults(),
-        membership_faults_.ListFaults()}) {
+        membership_faults_.ListFaults(), ListGrayFaults(environment_)}) {
     faults.insert(faults.end(), group.begin(), group.end());
   }
   if (fault_names) {
