@@ -38,7 +38,7 @@ class HedgeBudget {
     return 1 + static_cast<double>(byte_count) / kBytesPerToken;
   }
 
-  double tokens_ = kReservedTokens;
+  double tokens_ = kReservedTokens + 1;  // A client with few requests has earned none.
   MonotonicTime refill_time_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
+// The first voter does not take over if it is cut off from the leader, or lacks the verdict.
+constexpr Duration kTakeoverTimeout = 60ms;
 
 void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
                        std::vector<TabletId> tablet_ids, MonotonicTime deadline, Task on_done) {
@@ -32,7 +34,8 @@ void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
 
 // A TimeoutNow from a slow leader would wait in the queue that makes it slow, so the first healthy
 // voter does not wait for one.
-void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id) {
+void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
+                         bool is_first_voter_overdue) {
   const auto is_healthy_voter = [&](const raft::Member& member) {
     return member.can_vote() && !verdicts.contains(member.id.server_id) &&
            replicas.dependencies().liveness.IsReachable(member.id.server_id);
@@ -41,11 +44,8 @@ void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, Serve
     const raft::Group& group = replica->group();
     const auto& members = group.GetActiveConfiguration().members;
     const auto* successor = std::ranges::find_if(members, is_healthy_voter);
-    // A follower that is cut off from the leader has lost it, but the others refuse its pre-votes.
-    const bool is_affected = group.leader_id()
-                                 ? group.leader_id() == leader_id
-                                 : group.GetActiveConfiguration().FindMember(leader_id) != nullptr;
-    if (is_affected && successor != members.end() && successor->id == group.self()) {
+    const bool is_first = successor != members.end() && successor->id == group.self();
+    if (group.leader_id() == leader_id && (is_first || is_first_voter_overdue)) {
       replica->GetGroupForInput().Campaign();
     }
   }
@@ -76,7 +76,13 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
   } else if (verdict->second.has_quorum &&
              verdict->second.degradation.reason() == proto::Degradation::SLOW_RESPONSES) {
-    TakeOverLeaderships(replicas, verdicts, server_id);
+    TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
+    const HostEnvironment& environment = dependencies.environment;
+    environment.runtime.executor.ScheduleTimer(
+        environment.GetTime() + kTakeoverTimeout, [&replicas, &verdicts, server_id] {
+          if (!verdicts.contains(server_id)) return;
+          TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/true);
+        });
   }
 }
 

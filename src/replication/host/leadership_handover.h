@@ -9,7 +9,8 @@ namespace nyala::replication {
 // See Host::HandOverLeaderships().
 void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done);
 
-// Follows a change of the verdict on `server_id`, which may be this server.
+// Follows a change of the verdict on `server_id`, which may be this server. `verdicts` lives as
+// long as the host.
 void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId server_id);
 
 }  // namespace nyala::replication
