@@ -7,6 +7,7 @@ from contextlib import ExitStack, contextmanager
 import nyala
 from history.faults.cluster import PORT, Cluster
 from history.recording import Recorder, read_clock
+from nyala.bench.interference import Stutter
 
 PROCESS_FAULT_NAMES = [
     "kill_tserver",
@@ -16,6 +17,7 @@ PROCESS_FAULT_NAMES = [
     "pause_master",
     "pause_client",
     "stop_majority",
+    "stutter_server",
 ]
 NETWORK_FAULT_NAMES = [
     "isolate_minority",
@@ -28,6 +30,11 @@ NETWORK_FAULT_NAMES = [
     "reset_connections",
     "delay_commits",
     "drop_replies",
+    "lose_packets",
+    "limit_bandwidth",
+    "block_clients",
+    "cut_half_of_peers",
+    "degrade_client_link",
 ]
 
 
@@ -136,6 +143,44 @@ class TransientFaults:
             yield [client_name]
             with self.kill_servers(tserver_names):
                 pass
+
+    @contextmanager
+    def stutter_server(self):
+        """With the longer run time, the server flaps between live and suspect."""
+        with self._reserve_servers([self._choose_server()]) as names, ExitStack() as stack:
+            for name in names:
+                process = self._cluster.get_process(name)
+                if process.poll() is None:
+                    run_seconds = self._random.choice([0.05, 0.7])
+                    stack.callback(Stutter(process.pid, 0.3, run_seconds).release)
+            yield names
+
+    def lose_packets(self):
+        victims = sorted({self._choose_server() for _ in range(self._random.randint(1, 2))})
+        condition = f"numgen random mod {self._random.choice([4, 20])} == 0"
+        return self._drop_packets([(victims, self._list_hosts())], condition)
+
+    def limit_bandwidth(self):
+        directions = [([self._choose_server()], self._list_hosts())]
+        return self._drop_packets(directions, "limit rate over 200 kbytes/second")
+
+    def block_clients(self):
+        return self._drop_packets([(list(self._client_processes), [self._choose_server()])])
+
+    def cut_half_of_peers(self):
+        victim = [self._choose_server()]
+        others = self._list_servers_except(victim)
+        side = self._random.sample(others, len(others) // 2)
+        return self._drop_packets([(victim, side), (side, victim)])
+
+    def degrade_client_link(self):
+        client = [self._random.choice(list(self._client_processes))]
+        return self._drop_packets([(client, [self._choose_server()])], "numgen random mod 3 == 0")
+
+    def _choose_server(self) -> str:
+        if self._random.random() < 0.25:
+            return self.choose_master()
+        return self._random.choice(self._cluster.tserver_names)
 
     def choose_master(self) -> str:
         """Returns the leader, three times out of four, if there is one."""
