@@ -10,6 +10,7 @@ constexpr Duration kTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 // The first voter does not take over if it is cut off from the leader, or lacks the verdict.
 constexpr Duration kTakeoverTimeout = 60ms;
+constexpr Duration kMaxTakeoverInterval = 500ms;
 
 void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
                        std::vector<TabletId> tablet_ids, MonotonicTime deadline, Task on_done) {
@@ -51,6 +52,21 @@ void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, Serve
   }
 }
 
+// Repeats while the verdict lasts: a leader that is cut off from its witnesses commits nothing, and
+// its only reachable follower may have been degraded at the first attempt.
+void ScheduleTakeover(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
+                      Duration delay) {
+  const HostEnvironment& environment = replicas.dependencies().environment;
+  environment.runtime.executor.ScheduleTimer(
+      environment.GetTime() + delay,
+      [&replicas, &verdicts, leader_id, delay, start_time = verdicts.at(leader_id).start_time] {
+        const auto verdict = verdicts.find(leader_id);
+        if (verdict == verdicts.end() || verdict->second.start_time != start_time) return;
+        TakeOverLeaderships(replicas, verdicts, leader_id, /*is_first_voter_overdue=*/true);
+        ScheduleTakeover(replicas, verdicts, leader_id, std::min(2 * delay, kMaxTakeoverInterval));
+      });
+}
+
 }  // namespace
 
 void StartLeadershipHandover(HostEnvironment& environment, ReplicaSet& replicas, Task on_done) {
@@ -74,15 +90,11 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
   } else if (verdict == verdicts.end()) {
     // The leaders probe it, and so learn that it accepts leaderships again.
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
-  } else if (verdict->second.has_quorum &&
-             verdict->second.degradation.reason() == proto::Degradation::SLOW_RESPONSES) {
+  } else if (const auto reason = verdict->second.degradation.reason();
+             verdict->second.has_quorum && (reason == proto::Degradation::SLOW_RESPONSES ||
+                                            reason == proto::Degradation::UNREACHABLE_FOR_PEERS)) {
     TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
-    const HostEnvironment& environment = dependencies.environment;
-    environment.runtime.executor.ScheduleTimer(
-        environment.GetTime() + kTakeoverTimeout, [&replicas, &verdicts, server_id] {
-          if (!verdicts.contains(server_id)) return;
-          TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/true);
-        });
+    ScheduleTakeover(replicas, verdicts, server_id, kTakeoverTimeout);
   }
 }
 
