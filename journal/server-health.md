@@ -36,3 +36,27 @@ These were decided by reasoning, not built side by side.
   campaigns after 60 ms.
 - **A sync limit of 400 ms** demoted one of three equally slow disks in some seeds. It is 6 s, since a leader commits
   without its own sync.
+- **One busy episode at the start of a repair demoted a server** in three of three `dense` runs, with a stall of
+  167 to 262 ms. The silent victim's stale peak lowered the median. It is now left out, and a sample just above the
+  threshold counts a quarter. The two changes were not measured apart.
+
+## On real machines
+`small/freight` with 200-row batches on nine four-core machines: three clusters, and one of fd4dc8a, at the same time.
+Each fault lasted 20 s and hit another server. Write p99 from 1 s after the onset / longest write, in ms.
+
+| Fault | Run 1 | Run 2 | Run 3 | fd4dc8a |
+|---|---|---|---|---|
+| None | 53 / 75 | 45 / 62 | 64 / 79 | 44 / 67 |
+| Clients cannot reach it | 197 / 315 | 180 / 236 | 231 / 336 | 19,923 / 21,234 |
+| 25% loss | 71 / 705 | 66 / 967 | 79 / 819 | 1,638 / 3,080 |
+| 5% loss | 74 / 178 | 58 / 221 | 64 / 180 | 221 / 414 |
+| 100 ms delay | 72 / 164 | 74 / 168 | 76 / 164 | 442 / 516 |
+| 10 Mbit/s | 73 / 248 | 68 / 158 | 100 / 229 | 1,278 / 3,867 |
+| Cut off from half of its peers | 18,350 / 21,234 | 47 / 193 | 1,491 / 3,867 | 143 / 1,229 |
+| Stops for 300 ms of 350 | 69 / 158 | 53 / 101 | 211 / 524 | 336 / 541 |
+| 20 disk operations per second | 86 / 143 | 58 / 147 | 69 / 199 | 2,654 / 3,604 |
+| Pause of 8 s | 86 / 156 | 53 / 103 | 59 / 101 | 41 / 471 |
+
+That build had a single takeover attempt, by the first voter. In the partial partition the victim apparently kept
+tablets that it could not commit without its witnesses. The takeover by any follower, repeated while the verdict
+lasts, came after this run and has not been measured on real machines.

@@ -10,6 +10,8 @@ namespace nyala::replication {
 namespace {
 
 constexpr int kSlowDelayPerMedianPeak = 3;
+// A sample below this multiple of the threshold counts in proportion.
+constexpr double kFullWeightFactor = 4;
 constexpr std::chrono::duration<double> kPeakDecayTime = 1s;
 
 }  // namespace
@@ -20,11 +22,12 @@ void OutlierDetector::RecordDelay(ServerId server_id, Duration delay) {
 }
 
 void OutlierDetector::RecordOutage(ServerId server_id, Duration duration) {
-  AddSlowTime(peers_[server_id], duration);
+  Peer& peer = peers_[server_id];
+  peer.is_in_outage = true;
+  AddSlowTime(peer, duration);
 }
 
 void OutlierDetector::Evaluate(MonotonicTime now) {
-  if (peers_.empty()) return;
   absl::InlinedVector<Duration, 64> peaks;
   for (auto& [server_id, peer] : peers_) {
     if (peer.pending_delay) {
@@ -32,8 +35,9 @@ void OutlierDetector::Evaluate(MonotonicTime now) {
       peer.peak_delay = std::max(*peer.pending_delay,
                                  std::chrono::duration_cast<Duration>(peer.peak_delay * decay));
     }
-    peaks.push_back(peer.peak_delay);
+    if (!std::exchange(peer.is_in_outage, false)) peaks.push_back(peer.peak_delay);
   }
+  if (peaks.empty()) return;
   // The lower median, because half of a server's peers may be in one slow location.
   auto* median = peaks.begin() + (peaks.size() - 1) / 2;
   std::nth_element(peaks.begin(), median, peaks.end());
@@ -42,8 +46,12 @@ void OutlierDetector::Evaluate(MonotonicTime now) {
     const std::optional<Duration> delay = std::exchange(peer.pending_delay, std::nullopt);
     if (!delay) continue;
     const Duration elapsed = now - std::exchange(peer.evaluation_time, now).value_or(now);
-    AddSlowTime(peer,
-                *delay > slow_delay ? std::min(elapsed, *delay) : -elapsed / options_.leak_divisor);
+    if (*delay <= slow_delay) {
+      AddSlowTime(peer, -elapsed / options_.leak_divisor);
+      continue;
+    }
+    const double weight = std::min(1.0, *delay / (kFullWeightFactor * slow_delay));
+    AddSlowTime(peer, std::chrono::duration_cast<Duration>(weight * std::min(elapsed, *delay)));
   }
 }
 

@@ -41,6 +41,7 @@ class OutlierDetector {
     Duration peak_delay{};  // Decays exponentially.
     Duration slow_time{};
     bool is_outlier = false;
+    bool is_in_outage = false;  // Its peak is then stale.
   };
 
   void AddSlowTime(Peer& peer, Duration duration) const;
