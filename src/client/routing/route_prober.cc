@@ -5,8 +5,8 @@
 namespace nyala::client {
 namespace {
 
-// A lossy link wins some rounds.
-constexpr int kRequiredDirectWinCount = 5;
+// A lossy link wins most rounds.
+constexpr int kRequiredDirectWinCount = 20;
 constexpr Duration kMinRoundInterval = 50ms;
 // A relay that no request has used for this long is forgotten, which ends its probes.
 constexpr Duration kRelayIdleTimeout = 60s;

@@ -321,8 +321,7 @@ TEST_F(GrayFailureTest, ClientWithBadLinksDeposesNobody) {
   world().network().SetLinkImpairment(name, "tserver1", {.loss_percent = 25});
   world().network().SetLinkImpairment("tserver2", name, {.delay = 100ms});
   for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
-    // The lossy client itself waits for retransmissions.
-    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 1000) << kind;
+    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 300) << kind;
   }
   EXPECT_EQ(SumMetric("", "elections_started_total"), election_count);
 }
