@@ -38,7 +38,7 @@ These were decided by reasoning, not built side by side.
   without its own sync.
 - **One busy episode at the start of a repair demoted a server** in three of three `dense` runs, with a stall of
   167 to 262 ms. The silent victim's stale peak lowered the median. It is now left out, and a sample just above the
-  threshold counts a quarter. The two changes were not measured apart.
+  threshold counts half. A quarter let the growing delay stall a write for 575 ms. Neither change was measured in `dense`.
 
 ## On real machines
 `small/freight` with 200-row batches on nine four-core machines: three clusters, and one of fd4dc8a, at the same time.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kSlowDelayPerMedianPeak = 3;
 // A sample below this multiple of the threshold counts in proportion.
-constexpr double kFullWeightFactor = 4;
+constexpr double kFullWeightFactor = 2;
 constexpr std::chrono::duration<double> kPeakDecayTime = 1s;
 
 }  // namespace
