@@ -22,6 +22,10 @@ eighths, and votes all of it. The size follows the stored bytes, because a fixed
 would not let 200 servers share a disk. For the same reason the thresholds are shares of the server's
 own data plus the free space: 10% of the device would refuse new tables on a laptop with 50 GB free.
 
+A sixteenth was too little for small servers. On one ext4 disk that was filled again before each of four
+restarts, servers with 330 replicas and 80 MB lost up to 1.7 MiB of reserve per restart, and one had
+none left. They now keep a quarter, up to 32 MiB, and the same run ended with 11 to 23 MiB.
+
 ## A full follower
 
 The existing brake, withholding the peer's credit, blocks every entry to that peer. A new leader then

@@ -27,9 +27,10 @@ proto::DiskStatus ToProto(const SpaceStatus& status) {
 
 uint64_t ComputeReserveBytes(const SpaceOptions& options, const SpaceUsage& usage,
                              uint64_t current_bytes) {
+  const uint64_t stored_bytes = usage.log_bytes + usage.data_bytes;
+  const uint64_t share_bytes = std::max(stored_bytes / 16, std::min(stored_bytes / 4, 32 * kMiB));
   const uint64_t target_bytes =
-      std::min(options.min_reserve_bytes + (usage.log_bytes + usage.data_bytes) / 16,
-               options.max_reserve_bytes) +
+      std::min(options.min_reserve_bytes + share_bytes, options.max_reserve_bytes) +
       4 * usage.checkpoint_bytes;
   const bool is_close = current_bytes > target_bytes - target_bytes / 8 &&
                         current_bytes < target_bytes + target_bytes / 2;

@@ -9,7 +9,7 @@
 namespace nyala::space {
 
 struct SpaceOptions {
-  // The reserve is the minimum plus a sixteenth of the stored bytes.
+  // The reserve is the minimum plus a share of the stored bytes.
   uint64_t min_reserve_bytes = 4 * kMiB;
   uint64_t max_reserve_bytes = 4 * kGiB;
   // The disk is full below this many available bytes, and low below four times as many, however
