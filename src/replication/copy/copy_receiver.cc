@@ -86,14 +86,16 @@ std::vector<ServerId> CopyReceiver::ListSources(TabletId tablet_id, const Reques
     }
     if (const auto previous = previous_source_ids_.find(tablet_id);
         previous != previous_source_ids_.end()) {
-      std::ranges::rotate(source_ids, std::ranges::find(source_ids, previous->second));
+      std::rotate(source_ids.begin(), std::ranges::find(source_ids, previous->second),
+                  source_ids.end());
     }
   }
   std::erase_if(source_ids,
                 [&](ServerId server_id) { return server_state_.GetAddress(server_id).empty(); });
   if (!source_ids.empty()) {
-    std::ranges::rotate(source_ids,
-                        source_ids.begin() + request.attempt_count % std::ssize(source_ids));
+    std::rotate(source_ids.begin(),
+                source_ids.begin() + request.attempt_count % std::ssize(source_ids),
+                source_ids.end());
   }
   return source_ids;
 }
