@@ -46,6 +46,9 @@ simulator, with syncs of up to 2 ms, the two witnessed steps of a failover take 
 
 Five witnesses with three boots did not finish in five minutes, so that shape has two boots.
 
+The simulator's `restored_disk_in_outage` alone fails 23 of 36 seeds, with two leaders in a term or conflicting
+entries, if answers count as witnessed once they are synced.
+
 ## What differs from the first design
 
 - **Reads need only a majority.** A later election was itself durable, so every majority of confirmed servers
@@ -76,6 +79,7 @@ Five witnesses with three boots did not finish in five minutes, so that shape ha
 | `cluster recover` refused a survivor that had restarted | It was inactive without its lost witnesses. |
 | Servers waited for ever after a witness was wiped, in 4 of 1,500 seeds | The successor had joined the new set, and was then taken for a witness that had changed its address. |
 | A tablet with two live voters never elected after `cluster recover` | Of five witnesses, two were declared lost and a third was dead, and a position needed all remaining ones. |
+| Two servers waited for ever after one of their four witnesses died and, 1.5 s later, another was wiped | Three of four were needed. A wiped witness now leaves a set of three, and its successor checks the history too. That is outside the model: the position that only the wiped and the dead witness had is unprotected until the server has reached a third. |
 
 ## Not built
 

@@ -198,10 +198,12 @@ bool PositionPublisher::IsSuccessor(ServerId responder_id, ServerId witness_id) 
 bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                                        const proto::WitnessResponse& response, bool was_confirmed) {
   const ServerId responder_id(response.server_id());
-  link.is_replaced = IsSuccessor(responder_id, witness_id);
-  if (responder_id != witness_id) return false;
-  link.has_diverged = history_checker_.CheckBootHistory(witness_id, response.boot_history()) ==
-                      proto::HISTORY_DIVERGED;
+  // The successor of a witness confirms nothing, but has usually seen a later position too.
+  link.has_diverged = responder_id != server_state_.server_id() &&
+                      history_checker_.CheckBootHistory(responder_id, response.boot_history()) ==
+                          proto::HISTORY_DIVERGED;
+  link.is_replaced = !link.has_diverged && response.verdict() == proto::HISTORY_ACCEPTED &&
+                     IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
   for (const uint64_t lost_id : response.lost_server_ids()) {
     history_checker_.DeclareServerLost(ServerId(lost_id));
@@ -216,7 +218,7 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                         server_state_.GetAddress(witness_id)));
     return false;
   }
-  return response.verdict() == proto::HISTORY_ACCEPTED;
+  return responder_id == witness_id && response.verdict() == proto::HISTORY_ACCEPTED;
 }
 
 void PositionPublisher::UpdateWitnessedOffset() {

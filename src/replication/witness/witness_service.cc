@@ -31,11 +31,14 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   response.set_is_master(server_state_.is_master());
   response.set_location(environment_.options.location);
   *response.mutable_boot_history() = server_state_.GetBootHistory();
-  if (request.witness_id() != response.server_id()) return call->Respond(response);
-
   const ServerId sender_id(request.sender_id());
+  if (!sender_id || sender_id == server_state_.server_id()) return call->Respond(response);
+
   response.set_verdict(RecordPosition(sender_id, request.boot_history()));
-  if (response.verdict() != proto::HISTORY_ACCEPTED) return call->Respond(response);
+  if (response.verdict() != proto::HISTORY_ACCEPTED ||
+      request.witness_id() != response.server_id()) {
+    return call->Respond(response);
+  }
   for (const ServerId lost_id : history_checker_.lost_server_ids()) {
     response.add_lost_server_ids(lost_id.value());
   }

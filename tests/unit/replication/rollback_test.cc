@@ -153,6 +153,32 @@ TEST(RollbackTest, OnlyWitnessIsReplacedByItsSuccessor) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 5s));
 }
 
+TEST(RollbackTest, ServerRestartsWithOneOfFourWitnessesWipedAndOneDown) {
+  ListCluster cluster(5);
+  CreateWitnessedTablets(cluster);
+  CutAllPower(cluster);
+  cluster.GetNode(4).disk().Wipe();
+  StartServersFrom(cluster, 1);
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+}
+
+TEST(RollbackTest, SuccessorOfAWipedWitnessExposesADiskFromBeforeTheWipe) {
+  ListCluster cluster(3);
+  CreateWitnessedTablets(cluster, /*tablet_count=*/0);
+  const ServerId server_id = cluster.GetHost(1).GetServerId();
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  const DiskImage image = cluster.GetNode(1).disk().SaveImage();
+  cluster.GetNode(0).Crash(CrashKind::kKill);
+  cluster.GetNode(0).disk().Wipe();
+  cluster.GetNode(0).Start();
+  cluster.world().RunFor(5s);
+  CutAllPower(cluster);
+  cluster.GetNode(1).disk().RestoreImage(image);
+  StartServersFrom(cluster, 0);
+  cluster.world().RunFor(5s);
+  EXPECT_NE(cluster.GetHost(1).GetServerId(), server_id);
+}
+
 TEST(RollbackTest, ServerThatMissedARestoreOfAllOthersStaysOut) {
   ListCluster cluster(5);
   CreateWitnessedTablets(cluster, /*tablet_count=*/0);
