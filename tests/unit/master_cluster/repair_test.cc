@@ -108,6 +108,14 @@ TEST_F(DirectHeartbeatRepairTest, ServerThatOnlyTheMastersCannotHearKeepsItsRepl
   EXPECT_EQ(CountReplacements(), 0);
 }
 
+TEST_F(RepairTest, ServerWhoseHeartbeatsAreRelayedKeepsItsReplicas) {
+  for (const TestServer& master : cluster_.masters) {
+    cluster_.world.network().SetLinkBlocked(victim_.node.name(), master.node.name(), true);
+  }
+  cluster_.world.RunFor(45s);
+  EXPECT_EQ(CountReplacements(), 0);
+}
+
 TEST_F(RepairTest, EmptyDiskIsRepairedWithoutTheDelayAndRefilled) {
   victim_.RestartWithEmptyDisk();
   EXPECT_TRUE(WaitUntilHealthy(5s));
