@@ -91,7 +91,6 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   UpdateServing();
 
   const std::vector<ServerId> removed_ids = transport_.RemoveUnusedConnections();
-  for (const ServerId server_id : removed_ids) port_prober_.RemoveServer(server_id);
   for (const ServerId server_id : removed_ids) peers_.erase(server_id);
   for (const ServerId server_id : removed_ids) callbacks_.on_server_down(server_id);
 
@@ -101,7 +100,6 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
     // Returns the credit that was withheld while this server was over its memory limit.
     peer.connection.Flush();
     byte_count += peer.connection.GetSentMessageBytes();
-    if (peer.is_port_blocked) port_prober_.ProbePort(server_id);
     // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
     if (peer.state == PeerState::kDown && peer.connection.last_received_time() < redial_time) {
       peer.connection.RedialIfOpenedBefore(redial_time);
@@ -138,7 +136,6 @@ void Liveness::UpdateAnnouncement(Peer& peer) {
   const bool is_frequent = has_traffic && peer.is_monitor && peer.is_reachable;
   peer.connection.SetAnnouncement(
       {.is_serving = is_serving_,
-       .has_blocked_peer = port_prober_.has_blocked_port(),
        .has_traffic = has_traffic,
        .heartbeat_interval = is_frequent ? GetMonitorInterval(tick_interval_)
                                          : environment_.options.heartbeat_interval * factor,

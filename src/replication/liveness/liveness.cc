@@ -76,11 +76,6 @@ bool Liveness::IsSuspect(ServerId server_id) const {
   return peer != nullptr && peer->state != PeerState::kLive;
 }
 
-bool Liveness::HasBlockedPeer(ServerId server_id) const {
-  const Peer* peer = FindPeer(server_id);
-  return peer != nullptr && peer->has_blocked_peer;
-}
-
 Duration Liveness::GetRoundTripTime(ServerId server_id) const {
   const Peer* peer = FindPeer(server_id);
   return peer != nullptr && peer->state == PeerState::kLive ? peer->monitor.mean_round_trip_time()
@@ -90,8 +85,7 @@ Duration Liveness::GetRoundTripTime(ServerId server_id) const {
 std::vector<ServerId> Liveness::ListSuspectPeers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.connection.is_referenced() &&
-        (peer.state != PeerState::kLive || peer.is_port_blocked)) {
+    if (peer.connection.is_referenced() && peer.state != PeerState::kLive) {
       server_ids.push_back(server_id);
     }
   }
@@ -99,9 +93,7 @@ std::vector<ServerId> Liveness::ListSuspectPeers() const {
 }
 
 void Liveness::ProbeServer(ServerId server_id) {
-  if (!IsRunning(server_id)) return;
-  SendProbe(peers_.at(server_id));
-  port_prober_.ProbePort(server_id);
+  if (IsRunning(server_id)) SendProbe(peers_.at(server_id));
 }
 
 void Liveness::SendProbe(Peer& peer) {
@@ -113,22 +105,6 @@ void Liveness::SendProbe(Peer& peer) {
   // The rest of this loop iteration must not count against the peer.
   peer.connection.Flush();
   ScheduleDeadlineCheck(peer);
-}
-
-// Returns whether the port now counts as blocked.
-bool Liveness::SetPortBlocked(ServerId server_id, bool is_blocked) {
-  if (!peers_.contains(server_id)) return false;
-  Peer& peer = peers_.at(server_id);
-  // Silence on every connection is an ordinary suspicion, which the next frame ends.
-  peer.is_port_blocked = is_blocked && peer.state == PeerState::kLive;
-  if (peer.is_port_blocked && peer.is_reachable) {
-    environment_.runtime.metrics.CountEvent("peer_blocked_ports_total");
-    environment_.runtime.logger.LogWarning("Peer %s is heard, but does not answer on its port",
-                                           server_state_.GetAddress(server_id));
-  }
-  for (auto& [other_id, other] : peers_) UpdateAnnouncement(other);
-  UpdateReachability(peer);
-  return peer.is_port_blocked;
 }
 
 void Liveness::OnServerReportedDown(ServerId server_id, ServerId reporter_id) {
@@ -160,7 +136,6 @@ void Liveness::OnSessionStarted(ServerId server_id, bool is_new_boot) {
     peer.is_serving = false;
     UpdateReachability(peer);
   }
-  port_prober_.OnSessionStarted(server_id, !is_new_boot && peer.state == PeerState::kDown);
 }
 
 void Liveness::OnConnectionRefused(ServerId server_id) {
@@ -170,15 +145,12 @@ void Liveness::OnConnectionRefused(ServerId server_id) {
 void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   Peer& peer = peers_.at(server_id);
   peer.monitor.OnFrameReceived(frame, last_poll_time_);
-  const PeerState previous_state = std::exchange(peer.state, PeerState::kLive);
-  if (previous_state == PeerState::kSuspect) {
+  if (std::exchange(peer.state, PeerState::kLive) == PeerState::kSuspect) {
     environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
   }
   peer.is_serving = frame.announcement.is_serving;
-  peer.has_blocked_peer = frame.announcement.has_blocked_peer;
   UpdateReachability(peer);
   ScheduleDeadlineCheck(peer);
-  if (previous_state == PeerState::kDown) port_prober_.OnSilenceEnded(server_id);
 }
 
 void Liveness::Suspect(Peer& peer, PeerState state, std::string_view reason) {
@@ -194,8 +166,7 @@ void Liveness::Suspect(Peer& peer, PeerState state, std::string_view reason) {
 }
 
 void Liveness::UpdateReachability(Peer& peer) {
-  const bool is_reachable =
-      is_serving_ && peer.is_serving && peer.state != PeerState::kDown && !peer.is_port_blocked;
+  const bool is_reachable = is_serving_ && peer.is_serving && peer.state != PeerState::kDown;
   if (std::exchange(peer.is_reachable, is_reachable) == is_reachable) return;
   peer.connection.SetRaftMessagesEnabled(is_reachable);
   (is_reachable ? callbacks_.on_server_up : callbacks_.on_server_down)(peer.server_id);

@@ -13,7 +13,6 @@
 #include "base/failure_detector.h"
 #include "replication/host_environment.h"
 #include "replication/liveness/peer_monitor.h"
-#include "replication/liveness/port_prober.h"
 #include "replication/transport/peer_transport.h"
 
 namespace nyala::replication {
@@ -57,9 +56,6 @@ class Liveness {
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
 
-  // Whether the peer has found the port of one of its own peers blocked.
-  bool HasBlockedPeer(ServerId server_id) const;
-
   // Another server has lost `server_id`. See PeerMonitor::RecordReport().
   void OnServerReportedDown(ServerId server_id, ServerId reporter_id = ServerId());
 
@@ -70,8 +66,6 @@ class Liveness {
   void OnFrameReceived(ServerId server_id, const ReceivedFrame& frame);
 
  private:
-  friend class PortProber;
-
   struct Peer {
     ServerId server_id;
     PeerConnection& connection;
@@ -80,8 +74,6 @@ class Liveness {
     bool is_monitor = true;  // Of this server, while reachable.
     bool is_serving = false;
     bool is_reachable = false;
-    bool is_port_blocked = false;
-    bool has_blocked_peer = false;
   };
 
   static constexpr size_t kTrafficPeriodCount = 10;
@@ -93,7 +85,6 @@ class Liveness {
   void OnControlMessage(ServerId sender_id, const proto::LivenessMessage& message);
   void SendProbe(Peer& peer);
   void Suspect(Peer& peer, PeerState state, std::string_view reason);
-  bool SetPortBlocked(ServerId server_id, bool is_blocked);
   void DiscountLocalPause(MonotonicTime now);
   void ScheduleDeadlineCheck(const Peer& peer);
   void CheckDeadlines(MonotonicTime poll_time);
@@ -126,7 +117,6 @@ class Liveness {
   std::bitset<kTrafficPeriodCount>
       traffic_periods_;  // The recent heartbeat intervals with traffic.
   Duration disk_stall_duration_{};
-  PortProber port_prober_{*this};
   bool is_active_ = false;
   bool is_serving_ = false;
 };

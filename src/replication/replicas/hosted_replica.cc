@@ -82,10 +82,6 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
                                      term == group_.term() &&
                                      sender.server_id == group_.leader_id();
   (is_plain_confirmation ? group_ : GetGroupForInput()).Receive(sender, term, message);
-  // The candidate may have found the leader's port blocked, and a client tells only one follower.
-  if (vote_request != nullptr && dependencies_.liveness.HasBlockedPeer(sender.server_id)) {
-    ProbeLeader();
-  }
 }
 
 void HostedReplica::Process() {

@@ -18,7 +18,6 @@ struct FrameHeader {
   static constexpr uint32_t kIsServing = 1;
   static constexpr uint32_t kHasDroppedMessages = 2;
   static constexpr uint32_t kNeedsConnection = 4;
-  static constexpr uint32_t kHasBlockedPeer = 8;
   static constexpr uint32_t kIsDiskFull = 16;
   static constexpr uint32_t kHasTraffic = 32;
 
@@ -42,7 +41,6 @@ ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
       .arrival_time = now,
       .witnessed_offset = header.witnessed_offset,
       .announcement = {.is_serving = (header.flags & FrameHeader::kIsServing) != 0,
-                       .has_blocked_peer = (header.flags & FrameHeader::kHasBlockedPeer) != 0,
                        .has_traffic = (header.flags & FrameHeader::kHasTraffic) != 0,
                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms,
                        .min_timeout = header.min_timeout_millis * 1ms},
@@ -276,7 +274,6 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   }
   if (announcement_.is_serving) header.flags |= FrameHeader::kIsServing;
   if (announcement_.has_traffic) header.flags |= FrameHeader::kHasTraffic;
-  if (announcement_.has_blocked_peer) header.flags |= FrameHeader::kHasBlockedPeer;
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
   if (transport_.is_disk_full_) header.flags |= FrameHeader::kIsDiskFull;
   if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;

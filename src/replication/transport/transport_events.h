@@ -19,7 +19,6 @@ enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCount };
 // What every frame says about its sender's liveness.
 struct LivenessAnnouncement {
   bool is_serving = false;
-  bool has_blocked_peer = false;
   bool has_traffic = false;       // Clients would notice the loss of the sender at once.
   Duration heartbeat_interval{};  // The sender's next frame follows within this time.
   Duration min_timeout{};         // Covers the recent delays of the sender's own loop.

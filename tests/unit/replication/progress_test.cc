@@ -89,30 +89,6 @@ TEST(ProgressTest, GroupsSleepDespiteADeadFollowerWhoseReturnWritesOnlyToThoseTh
   EXPECT_EQ(cluster.GetCounter("elections_started_total"), 100);
 }
 
-TEST(ProgressTest, LeaderWhosePortAnswersOnlyPingsIsNotDeposedByAProbe) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(1);
-  simulation::SimulatedNode& node = cluster.world().AddNode("overloaded");
-  auto& held_calls = node.Own(std::make_unique<std::vector<rpc::ServerCallPtr>>());
-  rpc::RpcServer& port =
-      node.Own(rpc::RpcServer::Listen(node.runtime(), "overloaded:7000").value());
-  const Host& leader = cluster.GetHost(0);
-  port.SetIdentity(leader.GetClusterId(), leader.GetServerId());
-  port.RegisterMethod<proto::GetServerStatusRequest>(
-      proto::METHOD_GET_SERVER_STATUS, [&](const auto& /*request*/, rpc::ServerCallPtr call) {
-        held_calls.push_back(std::move(call));
-      });
-  cluster.world().RunFor(1s);
-  for (const size_t server : {1, 2}) {
-    cluster.GetHost(server).SetServerAddress(leader.GetServerId(), "overloaded:7000");
-    GetReplica(cluster, server).ProbeLeader();
-  }
-  cluster.world().RunFor(1min);
-  ASSERT_GE(held_calls.size(), 2);
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
-  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 1);
-}
-
 // The deletion records alone are too few bytes to make the next release due.
 TEST(ProgressTest, IdleServerReleasesTheLogOfDeletedReplicas) {
   constexpr uint64_t kFileBytes = 16 * kKiB;
@@ -154,72 +130,6 @@ TEST(ProgressTest, SpareLogFilesAreAFractionOfTheLogLimit) {
   const size_t file_count = cluster.GetNode(0).disk().ListDirectory("/data/current/log")->size();
   constexpr size_t kMaxSpareCount = 48 / 6;
   EXPECT_LE(file_count, kMaxSpareCount + 5);  // The last writes touched up to 5 files.
-}
-
-TEST(ProgressTest, LeaderThatIsHeardButUnreachableOnItsPortIsReplacedOnceProbed) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  const auto probe_leader_at = [&](const std::string& address) {
-    for (const size_t server : {1, 2}) {
-      // The established connection is unaffected.
-      cluster.GetHost(server).SetServerAddress(cluster.GetHost(0).GetServerId(), address);
-      GetReplica(cluster, server).ProbeLeader();
-    }
-    cluster.world().RunFor(1s);
-  };
-  cluster.world().RunFor(1s);
-  probe_leader_at("server0:7000");
-  EXPECT_EQ(cluster.GetCounter("elections_started_total"), 5);
-  probe_leader_at("server0:7001");
-  EXPECT_TRUE(cluster.HasAllLeaders(/*excluded_server=*/0));
-
-  probe_leader_at("server0:7000");
-  cluster.AppendToAll(1);
-  EXPECT_TRUE(WaitForConvergence(cluster, 3s));
-}
-
-// Returns after the established connections have carried heartbeats. They stay unaffected.
-void MoveLeaderPortToSilentHost(ListCluster& cluster) {
-  cluster.world().AddNode("firewall");
-  cluster.world().network().Partition({"firewall"});
-  cluster.world().RunFor(1s);
-  for (const size_t server : {1, 2}) {
-    cluster.GetHost(server).SetServerAddress(cluster.GetHost(0).GetServerId(), "firewall:7000");
-  }
-}
-
-TEST(ProgressTest, SilentPeerThatReconnectsIsProbed) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  cluster.world().network().Partition({"server0"});
-  cluster.world().RunFor(3s);
-  ASSERT_EQ(cluster.GetCounter("peer_port_probes_total"), 0);
-  cluster.world().network().Heal();
-  cluster.world().RunFor(3s);
-  EXPECT_GT(cluster.GetCounter("peer_port_probes_total"), 0);
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 0);
-}
-
-TEST(ProgressTest, PortThatLosesConnectionsNowAndThenIsBlockedOnlyOnce) {
-  ListCluster cluster(3);
-  cluster.CreateTablets(5);
-  MoveLeaderPortToSilentHost(cluster);
-  const ServerId leader_id = cluster.GetHost(0).GetServerId();
-  const std::string address = cluster.GetHost(0).GetServerAddress(leader_id);
-  cluster.GetHost(2).SetServerAddress(leader_id, address);
-  for (int round = 0; round < 10; ++round) {
-    cluster.GetHost(1).SetServerAddress(leader_id, "firewall:7000");
-    GetReplica(cluster, 1).ProbeLeader();
-    cluster.world().RunFor(500ms);
-    cluster.GetHost(1).SetServerAddress(leader_id, address);
-    cluster.world().RunFor(2s);
-  }
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 1);
-
-  cluster.GetHost(1).SetServerAddress(leader_id, "firewall:7000");
-  GetReplica(cluster, 1).ProbeLeader();
-  cluster.world().RunFor(2s);
-  EXPECT_EQ(cluster.GetCounter("peer_blocked_ports_total"), 2);
 }
 
 TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {
