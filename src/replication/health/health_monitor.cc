@@ -11,6 +11,7 @@ namespace {
 using proto::Degradation;
 
 constexpr Duration kEvaluationInterval = 20ms;
+constexpr Duration kMaxEvaluationInterval = 1s;
 // A longer time between two evaluations may be a pause of this process.
 constexpr Duration kMaxElapsedTime = 50ms;
 // The base round trip follows a permanently longer route by 36 ms per hour.
@@ -66,6 +67,7 @@ Degradation HealthMonitor::GetDegradation(ServerId server_id) const {
 
 void HealthMonitor::OnSessionStarted(ServerId server_id, bool is_new_boot) {
   Peer& peer = peers_[server_id];
+  peer.report.Clear();  // The peer sends it again, unless it is empty.
   if (is_new_boot) {
     peer = {.base_round_trip = peer.base_round_trip};
     round_trips_.RemovePeer(server_id);
@@ -165,6 +167,12 @@ void HealthMonitor::Evaluate() {
     }
   }
   ApplyVerdicts(std::move(verdicts));
+  // A server that has lost its last peer receives no frame that could end its verdict.
+  if (verdicts_.contains(self_id)) {
+    reevaluation_timer_.Start(now + kMaxEvaluationInterval, [this] { ScheduleEvaluation(); });
+  } else {
+    reevaluation_timer_.Cancel();
+  }
 }
 
 void HealthMonitor::UpdatePeers(Duration elapsed) {

@@ -15,8 +15,8 @@
 
 namespace nyala::replication {
 
-// It measures the frames that peers exchange anyway, and has no timer. While all servers are
-// healthy it sends nothing. Nothing here is needed for safety.
+// It measures the frames that peers exchange anyway. While all servers are
+// healthy it sends nothing and has no timer. Nothing here is needed for safety.
 class HealthMonitor {
  public:
   // Gets a server, which may be this one, whose entry in verdicts() is new, gone, or has a quorum.
@@ -80,6 +80,7 @@ class HealthMonitor {
   std::optional<std::vector<ServerId>> suspect_ids_;  // Cached until the next evaluation.
   proto::HealthReport sent_report_;
   MonotonicTime evaluation_time_;
+  Timer reevaluation_timer_{environment_.runtime.executor};
   bool is_evaluation_scheduled_ = false;
 };
 

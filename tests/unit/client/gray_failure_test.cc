@@ -295,6 +295,8 @@ TEST_F(GrayFailureTest, ServerThatStaysDegradedIsReportedAndThenDrained) {
                                    "tserver0:7051 has been degraded for .* answers its peers")));
   world().RunFor(kDrainDelay + 10s);
   EXPECT_EQ(SumMetric("tserver0", "tablet_replicas"), 0);
+  world().RunFor(20s);
+  EXPECT_TRUE(client().CheckCluster().is_healthy);
 }
 
 TEST_F(GrayFailureTest, FlappingServerWaitsLongerEachTimeForItsLeaderships) {
