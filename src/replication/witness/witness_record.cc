@@ -26,10 +26,12 @@ HistoryRelation CompareHistory(const proto::BootHistory& history,
   return HistoryRelation::kLacksRecord;
 }
 
+bool IsConfirmed(const proto::BootHistory& history) {
+  return std::cmp_greater_equal(history.confirmed_boot_count(), history.positions_size());
+}
+
 proto::HistoryVerdict GetContradictionVerdict(const proto::BootHistory& history) {
-  return std::cmp_less(history.confirmed_boot_count(), history.positions_size())
-             ? proto::HISTORY_ROLLED_BACK
-             : proto::HISTORY_DIVERGED;
+  return IsConfirmed(history) ? proto::HISTORY_DIVERGED : proto::HISTORY_ROLLED_BACK;
 }
 
 proto::WitnessRecord MakeWitnessRecord(uint64_t server_id, const proto::BootHistory& history) {

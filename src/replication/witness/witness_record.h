@@ -17,6 +17,9 @@ enum class HistoryRelation : uint8_t {
 HistoryRelation CompareHistory(const proto::BootHistory& history,
                                const proto::WitnessRecord& record);
 
+// Whether the last boot of `history` is.
+bool IsConfirmed(const proto::BootHistory& history);
+
 // The verdict for kLacksRecord.
 proto::HistoryVerdict GetContradictionVerdict(const proto::BootHistory& history);
 

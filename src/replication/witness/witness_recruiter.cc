@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "absl/strings/str_join.h"
 #include "base/checksum.h"
 
 namespace nyala::replication {
@@ -168,6 +169,11 @@ void WitnessRecruiter::FinishProbes() {
     member.set_server_id(witness.server_id.value());
     member.set_is_master(witness.is_master);
   }
+  environment_.runtime.logger.LogInfo(
+      "Changing witnesses to %s",
+      absl::StrJoin(selected, ", ", [](std::string* text, const WitnessCandidate& witness) {
+        text->append(witness.address);
+      }));
   publisher_.ChangeWitnesses(std::move(new_members));
 }
 

@@ -39,8 +39,11 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
       request.witness_id() != response.server_id()) {
     return call->Respond(response);
   }
-  for (const ServerId lost_id : history_checker_.lost_server_ids()) {
-    response.add_lost_server_ids(lost_id.value());
+  // An unconfirmed master cannot learn these from the catalog.
+  if (!IsConfirmed(request.boot_history())) {
+    for (const ServerId lost_id : history_checker_.lost_server_ids()) {
+      response.add_lost_server_ids(lost_id.value());
+    }
   }
   response.set_recorded_offset(records_.at(sender_id).position().offset());
   pending_calls_.push_back({end_offset_, std::move(call), std::move(response)});
