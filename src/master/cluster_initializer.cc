@@ -16,6 +16,18 @@ bool HasRunningCatalog(const proto::GetServerStatusResponse& status) {
          status.replicas(0).applied_index() != 0;
 }
 
+// Two masters that have both moved find each other only through --masters. Unless that names this
+// master as it advertises itself, its addresses may be aliases.
+void UpdateMasterAddress(MasterContext& context, ServerId master_id, const std::string& address) {
+  const auto is_listed = [&](const std::string& candidate) {
+    return std::ranges::count(context.options.master_addresses, candidate) != 0;
+  };
+  if (is_listed(context.options.host.advertised_address) &&
+      !is_listed(context.host.GetServerAddress(master_id))) {
+    context.host.SetServerAddress(master_id, address);
+  }
+}
+
 }  // namespace
 
 ClusterInitializer::ClusterInitializer(MasterContext& context, rpc::RpcServer& rpc_server)
@@ -95,7 +107,10 @@ void ClusterInitializer::CheckClusterOfOtherMasters() {
   if (cluster_id == 0) return;
   for (const std::string& address : context_.options.master_addresses) {
     if (address == context_.options.host.advertised_address) continue;
-    context_.IdentifyServer(address, [this, cluster_id](const auto& reply) {
+    context_.IdentifyServer(address, [this, cluster_id, address](const auto& reply) {
+      if (reply.ok() && reply->message.is_master() && reply->message.cluster_id() == cluster_id) {
+        UpdateMasterAddress(context_, ServerId(reply->message.server_id()), address);
+      }
       if (!reply.ok() || !HasRunningCatalog(reply->message) ||
           reply->message.cluster_id() == cluster_id ||
           ++foreign_master_count_ <= context_.options.master_addresses.size() / 2) {
