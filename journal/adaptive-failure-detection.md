@@ -70,3 +70,37 @@ followers become pre-candidates. From the second attempt on, each granted the ot
 and the tablet waited for a doubled election timeout. Now the higher rank grants without withdrawing. In the
 simulator with round trips of 30 to 60 ms, 30 seeds took 284 to 804 ms (median 320) until all tablets had
 leaders, and 262 to 370 ms (median 289) with this and the prompt as a grant.
+
+## The whole outage
+
+`dense/silent-loss` and `dense/kill` at 400,000 rows/s on a quiet 32-core machine, with default settings,
+witnessing, hedged requests and demotion. The figure is `longest_write_outage_seconds`, which includes the
+repair 5 s later. In parentheses is the longest write at the fault itself, where that is shorter.
+
+| Version | Silent loss, seconds | SIGKILL, seconds |
+|---|---|---|
+| fd4dc8a, alternately with the next row | 0.422, 0.418, 0.414 | Not run |
+| First version of demotion | 0.262 (0.090), 0.168 (0.092), 0.256 (0.081) | 0.088, 0.113, 0.099 |
+| Demotion ignores the silent peer's stale delays, and weighs mild delays less | 0.688 (0.094), 0.101, 0.104 (0.055), 0.093, 0.111 | 0.070, 0.077, 0.056 |
+
+The five peers suspected the victim after 27 to 34 ms in every run. All tablets had leaders after 44 to 55 ms
+in 12 of the 14 runs, and after 89 and 109 ms in the others. The remaining 10 to 55 ms were not traced. They
+include the clients' resends, and the backlog on five loops that were already busy.
+
+The long outages all came in the repair. In the second row, a server that the repair kept busy was demoted,
+which cost about 1,000 elections. The run with 0.688 s had 15 false suspicions and two demotions from the
+start of its repair on. It was the first run on a fresh virtual machine. What stalled the servers is not known.
+
+**The `nyala-memory` child is gone.** A killed server's sockets again close only after its memory is freed,
+but its silence is noticed long before that.
+
+**The port prober is gone.** Clients reach a server with a blocked port through its peers, and demotion moves
+its leaderships.
+
+**Masters** use the same detector with a least timeout of 150 ms. After a pause of the leader master, DDL
+resumed in 0.30 s, against 0.99 s before (single runs at 10,000 rows/s on a saturated machine).
+
+**Oversubscription.** With all nine servers and the generator on two cores of a machine whose load average
+was about 100, at 10,000 rows/s, a 25 s run had one false failover: 664 elections, over in 54 ms, and as many
+transfers back. A 60 s run had none after its warm-up, but 2,068 transfers, against 723 with a 1 s timeout and
+none before. Its write p99.9 was 385 ms, against 401 ms with the 1 s timeout and 203 ms before witnessing.
