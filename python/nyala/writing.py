@@ -6,14 +6,16 @@ import sys
 import threading
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, Protocol, Self, TypeVar
 
 import pyarrow as pa
 
 from nyala import _native
+from nyala.callbacks import CallbackDispatcher, PendingCallback, run_callback
 from nyala.errors import (
     DEFAULT_TIMEOUT,
     Error,
@@ -103,10 +105,28 @@ class WriteOperations(ABC, Generic[Result]):
 class WriteFuture:
     """A write in progress. Thread-safe."""
 
-    def __init__(self, table: "Table", pending_write: _native.PendingWrite) -> None:
+    def __init__(
+        self,
+        table: "Table",
+        pending_write: _native.PendingWrite,
+        dispatcher: CallbackDispatcher | None = None,
+    ) -> None:
         self._table = table
         self._pending_write = pending_write
+        self._dispatcher = dispatcher or CallbackDispatcher()
         self._was_reported = False
+
+    def add_done_callback(self, callback: Callable[["WriteFuture"], object]) -> None:
+        """Calls `callback(self)` once, when the write has succeeded or failed.
+
+        If it already has, the calling thread runs `callback`. Otherwise the writer's callback
+        thread does, which runs one callback at a time. An exception from `callback` is logged.
+        """
+        function = partial(callback, self)
+        if self.done():
+            run_callback(function)
+        else:
+            self._dispatcher.add_callback(PendingCallback(self._pending_write.wait, function))
 
     def done(self) -> bool:
         """Returns whether `result()` would return or raise at once."""
@@ -152,6 +172,7 @@ class Writer(WriteOperations[WriteFuture]):
     def __init__(self, table: "Table", max_pending_bytes: int) -> None:
         self._table = table
         self._native = table._native.create_writer(max_pending_bytes)
+        self._dispatcher = CallbackDispatcher()
         self._lock = threading.Lock()
         self._pending_futures: deque[WriteFuture] = deque()
         self._failed_futures: deque[WriteFuture] = deque()
@@ -170,14 +191,18 @@ class Writer(WriteOperations[WriteFuture]):
     ) -> WriteFuture:
         """Starts to apply `operation` to each row."""
         native_rows = self._table._convert_rows(rows)
-        future = WriteFuture(self._table, self._native.write(operation, native_rows, timeout))
+        pending_write = self._native.write(operation, native_rows, timeout)
+        future = WriteFuture(self._table, pending_write, self._dispatcher)
         with self._lock:
             self._pending_futures.append(future)
             self._collect_finished_futures()
         return future
 
     def flush(self) -> None:
-        """Waits for all earlier writes, and raises the first error that no future has reported."""
+        """Waits for all earlier writes and their callbacks.
+
+        Raises the first error that no future has reported.
+        """
         self._wait_for_writes()
         with self._lock:
             self._collect_finished_futures()
@@ -191,6 +216,7 @@ class Writer(WriteOperations[WriteFuture]):
             futures = list(self._pending_futures)
         for future in futures:
             future._pending_write.wait(math.inf)
+        self._dispatcher.wait_for_ready_callbacks()
 
     def _collect_finished_futures(self) -> None:
         while self._failed_futures and self._failed_futures[0]._was_reported:
