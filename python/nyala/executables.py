@@ -1,6 +1,8 @@
 """Locates the native programs that are installed with the package."""
 
+import functools
 import importlib.metadata
+import subprocess
 from pathlib import Path
 
 from nyala.errors import Error
@@ -16,3 +18,14 @@ def find_executable(name: str) -> Path:
             if file.name == name:
                 return Path(file.locate()).resolve()
     raise Error(f"the executable {name} is missing; build or install the nyala package again")
+
+
+@functools.cache
+def get_version() -> str:
+    """Asks the package's `nyalad`, since a build tree has no package metadata."""
+    result = subprocess.run(
+        [find_executable("nyalad"), "--version"], capture_output=True, text=True
+    )
+    if result.returncode != 0:
+        raise Error(f"nyalad --version exited with code {result.returncode}: {result.stderr}")
+    return result.stdout.strip().removeprefix("nyalad ")

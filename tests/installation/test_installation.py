@@ -39,6 +39,9 @@ def test_demo_runs_from_a_clean_environment(tmp_path):
             )
             assert not is_from_build_package or str(extension.parent) in line
 
+    assert run_command(scripts / "nyala", "--version") == f"nyala {wheel.name.split('-')[1]}\n"
+    assert "Flight SQL" in run_command(scripts / "nyala", "serve", "--help")
+
     cluster = LocalCluster(tmp_path / "demo" / "cluster")
     try:
         run_command(scripts / "nyala", "demo", "--dir", tmp_path / "demo", cwd=tmp_path)

@@ -1,24 +1,14 @@
 """The examples in the manual run as they are written."""
 
 import os
-import re
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 from nyala.executables import find_executable
 from nyala.local import LocalCluster
-
-DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
-
-
-def read_examples(page, language):
-    text = (DOCS_DIRECTORY / page).read_text()
-    blocks = re.findall(rf"^```{language}\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
-    assert blocks
-    return "\n".join(blocks)
+from support.examples import read_examples
 
 
 @pytest.mark.parametrize("page", ["python-client.md", "queries.md", "schema-design.md"])

@@ -9,9 +9,21 @@ from typing import Any
 import click
 
 from nyala.errors import Error
+from nyala.executables import get_version
 
 # Command NAME is the attribute NAME of the module nyala.cli.NAME, which is imported on first use.
-COMMAND_NAMES = ["backup", "bench", "cert", "cluster", "demo", "local", "master", "sql", "table"]
+COMMAND_NAMES = [
+    "backup",
+    "bench",
+    "cert",
+    "cluster",
+    "demo",
+    "local",
+    "master",
+    "serve",
+    "sql",
+    "table",
+]
 
 
 class RootGroup(click.Group):
@@ -41,7 +53,25 @@ class RootGroup(click.Group):
             raise
 
 
+def _print_version(context: click.Context, parameter: click.Parameter, is_set: bool) -> None:
+    if not is_set:
+        return
+    try:
+        click.echo(f"nyala {get_version()}")
+    except (Error, OSError) as error:
+        raise click.ClickException(str(error)) from error
+    context.exit()
+
+
 @click.group(cls=RootGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.option(
+    "--version",
+    is_flag=True,
+    is_eager=True,
+    expose_value=False,
+    callback=_print_version,
+    help="Show the version and exit.",
+)
 def main() -> None:
     """Nyala: a replicated table store."""
     # The locale's encoding may lack stored characters.

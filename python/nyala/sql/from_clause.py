@@ -108,6 +108,10 @@ def _find_source(session: Session, reference: Node) -> Source | None:
             return find_source_of_query(session, query)
         case {"type": "BASE_TABLE", "qualified_name": {"path": [name]}, "at_clause": None}:
             name = fold_case(name)
+        case {"type": "BASE_TABLE", "qualified_name": {"path": ["main", name]}, "at_clause": None}:
+            name = fold_case(name)
+            if name in session.common_tables:  # A name with a schema is not the common table's.
+                return None
         case _:
             return None
     if name in session.common_tables:

@@ -39,7 +39,21 @@ def open_result(client: Client, statement: str, timestamp: int | None = None) ->
     Without `timestamp`, every table is read at one that covers all writes acknowledged before the
     call.
     """
-    return _start_statement(_create_session(client), client, statement, timestamp)
+    return _start_statement(create_session(client), client, statement, timestamp)
+
+
+def open_isolated_result(client: Client, statement: str) -> Result:
+    """Like `open_result()`, for a client that runs the statements of several users.
+
+    EXPLAIN ANALYZE and PIVOT can wrap a statement that creates DuckDB objects, which later
+    statements would see. So only a SELECT runs in the shared database.
+    """
+    session = create_session(client)
+    with translate_errors(session):
+        statements = session.connection.extract_statements(statement)
+    if any(each.type.name != "SELECT" for each in statements):
+        session = Session(Database())
+    return _start_statement(session, client, statement, None)
 
 
 @contextlib.contextmanager
@@ -47,7 +61,7 @@ def run_query(
     client: Client, statement: str, timestamp: int | None = None
 ) -> Iterator[tuple[pa.Schema, Iterator[pa.RecordBatch]]]:
     """Like `open_result()`, but Ctrl-C ends the statement at once, and closes `client`."""
-    session = _create_session(client)
+    session = create_session(client)
     with ThreadPoolExecutor(1) as executor:
         # DuckDB ignores signals while it computes an Arrow batch, so another thread calls it.
         def call_interruptibly(function: Callable[[], Any]) -> Any:
@@ -72,13 +86,13 @@ def run_query(
             yield schema, read_batches()
 
 
-def _create_session(client: Client) -> Session:
+def create_session(client: Client) -> Session:
     database = client._sql_database = client._sql_database or Database()
     return Session(database)
 
 
 @contextlib.contextmanager
-def _translate_errors(session: Session) -> Iterator[None]:
+def translate_errors(session: Session) -> Iterator[None]:
     try:
         yield
     except (duckdb.Error, pa.ArrowException, OSError) as error:
@@ -95,16 +109,16 @@ def _start_statement(
     connection = session.connection
 
     def read_batches() -> Generator[pa.RecordBatch, None, None]:
-        with connection, _translate_errors(session):
+        with connection, translate_errors(session):
             if prefix:
                 yield _explain_split(session, text, reader.schema)
             yield from reader
 
-    with contextlib.ExitStack() as cleanup, _translate_errors(session):
+    with contextlib.ExitStack() as cleanup, translate_errors(session):
         cleanup.enter_context(connection)
-        _check_statement(connection, statement)
+        check_statement(connection, statement)
         prefix, text, root = _parse_statement(session, statement)
-        _register_tables(session, client, statement, root, timestamp)
+        register_tables(session, client, statement, root, timestamp)
         if root is not None:
             text = rewrite_statement(session, text, root)
             if session.sources and not prefix and (source := find_source_of_query(session, root)):
@@ -147,7 +161,7 @@ def _explain_split(session: Session, text: str, schema: pa.Schema) -> pa.RecordB
     return pa.record_batch([["tablet_servers", "duckdb"], [scans, f"DuckDB runs {text}"]], schema)
 
 
-def _check_statement(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
+def check_statement(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
     statements = connection.extract_statements(statement)
     if len(statements) != 1:
         raise InvalidArgument(f"expected one SQL statement, but got {len(statements)}")
@@ -158,7 +172,7 @@ def _check_statement(connection: duckdb.DuckDBPyConnection, statement: str) -> N
         )
 
 
-def _register_tables(
+def register_tables(
     session: Session, client: Client, statement: str, root: Node | None, timestamp: int | None
 ) -> None:
     """Opens only the tables that the statement mentions, so that no other can make it fail."""

@@ -1,0 +1,1 @@
+"""Arrow Flight SQL over `Client.sql`, for JDBC and ADBC drivers. See docs/flight-sql.md."""

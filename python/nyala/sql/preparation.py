@@ -1,0 +1,165 @@
+"""Prepared statements: their schemas, and the substitution of parameters.
+
+A value replaces its parameter in the syntax tree, so the servers evaluate it as any other constant.
+"""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+
+import pyarrow as pa
+
+from nyala.client import Client
+from nyala.conditions import Untranslatable
+from nyala.errors import InvalidArgument
+from nyala.sql.constants import SQL_TYPES, format_sql_type
+from nyala.sql.session import Session
+from nyala.sql.statement import (
+    check_statement,
+    create_session,
+    open_isolated_result,
+    register_tables,
+    translate_errors,
+)
+from nyala.sql.syntax import Node, quote_text, replace_node, walk_tree
+
+# Binding reads no row, so it needs no snapshot from the tablet servers.
+UNUSED_TIMESTAMP = 1
+
+
+def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Schema]:
+    """Returns the schemas of the result and of the parameters.
+
+    Only a statement without a syntax tree, such as EXPLAIN or PIVOT, is executed for this.
+    """
+    session = create_session(client)
+    with session.connection, translate_errors(session):
+        check_statement(session.connection, statement)
+        if root := _parse_query(session, statement):
+            register_tables(session, client, statement, root, UNUSED_TIMESTAMP)
+            types = dict(_infer_parameter_types(session, root))
+            if names := _list_parameter_names(root):
+                literals = {name: _format_null(types.get(name)) for name in names}
+                statement = _substitute_literals(session, root, literals)
+            parameter_schema = pa.schema((name, types.get(name, pa.string())) for name in names)
+            return _describe_query(session, statement), parameter_schema
+    return open_isolated_result(client, statement)[0], pa.schema([])
+
+
+def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar]) -> str:
+    """Returns a statement without parameters. `values` are in the parameter schema's order."""
+    session = create_session(client)
+    with session.connection, translate_errors(session):
+        root = _parse_query(session, statement)
+        names = _list_parameter_names(root)
+        if len(values) != len(names):
+            raise InvalidArgument(f"expected {len(names)} parameters, but got {len(values)}")
+        literals = dict(zip(names, map(_format_literal, values), strict=True))
+        return _substitute_literals(session, root, literals) if root and names else statement
+
+
+def _parse_query(session: Session, statement: str) -> Node | None:
+    with contextlib.suppress(Untranslatable, RecursionError):
+        return session.syntax.parse_query(statement)
+    return None
+
+
+def _describe_query(session: Session, text: str) -> pa.Schema:
+    relation = session.connection.sql(text)
+    # limit() renames columns that have equal names.
+    types = relation.limit(0).to_arrow_table().schema.types
+    return pa.schema(zip(relation.columns, types, strict=True))
+
+
+def _is_parameter(node: Node | None) -> bool:
+    return node is not None and node.get("class") == "PARAMETER"
+
+
+def _list_parameter_names(root: Node | None) -> list[str]:
+    """DuckDB names each `?` by its number."""
+    names = {node["identifier"] for node in walk_tree(root) if _is_parameter(node)}
+    for name in names:
+        if not name.isdecimal():
+            raise InvalidArgument(f"write the parameter ${name} as ? or with a number, such as $1")
+    return sorted(names, key=int)
+
+
+def _list_operands(node: Node) -> list[Node]:
+    """Returns the operands of a comparison, BETWEEN, IN or an arithmetic operator."""
+    match node:
+        case {"class": "COMPARISON"}:
+            return [node["left"], node["right"]]
+        case {"class": "BETWEEN"}:
+            return [node["input"], node["lower"], node["upper"]]
+        case {"class": "OPERATOR"}:
+            return list(node["children"])
+        case {"class": "FUNCTION", "is_operator": True}:
+            return [argument["expression"] for argument in node["arguments"]]
+    return []
+
+
+def _infer_parameter_types(session: Session, root: Node) -> Iterator[tuple[str, pa.DataType]]:
+    """JDBC converts values to these types, which DuckDB does not report."""
+    for node in walk_tree(root):
+        if node.get("type") == "LIMIT_MODIFIER":
+            operands, types = [node["limit"], node["offset"]], {pa.int64()}
+        elif node.get("class") == "CAST" and _is_parameter(node["child"]):
+            cast = node | {"child": session.syntax.create_expression("NULL")}
+            (text,) = session.syntax.format_queries([session.syntax.create_select([cast])])
+            operands, types = [node["child"]], set(_describe_query(session, text).types)
+        else:
+            operands = _list_operands(node)
+            types = {
+                field.type
+                for operand in operands
+                if operand["class"] == "COLUMN_REF"
+                for source in session.tables.values()
+                if (field := source.find_field(operand["column_names"][-1])) is not None
+            }
+        if len(types) == 1:
+            (data_type,) = types
+            yield from ((each["identifier"], data_type) for each in operands if _is_parameter(each))
+
+
+def _substitute_literals(session: Session, root: Node, literals: dict[str, str]) -> str:
+    select = session.syntax.parse_query(f"SELECT {', '.join(literals.values())}")
+    constants = dict(zip(literals, select["select_list"], strict=True))
+    for node in list(filter(_is_parameter, walk_tree(root))):
+        replace_node(node, constants[node["identifier"]])
+    return session.syntax.format_queries([root])[0]
+
+
+def _find_sql_type(data_type: pa.DataType) -> str | None:
+    if pa.types.is_timestamp(data_type):
+        return "TIMESTAMPTZ" if data_type.tz else "TIMESTAMP"
+    if pa.types.is_time(data_type):
+        return "TIME"
+    if pa.types.is_date(data_type):
+        return "DATE"
+    return (
+        format_sql_type(data_type) if pa.types.is_decimal(data_type) else SQL_TYPES.get(data_type)
+    )
+
+
+def _format_null(data_type: pa.DataType | None) -> str:
+    sql_type = None if data_type is None else _find_sql_type(data_type)
+    return f"CAST(NULL AS {sql_type})" if sql_type else "NULL"
+
+
+def _format_literal(scalar: pa.Scalar) -> str:
+    if not scalar.is_valid:
+        return "NULL"
+    # Python's date and datetime have a smaller range than Arrow's.
+    match None if pa.types.is_temporal(scalar.type) else scalar.as_py():
+        case int(number):
+            return str(number)
+        case str(text):  # DuckDB's parser stops at a NUL character.
+            return (
+                f"decode(from_hex('{text.encode().hex()}'))" if "\0" in text else quote_text(text)
+            )
+        case bytes(data):
+            return f"from_hex('{data.hex()}')"
+    if sql_type := _find_sql_type(scalar.type):
+        if getattr(scalar.type, "tz", None):
+            scalar = scalar.cast(pa.timestamp(scalar.type.unit, "UTC"))
+        return f"CAST({quote_text(scalar.cast(pa.string()).as_py())} AS {sql_type})"
+    raise InvalidArgument(f"a parameter cannot have the type {scalar.type}")
