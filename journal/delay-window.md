@@ -61,3 +61,27 @@ A probed base contains any queue that others keep up, which guarantees a share t
 
 **Slow links.** At 10 Mbit/s in the simulator, a round outlasted the probe, so four flows missed each other's
 probes and queued 100 ms. A probe now starts with any sample, and lasts four round trips.
+
+## Result
+
+Nine four-core machines with 500 Mbit/s links and 125 MiB/s disks, 2,000 replicas each, and no flag but a repair
+delay of 3 s. `freight` at 40,000 rows/s, with batches up to 1,000 rows and 20 small clients, from one machine. One
+server was killed, and 5.4 GB were copied. No request failed, and the rows of each run were read back. The
+preloaded rows were not.
+
+| Version | Write p50 / p99 before, ms | In the repair | After it | Repair | MB/s: first half, mean |
+|---|---|---|---|---|---|
+| `fd4dc8a` | 20 / 46 | 274 / 2,048 | | 17 s | 52, 41 |
+| Just before `42f4b8c` | 26 / 70 | 35 / 87 | | 31 s | 35, 22 |
+| `42f4b8c` | 29 / 69 | 40 / 93 | 18 / 36 | 29 s | 36, 23 |
+| `42f4b8c` | 24 / 65 | 34 / 81 | 22 / 46 | 30 s | 36, 22 |
+
+Compactions ran before each fault of the new version, so the period after the repair is the fairer base. Against it, the p99
+is 2.6 and 1.8 times as high. Clients leave about 56 MB/s, so copies use 64% of that at first, and 40% overall.
+The target of 70% is missed. The tail remains: the last few flows each reach far less than the link's rate.
+
+A target of half of the base, with increments of 16 KiB, gave 39 MB/s and 54 / 104 ms in the first 10 s of
+one run. It also more than doubled the tolerated queue of a simulated 10 Mbit/s link, so it is not in.
+
+**Scans are not solved.** Eight full scans back to back, at 200 MB/s, raised the write p99 from 38 to 1,245 ms.
+Their client shared one machine and tunnel with the writers. Where the writes waited was not determined.
