@@ -80,6 +80,7 @@ entries, if answers count as witnessed once they are synced.
 | Servers waited for ever after a witness was wiped, in 4 of 1,500 seeds | The successor had joined the new set, and was then taken for a witness that had changed its address. |
 | A tablet with two live voters never elected after `cluster recover` | Of five witnesses, two were declared lost and a third was dead, and a position needed all remaining ones. |
 | Two servers waited for ever after one of their four witnesses died and, 1.5 s later, another was wiped | Three of four were needed. A wiped witness now leaves a set of three, and its successor checks the history too. That is outside the model: the position that only the wiped and the dead witness had is unprotected until the server has reached a third. |
+| Two of three servers started 339 elections in 60 s, and won too few | One had been paused at the start, so the other had only the server that died as its witness. A silent peer now makes a second. |
 
 ## Not built
 

@@ -142,6 +142,18 @@ void WitnessRecruiter::FinishProbes() {
     candidate->is_witness = true;
     candidate->failure_duration = publisher_.GetFailureDuration(server_id);
   }
+  // A silent peer is better than a sole witness, whose failure would stop all writes. An
+  // unconfirmed boot would have to wait for it, though.
+  for (const ServerId peer_id : server_state_.peer_ids()) {
+    const std::string& address = server_state_.GetAddress(peer_id);
+    if (server_state_.is_boot_confirmed() && !address.empty() &&
+        std::ranges::count(candidates, peer_id, &WitnessCandidate::server_id) == 0) {
+      candidates.push_back({.server_id = peer_id,
+                            .address = address,
+                            .is_master = server_state_.is_master(),
+                            .failure_duration = Duration::max()});
+    }
+  }
   std::erase_if(candidates, [&](const WitnessCandidate& candidate) {
     return candidate.server_id == server_state_.server_id() ||
            publisher_.IsLeaving(candidate.server_id);

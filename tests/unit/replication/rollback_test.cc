@@ -208,6 +208,16 @@ TEST(RollbackTest, ServerThatMissedARestoreOfAllOthersStaysOut) {
   }
 }
 
+TEST(RollbackTest, ServerThatWasSilentFromTheStartFormsAMajorityAtOnce) {
+  ListCluster cluster(3);
+  cluster.world().network().Partition({"server2"});
+  cluster.CreateTablets(1);
+  cluster.world().RunFor(5s);
+  cluster.GetNode(0).Crash(CrashKind::kKill);
+  cluster.world().network().Heal();
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+}
+
 TEST(RollbackTest, SlowFollowerDelaysOnlyTheFirstCommit) {
   ListCluster cluster(6);
   CreateWitnessedTablets(cluster);
