@@ -35,7 +35,7 @@ simulation::DiskImage BuildImage(ByteReader input, const LogDirectory& directory
         break;
       }
       case 1:
-        bytes->append(EncodeSyncMarker(file, offset));
+        bytes->append(EncodeSyncMarker(file, offset, input.ReadVarint()));
         break;
       case 2: {
         const size_t position = bytes->size();
