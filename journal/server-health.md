@@ -57,6 +57,31 @@ Each fault lasted 20 s and hit another server. Write p99 from 1 s after the onse
 | 20 disk operations per second | 86 / 143 | 58 / 147 | 69 / 199 | 2,654 / 3,604 |
 | Pause of 8 s | 86 / 156 | 53 / 103 | 59 / 101 | 41 / 471 |
 
-That build had a single takeover attempt, by the first voter. In the partial partition the victim apparently kept
-tablets that it could not commit without its witnesses. The takeover by any follower, repeated while the verdict
-lasts, came after this run and has not been measured on real machines.
+That build had a single takeover attempt, by the first voter. The first guess for the partial partition was that the
+victim kept tablets that it could not commit without its witnesses, so any follower now repeats the takeover while the
+verdict lasts. That left two causes.
+
+## The partial partition
+The victim V has lost most of its witnesses. A tablet has replicas on V, on a server C that is cut off from V, and on
+a server R that reaches both.
+
+1. **An election livelock.** R takes over just before V's last entry arrives, so V has the longest log. V answered
+   R's vote request with a pre-vote, which R granted milliseconds before C's witnessed vote would have elected it.
+   V's own election cannot finish without witnesses, and each retry of R repeated this with a longer backoff.
+   A replica that avoids leadership now waits for its election timeout instead.
+2. **A degraded R never took over,** and refused C's pre-votes while it heard from V. It now campaigns if there is a
+   healthy voter, and hands over to it. In run 1 above, the previous fault's victim was still degraded at the onset.
+
+The sweep was `GrayFailureTest` with 600 tablets, and a random victim and four random peers for each of 56 seeds.
+With the test's 90 tablets, none of 20 seeds exceeded 209 ms. Seeds with a write over 300 ms / longest write in ms:
+
+| Another server is degraded | Before | With 1 | With 1 and 2 |
+|---|---|---|---|
+| None | 10 / 481 | 9 / 481 | Unchanged in 32 seeds |
+| One that V reaches | 32 / 1,508 | 31 / 824 | 4 / 402 |
+| One that V does not reach | 1 / 3,185 | 0 / 213 | Unchanged in 32 seeds |
+
+- In the two remaining slow seeds that were traced, the other servers had leaders after about 200 ms, so the rest is
+  in the routing of requests. Hedging to an avoided voter when no healthy one is left helped some seeds and hurt others, and was dropped.
+- With 90 tablets and before these changes, dropping only what V sends took up to 284 ms. Dropping only what it
+  receives took up to 1,949 ms, probably because its peers still hear it and reach no verdict. That is open.

@@ -93,7 +93,7 @@ bool Group::AwaitsWitnessedVotes() const {
 }
 
 void Group::Campaign() {
-  if (!is_leader() && !avoids_leadership_ && CanCampaign() && IsQuorumReachable()) StartElection();
+  if (!is_leader() && CanCampaign() && IsQuorumReachable()) StartElection();
 }
 
 void Group::StartElection() {
@@ -136,6 +136,9 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
                                std::is_eq(comparison) &&
                                GetPosition(self_.server_id) < GetPosition(sender.server_id);
   if (std::is_lt(comparison) || (outranks_sender && election_attempt_count_ == 1)) {
+    // The sender can win with other votes, unless an election of this replica ends its term first.
+    // That election never finishes if this server is cut off from its witnesses.
+    if (avoids_leadership_ && deadline_ != kNoDeadline) return;
     if (election_.is_pre_candidate) {
       RepeatPreVote(sender);
     } else if (!election_.is_candidate) {

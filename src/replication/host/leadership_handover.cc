@@ -46,7 +46,11 @@ void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, Serve
     const auto& members = group.GetActiveConfiguration().members;
     const auto* successor = std::ranges::find_if(members, is_healthy_voter);
     const bool is_first = successor != members.end() && successor->id == group.self();
-    if (group.leader_id() == leader_id && (is_first || is_first_voter_overdue)) {
+    // A replica that avoids leadership may be the only link between the leader and the successor.
+    // It takes over in order to hand over.
+    const bool may_campaign =
+        !replica->is_corrupt() && (!replicas.AvoidsLeaderships() || successor != members.end());
+    if (group.leader_id() == leader_id && may_campaign && (is_first || is_first_voter_overdue)) {
       replica->GetGroupForInput().Campaign();
     }
   }

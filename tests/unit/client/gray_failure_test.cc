@@ -240,6 +240,17 @@ TEST_F(GrayFailureTest, ServerCutOffFromHalfOfItsPeers) {
   ExpectDemotedServers({"tserver0"});
 }
 
+TEST_F(GrayFailureTest, CutOffLeaderIsReplacedThroughADegradedFollower) {
+  BlockLinks("tserver8", "client");
+  RunLoad(2s);
+  ExpectDemotedServers({"tserver8"});
+  for (int index = 1; index <= 6; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
+  for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
+    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 300) << kind;
+  }
+  ExpectDemotedServers({"tserver0", "tserver8"});
+}
+
 TEST_F(GrayFailureTest, StutteringServer) {
   ExpectLatencyIsUnaffected(MakeStutter("tserver0", 300ms, 350ms));
   ExpectDemotedServers({"tserver0"});

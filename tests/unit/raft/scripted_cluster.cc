@@ -251,6 +251,10 @@ void ScriptedCluster::ExecuteOnGroup(const std::string& command,
     const absl::Status status = group.ReplaceReplica(numbers.at(1), ServerId(numbers.at(2)),
                                                      ServerId(numbers.at(3)), is_repair);
     absl::StrAppend(&output_, status.ToString(), "\n");
+  } else if (command == "campaign") {
+    group.Campaign();
+  } else if (command == "avoid_leadership") {
+    group.SetAvoidsLeadership(true);
   } else if (command == "transfer") {
     output_ += group.TransferLeadership(ServerId(numbers.at(1))) ? "stepped down\n" : "refused\n";
   } else {

@@ -20,6 +20,8 @@ namespace nyala::raft {
 //   confirm S FENCE        Requests a confirmation round.
 //   replace S INDEX OLD NEW [repair]
 //   transfer S TARGET
+//   campaign S             Starts an election on S, without a pre-vote.
+//   avoid_leadership S
 //   copy S SOURCE          Installs the applied state of SOURCE on S, and acknowledges it.
 //   compact S              Drops the applied entries of S.
 //   delete S               Deletes the replica of S.
