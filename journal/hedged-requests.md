@@ -37,3 +37,8 @@ A write over many tablets stayed in the window until its last row was done. Coun
 bytes would also have removed the back pressure of an overloaded tablet. So a write leaves the window only
 when all its remaining rows wait for tablets without a healthy leader. It keeps all its rows, because a schema
 change encodes them again, and that needs a second limit of 512 MiB.
+
+## A client with several bad links
+`ClientWithBadLinksDeposesNobody` had passed by the choice of its seed: a request exceeded 300 ms with 17 of 48 seeds.
+A round of probes kept its first relay candidate, or the current relay, even if that link was bad too. A round that lasts
+three probe timeouts now also probes through the next candidate. All of 120 seeds pass.

@@ -8,20 +8,32 @@ namespace {
 // A lossy link wins most rounds.
 constexpr int kRequiredDirectWinCount = 20;
 constexpr Duration kMinRoundInterval = 50ms;
+// A round with a working relay takes at most one probe timeout each for the direct probe, the
+// relayed probe, and the wait for a late direct response.
+constexpr int kRoundProbeTimeoutCount = 3;
+constexpr int kMaxPendingProbeCount = 4;
 // A relay that no request has used for this long is forgotten, which ends its probes.
 constexpr Duration kRelayIdleTimeout = 60s;
 
 }  // namespace
 
 void RouteProber::ProbeServer(Server& server, Server* relay_candidate) {
-  if (server.relay != nullptr) relay_candidate = server.relay;
   if (!server.id) relay_candidate = nullptr;
   if (const auto entry = rounds_.find(&server); entry != rounds_.end()) {
     const RoundRef round = entry->second;
     if (round->relay_candidate == nullptr) round->relay_candidate = relay_candidate;
     if (IsSilent(server)) SendRelayedProbe(round);
+    // The link to the first candidate, or to the current relay, may be degraded too.
+    if (relay_candidate != nullptr && relay_candidate != round->relay_candidate &&
+        relay_candidate->relay == nullptr && round->pending_probe_count < kMaxPendingProbeCount &&
+        context_.scheduler().GetTime() >=
+            round->start_time + kRoundProbeTimeoutCount * GetProbeTimeout()) {
+      round->relay_candidate = relay_candidate;
+      SendProbe(round, relay_candidate);
+    }
     return;
   }
+  if (server.relay != nullptr) relay_candidate = server.relay;
   const auto round =
       std::make_shared<Round>(Round{server, context_.scheduler().GetTime(), relay_candidate});
   rounds_[&server] = round;
