@@ -104,3 +104,13 @@ resumed in 0.30 s, against 0.99 s before (single runs at 10,000 rows/s on a satu
 was about 100, at 10,000 rows/s, a 25 s run had one false failover: 664 elections, over in 54 ms, and as many
 transfers back. A 60 s run had none after its warm-up, but 2,068 transfers, against 723 with a 1 s timeout and
 none before. Its write p99.9 was 385 ms, against 401 ms with the 1 s timeout and 203 ms before witnessing.
+A 300 s run at 5,000 rows/s had 6 suspicions, no failover and 424 transfers. The transfers probably undo
+leader changes in the preload; that was not confirmed.
+
+**Peak load without faults.** `dense/false-elections` for 45 s on a quiet 32-core machine, alternately. No run
+had a suspicion, an election or a demotion. The full 10 minutes, and real machines, were not measured.
+
+| Least timeout | Write p99.9, ms |
+|---|---|
+| 1 s | 186, 373, 143 |
+| 20 ms | 508 (its virtual CPUs waited 138 s for the host, against 2 to 8 s in the others), 174, 238 |
