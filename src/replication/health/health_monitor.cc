@@ -18,6 +18,7 @@ constexpr Duration kMaxElapsedTime = 50ms;
 constexpr int kBaseRoundTripDivisor = 100'000;
 // A shorter silence is reported as slowness.
 constexpr Duration kMinUnreachableDuration = 500ms;
+constexpr Duration kRecentSlownessWindow = 60s;
 constexpr Duration kAddressProbeInterval = 1s;
 constexpr Duration kMinAddressProbeTimeout = 75ms;
 // A TCP and a TLS handshake and the call take three.
@@ -186,6 +187,7 @@ void HealthMonitor::UpdatePeers(Duration elapsed) {
     if (peer.base_round_trip) *peer.base_round_trip += elapsed / kBaseRoundTripDivisor;
     if (!liveness_.IsSuspect(server_id)) {
       peer.outage_duration = {};
+      if (round_trips_.IsOutlier(server_id)) peer.last_slow_time = evaluation_time_;
       if (!peer.address_error.empty()) ProbeAddress(server_id);
     } else {
       peer.outage_duration += elapsed;
@@ -194,9 +196,19 @@ void HealthMonitor::UpdatePeers(Duration elapsed) {
   }
 }
 
-Degradation::Reason HealthMonitor::ObservePeer(ServerId server_id, const Peer& peer) const {
+// Slowness that moves from peer to peer is load, such as the leader master's work, and a demotion
+// only moves it again. See journal/scale-with-witnesses.md.
+bool HealthMonitor::WereMostPeersRecentlySlow() const {
+  const size_t slow_peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    return entry.second.last_slow_time > evaluation_time_ - kRecentSlownessWindow;
+  });
+  return slow_peer_count > peers_.size() / 2;
+}
+
+Degradation::Reason HealthMonitor::ObservePeer(ServerId server_id, const Peer& peer,
+                                               bool is_slowness_common) const {
   if (peer.outage_duration >= kMinUnreachableDuration) return Degradation::UNREACHABLE_FOR_PEERS;
-  if (round_trips_.IsOutlier(server_id)) return Degradation::SLOW_RESPONSES;
+  if (!is_slowness_common && round_trips_.IsOutlier(server_id)) return Degradation::SLOW_RESPONSES;
   if (!peer.address_error.empty()) return Degradation::ADDRESS_UNREACHABLE;
   return sync_latencies_.IsOutlier(server_id) ? Degradation::SLOW_DISK : Degradation::NONE;
 }
@@ -209,8 +221,9 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
     observation->set_reason(reason);
     return observation;
   };
+  const bool is_slowness_common = WereMostPeersRecentlySlow();
   for (const auto& [server_id, peer] : peers_) {
-    const Degradation::Reason reason = ObservePeer(server_id, peer);
+    const Degradation::Reason reason = ObservePeer(server_id, peer, is_slowness_common);
     if (reason == Degradation::NONE) continue;
     Degradation* observation = add_observation(server_id, reason);
     if (reason == Degradation::ADDRESS_UNREACHABLE) observation->set_detail(peer.address_error);

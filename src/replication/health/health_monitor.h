@@ -51,6 +51,7 @@ class HealthMonitor {
     Duration outage_duration{};  // Zero while it runs.
     std::string address_error;   // Of the last probe.
     MonotonicTime next_probe_time;
+    std::optional<MonotonicTime> last_slow_time;  // When it last ran and was an outlier.
   };
 
   void OnRequest(const rpc::RequestHeader& header);
@@ -59,7 +60,9 @@ class HealthMonitor {
   void ScheduleEvaluation();
   void Evaluate();
   void UpdatePeers(Duration elapsed);
-  proto::Degradation::Reason ObservePeer(ServerId server_id, const Peer& peer) const;
+  bool WereMostPeersRecentlySlow() const;
+  proto::Degradation::Reason ObservePeer(ServerId server_id, const Peer& peer,
+                                         bool is_slowness_common) const;
   proto::HealthReport CollectObservations(MonotonicTime now);
   void ApplyVerdicts(VerdictMap verdicts);
 

@@ -280,6 +280,25 @@ TEST_F(GrayFailureTest, StutteringLeaderMaster) {
   ExpectLatencyIsUnaffected(MakeStutter(FindLeaderMaster(), 300ms, 350ms));
 }
 
+TEST_F(GrayFailureTest, LoadThatFollowsTheLeaderMasterStopsMovingIt) {
+  // Each pause stands for a long step of the leader's event loop.
+  const auto stall_leader_master = [&](Duration duration) {
+    for (const auto end_time = world().now() + duration; world().now() < end_time;) {
+      for (SimulatedNode* master : FindNodes("master")) {
+        if (SumMetric(master->name(), "master_is_leader") == 0) continue;
+        master->Pause();
+        world().RunFor(50ms);
+        master->Resume();
+      }
+      world().RunFor(10ms);
+    }
+  };
+  stall_leader_master(2s);
+  const int64_t election_count = SumMetric("master", "elections_won_total");
+  stall_leader_master(30s);
+  EXPECT_EQ(SumMetric("master", "elections_won_total"), election_count);
+}
+
 TEST_F(GrayFailureTest, TwoDegradedServersAreBothDemoted) {
   ImpairLinks("tserver0", "", {.delay = 100ms});
   ImpairLinks("tserver1", "", {.loss_percent = 5});
