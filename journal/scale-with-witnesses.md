@@ -27,8 +27,8 @@ every few seconds, also after the end. A server held about 0.25 GB.
 | 76 | SIGKILL of the leader master, 12 ms into that repair | 0.28 s | A new leader after 0.08 s, repairing after 0.27 s. 4,002 replacements for the 4,002 replicas of both losses. |
 | 87.5 | A server loses 25% of its packets for 18 s | 0.53 s | Demoted after 0.2 s |
 
-The target of 0.25 s is missed. Detection is not the cause: peers suspected the stopped servers after 22 to 92 ms.
-A probe round takes 0.1 s at the median with no fault, and up to 0.59 s, so these outages are near the noise.
+The target of 0.25 s is missed. Detection is a small part: peers suspected the stopped servers after 22 to 92 ms.
+A probe round takes 0.1 s at the median with no fault, and up to 0.39 s after the warmup.
 
 | Period, s | Write p50 / p99 / p99.9, ms | Elections | False suspicions | Demotions |
 |---|---|---|---|---|
@@ -49,9 +49,9 @@ shares were not measured.
 | Idle master | 0.08 | 59 to 64 | 4,100 |
 | Loaded masters, 64 to 76 s | 0.11 to 0.29 | 60 to 66 | 7,700 to 8,900 |
 
-Segments are those of the whole machine, so they count the tunnels' own too. With the tunnels, the median machine
+Segments are those of the whole machine, so they probably count the tunnels' own too. With the tunnels, the median machine
 was 99% busy. A server's CPU was 0.21 cores at `f2568aa`, on one-core machines; the goal was half of that. Each
-server made 690 syncs and 1,070 witness calls a second, for 1,360 rows. Creating 200,000 tablets took 6.4 s.
+server made 690 syncs and 1,080 witness calls a second, for 1,360 rows. Creating 200,000 tablets took 6.4 s.
 
 ## `wide`: the leader master was demoted for doing its work
 
@@ -60,7 +60,7 @@ heartbeats. The previous release had created the 2,000,000 tablets in 179 s, or 
 
 | Version | Tablets after about 40 s | Changes of the leader master | Degraded servers in the samples |
 |---|---|---|---|
-| `bce96dd`, while four machines had broken tunnels | 220,000; 259,000 after 70 s | 11; 24 after 70 s | 20 to 775 |
+| `bce96dd`, while four machines had broken tunnels | 225,000; 259,000 after 67 s | 13; 24 after 67 s | 20 to 775 |
 | `bce96dd`, without those machines | 206,000 | 18 | 305 to 365 |
 | The same with `--suspicion-timeout 300ms` everywhere | 525,000 | 0 | 110 to 192 |
 | `5042c54` with the change below | 407,000 | 1 | 372 to 562 |
@@ -80,4 +80,30 @@ until 60 s after the first has recovered. `customer` was not repeated with this 
 draft allowed three elections in all, and failed with four to six: its pauses also cause suspicions until the timeout has
 adapted. It now counts from 2 s on.
 
-The change does not stop the demotion of healthy tablet servers on saturated machines.
+## `wide` with that change still never settles
+
+```
+nyala bench run bench/workloads/wide/observed-location-loss.toml --masters $MASTERS --set faults.0.target=LOCATION \
+  --set warmup=10 --set faults.0.delay=10 --set duration=55 --set probe.rounds_per_cycle=20 --set recovery_timeout=70
+```
+
+The generator was that of `bce96dd`. **The run has no verdict, read-back or outage figure:** it was stopped after 90 s of
+traffic, while it waited for all tablets to be healthy. Until then, no request had failed and no answer was wrong. The
+figures after the creation are from polls of the leader master's metrics.
+
+| | Result | Previous release |
+|---|---|---|
+| Creating 2,000,000 tablets | About 305 s, with 6 changes of the leader master and 22,000 demotions | 179 s, with 2 |
+| The leader master meanwhile | 1.0 cores, and at most 518 MiB | |
+| The same afterwards, while clients connected | 0.7 cores or more; it was never idle | 0.28 cores with no fault |
+| Repair of 24,003 replicas after SIGSTOP of one machine | 10 to 12 s after the delay | 5.8 s |
+
+- The leader master still changes about once a minute, when the 60 s have passed. Most changes cost 20 to 50 s
+  in which the new leader uses a whole core and creates few tablets. That time was not profiled.
+- Between those, creation runs at 11,000 tablets a second, with 160,000 witness calls a second and saturated machines.
+- **With no fault and no writes, the cluster oscillates.** Every 15 to 18 s, the degraded servers rise from about 25 to
+  between 330 and 475, and the master counts 15,000 to 27,000 tablets as unavailable for about 3 s. The masters asked for
+  over 800,000 transfers in three minutes. The likely loop is that a round of leader balancing saturates the tunnels, which
+  causes demotions, whose transfers make the next round necessary. scale-runs.md describes the same loop, which a limit of
+  1,000 transfers per round ended. The balancer now has a window for each server. Untried: a limit for the whole cluster on
+  transfers and on demotions, and more evidence for a demotion.
