@@ -107,3 +107,9 @@ figures after the creation are from polls of the leader master's metrics.
   causes demotions, whose transfers make the next round necessary. scale-runs.md describes the same loop, which a limit of
   1,000 transfers per round ended. The balancer now has a window for each server. Untried: a limit for the whole cluster on
   transfers and on demotions, and more evidence for a demotion.
+
+## The limit on transfers is back
+
+After these runs, a round of the leader balancer was limited to 1,000 transfers again, as in the previous release.
+Replacing that limit by per-server windows was a mistake: 3,000 windows of 16 allow 48,000 at once. A unit test covers the
+limit. Whether it ends the oscillation has not been measured.

@@ -215,3 +215,20 @@ faults. Their learner is streaming, but takes about three entries for every four
 That seed's peer window is 289 bytes, against 8 MiB by default, so a catch-up round carries one or two
 entries. Nothing slows the writers for a learner, because the two voters commit without it. The first guess
 was frame pacing, but the seed fails the same way with pacing off after 60 s. No answer was wrong.
+
+## With witnesses, demotion and quarantine
+
+| Commit | Fresh seeds | Failures |
+|---|---|---|
+| `7f4538e` | 3,000 | 200000068: the checker required an unwitnessed fence of a rolled-back voter |
+| `ed29552` | 3,000 | 201001560 and 201002824: a server stayed degraded. 201002186: a server never became active. |
+| `38e3fd3` | 2,000 | None |
+| `b67c165` | 8,000 | The four below |
+
+- **203003778 and 203005541,** "a candidate's clock is below the fence", were the checker's mistake. A trace of the messages
+  showed delayed votes of terms 9 and 8, which it compared with fences of terms 11 and 12. Both pass on that commit with
+  only the checker corrected.
+- **203006364,** "has removed what may be a last copy", is open. By its log, the damaged server never quarantined anything, so
+  the tablets kept their majority and were repaired. The scenario assumes that its damage always causes a quarantine.
+- **203001170** is open. Bit 4385 of a master's log file was flipped, and the master quarantined its data instead of
+  repairing the bit in place.
