@@ -37,8 +37,9 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
     sender.witnessed_entry =
         std::max(sender.witnessed_entry, {header.term, witnessed->match_index});
     const auto fence = tablet.fences.find({header.term, witnessed->round});
-    if (fence != tablet.fences.end()) {
-      sender.witnessed_fence = std::max(sender.witnessed_fence, fence->second);
+    if (fence != tablet.fences.end() && fence->second > sender.witnessed_fence) {
+      sender.witnessed_fence = fence->second;
+      sender.witnessed_fence_term = std::max(sender.witnessed_fence_term, header.term);
     }
   } else if (const auto* request = std::get_if<raft::ConfirmRequest>(&message)) {
     if (request->fence != 0) tablet.fences[{header.term, request->round}] = request->fence;
@@ -52,9 +53,11 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
              grant != nullptr && !grant->is_pre_vote) {
     sender.vote_term = std::max(sender.vote_term, header.term);
     const Timestamp clock = recipient.GetHybridClock().GetLatestTimestamp();
-    const Timestamp fence =
-        rolled_back_server_ids_.contains(sender_id) ? sender.witnessed_fence : sender.fence;
-    if (sender.fence_term < header.term && clock < fence && sender_id != recipient.GetServerId()) {
+    const auto [fence, fence_term] =
+        rolled_back_server_ids_.contains(sender_id)
+            ? std::pair(sender.witnessed_fence, sender.witnessed_fence_term)
+            : std::pair(sender.fence, sender.fence_term);
+    if (fence_term < header.term && clock < fence && sender_id != recipient.GetServerId()) {
       return AddTablet(header.tablet_id,
                        absl::InternalError(absl::StrFormat(
                            "a candidate's clock %d is below the fence %d that its voter confirmed",

@@ -47,6 +47,7 @@ class DurabilityChecker {
     Term fence_term;
     Timestamp fence = 0;  // The highest up to `fence_term`.
     Timestamp witnessed_fence = 0;
+    Term witnessed_fence_term;
   };
 
   struct AppliedWrite {
