@@ -5,6 +5,10 @@
 namespace nyala::master {
 namespace {
 
+// The servers' windows do not bound their sum, which can saturate the network of a large cluster.
+// See journal/scale-runs.md.
+constexpr size_t kMaxBalancingTransfersPerRound = 1000;
+
 // The difference between two servers' leader counts that causes no transfer.
 int64_t GetTolerance(size_t tablet_count, size_t server_count) {
   constexpr size_t kTolerancePercent = 4;
@@ -43,6 +47,10 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     if (is_balancing && tablet->configuration.HasPendingChange()) continue;
     const ServerId new_leader_id = ChooseNewLeader(*tablet, *leader);
     if (!new_leader_id || counts_.GetLeader(tablet_id) != leader->id) continue;
+    if (is_balancing && ++balancing_transfer_count_ > kMaxBalancingTransfersPerRound) {
+      changed_server_ids_.insert({leader->id, new_leader_id});
+      continue;
+    }
     if (is_balancing && windows_[new_leader_id].transfer_count++ == 0) {
       windows_[new_leader_id].initial_leader_count = view_.FindServer(new_leader_id)->leader_count;
     }
@@ -58,6 +66,7 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
 }
 
 void LeaderBalancer::StartRound() {
+  balancing_transfer_count_ = 0;
   server_count_ = std::max<size_t>(1, view_.CountServersAcceptingReplicas());
   sampler_.emplace(catalog_, std::exchange(changed_server_ids_, {}), random_);
   for (const auto& [server_id, window] : std::exchange(windows_, {})) {

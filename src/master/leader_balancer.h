@@ -63,6 +63,7 @@ class LeaderBalancer {
   std::optional<TabletSampler> sampler_;
   size_t server_count_ = 1;
   absl::btree_map<ServerId, TransferWindow> windows_;
+  size_t balancing_transfer_count_ = 0;  // That this round has found.
 };
 
 }  // namespace nyala::master

@@ -161,6 +161,21 @@ TEST(BalancingTest, RoundLimitsTransfersForBalanceButNotThoseForMaintenance) {
   EXPECT_LE(GetSpread(model.GetLeaderCountRange()), 450 * 4 / 100);
 }
 
+TEST(BalancingTest, RoundLimitsTheTransfersOfAllServersTogether) {
+  ClusterModel model;
+  model.AddServers(300);
+  model.CreateTable("events", 12'000);
+  for (uint64_t id = 1; id <= 100; ++id) model.StopServer(ServerId(id));
+  model.AdvanceTime(5s);
+  for (uint64_t id = 1; id <= 100; ++id) model.ResumeServer(ServerId(id));
+  model.AdvanceTime(5s);
+  LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
+  balancer.NoteChanges(model.view.TakeChanges());
+  size_t transfer_count = 0;
+  for (int step = 0; step < 1000; ++step) transfer_count += balancer.PlanTransfers().size();
+  EXPECT_EQ(transfer_count, 1000);
+}
+
 TEST(BalancingTest, ServerThatReplacesOnlyFollowersGetsLeaderships) {
   ClusterModel model;
   model.AddServers(3);
