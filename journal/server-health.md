@@ -83,5 +83,23 @@ With the test's 90 tablets, none of 20 seeds exceeded 209 ms. Seeds with a write
 
 - In the two remaining slow seeds that were traced, the other servers had leaders after about 200 ms, so the rest is
   in the routing of requests. Hedging to an avoided voter when no healthy one is left helped some seeds and hurt others, and was dropped.
-- With 90 tablets and before these changes, dropping only what V sends took up to 284 ms. Dropping only what it
-  receives took up to 1,949 ms, probably because its peers still hear it and reach no verdict. That is open.
+- Of 12 seeds each, dropping only what V sends took up to 489 ms. Dropping only what it receives took 337 to
+  2,048 ms, probably because its peers still hear it and reach no verdict. That is open.
+
+### On real machines, at 8cb55b5
+The load and the machine sizes were as above, with three clusters at the same time. Nothing failed, and all answers
+verified. Write p99 from 1 s after the onset / longest write, in ms.
+
+| Fault | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| None | 63 / 93 | 69 / 116 | 75 / 99 |
+| Cut off from half of its peers | 73 / 295 | 79 / 147 | 85 / 143 |
+| Another server likewise, 12 s after that ended | 166 / 348 | 160 / 520 | 242 / 614 |
+| A third, while a peer that it reaches is delayed by 40 ms | 3,572 / 5,505 | 1,589 / 3,703 | 2,982 / 4,784 |
+| Silent loss of a server for 10 s | 110 / 176 | 65 / 137 | 172 / 242 |
+
+Three of the six single partitions miss the target of 300 ms. After the silent loss, the longest get took 410 to 442 ms.
+
+**The double fault still stalls writes for seconds, and the cause is not established.** In runs 1 and 2 the cut-off
+peers had leaders within 0.7 s, and V replaced its witnesses after 4.4 and 3.7 s, so some tablets probably still waited
+for V's witnesses. The sweep missed this: its degraded server had a verdict, but was no longer slow.
