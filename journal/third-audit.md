@@ -1,6 +1,6 @@
 # The third audit
 
-A model that wrote none of the product checked the changes from fd4dc8a to 8cb55b5 against the brief, the README
+A model that wrote none of the product checked the changes from fd4dc8a to 776e850 against the brief, the README
 and the guarantees. It is a model's review, not a person's. It found no lost, repeated, stale or wrong answer.
 
 ## Findings
@@ -8,7 +8,7 @@ and the guarantees. It is a model's review, not a person's. It found no lost, re
 | # | What happened | State |
 |---|---|---|
 | 1 | After all servers restarted on new addresses, the masters never served. With two masters moved, the death of the third left no leader. | Failed at 6d5a118; passes from 3cdb439 |
-| 2 | With two masters wiped and the third quarantined, clients are told to run `nyala cluster init`. The right command is `nyala master recover`. | Reported; seen at e7ee907 |
+| 2 | With two masters wiped and the third quarantined, clients are told to run `nyala cluster init`. The right command is `nyala master recover`. | Open; seen at e7ee907 |
 | 3 | Four machines, split two against two, acknowledged no write for the 12 s of the split. Eight, split three against five, fell to 2% of their write calls. | The documented price of witnesses: a tablet's majority alone no longer commits |
 
 ## History test
@@ -25,6 +25,7 @@ passed all 14 checkers, which cover the promises in [guarantees.md](../docs/guar
 | 5042c54 | 305 | 360 | | 81 | 444,591 | 3.2 s |
 | 5042c54 | 306 | 120 | 120 tablets, TLS, faults of 3 s | 54 | 223,238 | 10.2 s |
 | 8cb55b5 | 307 | 180 | Faults of 3 s | 66 | 171,346 | 5.4 s |
+| 776e850 | 308 | 180 | Faults of 3 s | 59 | 171,370 | 6.5 s |
 
 A first run of seed 305 failed `check_errors` and `check_convergence`: a paused master got SIGHUP when the shell
 that had started the run exited, as in the [first audit](audit.md). A paused `sleep` ended in the same way. The
@@ -70,6 +71,7 @@ records, `nyala serve`, the C++ interface, and clusters of more than a dozen ser
 | The fence test of three servers declares the third one lost | Accepted. Three machines now wait by design. |
 | The simulator waits for a catch-up between rollbacks | Accepted. It needed a healthy cluster before too, and other faults may now overlap. |
 | A rolled-back voter owes only witnessed fences (4bfa24b) | Accepted. Any other fence counts only with a large quorum, whose other members are checked in full. |
+| That fence is compared only with votes of later terms (292a645) | Accepted. It was paired with the term of another fence; the rule is now that of every other voter. |
 | `full_disk` keeps the reserve (8f5e093) | Accepted, as strict as at fd4dc8a. Snapshots or another writer can exhaust a real reserve; the manual says so. |
 | `CheckEmpty` allows a quarantined directory without an identity | Accepted, as documented |
 | The simulator accepts any refusal of a write under a reused name | A gap, which `check_reused_names` covers |
