@@ -35,7 +35,9 @@ threads, which misses a thread that ends during a scan. With the process clock, 
 33.1 / 58.0, 16.0 / 27.9, 6.1 / 14.4 and 7.3 / 12.0.
 
 The second scan now pays for caching the decoded pages, and is up to twice as slow as before. Later
-ones cost about the same as before. Segments grow by 4 bytes a row, and memtables of wide rows by the
+ones seemed to cost the same as before, but a quiet machine then showed the third scan a third slower: 96 against 149
+million, and 49 against 74. The likely cause, not profiled, is that memtables no longer keep sorted copies of filtered columns.
+Segments grow by 4 bytes a row, and memtables of wide rows by the
 size of their fixed-width cells.
 
 ## Alternatives

@@ -232,3 +232,6 @@ was frame pacing, but the seed fails the same way with pacing off after 60 s. No
   the tablets kept their majority and were repaired. The scenario assumes that its damage always causes a quarantine.
 - **203001170** is open. Bit 4385 of a master's log file was flipped, and the master quarantined its data instead of
   repairing the bit in place.
+
+At `776e850`, 2 of 8,000 fresh seeds fail, and neither is diagnosed: 204003498 has the message of 203006364, and in 204006804
+a tablet server never becomes active.
