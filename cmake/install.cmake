@@ -26,7 +26,7 @@ install(TARGETS nyala_installed_client EXPORT nyala_targets COMPONENT client
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/nyala)
 install(EXPORT nyala_targets NAMESPACE nyala:: FILE nyala-targets.cmake
   DESTINATION ${package_directory} COMPONENT client)
-write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/nyala-config.cmake ${PROJECT_BINARY_DIR}/nyala-config-version.cmake
   DESTINATION ${package_directory} COMPONENT client)
 
