@@ -1,9 +1,11 @@
-# Builds every .cc file of the current directory into the library nyala_<name>.
-# The remaining arguments are the libraries that it links.
+# Builds every .cc file of the current directory and of SUBDIRECTORIES into the library
+# nyala_<name>. The remaining arguments are the libraries that it links.
 function(nyala_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" SUBDIRECTORIES)
+  list(TRANSFORM argument_SUBDIRECTORIES APPEND /*.cc OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${patterns})
   add_library(nyala_${name} STATIC ${sources})
-  target_link_libraries(nyala_${name} PUBLIC ${ARGN})
+  target_link_libraries(nyala_${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds an executable that needs no shared library other than the C library.

@@ -6,7 +6,7 @@
 #include "absl/strings/str_format.h"
 #include "schema/key_encoding.h"
 #include "schema/row.h"
-#include "storage/dictionary_builder.h"
+#include "storage/encoding/dictionary_builder.h"
 
 namespace nyala::bench {
 namespace {

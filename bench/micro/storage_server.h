@@ -9,7 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "freight_rows.h"
 #include "runtime/posix/posix_runtime.h"
-#include "storage/compiled_scan.h"
+#include "storage/scan/compiled_scan.h"
 #include "storage/storage_engine.h"
 
 namespace nyala::bench {

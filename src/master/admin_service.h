@@ -1,10 +1,10 @@
 // Serves GetClusterStatus and SetServerMode on the leader.
 #pragma once
 
-#include "master/catalog_writer.h"
+#include "master/catalog/catalog_writer.h"
+#include "master/ddl/operation_driver.h"
 #include "master/master_context.h"
-#include "master/operation_driver.h"
-#include "master/repair_planner.h"
+#include "master/placement/repair_planner.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::master {

@@ -1,7 +1,7 @@
 // Finds a path for the master's commands to each tablet server.
 #pragma once
 
-#include "master/cluster_view.h"
+#include "master/view/cluster_view.h"
 #include "rpc/relay.h"
 
 namespace nyala::master {

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "master/admin_service.h"
-#include "master/catalog_writer.h"
-#include "master/ddl_service.h"
-#include "master/garbage_collector.h"
+#include "master/catalog/catalog_writer.h"
+#include "master/ddl/ddl_service.h"
+#include "master/ddl/garbage_collector.h"
+#include "master/ddl/operation_driver.h"
 #include "master/master_membership.h"
-#include "master/operation_driver.h"
-#include "master/replica_manager.h"
-#include "master/tablet_recovery.h"
+#include "master/placement/replica_manager.h"
+#include "master/recovery/tablet_recovery.h"
 
 namespace nyala::master {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/flat_hash_set.h"
-#include "master/encoded_field.h"
+#include "master/catalog/encoded_field.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "master/cluster_view.h"
+#include "master/view/cluster_view.h"
 
 namespace nyala::master {
 

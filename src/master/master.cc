@@ -3,17 +3,17 @@
 #include <optional>
 
 #include "base/check.h"
-#include "master/catalog_recovery.h"
-#include "master/catalog_state_machine.h"
+#include "master/catalog/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
 #include "master/command_router.h"
-#include "master/heartbeat_service.h"
 #include "master/leader.h"
-#include "master/master_metrics.h"
 #include "master/metadata_service.h"
-#include "master/quarantine_review.h"
-#include "master/server_state_logger.h"
-#include "master/status_page.h"
+#include "master/recovery/catalog_recovery.h"
+#include "master/recovery/quarantine_review.h"
+#include "master/status/master_metrics.h"
+#include "master/status/status_page.h"
+#include "master/view/heartbeat_service.h"
+#include "master/view/server_state_logger.h"
 
 namespace nyala::master {
 namespace {

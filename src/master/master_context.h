@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
-#include "master/catalog.h"
-#include "master/cluster_view.h"
+#include "master/catalog/catalog.h"
 #include "master/master_options.h"
+#include "master/view/cluster_view.h"
 #include "replication/host.h"
 #include "rpc/relay.h"
 #include "rpc/rpc_client.h"

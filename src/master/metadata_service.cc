@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "master/ddl_validation.h"
+#include "master/ddl/ddl_validation.h"
 #include "master/locations.h"
 #include "runtime/scheduler.h"
 

@@ -6,8 +6,8 @@
 #include "base/check.h"
 #include "runtime/scheduler.h"
 #include "schema/row.h"
-#include "storage/compiled_scan.h"
-#include "storage/store_scheduler.h"
+#include "storage/maintenance/store_scheduler.h"
+#include "storage/scan/compiled_scan.h"
 
 namespace nyala::storage {
 namespace {

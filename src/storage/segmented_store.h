@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "storage/compaction_job.h"
-#include "storage/flush_job.h"
-#include "storage/memtable.h"
-#include "storage/segment.h"
+#include "storage/maintenance/compaction_job.h"
+#include "storage/maintenance/flush_job.h"
+#include "storage/memtable/memtable.h"
+#include "storage/segment/segment.h"
 #include "storage/tablet_store.h"
 
 namespace nyala::storage {

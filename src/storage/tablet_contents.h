@@ -8,9 +8,9 @@
 
 #include "absl/status/status.h"
 #include "schema/schema.h"
-#include "storage/memtable.h"
-#include "storage/segment.h"
-#include "storage/segment_reader.h"
+#include "storage/memtable/memtable.h"
+#include "storage/segment/segment.h"
+#include "storage/segment/segment_reader.h"
 #include "storage/storage_options.h"
 
 namespace nyala::storage {

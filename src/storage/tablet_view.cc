@@ -5,10 +5,10 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "storage/change_scan.h"
-#include "storage/compiled_scan.h"
-#include "storage/row_lookup.h"
-#include "storage/scanner.h"
+#include "storage/scan/change_scan.h"
+#include "storage/scan/compiled_scan.h"
+#include "storage/scan/row_lookup.h"
+#include "storage/scan/scanner.h"
 #include "storage/tablet_contents.h"
 
 namespace nyala::storage {

@@ -9,13 +9,13 @@
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
 #include "tserver/memory_budget.h"
-#include "tserver/merge_budget.h"
-#include "tserver/row_reader.h"
 #include "tserver/suspect_list.h"
 #include "tserver/table_metadata.h"
 #include "tserver/tablet_directory.h"
 #include "tserver/tablet_server_options.h"
-#include "tserver/writer_registry.h"
+#include "tserver/write/merge_budget.h"
+#include "tserver/write/row_reader.h"
+#include "tserver/write/writer_registry.h"
 
 namespace nyala::tserver {
 

@@ -11,9 +11,9 @@
 #include "replication/replica.h"
 #include "replication/state_machine.h"
 #include "storage/tablet_store.h"
-#include "tserver/retry_records.h"
 #include "tserver/table_metadata.h"
-#include "tserver/write_pipeline.h"
+#include "tserver/write/retry_records.h"
+#include "tserver/write/write_pipeline.h"
 
 namespace nyala::tserver {
 

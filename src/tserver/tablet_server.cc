@@ -9,13 +9,13 @@
 #include "tserver/admin_service.h"
 #include "tserver/checksum_service.h"
 #include "tserver/description_service.h"
-#include "tserver/master_reporter.h"
 #include "tserver/memory_budget.h"
 #include "tserver/read_service.h"
-#include "tserver/scan_service.h"
+#include "tserver/report/master_reporter.h"
+#include "tserver/scan/scan_service.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet.h"
-#include "tserver/write_service.h"
+#include "tserver/write/write_service.h"
 
 namespace nyala::tserver {
 namespace {

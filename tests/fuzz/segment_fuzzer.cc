@@ -4,8 +4,8 @@
 #include <cstdint>
 
 #include "base/checksum.h"
-#include "storage/compiled_scan.h"
-#include "storage/segment_index.h"
+#include "storage/scan/compiled_scan.h"
+#include "storage/segment/segment_index.h"
 #include "storage/tablet_contents.h"
 #include "storage/tablet_view.h"
 

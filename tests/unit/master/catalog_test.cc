@@ -1,4 +1,4 @@
-#include "master/catalog.h"
+#include "master/catalog/catalog.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

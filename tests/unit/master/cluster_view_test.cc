@@ -1,9 +1,9 @@
-#include "master/cluster_view.h"
+#include "master/view/cluster_view.h"
 
 #include <gtest/gtest.h>
 
-#include "master/garbage_collector.h"
-#include "master/report_credit.h"
+#include "master/ddl/garbage_collector.h"
+#include "master/view/report_credit.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {

@@ -1,9 +1,9 @@
-#include "master/placement.h"
+#include "master/placement/placement.h"
 
 #include <gtest/gtest.h>
 
-#include "master/imbalance_survey.h"
-#include "master/leader_balancer.h"
+#include "master/placement/imbalance_survey.h"
+#include "master/placement/leader_balancer.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {

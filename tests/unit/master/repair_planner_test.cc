@@ -1,4 +1,4 @@
-#include "master/repair_planner.h"
+#include "master/placement/repair_planner.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

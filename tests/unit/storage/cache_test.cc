@@ -1,4 +1,4 @@
-#include "storage/cache.h"
+#include "storage/segment/cache.h"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 
 #include <cmath>
 
-#include "storage/column_filter.h"
-#include "storage/integer_encoding.h"
-#include "storage/key_filter.h"
-#include "storage/page_encoding.h"
+#include "storage/encoding/integer_encoding.h"
+#include "storage/encoding/page_encoding.h"
+#include "storage/scan/column_filter.h"
+#include "storage/segment/key_filter.h"
 #include "unit/storage/random_data.h"
 
 namespace nyala::storage {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "simulation/runtime/simulated_world.h"
-#include "storage/compiled_scan.h"
+#include "storage/scan/compiled_scan.h"
 #include "storage/storage_engine.h"
 #include "unit/storage/tablet_model.h"
 

@@ -1,4 +1,4 @@
-#include "tserver/scan_admission.h"
+#include "tserver/scan/scan_admission.h"
 
 #include <gtest/gtest.h>
 

@@ -9,7 +9,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "master/locations.h"
-#include "master/replica_balancer.h"
+#include "master/placement/replica_balancer.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "master/placement.h"
-#include "master/replica_balancer.h"
+#include "master/placement/placement.h"
+#include "master/placement/replica_balancer.h"
 #include "space/space_status.h"
 
 namespace nyala::master {

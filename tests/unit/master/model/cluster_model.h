@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/check.h"
-#include "master/ddl_validation.h"
-#include "master/leader_balancer.h"
-#include "master/repair_planner.h"
+#include "master/ddl/ddl_validation.h"
+#include "master/placement/leader_balancer.h"
+#include "master/placement/repair_planner.h"
 #include "simulation/runtime/seeded_random.h"
 #include "unit/master/model/table_requests.h"
 

@@ -1,0 +1,459 @@
+#include "master/catalog/catalog.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_cat.h"
+#include "master/catalog/name_history.h"
+
+namespace nyala::master {
+namespace {
+
+using Operation = proto::TableOperation;
+
+// Replaces the records that are older than the table's history by one that covers them all, so that
+// the list stays bounded and an expired scan still fails.
+void MergeExpiredDroppedRanges(proto::TableInfo& info) {
+  auto& records = *info.mutable_dropped_ranges();
+  int expired_count = 0;
+  while (expired_count < records.size() &&
+         (info.timestamp() - records[expired_count].timestamp()) / 1'000'000 >
+             info.history_retention_ms()) {
+    ++expired_count;
+  }
+  if (expired_count < 2) return;
+  proto::KeyRange& merged = *records[expired_count - 1].mutable_range();
+  for (int index = 0; index < expired_count - 1; ++index) {
+    const proto::KeyRange& range = records[index].range();
+    if (range.lower() < merged.lower()) merged.set_lower(range.lower());
+    if (!merged.upper().empty() && (range.upper().empty() || range.upper() > merged.upper())) {
+      merged.set_upper(range.upper());
+    }
+  }
+  records.DeleteSubrange(0, expired_count - 1);
+}
+
+// The indexes of the ranges of `table.info` whose tablets the operation does not keep.
+std::vector<int> ListDroppedRanges(const Table& table) {
+  absl::flat_hash_set<uint64_t> kept_first_ids;
+  for (int slot = 0; slot < table.operation->tablet_ids_size();
+       slot += static_cast<int>(table.bucket_count)) {
+    kept_first_ids.insert(table.operation->tablet_ids(slot));
+  }
+  std::vector<int> range_indexes;
+  for (int index = 0; index < table.info.ranges_size(); ++index) {
+    const TabletId first_id = table.tablet_ids[static_cast<size_t>(index) * table.bucket_count];
+    if (!kept_first_ids.contains(first_id.value())) range_indexes.push_back(index);
+  }
+  return range_indexes;
+}
+
+}  // namespace
+
+bool Table::IsVisible() const {
+  return info.version() != 0 &&
+         !(operation && operation->is_drop() && operation->stage() == Operation::REMOVING);
+}
+
+uint32_t Table::GetReplicationFactor() const {
+  return IsVisible() ? info.replication_factor() : operation->target().replication_factor();
+}
+
+bool Table::IsCreatingTablet(TabletId tablet_id) const {
+  return operation && (operation->stage() == Operation::CREATING || operation->is_drop()) &&
+         tablet_id.value() >= operation->first_new_tablet_id();
+}
+
+std::vector<TabletId> Table::ListDroppedTablets() const {
+  std::vector<TabletId> dropped_ids;
+  for (const int range_index : ListDroppedRanges(*this)) {
+    const auto first = tablet_ids.begin() + int64_t{range_index} * bucket_count;
+    dropped_ids.insert(dropped_ids.end(), first, first + bucket_count);
+  }
+  return dropped_ids;
+}
+
+std::vector<TabletId> Table::ListKeptTablets() const {
+  std::vector<TabletId> kept_ids;
+  for (const uint64_t tablet_id : operation->tablet_ids()) {
+    if (tablet_id != 0 && tablet_id < operation->first_new_tablet_id()) {
+      kept_ids.emplace_back(tablet_id);
+    }
+  }
+  return kept_ids;
+}
+
+absl::Status Catalog::ApplyEncodedCommand(std::string_view bytes, Timestamp timestamp) {
+  proto::CatalogCommand command;
+  return command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
+             ? ApplyCommand(command, timestamp)
+             : absl::DataLossError("catalog command is malformed");
+}
+
+absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp) {
+  if (command.format_version() != kCatalogFormatVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("catalog command has format version ", command.format_version(),
+                     ", but this program reads version ", kCatalogFormatVersion));
+  }
+  switch (command.command_case()) {
+    case proto::CatalogCommand::kBeginOperation:
+      BeginOperation(command.begin_operation());
+      break;
+    case proto::CatalogCommand::kPlaceTablets:
+      PlaceTablets(command.place_tablets());
+      break;
+    case proto::CatalogCommand::kAdvanceOperation:
+      AdvanceOperation(command.advance_operation(), timestamp);
+      break;
+    case proto::CatalogCommand::kRefuseRequest:
+      RecordRequest(command.refuse_request());
+      break;
+    case proto::CatalogCommand::kUpdateConfigurations:
+      return UpdateConfigurations(command.update_configurations());
+    case proto::CatalogCommand::kPutServer: {
+      const ServerId server_id(command.put_server().server_id());
+      servers_[server_id] = command.put_server();
+      observer_->OnServerRecordChanged(server_id);
+      break;
+    }
+    case proto::CatalogCommand::kRemoveServerId: {
+      const ServerId server_id(command.remove_server_id());
+      if (load_.GetServerLoad(server_id).member_count == 0 && servers_.contains(server_id)) {
+        removed_addresses_.insert(servers_.extract(server_id).mapped().address());
+        // The witnesses of its log position may all be replaced in time. A copy of its disk could
+        // then rejoin unnoticed, take new replicas, and be found out at any later moment.
+        lost_server_ids_.insert(server_id);
+        observer_->OnServerRecordChanged(server_id);
+      }
+      break;
+    }
+    case proto::CatalogCommand::kDeclareLosses:
+      DeclareLosses(command.declare_losses());
+      RepeatTabletChanges(command.declare_losses());
+      for (const auto& [server_id, record] : servers_) {
+        if (lost_server_ids_.contains(server_id)) observer_->OnServerRecordChanged(server_id);
+      }
+      break;
+    case proto::CatalogCommand::COMMAND_NOT_SET:
+      return absl::DataLossError("catalog command has an unknown type");
+  }
+  return absl::OkStatus();
+}
+
+void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& command) {
+  TableId table_id(command.target().table_id());
+  if (!table_id) {
+    table_id = TableId(next_table_id_++);
+    tables_[table_id].bucket_count = command.bucket_count();
+  }
+  const auto entry = tables_.find(table_id);
+  if (entry == tables_.end()) return;
+  Table& table = entry->second;
+  if (table.operation) {
+    if (command.is_drop() && table.info.version() == 0)
+      DropUnfinishedTable(table, command.request_id());
+    return;
+  }
+
+  Operation& operation = table.operation.emplace();
+  operation.set_request_id(command.request_id());
+  *operation.mutable_target() = command.target();
+  operation.mutable_target()->set_table_id(table_id.value());
+  operation.set_is_drop(command.is_drop());
+  operation.set_has_new_schema(table.IsVisible() &&
+                               table.info.schema() != command.target().schema());
+  operation.set_first_new_tablet_id(next_tablet_id_);
+  auto& slots = *operation.mutable_tablet_ids();
+  slots.Resize(command.source_range_indexes_size() * static_cast<int>(table.bucket_count), 0);
+  auto first_slot = slots.begin();
+  for (const int64_t source_index : command.source_range_indexes()) {
+    for (uint32_t bucket = 0; source_index >= 0 && bucket < table.bucket_count; ++bucket) {
+      first_slot[bucket] = table.tablet_ids.at(source_index * table.bucket_count + bucket).value();
+    }
+    first_slot += table.bucket_count;
+  }
+  changing_table_ids_.insert(table_id);
+}
+
+// The creation and the drop take effect together. No client knows the tablets, so none is sealed.
+void Catalog::DropUnfinishedTable(Table& table, uint64_t request_id) {
+  Operation& operation = *table.operation;
+  proto::RequestRecord creation;
+  creation.set_request_id(operation.request_id());
+  creation.set_table_id(operation.target().table_id());
+  RecordRequest(std::move(creation));
+
+  operation.set_request_id(request_id);
+  operation.set_is_drop(true);
+  operation.set_stage(Operation::REMOVING);
+  for (const uint64_t tablet_id : operation.tablet_ids()) {
+    if (tablet_id != 0) operation.add_sealed_tablet_ids(tablet_id);
+  }
+  operation.clear_tablet_ids();
+  operation.mutable_target()->clear_ranges();
+  table.info = operation.target();
+  table.info.set_version(1);
+}
+
+Table* Catalog::FindTableInStage(uint64_t table_id, Operation::Stage stage) {
+  const auto entry = tables_.find(TableId(table_id));
+  if (entry == tables_.end()) return nullptr;
+  Table& table = entry->second;
+  return table.operation && table.operation->stage() == stage ? &table : nullptr;
+}
+
+void Catalog::PlaceTablets(const proto::CatalogCommand::PlaceTablets& command) {
+  Table* table = FindTableInStage(command.table_id(), Operation::CREATING);
+  if (table == nullptr) return;
+  const uint32_t replication_factor = table->GetReplicationFactor();
+  int server_index = 0;
+  for (const uint32_t slot : command.slots()) {
+    uint64_t& tablet_id = table->operation->mutable_tablet_ids()->at(static_cast<int>(slot));
+    if (tablet_id != 0) RemoveTablet(TabletId(tablet_id));
+    tablet_id = next_tablet_id_++;
+    Tablet tablet{TableId(command.table_id())};
+    for (uint32_t index = 0; index < replication_factor; ++index) {
+      tablet.configuration.members.push_back({ServerId(command.server_ids().at(server_index++))});
+    }
+    AddTablet(TabletId(tablet_id), std::move(tablet));
+  }
+}
+
+void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
+                               Timestamp timestamp) {
+  Table* table = FindTableInStage(command.table_id(), command.stage());
+  if (table == nullptr) return;
+  Operation& operation = *table->operation;
+  if (operation.attempt_number() != command.attempt_number() ||
+      std::ranges::count(operation.tablet_ids(), 0U) != 0) {
+    return;
+  }
+  if (operation.stage() == Operation::CREATING &&
+      operation.first_new_tablet_id() < next_tablet_id_) {
+    observer_->OnTabletsCreated(TabletId(operation.first_new_tablet_id()));
+  }
+
+  if (operation.stage() == Operation::CREATING && !ListDroppedRanges(*table).empty()) {
+    operation.set_stage(Operation::SEALING);
+    return;
+  }
+  if (operation.stage() < Operation::REMOVING) PublishTarget(*table, timestamp);
+  if (operation.stage() == Operation::REMOVING) {
+    auto& sealed_ids = *operation.mutable_sealed_tablet_ids();
+    for (uint32_t count = 0; count < command.max_removal_count() && !sealed_ids.empty(); ++count) {
+      RemoveTablet(TabletId(*sealed_ids.rbegin()));
+      sealed_ids.RemoveLast();
+    }
+    if (!sealed_ids.empty()) return;
+    if (operation.has_new_schema()) {
+      operation.set_stage(Operation::ALTERING);
+      return;
+    }
+  }
+  CompleteNameHistory(timestamp, table->info);
+  FinishOperation(TableId(command.table_id()));
+}
+
+void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
+  proto::TableInfo info = table.operation->target();
+  info.set_version(table.info.version() + 1);
+  info.set_timestamp(timestamp);
+  *info.mutable_dropped_ranges() = table.info.dropped_ranges();
+  if (!table.operation->is_drop()) {
+    for (const int range_index : ListDroppedRanges(table)) {
+      proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();
+      *record.mutable_range() = table.info.ranges(range_index);
+      record.set_timestamp(timestamp);
+    }
+    MergeExpiredDroppedRanges(info);
+  }
+  for (const TabletId tablet_id : table.ListDroppedTablets()) {
+    table.operation->add_sealed_tablet_ids(tablet_id.value());
+  }
+
+  if (table.IsVisible()) table_ids_by_name_.erase(table.info.name());
+  if (!table.operation->is_drop()) table_ids_by_name_[info.name()] = TableId(info.table_id());
+  table.operation->set_stage(Operation::REMOVING);
+  table.info = std::move(info);
+  table.tablet_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
+                                           table.operation->tablet_ids().end());
+}
+
+void Catalog::FinishOperation(TableId table_id) {
+  Table& table = tables_.at(table_id);
+  proto::RequestRecord record;
+  record.set_request_id(table.operation->request_id());
+  record.set_table_id(table_id.value());
+  changing_table_ids_.erase(table_id);
+  if (table.operation->is_drop()) {
+    table.info.clear_dropped_ranges();
+    table.info.clear_former_column_names();
+    *record.mutable_dropped_table() = table.info;
+    load_.RemoveTable(table_id);
+    tables_.erase(table_id);
+  } else {
+    table.operation.reset();
+  }
+  if (record.request_id() != 0) RecordRequest(std::move(record));
+}
+
+absl::Status Catalog::UpdateConfigurations(std::string_view bytes) {
+  ByteReader reader(bytes);
+  ConfigurationDecoder decoder;
+  while (!reader.empty()) {
+    const TabletId tablet_id(reader.ReadVarint());
+    Configuration configuration = decoder.ReadConfiguration(reader);
+    if (!reader.ok()) return absl::DataLossError("catalog command has a malformed configuration");
+    Tablet* tablet = tablets_.Find(tablet_id);
+    if (tablet == nullptr || configuration.index <= tablet->configuration.index) continue;
+    load_.RemoveTablet(tablet_id, tablet->table_id, tablet->configuration);
+    load_.AddTablet(tablet_id, tablet->table_id, configuration);
+    if (CountLostMembers(configuration) == 0) survivor_ids_.erase(tablet_id);
+    std::swap(tablet->configuration, configuration);
+    observer_->OnTabletChanged(tablet_id, configuration, &tablet->configuration);
+  }
+  return absl::OkStatus();
+}
+
+void Catalog::DeclareLosses(const proto::Losses& losses) {
+  for (const uint64_t server_id : losses.server_ids()) lost_server_ids_.emplace(server_id);
+  removed_addresses_.insert(losses.removed_addresses().begin(), losses.removed_addresses().end());
+  for (const proto::Losses::Survivor& survivor : losses.survivors()) {
+    const TabletId tablet_id(survivor.tablet_id());
+    const Tablet* tablet = tablets_.Find(tablet_id);
+    if (tablet == nullptr || CountLostMembers(tablet->configuration) == 0) continue;
+    ServerId& survivor_id = survivor_ids_[tablet_id];
+    if (!survivor_id || lost_server_ids_.contains(survivor_id)) {
+      survivor_id = ServerId(survivor.server_id());
+    }
+  }
+}
+
+// A survivor may lack a schema or a seal that the lost majority had confirmed.
+void Catalog::RepeatTabletChanges(const proto::Losses& losses) {
+  absl::btree_set<TableId> table_ids;
+  for (const proto::Losses::Survivor& survivor : losses.survivors()) {
+    if (const Tablet* tablet = tablets_.Find(TabletId(survivor.tablet_id()))) {
+      table_ids.insert(tablet->table_id);
+    }
+  }
+  for (const TableId table_id : table_ids) {
+    Table& table = tables_.at(table_id);
+    if (!table.operation) {
+      Operation& operation = table.operation.emplace();
+      *operation.mutable_target() = table.info;
+      operation.set_stage(Operation::ALTERING);
+      operation.set_first_new_tablet_id(next_tablet_id_);
+      for (const TabletId tablet_id : table.tablet_ids) operation.add_tablet_ids(tablet_id.value());
+      changing_table_ids_.insert(table_id);
+    }
+    table.operation->set_has_new_schema(!table.operation->is_drop());
+    table.operation->set_attempt_number(table.operation->attempt_number() + 1);
+  }
+}
+
+void Catalog::AddTablet(TabletId tablet_id, Tablet tablet) {
+  load_.AddTablet(tablet_id, tablet.table_id, tablet.configuration);
+  tablets_.FindOrInsert(tablet_id) = std::move(tablet);
+}
+
+void Catalog::RemoveTablet(TabletId tablet_id) {
+  const Tablet tablet = std::move(*tablets_.Find(tablet_id));
+  tablets_.Erase(tablet_id);
+  survivor_ids_.erase(tablet_id);
+  load_.RemoveTablet(tablet_id, tablet.table_id, tablet.configuration);
+  observer_->OnTabletChanged(tablet_id, tablet.configuration, nullptr);
+}
+
+void Catalog::RecordRequest(proto::RequestRecord record) {
+  const uint64_t request_id = record.request_id();
+  if (!finished_requests_.try_emplace(request_id, std::move(record)).second) return;
+  finished_request_ids_.push_back(request_id);
+  if (finished_request_ids_.size() > kMaxRequestRecordCount) {
+    finished_requests_.erase(finished_request_ids_.front());
+    finished_request_ids_.pop_front();
+  }
+}
+
+const Table* Catalog::FindVisibleTable(TableId table_id) const {
+  const auto entry = tables_.find(table_id);
+  return entry != tables_.end() && entry->second.IsVisible() ? &entry->second : nullptr;
+}
+
+const Table* Catalog::FindVisibleTable(std::string_view name) const {
+  const auto entry = table_ids_by_name_.find(std::string(name));
+  return entry == table_ids_by_name_.end() ? nullptr : &GetTable(entry->second);
+}
+
+const Table* Catalog::FindUnfinishedTable(std::string_view name) const {
+  for (const TableId table_id : changing_table_ids_) {
+    const Table& table = GetTable(table_id);
+    if (table.info.version() == 0 && table.GetLatestInfo().name() == name) return &table;
+  }
+  return nullptr;
+}
+
+bool Catalog::MayHaveHadTable(absl::FunctionRef<bool(const proto::TableInfo&)> matches) const {
+  return finished_request_ids_.size() >= kMaxRequestRecordCount ||
+         std::ranges::any_of(tables_,
+                             [&](const auto& entry) { return matches(entry.second.info); }) ||
+         std::ranges::any_of(finished_requests_, [&](const auto& entry) {
+           return matches(entry.second.dropped_table());
+         });
+}
+
+bool Catalog::IsNameLocked(std::string_view name) const {
+  return std::ranges::any_of(changing_table_ids_, [&](TableId table_id) {
+    const Table& table = GetTable(table_id);
+    return table.info.name() == name || table.operation->target().name() == name;
+  });
+}
+
+uint64_t Catalog::CountPlannedTablets() const {
+  uint64_t count = tablets_.size();
+  for (const TableId table_id : changing_table_ids_) {
+    count += std::ranges::count(GetTable(table_id).operation->tablet_ids(), 0U);
+  }
+  return count;
+}
+
+bool Catalog::IsTabletDropped(TabletId tablet_id) const {
+  const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
+  return tablet_id > kCatalogTabletId && tablet_id.value() < next_tablet_id_ &&
+         tablets_.Find(tablet_id) == nullptr &&
+         (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 == 0;
+}
+
+ServerId Catalog::FindSurvivor(TabletId tablet_id) const {
+  const auto entry = survivor_ids_.find(tablet_id);
+  return entry == survivor_ids_.end() ? ServerId() : entry->second;
+}
+
+size_t Catalog::CountLostMembers(const Configuration& configuration) const {
+  return std::ranges::count_if(configuration.members, [&](const Member& member) {
+    return lost_server_ids_.contains(member.server_id);
+  });
+}
+
+bool Catalog::IsRequestRunning(uint64_t request_id) const {
+  return std::ranges::any_of(changing_table_ids_, [&](TableId table_id) {
+    return GetTable(table_id).operation->request_id() == request_id;
+  });
+}
+
+const proto::RequestRecord* Catalog::FindFinishedRequest(uint64_t request_id) const {
+  const auto entry = finished_requests_.find(request_id);
+  return entry == finished_requests_.end() ? nullptr : &entry->second;
+}
+
+const proto::TableInfo* Catalog::FindLastTableInfo(TableId table_id) const {
+  if (const auto entry = tables_.find(table_id); entry != tables_.end()) return &entry->second.info;
+  for (const uint64_t request_id : finished_request_ids_) {
+    const proto::TableInfo& info = finished_requests_.at(request_id).dropped_table();
+    if (info.table_id() == table_id.value()) return &info;
+  }
+  return nullptr;
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,159 @@
+// The state that the masters replicate: tables, tablets, servers and DDL operations.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/any_invocable.h"
+#include "absl/functional/function_ref.h"
+#include "absl/status/status.h"
+#include "master/catalog/configuration.h"
+#include "master/catalog/replica_load.h"
+#include "master/catalog/tablet_map.h"
+#include "proto/catalog.pb.h"
+
+namespace nyala::master {
+
+inline constexpr uint32_t kCatalogFormatVersion = 1;
+
+// The number of finished DDL requests whose outcome is kept. All masters must agree on it.
+inline constexpr size_t kMaxRequestRecordCount = 10'000;
+
+struct Tablet {
+  TableId table_id;
+  Configuration configuration;  // Committed in the tablet's log, and possibly outdated.
+};
+
+// Gives CatalogSnapshot.tablets.
+std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets);
+
+struct Table {
+  bool IsVisible() const;
+  uint32_t GetReplicationFactor() const;
+  const proto::TableInfo& GetLatestInfo() const { return operation ? operation->target() : info; }
+
+  // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
+  bool IsCreatingTablet(TabletId tablet_id) const;
+
+  // The tablets that `operation` drops, and those that it keeps.
+  std::vector<TabletId> ListDroppedTablets() const;
+  std::vector<TabletId> ListKeptTablets() const;
+
+  proto::TableInfo info;  // Empty until the table's creation has finished.
+  uint32_t bucket_count = 1;
+  std::vector<TabletId> tablet_ids;  // For each range of `info`, one per bucket.
+  std::optional<proto::TableOperation> operation;
+};
+
+// Called while a command is applied or a snapshot is restored.
+class CatalogObserver {
+ public:
+  virtual ~CatalogObserver() = default;
+
+  // `new_configuration` is null if the tablet is removed.
+  virtual void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
+                               const Configuration* new_configuration) = 0;
+  virtual void OnServerRecordChanged(ServerId server_id) = 0;
+  // From this command on, Table::IsCreatingTablet() is false for some tablets from `first_id` on.
+  virtual void OnTabletsCreated(TabletId first_id) = 0;
+  virtual void OnCatalogRestored() = 0;
+};
+
+// Deterministic and without I/O. The leader validates a command against the applied state before it
+// proposes it; a command whose precondition no longer holds has no effect.
+class Catalog {
+ public:
+  void SetObserver(CatalogObserver& observer) { observer_ = &observer; }
+
+  // Fails only if the command is malformed or has an unknown format version.
+  absl::Status ApplyCommand(const proto::CatalogCommand& command, Timestamp timestamp);
+  absl::Status ApplyEncodedCommand(std::string_view bytes, Timestamp timestamp);
+
+  // Captures the state without a copy of each tablet. The result may run on another thread while
+  // commands are applied, and is destroyed on this one.
+  absl::AnyInvocable<std::string()> CreateSnapshotEncoder() const;
+  std::string EncodeSnapshot() const { return CreateSnapshotEncoder()(); }
+  // Replaces the whole state, or nothing on failure.
+  absl::Status RestoreSnapshot(std::string_view bytes);
+
+  const std::map<TableId, Table>& tables() const { return tables_; }
+  const TabletMap<Tablet>& tablets() const { return tablets_; }
+  const std::map<ServerId, proto::ServerRecord>& servers() const { return servers_; }
+  const ReplicaLoad& load() const { return load_; }
+  const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
+  const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
+  // Of the lost servers whose last replica was replaced, and whose record is gone.
+  const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
+  const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
+
+  const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
+  const Table* FindVisibleTable(TableId table_id) const;
+  const Table* FindVisibleTable(std::string_view name) const;
+  const Table* FindUnfinishedTable(std::string_view name) const;  // One that is being created.
+
+  // Whether a current or dropped table matches, or the record of one that did may have expired.
+  bool MayHaveHadTable(absl::FunctionRef<bool(const proto::TableInfo&)> matches) const;
+
+  // Whether an unfinished operation creates, changes or renames to a table called `name`.
+  bool IsNameLocked(std::string_view name) const;
+
+  // Includes the tablets that unfinished operations have yet to place.
+  uint64_t CountPlannedTablets() const;
+
+  // A tablet leaves the catalog only after it was sealed, or without ever having been visible, so
+  // this is proof that its replicas may be deleted. An ID that was never assigned, or only by a
+  // lost catalog, proves nothing.
+  bool IsTabletDropped(TabletId tablet_id) const;
+
+  // The replica from which the tablet is being recovered, or zero.
+  ServerId FindSurvivor(TabletId tablet_id) const;
+  size_t CountLostMembers(const Configuration& configuration) const;
+
+  bool IsRequestRunning(uint64_t request_id) const;
+  const proto::RequestRecord* FindFinishedRequest(uint64_t request_id) const;
+  // The table's current description, or its last one while the record of its drop is kept.
+  const proto::TableInfo* FindLastTableInfo(TableId table_id) const;
+
+ private:
+  void BeginOperation(const proto::CatalogCommand::BeginOperation& command);
+  void PlaceTablets(const proto::CatalogCommand::PlaceTablets& command);
+  void AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& command,
+                        Timestamp timestamp);
+  void PublishTarget(Table& table, Timestamp timestamp);
+  void DropUnfinishedTable(Table& table, uint64_t request_id);
+  void FinishOperation(TableId table_id);
+  absl::Status UpdateConfigurations(std::string_view bytes);
+  void DeclareLosses(const proto::Losses& losses);
+  void RepeatTabletChanges(const proto::Losses& losses);
+  void AddTablet(TabletId tablet_id, Tablet tablet);
+  void RemoveTablet(TabletId tablet_id);
+  void RecordRequest(proto::RequestRecord record);
+  Table* FindTableInStage(uint64_t table_id, proto::TableOperation::Stage stage);
+
+  CatalogObserver* observer_ = nullptr;
+  uint64_t next_table_id_ = 1;
+  uint64_t next_tablet_id_ = kCatalogTabletId.value() + 1;
+  std::map<TableId, Table> tables_;
+  TabletMap<Tablet> tablets_;
+  std::map<ServerId, proto::ServerRecord> servers_;
+  absl::btree_set<ServerId> lost_server_ids_;
+  absl::btree_set<std::string> removed_addresses_;
+  std::map<TabletId, ServerId> survivor_ids_;
+  std::vector<uint64_t> unknown_tablet_id_bounds_;
+  std::vector<uint64_t> retired_master_ids_;
+  std::deque<uint64_t> finished_request_ids_;  // Oldest first.
+  absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
+
+  // Derived from the members above.
+  absl::flat_hash_map<std::string, TableId> table_ids_by_name_;  // Visible tables only.
+  absl::btree_set<TableId> changing_table_ids_;                  // Those with an operation.
+  ReplicaLoad load_;
+};
+
+}  // namespace nyala::master

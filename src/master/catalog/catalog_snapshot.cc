@@ -1,0 +1,156 @@
+// Catalog::CreateSnapshotEncoder() and Catalog::RestoreSnapshot(); see docs/formats/catalog.md.
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "master/catalog/catalog.h"
+
+namespace nyala::master {
+namespace {
+
+bool HasOneTabletPerPartition(const proto::TableInfo& info, uint32_t bucket_count,
+                              size_t tablet_count) {
+  return bucket_count != 0 &&
+         static_cast<size_t>(info.ranges_size()) * bucket_count == tablet_count;
+}
+
+// Whether the table's lists of tablets agree with its ranges and with `tablets`.
+bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
+  const auto is_present = [&](TabletId tablet_id) { return tablets.Find(tablet_id) != nullptr; };
+  if (!HasOneTabletPerPartition(table.info, table.bucket_count, table.tablet_ids.size()) ||
+      !std::ranges::all_of(table.tablet_ids, is_present)) {
+    return false;
+  }
+  if (!table.operation) return table.IsVisible();
+  return HasOneTabletPerPartition(table.operation->target(), table.bucket_count,
+                                  table.operation->tablet_ids_size()) &&
+         std::ranges::all_of(table.operation->tablet_ids(),
+                             [&](uint64_t tablet_id) {
+                               return tablet_id == 0 || is_present(TabletId(tablet_id));
+                             }) &&
+         std::ranges::all_of(table.operation->sealed_tablet_ids(),
+                             [&](uint64_t tablet_id) { return is_present(TabletId(tablet_id)); });
+}
+
+}  // namespace
+
+std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets) {
+  std::string output;
+  ConfigurationEncoder encoder;
+  TabletId previous_id;
+  tablets.VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
+    AppendVarint(output, tablet_id.value() - previous_id.value(), tablet.table_id.value());
+    encoder.AppendConfiguration(output, tablet.configuration);
+    previous_id = tablet_id;
+  });
+  return output;
+}
+
+absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
+  proto::CatalogSnapshot snapshot;
+  snapshot.set_format_version(kCatalogFormatVersion);
+  snapshot.set_next_table_id(next_table_id_);
+  snapshot.set_next_tablet_id(next_tablet_id_);
+  for (const auto& [server_id, record] : servers_) *snapshot.add_servers() = record;
+  for (const uint64_t request_id : finished_request_ids_) {
+    *snapshot.add_requests() = finished_requests_.at(request_id);
+  }
+  for (const auto& [table_id, table] : tables_) {
+    proto::CatalogSnapshot::Table& output = *snapshot.add_tables();
+    *output.mutable_info() = table.info;
+    output.set_bucket_count(table.bucket_count);
+    const auto tablet_count = static_cast<int>(table.tablet_ids.size());
+    output.mutable_tablet_ids()->Reserve(tablet_count);
+    std::ranges::transform(table.tablet_ids,
+                           output.mutable_tablet_ids()->AddNAlreadyReserved(tablet_count),
+                           [](TabletId tablet_id) { return tablet_id.value(); });
+    if (table.operation) *output.mutable_operation() = *table.operation;
+  }
+
+  for (const ServerId server_id : lost_server_ids_) {
+    snapshot.mutable_losses()->add_server_ids(server_id.value());
+  }
+  for (const std::string& address : removed_addresses_) {
+    snapshot.mutable_losses()->add_removed_addresses(address);
+  }
+  for (const auto& [tablet_id, server_id] : survivor_ids_) {
+    proto::Losses::Survivor& survivor = *snapshot.mutable_losses()->add_survivors();
+    survivor.set_tablet_id(tablet_id.value());
+    survivor.set_server_id(server_id.value());
+  }
+
+  snapshot.mutable_unknown_tablet_id_bounds()->Assign(unknown_tablet_id_bounds_.begin(),
+                                                      unknown_tablet_id_bounds_.end());
+  snapshot.mutable_retired_master_ids()->Assign(retired_master_ids_.begin(),
+                                                retired_master_ids_.end());
+
+  return
+      [snapshot = std::move(snapshot), tablets = TabletMap<Tablet>::Snapshot(tablets_)]() mutable {
+        snapshot.set_tablets(EncodeTablets(std::move(tablets)));
+        return std::exchange(snapshot, {}).SerializeAsString();
+      };
+}
+
+absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
+  proto::CatalogSnapshot snapshot;
+  if (!snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return absl::DataLossError("catalog snapshot is malformed");
+  }
+  if (snapshot.format_version() != kCatalogFormatVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("catalog snapshot has format version ", snapshot.format_version(),
+                     ", but this program reads version ", kCatalogFormatVersion));
+  }
+
+  Catalog restored;
+  restored.observer_ = observer_;
+  restored.next_table_id_ = snapshot.next_table_id();
+  restored.next_tablet_id_ = snapshot.next_tablet_id();
+  restored.unknown_tablet_id_bounds_.assign(snapshot.unknown_tablet_id_bounds().begin(),
+                                            snapshot.unknown_tablet_id_bounds().end());
+  restored.retired_master_ids_.assign(snapshot.retired_master_ids().begin(),
+                                      snapshot.retired_master_ids().end());
+  for (const proto::ServerRecord& record : snapshot.servers()) {
+    restored.servers_[ServerId(record.server_id())] = record;
+  }
+  for (const proto::RequestRecord& record : snapshot.requests()) restored.RecordRequest(record);
+  for (proto::CatalogSnapshot::Table& input : *snapshot.mutable_tables()) {
+    const TableId table_id(input.has_operation() ? input.operation().target().table_id()
+                                                 : input.info().table_id());
+    Table& table = restored.tables_[table_id];
+    table.info = std::move(*input.mutable_info());
+    table.bucket_count = input.bucket_count();
+    table.tablet_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
+    if (input.has_operation()) {
+      table.operation = std::move(*input.mutable_operation());
+      restored.changing_table_ids_.insert(table_id);
+    }
+    if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;
+  }
+
+  ByteReader reader(snapshot.tablets());
+  ConfigurationDecoder decoder;
+  for (uint64_t tablet_id = 0; !reader.empty();) {
+    tablet_id += reader.ReadVarint();
+    const TableId table_id(reader.ReadVarint());
+    Configuration configuration = decoder.ReadConfiguration(reader);
+    if (!reader.ok() || !restored.tables_.contains(table_id)) {
+      return absl::DataLossError(
+          absl::StrCat("catalog snapshot is malformed at tablet ", tablet_id));
+    }
+    restored.AddTablet(TabletId(tablet_id), {table_id, std::move(configuration)});
+  }
+  for (const auto& [table_id, table] : restored.tables_) {
+    if (!IsTableConsistent(table, restored.tablets_)) {
+      return absl::DataLossError(
+          absl::StrCat("catalog snapshot is malformed at table ", table_id.value()));
+    }
+  }
+
+  restored.DeclareLosses(snapshot.losses());
+
+  *this = std::move(restored);
+  observer_->OnCatalogRestored();
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::master

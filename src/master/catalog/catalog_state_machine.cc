@@ -1,0 +1,33 @@
+#include "master/catalog/catalog_state_machine.h"
+
+namespace nyala::master {
+
+void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
+  const absl::Status status =
+      catalog_.ApplyEncodedCommand(command.payload.view(), command.timestamp);
+  if (!status.ok()) {
+    // Skipping the command would make this master's catalog differ from the others'.
+    context_.runtime.process.Terminate(status);
+    return;
+  }
+  context_.applied_index = command.index;
+  context_.request_step();
+
+  bytes_since_checkpoint_ += command.payload.size();
+  if (bytes_since_checkpoint_ >= context_.options.checkpoint_interval_bytes) {
+    bytes_since_checkpoint_ = 0;
+    replica_.RequestCheckpoint();
+  }
+}
+
+void CatalogStateMachine::CreateSnapshot(SnapshotCallback on_done) {
+  bytes_since_checkpoint_ = 0;
+  // The host ignores the result if it has replaced this state machine meanwhile.
+  ComputeOnWorker(context_.runtime.executor, WorkQueue::kBackground,
+                  catalog_.CreateSnapshotEncoder(),
+                  [on_done = std::move(on_done)](std::string state) mutable {
+                    on_done({std::move(state), {}});
+                  });
+}
+
+}  // namespace nyala::master

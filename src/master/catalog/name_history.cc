@@ -1,0 +1,101 @@
+#include "master/catalog/name_history.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "schema/pending_timestamp.h"
+#include "schema/schema_alteration.h"
+
+namespace nyala::master {
+namespace {
+
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+constexpr int kMaxFormerColumnNameCount = 2 * schema::kMaxColumnCount;
+
+bool ContainsName(const Names& names, const std::string& name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+void RemoveName(Names& names, const std::string& name) {
+  names.erase(std::remove(names.begin(), names.end(), name), names.end());
+}
+
+}  // namespace
+
+void RecordFormerColumnNames(const schema::Schema& old_schema, const schema::Schema& new_schema,
+                             proto::TableInfo& target) {
+  for (const schema::Column& column : old_schema.columns()) {
+    const std::optional<size_t> index = new_schema.FindColumnById(column.id);
+    if (index && new_schema.column(*index).name == column.name) continue;
+    proto::TableInfo::FormerColumnName& former = *target.add_former_column_names();
+    former.set_name(column.name);
+    former.set_column_id(column.id);
+    former.set_end_timestamp(schema::kPendingTimestamp);
+  }
+}
+
+void RenameTable(const Catalog& catalog, const std::string& new_name, proto::TableInfo& target) {
+  const bool is_reused = catalog.MayHaveHadTable([&](const proto::TableInfo& other) {
+    return other.table_id() != target.table_id() &&
+           (other.name() == new_name || ContainsName(other.aliases(), new_name) ||
+            ContainsName(other.reassigned_names(), new_name));
+  });
+  target.set_name_timestamp(is_reused ? schema::kPendingTimestamp : 0);
+  RemoveName(*target.mutable_aliases(), new_name);
+  RemoveName(*target.mutable_reassigned_names(), new_name);
+  target.add_aliases(target.name());
+  target.set_name(new_name);
+}
+
+void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
+  if (info.name_timestamp() == schema::kPendingTimestamp) info.set_name_timestamp(timestamp);
+  auto& former_names = *info.mutable_former_column_names();
+  int expired_count = 0;
+  for (proto::TableInfo::FormerColumnName& former : former_names) {
+    former.set_end_timestamp(std::min<Timestamp>(former.end_timestamp(), timestamp));
+    if (former_names.size() - expired_count > kMaxFormerColumnNameCount ||
+        (timestamp - former.end_timestamp()) / 1'000'000 > info.history_retention_ms()) {
+      info.set_min_scan_timestamp(former.end_timestamp());
+      ++expired_count;
+    }
+  }
+  former_names.DeleteSubrange(0, expired_count);
+}
+
+absl::StatusOr<std::optional<proto::CatalogCommand::BeginOperation>> PlanAliasReassignment(
+    const Catalog& catalog, const proto::TableInfo& target) {
+  const std::string& name = target.name();
+  for (const auto& [table_id, table] : catalog.tables()) {
+    if (table_id.value() == target.table_id() || !table.IsVisible()) continue;
+    const bool has_alias = ContainsName(table.info.aliases(), name);
+    if (table.operation && (has_alias || (table.operation->request_id() == 0 &&
+                                          ContainsName(table.info.reassigned_names(), name)))) {
+      return absl::UnavailableError("the name's previous table has an operation in progress");
+    }
+    if (!has_alias) continue;
+    proto::CatalogCommand::BeginOperation command;
+    proto::TableInfo& previous = *command.mutable_target() = MakeAlterationTarget(table.info);
+    RemoveName(*previous.mutable_aliases(), name);
+    previous.add_reassigned_names(name);
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema,
+                           schema::Schema::Decode(previous.schema()));
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef next_schema,
+                           schema::SchemaAlteration().ApplyTo(*schema));
+    previous.set_schema(next_schema->encoded());
+    for (int index = 0; index < previous.ranges_size(); ++index) {
+      command.add_source_range_indexes(index);
+    }
+    return command;
+  }
+  return std::nullopt;
+}
+
+proto::TableInfo MakeAlterationTarget(const proto::TableInfo& info) {
+  proto::TableInfo target = info;
+  target.clear_dropped_ranges();
+  if (info.version() == 1) target.set_min_scan_timestamp(info.timestamp());
+  return target;
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,105 @@
+#include "master/ddl/ddl_service.h"
+
+#include "master/ddl/ddl_validation.h"
+
+namespace nyala::master {
+namespace {
+
+// Sends the response type of `request`. Either pointer may be null.
+void SendResponse(const DdlRequest& request, rpc::ServerCall& call, const proto::TabletError* error,
+                  const proto::TableInfo* table) {
+  const auto send = [&](auto response) {
+    if (error != nullptr) *response.mutable_error() = *error;
+    if constexpr (requires { response.mutable_table(); }) {
+      if (table != nullptr) *response.mutable_table() = *table;
+    }
+    call.Respond(response);
+  };
+  if (std::holds_alternative<proto::CreateTableRequest>(request)) {
+    send(proto::CreateTableResponse());
+  } else if (std::holds_alternative<proto::AlterTableRequest>(request)) {
+    send(proto::AlterTableResponse());
+  } else {
+    send(proto::DropTableResponse());
+  }
+}
+
+}  // namespace
+
+void DdlService::AddCall(DdlRequest request, rpc::ServerCallPtr call) {
+  const uint64_t request_id =
+      std::visit([](const auto& message) { return message.request_id(); }, request);
+  if (request_id == 0) {
+    call->RespondWithError(absl::InvalidArgumentError("request_id must not be 0"));
+    return;
+  }
+  if (waiting_calls_.size() >= context_.options.max_waiting_request_count) {
+    const proto::TabletError error = context_.MakeOverloadedError();
+    SendResponse(request, *call, &error, nullptr);
+    return;
+  }
+  call->RespondPartially(proto::EncodedMessage());  // Tells the client that a leader has the call.
+  waiting_calls_.push_back({request_id, std::move(request), std::move(call)});
+  context_.request_step();
+}
+
+void DdlService::RunStep() {
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  waiting_calls_.remove_if([&](const WaitingCall& waiting) {
+    if (const auto* record = context_.catalog.FindFinishedRequest(waiting.request_id)) {
+      RespondWithOutcome(waiting, *record);
+      return true;
+    }
+    if (now >= waiting.call->deadline()) {
+      waiting.call->RespondWithError(absl::DeadlineExceededError(
+          "the operation has not finished; it needs a majority of each of the table's tablets"));
+      return true;
+    }
+    if (decision_index_ <= context_.applied_index &&
+        !context_.catalog.IsRequestRunning(waiting.request_id)) {
+      DecideRequest(waiting);
+    }
+    return false;
+  });
+}
+
+void DdlService::RedirectCalls() {
+  const proto::TabletError error = context_.MakeNotLeaderError();
+  for (const WaitingCall& waiting : waiting_calls_) {
+    SendResponse(waiting.request, *waiting.call, &error, nullptr);
+  }
+  waiting_calls_.clear();
+}
+
+void DdlService::DecideRequest(const WaitingCall& waiting) {
+  const DdlEnvironment environment{context_.catalog, context_.view, context_.options,
+                                   context_.FindCatalogReplica()->CheckDiskSpace()};
+  OperationPlan plan = std::visit(
+      [&](const auto& request) { return PlanOperation(environment, request); }, waiting.request);
+  if (absl::IsUnavailable(plan.status())) return;
+  proto::CatalogCommand command;
+  if (plan.ok()) {
+    *command.mutable_begin_operation() = *std::move(plan);
+  } else {
+    proto::RequestRecord& record = *command.mutable_refuse_request();
+    record.set_request_id(waiting.request_id);
+    record.set_status_code(static_cast<uint32_t>(plan.status().code()));
+    record.set_status_message(std::string(plan.status().message()));
+  }
+  decision_index_ = context_.ProposeCommand(std::move(command));
+}
+
+void DdlService::RespondWithOutcome(const WaitingCall& waiting,
+                                    const proto::RequestRecord& record) const {
+  if (record.status_code() != 0) {
+    waiting.call->RespondWithError(
+        absl::Status(static_cast<absl::StatusCode>(record.status_code()), record.status_message()));
+    return;
+  }
+  const proto::TableInfo* table =
+      record.has_dropped_table() ? nullptr
+                                 : context_.catalog.FindLastTableInfo(TableId(record.table_id()));
+  SendResponse(waiting.request, *waiting.call, nullptr, table);
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,262 @@
+#include "master/ddl/ddl_validation.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "master/catalog/name_history.h"
+#include "master/ddl/table_limits.h"
+#include "schema/partition_schema.h"
+#include "schema/schema_alteration.h"
+
+namespace nyala::master {
+namespace {
+
+using BeginOperation = proto::CatalogCommand::BeginOperation;
+using Ranges = google::protobuf::RepeatedPtrField<proto::KeyRange>;
+
+constexpr uint32_t kDefaultReplicationFactor = 3;
+constexpr uint64_t kDefaultHistoryRetentionMs = uint64_t{24} * 60 * 60 * 1000;
+constexpr uint64_t kMaxHistoryRetentionMs = kDefaultHistoryRetentionMs * 365 * 100;
+
+struct PlannedRange {
+  const proto::KeyRange* range = nullptr;
+  int source_index = -1;   // Among the table's current ranges.
+  int request_index = -1;  // Among the request's new ranges.
+};
+
+bool IsBelow(const proto::KeyRange& left, const proto::KeyRange& right) {
+  return !left.upper().empty() && left.upper() <= right.lower();
+}
+
+bool ContainsRange(const proto::KeyRange& outer, const proto::KeyRange& inner) {
+  return outer.lower() <= inner.lower() &&
+         (outer.upper().empty() || (!inner.upper().empty() && inner.upper() <= outer.upper()));
+}
+
+absl::Status MakeBusyError() { return absl::UnavailableError("another operation is running"); }
+
+absl::Status CheckNewName(const Catalog& catalog, const std::string& name) {
+  if (name.empty() || name.size() > schema::kMaxNameBytes ||
+      std::ranges::any_of(name, absl::ascii_iscntrl)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "a table name must have 1 to %d bytes and no control character; this one has %d bytes",
+        schema::kMaxNameBytes, name.size()));
+  }
+  if (catalog.IsNameLocked(name)) return MakeBusyError();
+  if (catalog.FindVisibleTable(name) != nullptr) {
+    return absl::AlreadyExistsError(absl::StrFormat("table '%s' already exists", name));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckCapacity(const DdlEnvironment& environment, const proto::TableInfo& target,
+                           uint64_t new_tablet_count) {
+  if (new_tablet_count == 0) return absl::OkStatus();
+  if (!environment.disk_status.ok()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the masters cannot add tablets to table '%s': %s", target.name(),
+                        environment.disk_status.message()));
+  }
+  const uint64_t tablet_count = environment.catalog.CountPlannedTablets();
+  if (tablet_count + new_tablet_count > environment.options.max_tablet_count) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "table '%s' needs %d new tablets, but the cluster has %d and its limit is %d; use fewer "
+        "hash buckets or ranges",
+        target.name(), new_tablet_count, tablet_count, environment.options.max_tablet_count));
+  }
+  const bool has_enough_servers =
+      environment.view.CountHostsAcceptingReplicas() >= target.replication_factor();
+  if (environment.view.HasUnknownServer() ||
+      (!has_enough_servers &&
+       environment.view.running_time() < environment.options.liveness_timeout)) {
+    return absl::UnavailableError("some tablet servers have not reported yet");
+  }
+  if (!has_enough_servers) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("table '%s' has replication factor %d, but %s", target.name(),
+                        target.replication_factor(), environment.view.DescribeAcceptingServers()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateRanges(const schema::Schema& schema,
+                            const schema::PartitionSchema& partition_schema, const Ranges& ranges) {
+  for (const proto::KeyRange& range : ranges) {
+    NYALA_RETURN_IF_ERROR(partition_schema.ValidateRange(schema, {range.lower(), range.upper()}));
+  }
+  return absl::OkStatus();
+}
+
+// Each of `drop_ranges` must cover one or more whole ranges of the table, and cut none.
+absl::StatusOr<std::vector<PlannedRange>> ListKeptRanges(const proto::TableInfo& info,
+                                                         const Ranges& drop_ranges) {
+  const Ranges& ranges = info.ranges();
+  std::vector<bool> is_dropped(ranges.size());
+  for (int drop_index = 0; drop_index < drop_ranges.size(); ++drop_index) {
+    const proto::KeyRange& dropped = drop_ranges[drop_index];
+    const auto first = std::partition_point(
+        ranges.begin(), ranges.end(), [&](const auto& range) { return IsBelow(range, dropped); });
+    auto range = first;
+    for (; range != ranges.end() && !IsBelow(dropped, *range); ++range) {
+      if (!ContainsRange(dropped, *range) || is_dropped[range - ranges.begin()]) {
+        return absl::InvalidArgumentError(absl::StrFormat(
+            "drop_ranges[%d] covers only part of a range of table '%s', or a range that is dropped "
+            "twice; use the bounds of existing ranges",
+            drop_index, info.name()));
+      }
+      is_dropped[range - ranges.begin()] = true;
+    }
+    if (range == first) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "drop_ranges[%d] covers no range of table '%s'", drop_index, info.name()));
+    }
+  }
+  std::vector<PlannedRange> kept;
+  for (int index = 0; index < ranges.size(); ++index) {
+    if (!is_dropped[index]) kept.push_back({&ranges[index], index});
+  }
+  return kept;
+}
+
+// Sets the target's ranges to `planned` and `new_ranges` together, in order.
+absl::Status SetTargetRanges(std::vector<PlannedRange> planned, const Ranges& new_ranges,
+                             BeginOperation& command) {
+  for (int index = 0; index < new_ranges.size(); ++index) {
+    planned.push_back({&new_ranges[index], -1, index});
+  }
+  std::ranges::stable_sort(planned, [](const PlannedRange& left, const PlannedRange& right) {
+    return left.range->lower() < right.range->lower();
+  });
+  command.mutable_target()->clear_ranges();
+  for (size_t index = 0; index < planned.size(); ++index) {
+    if (index > 0 && !IsBelow(*planned[index - 1].range, *planned[index].range)) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("the new range at index %d overlaps another range of table '%s'",
+                          std::max(planned[index - 1].request_index, planned[index].request_index),
+                          command.target().name()));
+    }
+    *command.mutable_target()->add_ranges() = *planned[index].range;
+    command.add_source_range_indexes(planned[index].source_index);
+  }
+  return absl::OkStatus();
+}
+
+// The request is planned again once a reassignment has finished.
+OperationPlan ReassignAliasFirst(const Catalog& catalog, BeginOperation command) {
+  NYALA_ASSIGN_OR_RETURN(auto reassignment, PlanAliasReassignment(catalog, command.target()));
+  return std::move(reassignment).value_or(std::move(command));
+}
+
+}  // namespace
+
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::CreateTableRequest& request) {
+  NYALA_RETURN_IF_ERROR(CheckNewName(environment.catalog, request.name()));
+  NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(request.schema()));
+  NYALA_ASSIGN_OR_RETURN(const schema::PartitionSchema partition_schema,
+                         schema::PartitionSchema::Decode(*schema, request.partition_schema()));
+  const uint32_t replication_factor =
+      request.replication_factor() == 0 ? kDefaultReplicationFactor : request.replication_factor();
+  if (replication_factor % 2 == 0 || replication_factor > kMaxReplicationFactor) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("replication_factor is %d, but must be odd and at most %d",
+                        replication_factor, kMaxReplicationFactor));
+  }
+  if (request.history_retention_ms() > kMaxHistoryRetentionMs) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("history_retention_ms is %d, but must be at most %d",
+                        request.history_retention_ms(), kMaxHistoryRetentionMs));
+  }
+
+  BeginOperation command;
+  command.set_request_id(request.request_id());
+  command.set_bucket_count(partition_schema.bucket_count());
+  proto::TableInfo& target = *command.mutable_target();
+  target.set_name(request.name());
+  target.set_schema(request.schema());
+  target.set_partition_schema(request.partition_schema());
+  target.set_replication_factor(replication_factor);
+  target.set_history_retention_ms(request.history_retention_ms() == 0
+                                      ? kDefaultHistoryRetentionMs
+                                      : request.history_retention_ms());
+  Ranges unbounded;
+  unbounded.Add();
+  const Ranges& ranges = request.ranges().empty() ? unbounded : request.ranges();
+  NYALA_RETURN_IF_ERROR(
+      CheckCapacity(environment, target, uint64_t{command.bucket_count()} * ranges.size()));
+  NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, ranges));
+  NYALA_RETURN_IF_ERROR(SetTargetRanges({}, ranges, command));
+  NYALA_RETURN_IF_ERROR(
+      CheckTableSize(environment.catalog, environment.view, target, command.bucket_count()));
+  return ReassignAliasFirst(environment.catalog, std::move(command));
+}
+
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::AlterTableRequest& request) {
+  const Table* table = environment.catalog.FindVisibleTable(TableId(request.table_id()));
+  if (table == nullptr) return MakeTableNotFoundError(TableId(request.table_id()));
+  if (table->operation) return MakeBusyError();
+  const bool is_renamed = !request.new_name().empty() && request.new_name() != table->info.name();
+  if (is_renamed) NYALA_RETURN_IF_ERROR(CheckNewName(environment.catalog, request.new_name()));
+  NYALA_RETURN_IF_ERROR(CheckCapacity(environment, table->info,
+                                      uint64_t{table->bucket_count} * request.add_ranges_size()));
+
+  BeginOperation command;
+  command.set_request_id(request.request_id());
+  proto::TableInfo& target = *command.mutable_target();
+  target = MakeAlterationTarget(table->info);
+
+  NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(target.schema()));
+  NYALA_ASSIGN_OR_RETURN(const schema::SchemaAlteration alteration,
+                         schema::SchemaAlteration::Decode(request.schema_alteration()));
+  if (!alteration.empty()) {
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef new_schema, alteration.ApplyTo(*schema));
+    target.set_schema(new_schema->encoded());
+    RecordFormerColumnNames(*schema, *new_schema, target);
+  }
+
+  NYALA_ASSIGN_OR_RETURN(const schema::PartitionSchema partition_schema,
+                         schema::PartitionSchema::Decode(*schema, target.partition_schema()));
+  NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, request.drop_ranges()));
+  NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, request.add_ranges()));
+  NYALA_ASSIGN_OR_RETURN(std::vector<PlannedRange> kept,
+                         ListKeptRanges(table->info, request.drop_ranges()));
+  NYALA_RETURN_IF_ERROR(SetTargetRanges(std::move(kept), request.add_ranges(), command));
+  NYALA_RETURN_IF_ERROR(
+      CheckTableSize(environment.catalog, environment.view, target, table->bucket_count));
+  if (!is_renamed) return command;
+  RenameTable(environment.catalog, request.new_name(), target);
+  return ReassignAliasFirst(environment.catalog, std::move(command));
+}
+
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::DropTableRequest& request) {
+  const Table* table = environment.catalog.FindUnfinishedTable(request.name());
+  if (table == nullptr) {
+    if (environment.catalog.IsNameLocked(request.name())) return MakeBusyError();
+    table = environment.catalog.FindVisibleTable(request.name());
+  }
+  if (table == nullptr) return MakeTableNotFoundError(request.name());
+  BeginOperation command;
+  command.set_request_id(request.request_id());
+  command.set_is_drop(true);
+  *command.mutable_target() = table->GetLatestInfo();
+  command.mutable_target()->clear_ranges();
+  command.mutable_target()->clear_dropped_ranges();
+  return command;
+}
+
+absl::Status MakeTableNotFoundError(std::string_view name) {
+  return absl::NotFoundError(absl::StrFormat(
+      "table '%s' does not exist", std::string(name.substr(0, 4 * schema::kMaxNameBytes))));
+}
+
+absl::Status MakeTableNotFoundError(TableId table_id) {
+  return absl::NotFoundError(
+      absl::StrFormat("the table with ID %d does not exist; it was dropped", table_id.value()));
+}
+
+}  // namespace nyala::master

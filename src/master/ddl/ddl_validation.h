@@ -1,0 +1,32 @@
+// Checks a DDL request against the catalog, and turns it into the command that commits it.
+#pragma once
+
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "master/view/cluster_view.h"
+
+namespace nyala::master {
+
+struct DdlEnvironment {
+  const Catalog& catalog;
+  const ClusterView& view;
+  const MasterOptions& options;
+  absl::Status disk_status;  // Replica::CheckDiskSpace() of the catalog.
+};
+
+// Unavailable means that the request cannot be decided yet: another operation holds the table or
+// the name, or the master has not heard from all servers. Any other error is a refusal.
+using OperationPlan = absl::StatusOr<proto::CatalogCommand::BeginOperation>;
+
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::CreateTableRequest& request);
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::AlterTableRequest& request);
+OperationPlan PlanOperation(const DdlEnvironment& environment,
+                            const proto::DropTableRequest& request);
+
+absl::Status MakeTableNotFoundError(std::string_view name);
+absl::Status MakeTableNotFoundError(TableId table_id);
+
+}  // namespace nyala::master

@@ -1,0 +1,85 @@
+#include "master/ddl/operation_driver.h"
+
+#include "absl/strings/str_cat.h"
+#include "master/ddl/tablet_alterer.h"
+#include "master/ddl/tablet_creator.h"
+
+namespace nyala::master {
+
+OperationDriver::OperationDriver(MasterContext& context) : context_(context) {
+  for (const TableId table_id : context.catalog.changing_table_ids()) {
+    due_times_[{table_id, context.catalog.GetTable(table_id).operation->request_id()}] = {};
+  }
+}
+
+std::vector<std::string> OperationDriver::DescribeDelayedOperations() const {
+  std::vector<std::string> lines;
+  for (const TableId table_id : context_.catalog.changing_table_ids()) {
+    const Table& table = context_.catalog.GetTable(table_id);
+    const proto::TableOperation& operation = *table.operation;
+    const auto due_time = due_times_.find({table_id, operation.request_id()});
+    if (due_time == due_times_.end() || context_.view.running_time() < due_time->second) continue;
+    const char* kind = table.info.version() == 0 ? "creation" : "alteration";
+    lines.push_back(absl::StrCat("the ", operation.is_drop() ? "drop" : kind, " of table '",
+                                 operation.target().name(), "' has not finished; it needs ",
+                                 operation.stage() == proto::TableOperation::CREATING
+                                     ? "a reachable server for each new replica"
+                                     : "a reachable leader for each of its tablets"));
+  }
+  return lines;
+}
+
+void OperationDriver::RunStep() {
+  const Catalog& catalog = context_.catalog;
+  std::erase_if(due_times_, [&](const auto& entry) {
+    const auto& [table_id, request_id] = entry.first;
+    return !catalog.changing_table_ids().contains(table_id) ||
+           catalog.GetTable(table_id).operation->request_id() != request_id;
+  });
+  std::erase_if(stages_, [&](const auto& entry) {
+    const auto& [table_id, running] = entry;
+    if (!catalog.changing_table_ids().contains(table_id)) return true;
+    const proto::TableOperation& operation = *catalog.GetTable(table_id).operation;
+    return operation.request_id() != running.request_id || operation.stage() != running.stage ||
+           operation.attempt_number() != running.attempt_number ||
+           (running.has_proposed && running.advance_index <= context_.applied_index);
+  });
+
+  for (const TableId table_id : catalog.changing_table_ids()) {
+    const Table& table = catalog.GetTable(table_id);
+    const auto [entry, is_new] = stages_.try_emplace(table_id);
+    RunningStage& running = entry->second;
+    if (is_new) {
+      due_times_.try_emplace({table_id, table.operation->request_id()},
+                             context_.view.running_time() + context_.options.liveness_timeout);
+      running = {table.operation->request_id(), table.operation->stage(),
+                 table.operation->attempt_number(), CreateTask(table)};
+    }
+    if (running.has_proposed || (running.task && !running.task->RunStep(table))) continue;
+    proto::CatalogCommand command;
+    command.mutable_advance_operation()->set_table_id(table_id.value());
+    command.mutable_advance_operation()->set_stage(running.stage);
+    command.mutable_advance_operation()->set_max_removal_count(
+        context_.options.GetTabletsPerCatalogCommand());
+    command.mutable_advance_operation()->set_attempt_number(running.attempt_number);
+    running.has_proposed = true;
+    running.advance_index = context_.ProposeCommand(std::move(command));
+    running.task.reset();
+  }
+}
+
+std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
+  if (table.operation->stage() == proto::TableOperation::CREATING) {
+    return std::make_unique<TabletCreator>(context_, table);
+  }
+  if (table.operation->stage() == proto::TableOperation::REMOVING) return nullptr;
+  proto::AlterTabletsRequest change;
+  if (table.operation->stage() == proto::TableOperation::SEALING) {
+    change.set_seal(true);
+    return std::make_unique<TabletAlterer>(context_, table.ListDroppedTablets(), std::move(change));
+  }
+  change.set_schema(table.info.schema());
+  return std::make_unique<TabletAlterer>(context_, table.ListKeptTablets(), std::move(change));
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,105 @@
+#include "master/ddl/table_limits.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+
+namespace nyala::master {
+namespace {
+
+// Of an empty replica, including its reports. See journal/ddl-limits.md.
+constexpr uint64_t kReplicaMemoryBytes = 4 * kKiB;
+// Replicas may take this fraction of a server's memory limit.
+constexpr uint64_t kReplicaMemoryDivisor = 2;
+
+constexpr uint64_t kWindowReplicasPerServer = 1024;
+constexpr uint64_t kWindowBytesPerServer = 4 * kMiB;
+// Of the schemas in the requests that the master holds for one batch.
+constexpr uint64_t kMaxBufferedSchemaBytes = 32 * kMiB;
+
+uint64_t CountRangeBoundBytes(const proto::TableInfo& info) {
+  uint64_t byte_count = 0;
+  for (const proto::KeyRange& range : info.ranges()) {
+    byte_count += range.lower().size() + range.upper().size();
+  }
+  return byte_count;
+}
+
+// Each replica holds its bounds, and each server a few forms of the schema.
+uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& info,
+                             uint64_t bucket_count) {
+  const uint64_t replicas_per_range = bucket_count * info.replication_factor();
+  const uint64_t replica_count = replicas_per_range * info.ranges_size();
+  return replica_count * kReplicaMemoryBytes + 2 * replicas_per_range * CountRangeBoundBytes(info) +
+         4 * info.schema().size() * std::min<uint64_t>(replica_count, view.servers().size());
+}
+
+absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
+                         const proto::TableInfo& target, uint64_t bucket_count) {
+  uint64_t available_bytes = 0;
+  for (const auto& [server_id, server] : view.servers()) {
+    if (server.state == ServerState::kDead || server.state == ServerState::kLost) continue;
+    if (server.state == ServerState::kUnknown ||
+        (server.IsLive() && server.memory_limit_bytes == 0)) {
+      return absl::OkStatus();
+    }
+    available_bytes += server.memory_limit_bytes / kReplicaMemoryDivisor;
+  }
+  if (available_bytes == 0) return absl::UnavailableError("no tablet server has reported");
+  for (const auto& [table_id, table] : catalog.tables()) {
+    if (table_id.value() == target.table_id()) continue;
+    available_bytes -= std::min(
+        available_bytes, EstimateMemoryBytes(view, table.GetLatestInfo(), table.bucket_count));
+  }
+  const uint64_t needed_bytes = EstimateMemoryBytes(view, target, bucket_count);
+  if (needed_bytes <= available_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the %d tablets of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB "
+      "left for replicas; use fewer hash buckets or ranges, add tablet servers, or raise "
+      "--memory-limit",
+      bucket_count * target.ranges_size(), target.name(), needed_bytes / kMiB + 1,
+      available_bytes / kMiB));
+}
+
+}  // namespace
+
+absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
+                            const proto::TableInfo& target, uint32_t bucket_count) {
+  const Table* table = catalog.FindVisibleTable(TableId(target.table_id()));
+  const proto::TableInfo& current =
+      table != nullptr ? table->info : proto::TableInfo::default_instance();
+  // The margin lets an alteration that adds nothing lengthen the encoded version number.
+  const bool has_larger_schema = target.schema().size() > current.schema().size() + 1;
+  if (has_larger_schema && target.schema().size() > kMaxSchemaBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the column names and defaults of table '%s' take %d bytes, but the limit "
+                        "is %d; use shorter defaults",
+                        target.name(), target.schema().size(), kMaxSchemaBytes));
+  }
+  const uint64_t bound_bytes = CountRangeBoundBytes(target);
+  const bool has_larger_ranges =
+      bound_bytes > CountRangeBoundBytes(current) || target.ranges_size() > current.ranges_size();
+  if (has_larger_ranges && bound_bytes > kMaxRangeBoundBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the range bounds of table '%s' take %d bytes, but the limit is %d; use "
+                        "fewer ranges or shorter bounds",
+                        target.name(), bound_bytes, kMaxRangeBoundBytes));
+  }
+  return has_larger_schema || has_larger_ranges ? CheckMemory(catalog, view, target, bucket_count)
+                                                : absl::OkStatus();
+}
+
+size_t ComputeTabletWindow(const ClusterView& view, const proto::TableInfo& info,
+                           uint64_t added_replica_bytes) {
+  const uint64_t replica_bytes =
+      1 + added_replica_bytes + CountRangeBoundBytes(info) / std::max(info.ranges_size(), 1);
+  const uint64_t replica_count =
+      std::min(kWindowReplicasPerServer, kWindowBytesPerServer / replica_bytes);
+  const uint64_t max_request_count = kMaxBufferedSchemaBytes / (1 + info.schema().size());
+  const uint64_t server_count = view.servers().size();
+  const uint64_t total_count =
+      server_count <= max_request_count ? replica_count * server_count : max_request_count;
+  return std::max<size_t>(2, total_count / std::max(info.replication_factor(), 1U));
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,66 @@
+#include "master/ddl/tablet_alterer.h"
+
+#include <map>
+
+#include "master/ddl/table_limits.h"
+
+namespace nyala::master {
+
+bool TabletAlterer::RunStep(const Table& table) {
+  if (ready_ids_.empty() && context_.view.running_time() >= next_retry_time_) {
+    ready_ids_.swap(deferred_ids_);
+    next_retry_time_ = context_.view.running_time() + context_.options.tick_interval;
+  }
+  std::map<ServerId, absl::btree_set<TabletId>> ids_by_leader;
+  // A tablet logs only the changed columns, which at worst are all of them.
+  const size_t window_count =
+      ComputeTabletWindow(context_.view, table.info, change_.schema().size());
+  const size_t max_count =
+      std::min<size_t>(context_.options.batch_tablet_count,
+                       window_count - std::min(window_count, sent_tablet_count_));
+  for (size_t count = 0; count < max_count && !ready_ids_.empty(); ++count) {
+    const TabletId tablet_id = ready_ids_.back();
+    ready_ids_.pop_back();
+    if (const ServerId leader_id = context_.view.FindLiveLeader(tablet_id)) {
+      ids_by_leader[leader_id].insert(tablet_id);
+    } else if (!HasOnlyLostMembers(tablet_id)) {
+      deferred_ids_.push_back(tablet_id);
+    }
+  }
+  for (auto& [leader_id, tablet_ids] : ids_by_leader) SendChange(leader_id, std::move(tablet_ids));
+  if (!ready_ids_.empty() && sent_tablet_count_ < window_count) context_.request_step();
+  return ready_ids_.empty() && deferred_ids_.empty() && sent_tablet_count_ == 0;
+}
+
+bool TabletAlterer::HasOnlyLostMembers(TabletId tablet_id) const {
+  const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
+  return context_.catalog.CountLostMembers(configuration) == configuration.members.size() &&
+         !context_.view.newer_configurations().contains(tablet_id);
+}
+
+void TabletAlterer::SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids) {
+  proto::AlterTabletsRequest request = change_;
+  for (const TabletId tablet_id : tablet_ids) request.add_tablet_ids(tablet_id.value());
+  const size_t tablet_count = tablet_ids.size();
+  sent_tablet_count_ += tablet_count;
+  context_.CallTabletServer<proto::AlterTabletsResponse>(
+      leader_id, proto::METHOD_ALTER_TABLETS, request,
+      guard_.Wrap([this, tablet_count,
+                   unconfirmed_ids = std::move(tablet_ids)](const auto& reply) mutable {
+        if (reply.ok()) {
+          context_.host.GetHybridClock().ObserveTimestamp(reply->message.server_timestamp());
+          for (const auto& result : reply->message.results()) {
+            if (!result.has_error()) unconfirmed_ids.erase(TabletId(result.tablet_id()));
+          }
+          if (!reply->is_last) return;
+        }
+        if (!unconfirmed_ids.empty()) {
+          context_.runtime.metrics.CountEvent("master_alteration_retries_total");
+        }
+        deferred_ids_.insert(deferred_ids_.end(), unconfirmed_ids.begin(), unconfirmed_ids.end());
+        sent_tablet_count_ -= tablet_count;
+        context_.request_step();
+      }));
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,36 @@
+// The SEALING and ALTERING stages: commits one change in the log of each of a set of tablets.
+#pragma once
+
+#include <vector>
+
+#include "master/ddl/operation_driver.h"
+#include "proto/tserver.pb.h"
+
+namespace nyala::master {
+
+// Retries until each tablet's leader has confirmed the change. The master's hybrid clock passes the
+// timestamps of the confirmations, so the end of the stage is stamped above all of them.
+class TabletAlterer final : public StageTask {
+ public:
+  // `change` has no tablet IDs.
+  TabletAlterer(MasterContext& context, std::vector<TabletId> tablet_ids,
+                proto::AlterTabletsRequest change)
+      : context_(context), change_(std::move(change)), ready_ids_(std::move(tablet_ids)) {}
+
+  bool RunStep(const Table& table) override;
+
+ private:
+  // An operator has given up such a tablet, so it needs no change and its table can be dropped.
+  bool HasOnlyLostMembers(TabletId tablet_id) const;
+  void SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids);
+
+  MasterContext& context_;
+  proto::AlterTabletsRequest change_;
+  std::vector<TabletId> ready_ids_;
+  std::vector<TabletId> deferred_ids_;  // Failed, or without a known leader.
+  Duration next_retry_time_{};
+  size_t sent_tablet_count_ = 0;  // In calls that have not ended.
+  CallbackGuard guard_;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,69 @@
+// Plans the leadership transfers that even out leaders, per table and overall, and that take them
+// off servers that should not lead. Has no I/O.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "master/placement/leader_counts.h"
+#include "master/placement/tablet_sampler.h"
+#include "master/view/cluster_view.h"
+
+namespace nyala::master {
+
+struct LeadershipTransfer {
+  TabletId tablet_id;
+  ServerId old_leader_id;
+  ServerId new_leader_id;
+};
+
+// A round examines the tablets of the servers whose state or leader count has changed. The next
+// round starts after the retry interval, when reports show the transfers. Every transfer for
+// balance lowers (sum of squared per-table counts, sum of squared totals), so the rounds end.
+class LeaderBalancer {
+ public:
+  LeaderBalancer(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                 Random& random)
+      : catalog_(catalog),
+        view_(view),
+        options_(options),
+        random_(random),
+        counts_(catalog, view) {}
+
+  void NoteChanges(const ClusterChanges& changes);
+
+  // Does a bounded amount of work.
+  std::vector<LeadershipTransfer> PlanTransfers();
+
+  // Whether PlanTransfers() should be called again at once.
+  bool IsInRound() const { return !counts_.IsCurrent() || sampler_; }
+  bool IsIdle() const { return changed_server_ids_.empty() && !IsInRound(); }
+
+ private:
+  // The leaderships that a server may get for balance in one round. The limit doubles after each
+  // round that has reached it with success, so a server that returns takes its load gradually.
+  struct TransferWindow {
+    uint32_t limit = 16;
+    uint32_t transfer_count = 0;
+    uint32_t initial_leader_count = 0;
+  };
+
+  void StartRound();
+  ServerId ChooseNewLeader(const Tablet& tablet, const ServerView& leader);
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  const MasterOptions& options_;
+  Random& random_;
+  LeaderCounts counts_;
+  absl::btree_set<ServerId> changed_server_ids_;  // For the next round.
+  Duration next_round_time_{};
+
+  std::optional<TabletSampler> sampler_;
+  size_t server_count_ = 1;
+  absl::btree_map<ServerId, TransferWindow> windows_;
+  size_t balancing_transfer_count_ = 0;  // That this round has found.
+};
+
+}  // namespace nyala::master

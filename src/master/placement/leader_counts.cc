@@ -1,0 +1,66 @@
+#include "master/placement/leader_counts.h"
+
+namespace nyala::master {
+
+void LeaderCounts::NoteChanges(const ClusterChanges& changes) {
+  for (const TabletId tablet_id : changes.tablet_ids) worklist_.AddTablet(tablet_id);
+  if (changes.first_created_id) worklist_.AddRange(changes.first_created_id);
+}
+
+void LeaderCounts::CountChangedTablets(size_t max_count, absl::btree_set<ServerId>& server_ids) {
+  worklist_.VisitTablets(max_count, [&](TabletId tablet_id) {
+    CountedLeader leader;
+    const Tablet* tablet = catalog_.tablets().Find(tablet_id);
+    if (tablet != nullptr && !catalog_.GetTable(tablet->table_id).IsCreatingTablet(tablet_id)) {
+      leader = {tablet->table_id, view_.GetLeader(tablet_id).server_id};
+    }
+    const ServerId previous_id = SetLeader(tablet_id, leader);
+    if (previous_id == leader.server_id) return;
+    if (previous_id) server_ids.insert(previous_id);
+    if (leader.server_id) server_ids.insert(leader.server_id);
+  });
+}
+
+void LeaderCounts::AssumeLeader(TabletId tablet_id, TableId table_id, ServerId server_id) {
+  SetLeader(tablet_id, {table_id, server_id});
+  assumed_ids_.push_back(tablet_id);
+}
+
+void LeaderCounts::RecountAssumedLeaders() {
+  for (const TabletId tablet_id : std::exchange(assumed_ids_, {})) worklist_.AddTablet(tablet_id);
+}
+
+ServerId LeaderCounts::GetLeader(TabletId tablet_id) const {
+  const CountedLeader* leader = leaders_.Find(tablet_id);
+  return leader == nullptr ? ServerId() : leader->server_id;
+}
+
+std::pair<int64_t, int64_t> LeaderCounts::GetCounts(TableId table_id, ServerId server_id) const {
+  const auto server = servers_.find(server_id);
+  if (server == servers_.end()) return {};
+  const auto table = server->second.table_counts.find(table_id);
+  return {table == server->second.table_counts.end() ? 0 : table->second,
+          server->second.total_count};
+}
+
+ServerId LeaderCounts::SetLeader(TabletId tablet_id, CountedLeader leader) {
+  CountedLeader previous;
+  if (leader.server_id) {
+    previous = std::exchange(leaders_.FindOrInsert(tablet_id), leader);
+    AddToCounts(leader, 1);
+  } else if (const CountedLeader* counted = leaders_.Find(tablet_id)) {
+    previous = *counted;
+    leaders_.Erase(tablet_id);
+  }
+  if (previous.server_id) AddToCounts(previous, -1);
+  return previous.server_id;
+}
+
+void LeaderCounts::AddToCounts(CountedLeader leader, int64_t delta) {
+  ServerCounts& counts = servers_[leader.server_id];
+  if ((counts.table_counts[leader.table_id] += delta) == 0)
+    counts.table_counts.erase(leader.table_id);
+  if ((counts.total_count += delta) == 0) servers_.erase(leader.server_id);
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,57 @@
+// The number of tablets that each server leads, per table and overall.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "master/view/tablet_worklist.h"
+
+namespace nyala::master {
+
+// Counts all tablets once, and then only those that change. Tablets that are being created are left
+// out.
+class LeaderCounts {
+ public:
+  LeaderCounts(const Catalog& catalog, const ClusterView& view)
+      : catalog_(catalog), view_(view), worklist_(catalog, view) {}
+
+  void NoteChanges(const ClusterChanges& changes);
+
+  // Counts about `max_count` tablets, and adds the servers whose counts change to `server_ids`.
+  void CountChangedTablets(size_t max_count, absl::btree_set<ServerId>& server_ids);
+  bool IsCurrent() const { return worklist_.empty(); }
+
+  // Counts a planned transfer as done. RecountAssumedLeaders() makes the reports decide again.
+  void AssumeLeader(TabletId tablet_id, TableId table_id, ServerId server_id);
+  void RecountAssumedLeaders();
+
+  ServerId GetLeader(TabletId tablet_id) const;  // As counted; may be zero.
+
+  // Of the table, and of all tables.
+  std::pair<int64_t, int64_t> GetCounts(TableId table_id, ServerId server_id) const;
+
+ private:
+  struct CountedLeader {
+    TableId table_id;
+    ServerId server_id;
+  };
+
+  struct ServerCounts {
+    int64_t total_count = 0;
+    absl::flat_hash_map<TableId, int64_t> table_counts;
+  };
+
+  // Returns the server that was counted before.
+  ServerId SetLeader(TabletId tablet_id, CountedLeader leader);
+  void AddToCounts(CountedLeader leader, int64_t delta);
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  TabletWorklist worklist_;
+  TabletMap<CountedLeader> leaders_;
+  std::vector<TabletId> assumed_ids_;
+  absl::flat_hash_map<ServerId, ServerCounts> servers_;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,319 @@
+#include "master/placement/repair_planner.h"
+
+#include "absl/strings/str_format.h"
+
+namespace nyala::master {
+namespace {
+
+// Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
+constexpr size_t kMaxPendingCount = 1024;
+// The smallest repair window, as a divisor of the initial one.
+constexpr size_t kMinWindowDivisor = 8;
+
+bool NeedsRetry(TabletCondition condition) {
+  return condition == TabletCondition::kNoTarget || condition == TabletCondition::kNoSpace ||
+         condition == TabletCondition::kRefused || condition == TabletCondition::kMoving;
+}
+
+}  // namespace
+
+const char* DescribeCondition(TabletCondition condition) {
+  switch (condition) {
+    case TabletCondition::kNoMajority:
+      return "unavailable: fewer than a majority of its voters are live";
+    case TabletCondition::kNoLeader:
+      return "unavailable: no live server reports that it leads";
+    case TabletCondition::kNoTarget:
+      return "blocked: no other live server can take a replica";
+    case TabletCondition::kNoSpace:
+      return "blocked: no other live server has the disk space for a replica";
+    case TabletCondition::kRefused:
+      return "waiting: its leader refused the replacement";
+    case TabletCondition::kWaitingForDelay:
+      return "waiting: a voter is silent, for less than the repair delay";
+    case TabletCondition::kInMaintenance:
+      return "waiting: a silent voter is in maintenance mode";
+    case TabletCondition::kRepairRequested:
+      return "repair requested";
+    case TabletCondition::kRepairing:
+      return "repair in progress";
+    case TabletCondition::kMoveQueued:
+      return "move queued";
+    case TabletCondition::kMoving:
+      return "move in progress";
+  }
+  return "";
+}
+
+void RepairPlanner::NoteChanges(const ClusterChanges& changes) {
+  worklist_.NoteChanges(changes);
+  // A new server has no tablets, but it may be the target that others lack.
+  if (changes.has_server_changed) next_retry_time_ = {};
+}
+
+void RepairPlanner::NoteLostReplacement(const Replacement& replacement) {
+  worklist_.AddTablet(replacement.tablet_id);
+  if (!replacement.is_repair || view_.running_time() < next_window_reduction_time_) return;
+  next_window_reduction_time_ = view_.running_time() + options_.command_retry_interval;
+  repair_window_ =
+      std::max(repair_window_ / 2, options_.initial_repair_window / kMinWindowDivisor + 1);
+}
+
+void RepairPlanner::NoteRefusal(TabletId tablet_id) {
+  if (problems_.contains(tablet_id)) SetCondition(tablet_id, TabletCondition::kRefused);
+}
+
+std::vector<Replacement> RepairPlanner::PlanReplacements() {
+  if (repair_queue_.empty()) QueueRetries();
+  if (!IsRepairActive()) repair_window_ = options_.initial_repair_window;
+  if (repair_queue_.empty())
+    max_sweep_wait_time_ = view_.running_time() + options_.command_retry_interval;
+  worklist_.VisitTablets(options_.batch_tablet_count,
+                         [this](TabletId tablet_id) { QueueTablet(tablet_id); });
+  // The order of the repairs is known only after a sweep, but endless sweeps must not block them.
+  if (worklist_.IsSweeping() && view_.running_time() < max_sweep_wait_time_) return {};
+
+  std::vector<Replacement> replacements;
+  if (placer_ && !placer_->StartNextStep(options_.tick_interval)) placer_.reset();
+  size_t budget = options_.batch_tablet_count;
+  const auto has_budget = [&] { return budget > 0 && !(placer_ && placer_->HasUsedStepBudget()); };
+  for (; has_budget() && CanStartQueuedRepair(); --budget) {
+    const TabletId tablet_id = repair_queue_.begin()->second;
+    repair_queue_.erase(repair_queue_.begin());
+    PlanReplacement(tablet_id, /*is_repair=*/true, replacements);
+  }
+  for (; has_budget() && !move_queue_.empty() && !IsRepairActive(); --budget) {
+    const TabletId tablet_id = *move_queue_.begin();
+    if (!PlanReplacement(tablet_id, /*is_repair=*/false, replacements)) break;
+    move_queue_.erase(tablet_id);
+  }
+  if (!CanStartQueuedRepair()) placer_.reset();
+  return replacements;
+}
+
+bool RepairPlanner::HasBacklog() const {
+  return !worklist_.empty() || CanStartQueuedRepair() || (retry_cursor_ && repair_queue_.empty());
+}
+
+size_t RepairPlanner::CountRunningRepairs() const {
+  return pending_.size() + CountTablets(TabletCondition::kRepairing);
+}
+
+bool RepairPlanner::CanStartQueuedRepair() const {
+  return !repair_queue_.empty() && pending_.size() < kMaxPendingCount &&
+         CountRunningRepairs() < repair_window_;
+}
+
+ProblemCounts RepairPlanner::GetProblemCounts(TableId table_id) const {
+  const auto entry = counts_by_table_.find(table_id);
+  return entry == counts_by_table_.end() ? ProblemCounts() : entry->second;
+}
+
+bool RepairPlanner::IsRepairActive() const {
+  return CountTablets(TabletCondition::kRepairRequested) != 0 ||
+         CountTablets(TabletCondition::kRepairing) != 0;
+}
+
+size_t RepairPlanner::CountUnavailableTablets() const {
+  return CountTablets(TabletCondition::kNoMajority) + CountTablets(TabletCondition::kNoLeader);
+}
+
+size_t RepairPlanner::CountChangingTablets() const {
+  return CountTablets(TabletCondition::kRepairRequested) +
+         CountTablets(TabletCondition::kRepairing) + CountTablets(TabletCondition::kMoveQueued) +
+         CountTablets(TabletCondition::kMoving);
+}
+
+size_t RepairPlanner::CountBlockedTablets() const {
+  return CountTablets(TabletCondition::kNoTarget) + CountTablets(TabletCondition::kNoSpace);
+}
+
+std::string RepairPlanner::DescribeBlockedRepair() const {
+  if (const size_t blocked_count = CountTablets(TabletCondition::kNoSpace); blocked_count != 0) {
+    return absl::StrFormat(
+        "%d tablets need a new replica, but no tablet server that could take one has enough free "
+        "disk space; free disk space, drop tables or ranges, or start another tablet server",
+        blocked_count);
+  }
+  const size_t blocked_count = CountTablets(TabletCondition::kNoTarget);
+  if (blocked_count == 0) return {};
+  const size_t server_count = view_.CountServersAcceptingReplicas();
+  return absl::StrFormat(
+      "%d tablets need a new replica, but each of the %d live tablet servers that accept replicas "
+      "already holds one%s",
+      blocked_count, server_count,
+      view_.CountHostsAcceptingReplicas() < server_count
+          ? " or shares its host with one; start a tablet server on another host"
+          : "; start another tablet server");
+}
+
+RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
+                                                       const Tablet& tablet) const {
+  const Table& table = catalog_.GetTable(tablet.table_id);
+  if (table.IsCreatingTablet(tablet_id)) return {};
+  const Configuration& configuration = tablet.configuration;
+
+  Diagnosis diagnosis{.table_id = tablet.table_id};
+  size_t voter_count = 0;
+  size_t live_count = 0;
+  ServerId lost_id;
+  ServerId draining_id;
+  bool has_voter_in_maintenance = false;
+  const ServerId failed_id = view_.FindFailedVoter(tablet_id);
+  for (const Member& member : configuration.members) {
+    if (member.role == proto::Member::LEARNER || member.role == proto::Member::INCOMING) {
+      diagnosis.learner_id = member.server_id;
+      continue;
+    }
+    ++voter_count;
+    const ServerView* server = view_.FindServer(member.server_id);
+    if (server == nullptr) continue;
+    if (server->mode == proto::SERVER_MODE_DRAINING) draining_id = server->id;
+    if (server->IsLive() && server->id == failed_id) {
+      if (!lost_id) lost_id = failed_id;
+    } else if (server->IsLive()) {
+      ++live_count;
+    } else if (server->mode == proto::SERVER_MODE_MAINTENANCE &&
+               server->state != ServerState::kLost) {
+      has_voter_in_maintenance = true;
+    } else if (server->state == ServerState::kDead || server->state == ServerState::kLost) {
+      lost_id = server->id;
+    }
+  }
+  diagnosis.is_under_replicated = live_count < table.GetReplicationFactor();
+  diagnosis.spare_voter_count =
+      static_cast<int>(live_count) - static_cast<int>(GetMajority(voter_count));
+
+  // A server that only this master cannot hear still votes, so a live leader decides the matter.
+  const auto command = pending_.find(tablet_id);
+  if (!view_.FindLiveLeader(tablet_id)) {
+    diagnosis.condition =
+        diagnosis.spare_voter_count < 0 ? TabletCondition::kNoMajority : TabletCondition::kNoLeader;
+  } else if (configuration.HasPendingChange()) {
+    diagnosis.condition =
+        diagnosis.is_under_replicated ? TabletCondition::kRepairing : TabletCondition::kMoving;
+  } else if (command != pending_.end()) {
+    diagnosis.condition =
+        command->second.is_repair ? TabletCondition::kRepairRequested : TabletCondition::kMoving;
+  } else if (lost_id || voter_count < table.GetReplicationFactor()) {
+    diagnosis.condition = TabletCondition::kRepairRequested;
+    diagnosis.needs_replacement = diagnosis.is_repair = true;
+    diagnosis.old_server_id = lost_id;
+  } else if (draining_id && live_count + (view_.IsServerLive(draining_id) ? 0 : 1) == voter_count) {
+    diagnosis.condition = TabletCondition::kMoveQueued;
+    diagnosis.needs_replacement = true;
+    diagnosis.old_server_id = draining_id;
+  } else if (diagnosis.is_under_replicated) {
+    diagnosis.condition = has_voter_in_maintenance ? TabletCondition::kInMaintenance
+                                                   : TabletCondition::kWaitingForDelay;
+  }
+  // The tablet is inspected again when the catalog has caught up with the report.
+  if (diagnosis.needs_replacement && view_.newer_configurations().contains(tablet_id)) {
+    diagnosis.needs_replacement = false;
+  }
+  return diagnosis;
+}
+
+RepairPlanner::Diagnosis RepairPlanner::InspectTablet(TabletId tablet_id) {
+  const Tablet* tablet = catalog_.tablets().Find(tablet_id);
+  const Diagnosis diagnosis = tablet == nullptr ? Diagnosis() : DiagnoseTablet(tablet_id, *tablet);
+  RecordDiagnosis(tablet_id, diagnosis);
+  return diagnosis;
+}
+
+void RepairPlanner::QueueTablet(TabletId tablet_id) {
+  const Diagnosis diagnosis = InspectTablet(tablet_id);
+  if (!diagnosis.needs_replacement) return;
+  if (diagnosis.is_repair) {
+    repair_queue_.emplace(diagnosis.spare_voter_count, tablet_id);
+  } else {
+    move_queue_.insert(tablet_id);
+  }
+}
+
+void RepairPlanner::RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis) {
+  if (const auto entry = problems_.find(tablet_id); entry != problems_.end()) {
+    CountProblem(tablet_id, entry->second, -1);
+    if (!diagnosis.condition) {
+      if (entry->second.last_target_id && !repair_queue_.empty()) ++repair_window_;
+      problems_.erase(entry);
+    }
+  }
+  if (!diagnosis.condition) return;
+  TabletProblem& problem = problems_[tablet_id];
+  problem.condition = *diagnosis.condition;
+  problem.is_under_replicated = diagnosis.is_under_replicated;
+  problem.table_id = diagnosis.table_id;
+  if (diagnosis.learner_id) problem.last_target_id = diagnosis.learner_id;
+  CountProblem(tablet_id, problem, 1);
+}
+
+void RepairPlanner::CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta) {
+  condition_counts_[static_cast<size_t>(problem.condition)] += delta;
+  if (NeedsRetry(problem.condition) && delta > 0) retry_ids_.insert(tablet_id);
+  if (NeedsRetry(problem.condition) && delta < 0) retry_ids_.erase(tablet_id);
+  ProblemCounts& counts = counts_by_table_[problem.table_id];
+  if (problem.is_under_replicated) {
+    under_replicated_count_ += delta;
+    counts.under_replicated_count += delta;
+  }
+  if (problem.IsUnavailable()) counts.unavailable_count += delta;
+  if (counts.under_replicated_count + counts.unavailable_count == 0)
+    counts_by_table_.erase(problem.table_id);
+}
+
+void RepairPlanner::SetCondition(TabletId tablet_id, TabletCondition condition) {
+  TabletProblem& problem = problems_.at(tablet_id);
+  CountProblem(tablet_id, problem, -1);
+  problem.condition = condition;
+  CountProblem(tablet_id, problem, 1);
+}
+
+// Queues one batch. The interval starts after the last one.
+void RepairPlanner::QueueRetries() {
+  if (view_.running_time() < next_retry_time_) return;
+  auto next = retry_ids_.lower_bound(std::exchange(retry_cursor_, {}));
+  for (size_t count = 0; count < options_.batch_tablet_count && next != retry_ids_.end(); ++count) {
+    worklist_.AddTablet(*next++);
+  }
+  if (next == retry_ids_.end()) {
+    next_retry_time_ = view_.running_time() + options_.command_retry_interval;
+  } else {
+    retry_cursor_ = *next;
+  }
+}
+
+bool RepairPlanner::PlanReplacement(TabletId tablet_id, bool is_repair,
+                                    std::vector<Replacement>& output) {
+  const Diagnosis diagnosis = InspectTablet(tablet_id);
+  if (!diagnosis.needs_replacement) return true;
+  if (diagnosis.is_repair != is_repair) {
+    worklist_.AddTablet(tablet_id);
+    return true;
+  }
+  if (!placer_) placer_.emplace(catalog_, view_, pending_, options_, random_);
+  TabletProblem& problem = problems_.at(tablet_id);
+  const auto [target_id, lacks_space] =
+      placer_->ChooseReplacementTarget(tablet_id, diagnosis.old_server_id, problem.last_target_id);
+  if (!target_id) {
+    SetCondition(tablet_id, lacks_space ? TabletCondition::kNoSpace : TabletCondition::kNoTarget);
+    return true;
+  }
+  if (!is_repair) {
+    if (std::cmp_greater_equal(placer_->GetIncomingCount(target_id),
+                               options_.max_moves_per_server)) {
+      return false;
+    }
+    SetCondition(tablet_id, TabletCondition::kMoving);
+  }
+
+  const Replacement replacement{tablet_id, catalog_.tablets().Find(tablet_id)->configuration.index,
+                                diagnosis.old_server_id, target_id, is_repair};
+  problem.last_target_id = target_id;
+  placer_->CountReplacement(replacement);
+  pending_[tablet_id] = replacement;
+  output.push_back(replacement);
+  return true;
+}
+
+}  // namespace nyala::master

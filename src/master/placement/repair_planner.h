@@ -1,0 +1,143 @@
+// Finds the tablets that lack a healthy replica, and plans their replacements. It has no I/O, and
+// no state that a new leader would need to recover.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "master/placement/pending_replacements.h"
+#include "master/placement/placement.h"
+#include "master/view/cluster_view.h"
+#include "master/view/tablet_worklist.h"
+
+namespace nyala::master {
+
+// Why a tablet is not simply healthy.
+enum class TabletCondition : uint8_t {
+  kNoMajority,
+  kNoLeader,
+  kNoTarget,
+  kNoSpace,
+  kRefused,
+  kWaitingForDelay,
+  kInMaintenance,
+  kRepairRequested,
+  kRepairing,
+  kMoveQueued,
+  kMoving,
+};
+
+inline constexpr size_t kTabletConditionCount = static_cast<size_t>(TabletCondition::kMoving) + 1;
+
+const char* DescribeCondition(TabletCondition condition);
+
+struct TabletProblem {
+  bool IsUnavailable() const {
+    return condition == TabletCondition::kNoMajority || condition == TabletCondition::kNoLeader;
+  }
+
+  TabletCondition condition = TabletCondition::kNoLeader;
+  bool is_under_replicated = false;
+  TableId table_id;
+  ServerId last_target_id;  // Avoided if the tablet needs another target.
+};
+
+struct ProblemCounts {
+  int64_t under_replicated_count = 0;
+  int64_t unavailable_count = 0;
+};
+
+class RepairPlanner {
+ public:
+  // Adds what it plans to `pending`, from which the caller removes finished and lost commands.
+  RepairPlanner(const Catalog& catalog, const ClusterView& view, PendingReplacements& pending,
+                const MasterOptions& options, Random& random)
+      : catalog_(catalog), view_(view), pending_(pending), options_(options), random_(random) {}
+
+  void NoteChanges(const ClusterChanges& changes);
+
+  // A command has had no effect within its time, which may be a sign of overload.
+  void NoteLostReplacement(const Replacement& replacement);
+
+  // The tablet's leader has refused a replacement; it is planned again after the retry interval.
+  void NoteRefusal(TabletId tablet_id);
+
+  // Does a bounded amount of work. Returns repairs, those with the fewest live voters first, and
+  // then the moves off draining servers.
+  std::vector<Replacement> PlanReplacements();
+
+  // Whether PlanReplacements() should be called again without waiting for a change.
+  bool HasBacklog() const;
+
+  // Moves yield while this is true.
+  bool IsRepairActive() const;
+
+  const absl::btree_map<TabletId, TabletProblem>& problems() const { return problems_; }
+  size_t CountTablets(TabletCondition condition) const {
+    return condition_counts_[static_cast<size_t>(condition)];
+  }
+  size_t under_replicated_count() const { return under_replicated_count_; }
+  ProblemCounts GetProblemCounts(TableId table_id) const;
+  size_t CountUnavailableTablets() const;
+  size_t CountChangingTablets() const;
+  size_t CountBlockedTablets() const;
+
+  // Empty unless a replacement has no target.
+  std::string DescribeBlockedRepair() const;
+
+ private:
+  struct Diagnosis {
+    std::optional<TabletCondition> condition;  // None if the tablet is healthy.
+    bool is_under_replicated = false;
+    bool needs_replacement = false;
+    bool is_repair = false;
+    int spare_voter_count = 0;  // Live voters beyond the majority.
+    TableId table_id;
+    ServerId old_server_id;
+    ServerId learner_id;
+  };
+
+  Diagnosis DiagnoseTablet(TabletId tablet_id, const Tablet& tablet) const;
+  Diagnosis InspectTablet(TabletId tablet_id);
+  void QueueTablet(TabletId tablet_id);
+  void RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnosis);
+  void CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta);
+  void SetCondition(TabletId tablet_id, TabletCondition condition);
+  void QueueRetries();
+  size_t CountRunningRepairs() const;
+  bool CanStartQueuedRepair() const;
+  // Returns false if a move must wait for its target.
+  bool PlanReplacement(TabletId tablet_id, bool is_repair, std::vector<Replacement>& output);
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  PendingReplacements& pending_;
+  const MasterOptions& options_;
+  Random& random_;
+
+  TabletWorklist worklist_{catalog_, view_};
+  Duration max_sweep_wait_time_{};
+  std::optional<Placer> placer_;                            // Kept while repairs can start.
+  absl::btree_set<std::pair<int, TabletId>> repair_queue_;  // By spare voter count.
+  absl::btree_set<TabletId> move_queue_;
+  absl::btree_set<TabletId> retry_ids_;  // Whose condition may end without a change.
+  TabletId retry_cursor_;
+  Duration next_retry_time_{};
+
+  // The number of repairs that may be in progress. As in TCP's slow start, it grows by one with
+  // each finished repair while others wait, and is halved when commands are lost.
+  size_t repair_window_ = options_.initial_repair_window;
+  Duration next_window_reduction_time_{};
+
+  absl::btree_map<TabletId, TabletProblem> problems_;
+  std::array<size_t, kTabletConditionCount> condition_counts_{};
+  size_t under_replicated_count_ = 0;
+  absl::flat_hash_map<TableId, ProblemCounts> counts_by_table_;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,154 @@
+#include "master/placement/replica_manager.h"
+
+#include <map>
+
+namespace nyala::master {
+namespace {
+
+constexpr Duration kProgressInterval = 1s;
+constexpr size_t kMaxProgressSampleCount = 900;
+
+}  // namespace
+
+ReplicaManager::ReplicaManager(MasterContext& context)
+    : context_(context),
+      repair_planner_(context.catalog, context.view, pending_, context.options,
+                      context.runtime.random),
+      replica_balancer_(context.catalog, context.view, pending_, context.options,
+                        context.runtime.random),
+      leader_balancer_(context.catalog, context.view, context.options, context.runtime.random) {}
+
+void ReplicaManager::NoteChanges(const ClusterChanges& changes) {
+  for (const TabletId tablet_id : changes.tablet_ids) {
+    const auto entry = pending_.find(tablet_id);
+    if (entry == pending_.end()) continue;
+    const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
+    if (tablet == nullptr ||
+        tablet->configuration.index != entry->second.expected_configuration_index) {
+      pending_.erase(entry);
+    }
+  }
+  repair_planner_.NoteChanges(changes);
+  replica_balancer_.NoteChanges(changes);
+  leader_balancer_.NoteChanges(changes);
+}
+
+void ReplicaManager::RunStep() {
+  ExpireReplacements();
+  SendReplacements(repair_planner_.PlanReplacements());
+  if (!repair_planner_.HasBacklog() && !repair_planner_.IsRepairActive() &&
+      repair_planner_.CountTablets(TabletCondition::kMoveQueued) == 0) {
+    SendReplacements(replica_balancer_.PlanMoves());
+    if (replica_balancer_.HasBacklog()) context_.request_step();
+  }
+  SendTransfers(leader_balancer_.PlanTransfers());
+  if (repair_planner_.HasBacklog() || leader_balancer_.IsInRound()) context_.request_step();
+  RecordProgress();
+}
+
+void ReplicaManager::SendReplacements(const std::vector<Replacement>& replacements) {
+  std::map<ServerId, std::vector<Replacement>> batches;
+  for (const Replacement& replacement : replacements) {
+    batches[context_.view.FindLiveLeader(replacement.tablet_id)].push_back(replacement);
+    context_.runtime.metrics.CountEvent(replacement.is_repair ? "master_requested_repairs_total"
+                                                              : "master_requested_moves_total");
+  }
+  for (auto& [leader_id, batch] : batches) {
+    proto::ReplaceReplicaRequest request;
+    for (const Replacement& replacement : batch) {
+      proto::ReplaceReplicaRequest::Replacement& output = *request.add_replacements();
+      output.set_tablet_id(replacement.tablet_id.value());
+      output.set_expected_configuration_index(replacement.expected_configuration_index);
+      output.set_old_server_id(replacement.old_server_id.value());
+      *output.mutable_new_server() = context_.GetTabletServerAddress(replacement.new_server_id);
+      output.set_is_repair(replacement.is_repair);
+    }
+    context_.CallTabletServer<proto::ReplaceReplicaResponse>(
+        leader_id, proto::METHOD_REPLACE_REPLICA, request,
+        guard_.Wrap([this, batch = std::move(batch)](const auto& reply) {
+          HandleReplacementReply(batch, reply);
+        }));
+  }
+}
+
+void ReplicaManager::HandleReplacementReply(
+    const std::vector<Replacement>& replacements,
+    const absl::StatusOr<rpc::Reply<proto::ReplaceReplicaResponse>>& reply) {
+  absl::btree_set<TabletId> refused_ids;
+  if (reply.ok()) {
+    for (const auto& refusal : reply->message.refusals()) refused_ids.emplace(refusal.tablet_id());
+  }
+  for (const Replacement& replacement : replacements) {
+    const auto entry = pending_.find(replacement.tablet_id);
+    if (entry == pending_.end() ||
+        entry->second.expected_configuration_index != replacement.expected_configuration_index) {
+      continue;
+    }
+    if (refused_ids.contains(replacement.tablet_id)) {
+      context_.runtime.metrics.CountEvent("master_refused_replacements_total");
+      pending_.erase(entry);
+      repair_planner_.NoteRefusal(replacement.tablet_id);
+    } else {
+      entry->second.expiry_time =
+          context_.view.running_time() + context_.options.command_retry_interval;
+    }
+  }
+}
+
+void ReplicaManager::ExpireReplacements() {
+  const Duration now = context_.view.running_time();
+  if (now < next_expiry_time_) return;
+  next_expiry_time_ = now + context_.options.tick_interval;
+  absl::erase_if(pending_, [&](const auto& entry) {
+    if (entry.second.expiry_time > now) return false;
+    context_.runtime.metrics.CountEvent("master_lost_replacements_total");
+    repair_planner_.NoteLostReplacement(entry.second);
+    return true;
+  });
+}
+
+void ReplicaManager::SendTransfers(const std::vector<LeadershipTransfer>& transfers) {
+  std::map<ServerId, proto::TransferLeadershipRequest> requests;
+  for (const LeadershipTransfer& transfer : transfers) {
+    auto& output = *requests[transfer.old_leader_id].add_transfers();
+    output.set_tablet_id(transfer.tablet_id.value());
+    output.set_new_leader_id(transfer.new_leader_id.value());
+    context_.runtime.metrics.CountEvent("master_requested_transfers_total");
+  }
+  for (const auto& [leader_id, request] : requests) {
+    context_.CallTabletServer<proto::TransferLeadershipResponse>(
+        leader_id, proto::METHOD_TRANSFER_LEADERSHIP, request, [](const auto& /*reply*/) {});
+  }
+}
+
+void ReplicaManager::RecordProgress() {
+  if (repair_planner_.under_replicated_count() + repair_planner_.CountUnavailableTablets() != 0) {
+    context_.healthy_since_time.reset();
+  } else if (!context_.healthy_since_time && !repair_planner_.HasBacklog()) {
+    context_.healthy_since_time = context_.view.running_time();
+  }
+  if (repair_planner_.HasBacklog()) return;
+  Logger& logger = context_.runtime.logger;
+  const bool is_active = repair_planner_.IsRepairActive();
+  if (is_active != std::exchange(was_repair_active_, is_active)) {
+    logger.LogInfo("Repair has %s; %d tablets are under-replicated",
+                   is_active ? "started" : "stopped", repair_planner_.under_replicated_count());
+  }
+  const bool is_blocked = repair_planner_.CountBlockedTablets() != 0;
+  if (!std::exchange(was_repair_blocked_, is_blocked) && is_blocked) {
+    logger.LogWarning("%s", repair_planner_.DescribeBlockedRepair());
+  }
+
+  const ProgressSample sample{context_.view.running_time(), repair_planner_.CountChangingTablets()};
+  const bool was_changing = !progress_.empty() && progress_.back().remaining_count != 0;
+  if (!was_changing) {
+    if (sample.remaining_count == 0) return;
+    progress_.clear();
+  } else if (sample.time - progress_.back().time < kProgressInterval) {
+    return;
+  }
+  progress_.push_back(sample);
+  if (progress_.size() > kMaxProgressSampleCount) progress_.pop_front();
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,293 @@
+#include "master/recovery/tablet_recovery.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "replication/quarantine.h"
+
+namespace nyala::master {
+namespace {
+
+// In a joint configuration, both halves need a majority.
+bool HasMajorityWithout(const Configuration& configuration,
+                        const absl::btree_set<ServerId>& lost_ids) {
+  for (const uint64_t role : {proto::Member::OUTGOING, proto::Member::INCOMING}) {
+    size_t voter_count = 0;
+    size_t remaining_count = 0;
+    for (const Member& member : configuration.members) {
+      if (member.role != proto::Member::VOTER && member.role != role) continue;
+      ++voter_count;
+      if (!lost_ids.contains(member.server_id)) ++remaining_count;
+    }
+    if (remaining_count < GetMajority(voter_count)) return false;
+  }
+  return true;
+}
+
+struct Candidate {
+  ServerId server_id;
+  uint64_t last_term = 0;
+  LogIndex last_index = 0;
+  bool is_corrupt = false;
+  bool is_quarantined = false;
+};
+
+// Adds the server's replica of the tablet, if it has one. Returns false if it has not answered.
+template <typename Replica>
+bool AddCandidate(const std::map<ServerId, std::map<TabletId, Replica>>& answers,
+                  ServerId server_id, TabletId tablet_id, std::vector<Candidate>& candidates) {
+  const auto answer = answers.find(server_id);
+  if (answer == answers.end()) return false;
+  if (const auto found = answer->second.find(tablet_id); found != answer->second.end()) {
+    Candidate candidate{server_id, found->second.last_term(), found->second.last_index()};
+    if constexpr (std::is_same_v<Replica, proto::QuarantinedReplica>) {
+      candidate.is_quarantined = true;
+    } else {
+      candidate.is_corrupt = found->second.is_corrupt();
+    }
+    candidates.push_back(candidate);
+  }
+  return true;
+}
+
+}  // namespace
+
+void TabletRecovery::HandleRecoverTablets(proto::RecoverTabletsRequest request,
+                                          rpc::ServerCallPtr call) {
+  const auto recovery = std::make_shared<Recovery>(Recovery{std::move(request), std::move(call)});
+  context_.FindCatalogReplica()->ConfirmRead(
+      guard_.Wrap([this, recovery](const absl::StatusOr<LogIndex>& index) {
+        if (!index.ok()) {
+          context_.RedirectCall<proto::RecoverTabletsResponse>(*recovery->call);
+        } else if (const absl::Status status = ResolveAddresses(*recovery); !status.ok()) {
+          recovery->call->RespondWithError(status);
+        } else {
+          SurveySurvivors(recovery);
+        }
+      }));
+}
+
+absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
+  if (context_.view.HasUnknownServer() || repair_planner_.HasBacklog()) {
+    return absl::UnavailableError("the master has not assessed all tablets yet");
+  }
+  recovery.lost_ids = context_.catalog.lost_server_ids();
+  for (const std::string& address : recovery.request.lost_addresses()) {
+    // After the loss of a disk, a live server with a new ID may have the same address.
+    bool is_known = false;
+    bool has_lost_server = false;
+    // While that server starts, it is not live either, but it may hold quarantined replicas.
+    ServerId successor_id;
+    for (const auto& [server_id, server] : context_.view.servers()) {
+      if (server.address == address && server.state == ServerState::kLost &&
+          context_.view.IsServerListed(server)) {
+        successor_id = FindSuccessor(server_id);
+      }
+    }
+    for (const auto& [server_id, server] : context_.view.servers()) {
+      if (server.address != address) continue;
+      is_known = true;
+      if (server.IsLive() || server_id == successor_id) continue;
+      has_lost_server = true;
+      recovery.lost_ids.insert(server_id);
+    }
+    if (context_.catalog.removed_addresses().contains(address)) continue;
+    if (!is_known) return MakeUnknownAddressError(address);
+    if (!has_lost_server) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "tablet server %s is live; name only servers that are lost for good", address));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
+  absl::btree_set<ServerId> surveyed_ids;
+  std::map<ServerId, proto::InspectQuarantineRequest> inspections;
+  for (const auto& [tablet_id, problem] : repair_planner_.problems()) {
+    const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
+    if (tablet == nullptr || context_.view.FindLiveLeader(tablet_id) ||
+        HasMajorityWithout(tablet->configuration, recovery->lost_ids)) {
+      continue;
+    }
+    proto::RecoverTabletsResponse::Tablet& result = recovery->results[tablet_id];
+    result.set_tablet_id(tablet_id.value());
+    result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
+    for (const Member& member : tablet->configuration.members) {
+      if (!recovery->lost_ids.contains(member.server_id)) {
+        surveyed_ids.insert(member.server_id);
+      } else if (const ServerId successor_id = FindSuccessor(member.server_id)) {
+        inspections[successor_id].add_tablet_ids(tablet_id.value());
+      }
+    }
+  }
+  recovery->open_call_count = surveyed_ids.size() + inspections.size();
+  if (recovery->open_call_count == 0) return CommitSurvivors(recovery);
+
+  for (auto& [server_id, inspection] : inspections) {
+    inspection.set_cluster_id(context_.host.GetClusterId().value());
+    InspectQuarantine(recovery, server_id, inspection);
+  }
+  proto::GetServerStatusRequest request;
+  request.set_include_replicas(true);
+  for (const ServerId server_id : surveyed_ids) {
+    context_.CallTabletServer<proto::GetServerStatusResponse>(
+        server_id, proto::METHOD_GET_SERVER_STATUS, request,
+        guard_.Wrap([this, recovery, server_id](const auto& reply) {
+          // A survivor may be inactive until its witnesses are declared lost.
+          if (reply.ok()) {
+            auto& replicas = recovery->surveyed_replicas[server_id];
+            for (const proto::ReplicaStatus& status : reply->message.replicas()) {
+              const TabletId tablet_id(status.tablet_id());
+              if (recovery->results.contains(tablet_id)) replicas[tablet_id] = status;
+            }
+          }
+          if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
+        }));
+  }
+}
+
+ServerId TabletRecovery::FindSuccessor(ServerId lost_id) const {
+  const ServerView* server =
+      context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
+  const bool may_answer = server != nullptr && server->state != ServerState::kDead;
+  return may_answer && server->id != lost_id ? server->id : ServerId();
+}
+
+void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,
+                                       const proto::InspectQuarantineRequest& request) {
+  context_.CallTabletServer<proto::InspectQuarantineResponse>(
+      server_id, proto::METHOD_INSPECT_QUARANTINE, request,
+      guard_.Wrap([this, recovery, server_id](const auto& reply) {
+        if (reply.ok()) {
+          auto& replicas = recovery->quarantined_replicas[server_id];
+          for (const proto::QuarantinedReplica& replica : reply->message.replicas()) {
+            auto& best = replicas.try_emplace(TabletId(replica.tablet_id()), replica).first->second;
+            if (replication::IsMoreRecent(replica, best)) best = replica;
+          }
+        }
+        if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
+      }));
+}
+
+absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery,
+                                                        TabletId tablet_id) const {
+  const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
+  if (tablet == nullptr) return absl::NotFoundError("the tablet was dropped");
+  const ServerId committed_id = context_.catalog.FindSurvivor(tablet_id);
+  if (committed_id && !recovery.lost_ids.contains(committed_id)) return committed_id;
+
+  std::vector<Candidate> candidates;
+  for (const Member& member : tablet->configuration.members) {
+    const bool is_lost = recovery.lost_ids.contains(member.server_id);
+    const ServerId server_id = is_lost ? FindSuccessor(member.server_id) : member.server_id;
+    if (!server_id) continue;
+    const std::string address = context_.GetTabletServerAddress(server_id).address();
+    if (is_lost) {
+      if (!AddCandidate(recovery.quarantined_replicas, server_id, tablet_id, candidates)) {
+        return absl::UnavailableError(absl::StrFormat(
+            "%s has not verified its quarantined data yet; repeat the command", address));
+      }
+    } else if (!AddCandidate(recovery.surveyed_replicas, server_id, tablet_id, candidates)) {
+      return absl::UnavailableError(
+          absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
+    }
+  }
+  if (std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
+    return absl::DataLossError("no intact replica survives; drop its range or its table");
+  }
+  const Candidate best = std::ranges::max(candidates, {}, [](const Candidate& each) {
+    return std::tuple(each.last_term, each.last_index, !each.is_corrupt, !each.is_quarantined);
+  });
+  if (!best.is_corrupt) return best.server_id;
+  // The new group would delete that replica, with the only copy of its last entries.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "its most recent replica, on %s, is corrupt; stop that server and name it as lost",
+      context_.GetTabletServerAddress(best.server_id).address()));
+}
+
+void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
+  proto::CatalogCommand command;
+  proto::Losses& losses = *command.mutable_declare_losses();
+  for (const ServerId server_id : recovery->lost_ids) losses.add_server_ids(server_id.value());
+  for (auto& [tablet_id, result] : recovery->results) {
+    const absl::StatusOr<ServerId> survivor_id = ChooseSurvivor(*recovery, tablet_id);
+    if (!survivor_id.ok()) {
+      result.set_refusal(std::string(survivor_id.status().message()));
+      continue;
+    }
+    result.set_survivor_address(context_.GetTabletServerAddress(*survivor_id).address());
+    proto::Losses::Survivor& survivor = *losses.add_survivors();
+    survivor.set_tablet_id(tablet_id.value());
+    survivor.set_server_id(survivor_id->value());
+  }
+  if (recovery->request.is_dry_run()) return Respond(*recovery);
+
+  const LogIndex index = context_.ProposeCommand(std::move(command));
+  if (index == 0) return context_.RedirectCall<proto::RecoverTabletsResponse>(*recovery->call);
+  context_.FindCatalogReplica()->WaitUntilApplied(
+      index, guard_.Wrap([this, recovery](const absl::StatusOr<LogIndex>& applied_index) {
+        if (applied_index.ok()) {
+          SendRecoverReplicas(recovery);
+        } else {
+          context_.RedirectCall<proto::RecoverTabletsResponse>(*recovery->call);
+        }
+      }));
+}
+
+void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
+  std::map<ServerId, proto::RecoverReplicasRequest> requests;
+  for (auto& [tablet_id, result] : recovery->results) {
+    if (!result.refusal().empty()) continue;
+    // A concurrent request may have committed another survivor first.
+    const ServerId survivor_id = context_.catalog.FindSurvivor(tablet_id);
+    result.set_survivor_address(context_.GetTabletServerAddress(survivor_id).address());
+    result.set_refusal("the survivor did not answer; repeat the command");
+    if (!survivor_id) continue;
+    requests[survivor_id].add_tablet_ids(tablet_id.value());
+    if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
+      *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());
+    }
+  }
+  if (requests.empty()) return Respond(*recovery);
+
+  recovery->open_call_count = requests.size();
+  for (auto& [survivor_id, request] : requests) {
+    for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
+      request.add_lost_server_ids(lost_id.value());
+    }
+    context_.CallTabletServer<proto::RecoverReplicasResponse>(
+        survivor_id, proto::METHOD_RECOVER_REPLICAS, request,
+        guard_.Wrap([this, recovery](const auto& reply) {
+          for (int index = 0; reply.ok() && index < reply->message.results_size(); ++index) {
+            const auto& outcome = reply->message.results(index);
+            const auto result = recovery->results.find(TabletId(outcome.tablet_id()));
+            if (result == recovery->results.end()) continue;
+            result->second.set_refusal(outcome.refusal());
+            result->second.set_last_timestamp(outcome.last_timestamp());
+            result->second.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
+          }
+          if (--recovery->open_call_count == 0) Respond(*recovery);
+        }));
+  }
+}
+
+void TabletRecovery::Respond(Recovery& recovery) const {
+  proto::RecoverTabletsResponse response;
+  size_t recovered_count = 0;
+  for (auto& [tablet_id, result] : recovery.results) {
+    if (result.refusal().empty()) ++recovered_count;
+    *response.add_tablets() = std::move(result);
+  }
+  if (!recovery.request.is_dry_run()) {
+    context_.runtime.metrics.GetMetric("master_recovered_tablets_total")
+        .Add(static_cast<int64_t>(recovered_count));
+    context_.runtime.logger.LogWarning(
+        "An operator declared %d servers lost. %d of %d tablets without a majority were rebuilt "
+        "from one replica, and may lack acknowledged writes",
+        recovery.request.lost_addresses_size(), recovered_count, recovery.results.size());
+  }
+  recovery.call->Respond(response);
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,55 @@
+#include "master/status/master_metrics.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_replace.h"
+
+namespace nyala::master {
+namespace {
+
+std::string EscapeLabelValue(const std::string& value) {
+  return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+}
+
+}  // namespace
+
+MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planner) {
+  MetricValues values;
+  for (const auto& [table_id, table] : catalog.tables()) {
+    if (!table.IsVisible()) continue;
+    const std::string labels = absl::StrCat("{table_id=\"", table_id.value(), "\",table=\"",
+                                            EscapeLabelValue(table.info.name()), "\"}");
+    const ProblemCounts counts = planner.GetProblemCounts(table_id);
+    values["table_tablets" + labels] = std::ssize(table.tablet_ids);
+    values["table_under_replicated_tablets" + labels] = counts.under_replicated_count;
+    values["table_unavailable_tablets" + labels] = counts.unavailable_count;
+  }
+  return values;
+}
+
+void UpdateGauges(const MasterContext& context, const RepairPlanner* planner) {
+  const auto set_gauge = [&](std::string_view name, size_t value) {
+    context.runtime.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+  };
+  const bool is_leader = planner != nullptr;
+  set_gauge("master_is_leader", is_leader ? 1 : 0);
+  set_gauge("master_tablets", context.catalog.tablets().size());
+  set_gauge("master_running_operations", context.catalog.changing_table_ids().size());
+  set_gauge("master_live_tservers",
+            std::ranges::count_if(context.view.servers(),
+                                  [](const auto& entry) { return entry.second.IsLive(); }));
+  set_gauge("master_degraded_tservers",
+            std::ranges::count_if(context.view.servers(),
+                                  [](const auto& entry) { return entry.second.IsDegraded(); }));
+  set_gauge("master_low_space_tservers",
+            std::ranges::count_if(context.view.servers(), [](const auto& entry) {
+              return entry.second.IsLive() && entry.second.IsLowOnSpace();
+            }));
+  set_gauge("master_under_replicated_tablets", is_leader ? planner->under_replicated_count() : 0);
+  set_gauge("master_unavailable_tablets", is_leader ? planner->CountUnavailableTablets() : 0);
+  set_gauge("master_changing_tablets", is_leader ? planner->CountChangingTablets() : 0);
+  set_gauge("master_blocked_tablets", is_leader ? planner->CountBlockedTablets() : 0);
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,220 @@
+// What one master has learned from heartbeats: liveness, inventories and leaders. Every master
+// keeps it, so a new leader starts with a warm view. Nothing here is durable or needed for safety.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "master/catalog/catalog.h"
+#include "master/master_options.h"
+#include "master/view/leadership_backoff.h"
+#include "proto/master.pb.h"
+
+namespace nyala::master {
+
+enum class ServerState {
+  kUnknown,  // Not yet live, nor silent for the liveness timeout.
+  kLive,     // Active, fully reported, and heard from within the liveness timeout.
+  kSilent,   // Not live, for less than the repair delay.
+  kDead,     // Not live for the repair delay.
+  kLost,     // Another server ID has appeared at its address, or an operator declared it lost.
+};
+
+// The progress of the full report of a server's current boot.
+enum class ReportState { kMissing, kUnfinished, kComplete };
+
+const char* DescribeServerState(ServerState state);
+
+struct ServerView {
+  bool IsLive() const { return state == ServerState::kLive; }
+  bool IsInService() const { return IsLive() && mode == proto::SERVER_MODE_NORMAL; }
+  bool IsDegraded() const { return IsLive() && degradation.reason() != proto::Degradation::NONE; }
+  bool IsLowOnSpace() const { return disk && disk->level() != proto::DiskStatus::NORMAL; }
+  bool AcceptsReplicas() const { return IsInService() && !IsLowOnSpace(); }
+
+  ServerId id;
+  std::string address;
+  std::string host;  // GetHostName() of `address`.
+  std::string location;
+  std::string http_address;
+  std::string version;
+  uint64_t memory_limit_bytes = 0;
+  proto::ServerMode mode = proto::SERVER_MODE_NORMAL;
+
+  ServerState state = ServerState::kUnknown;
+  Duration state_start_time{};
+  Duration silence_start_time{};
+  bool is_active = false;
+  proto::Degradation degradation;
+  LeadershipBackoff leadership_backoff;
+
+  BootId boot_id;
+  ReportState report_state = ReportState::kMissing;
+  uint64_t sequence_number = 0;
+  absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
+  // Includes every replica of `inventory` that the catalog does not list as a member.
+  absl::btree_set<TabletId> unlisted_ids;
+  bool needs_inventory_check = false;  // A restored catalog may have made that set incomplete.
+  uint32_t leader_count = 0;
+  uint64_t directory_counter = 0;
+
+  std::optional<proto::DiskStatus> disk;
+  // The sizes of the replicas that the catalog's pending changes add and remove.
+  uint64_t incoming_bytes = 0;
+  uint64_t outgoing_bytes = 0;
+};
+
+struct TabletLeader {
+  Term term;                // The highest in which a leader has reported.
+  ServerId server_id;       // Zero once that server has reported that it no longer leads.
+  uint64_t data_bytes = 0;  // The tablet's size, as last reported.
+};
+
+struct ClusterChanges {
+  bool empty() const {
+    return tablet_ids.empty() && !first_created_id && server_ids.empty() &&
+           inventory_server_ids.empty() && !has_space_changed;
+  }
+
+  std::vector<TabletId> tablet_ids;  // Removed, or with a new leader or configuration; may repeat.
+  TabletId
+      first_created_id;  // Unless zero, tablets from this ID on may have finished their creation.
+  absl::btree_set<ServerId>
+      server_ids;  // With a new state, mode, address, location or space level.
+  absl::btree_set<ServerId> inventory_server_ids;  // Which may hold a replica to delete.
+  bool has_server_changed = false;                 // In more than its space level.
+  bool has_space_changed = false;                  // A server's space level or utilization.
+  bool has_placement_changed = false;  // A tablet was created or removed, or has other members.
+};
+
+// Times are measured in the master's running time, which does not advance while its process is
+// paused, so that a resumed master does not find every server silent.
+class ClusterView final : public CatalogObserver {
+ public:
+  ClusterView(const Catalog& catalog, const MasterOptions& options)
+      : catalog_(catalog), options_(options) {}
+
+  Duration running_time() const { return running_time_; }
+
+  // Updates the servers' states. An `elapsed` time of many ticks counts as a pause.
+  void AdvanceTime(Duration elapsed);
+
+  // Heartbeats become rarer with each thousand servers, which bounds what they cost an idle master.
+  int GetHeartbeatIntervalFactor() const {
+    return std::max(1, static_cast<int>((servers_.size() + 500) / 1000));
+  }
+  Duration GetHeartbeatInterval() const {
+    return GetHeartbeatIntervalFactor() * options_.heartbeat_interval;
+  }
+  Duration GetLivenessTimeout() const {
+    return GetHeartbeatIntervalFactor() * options_.liveness_timeout;
+  }
+
+  // Returns false if the heartbeat is outdated, or if its boot has not started a full report.
+  bool ApplyHeartbeat(const proto::HeartbeatRequest& request);
+
+  // From the next AdvanceTime() on, these servers are silent although they send heartbeats.
+  void SetUnreachableServers(absl::btree_set<ServerId> ids) { unreachable_ids_ = std::move(ids); }
+
+  const std::map<ServerId, ServerView>& servers() const { return servers_; }
+  const ServerView* FindServer(ServerId server_id) const;
+  const ServerView* FindServerByAddress(const std::string& address) const;
+  bool IsServerLive(ServerId server_id) const;
+  // Whether operators see the server. A lost one is listed until its last replica is replaced.
+  bool IsServerListed(const ServerView& server) const;
+  bool HasUnknownServer() const;
+  size_t CountServersAcceptingReplicas() const;
+
+  // Servers on one host share no tablet, unless the cluster has no other host.
+  bool HasSeveralHosts() const;
+  // The highest replication factor that can be placed without the server `excluded_id`.
+  size_t CountHostsAcceptingReplicas(ServerId excluded_id = {}) const;
+  // Says what limits that count, and what the operator can do.
+  std::string DescribeAcceptingServers(ServerId excluded_id = {}) const;
+
+  void PrefetchLeader(TabletId tablet_id) const { leaders_.Prefetch(tablet_id); }
+  TabletLeader GetLeader(TabletId tablet_id) const;
+  ServerId FindLiveLeader(TabletId tablet_id) const;  // Zero if there is none.
+
+  // The server of a voter whose copy keeps failing, according to the last leader. Usually zero.
+  ServerId FindFailedVoter(TabletId tablet_id) const;
+
+  // Whether the tablet has a live leader, only live members, and no change that is pending or that
+  // the catalog has yet to show.
+  bool IsTabletStable(TabletId tablet_id, const Configuration& configuration) const;
+
+  bool HasLearners() const { return !counted_changes_.empty(); }
+
+  // The reported configurations that are newer than the catalog's.
+  const absl::btree_map<TabletId, Configuration>& newer_configurations() const {
+    return newer_configurations_;
+  }
+
+  // The servers whose address this master has heard, keyed by a counter that rises with each
+  // change.
+  const absl::btree_map<uint64_t, ServerId>& directory() const { return directory_; }
+
+  // Rises with each addition to ClusterChanges::server_ids.
+  uint64_t server_version() const { return server_version_; }
+
+  // Performs a due inventory check, and removes the leading `unlisted_ids` that the catalog has
+  // come to list.
+  void UpdateUnlistedReplicas(ServerId server_id);
+
+  bool has_changes() const { return !changes_.empty(); }
+  ClusterChanges TakeChanges() { return std::exchange(changes_, {}); }
+
+  void OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
+                       const Configuration* new_configuration) override;
+  void OnServerRecordChanged(ServerId server_id) override;
+  void OnTabletsCreated(TabletId first_id) override;
+  void OnCatalogRestored() override;
+
+ private:
+  // What a pending change has added to ServerView::incoming_bytes and outgoing_bytes.
+  struct CountedChange {
+    ServerId source_id;
+    ServerId target_id;
+    uint64_t byte_count = 0;
+  };
+
+  ServerView& FindOrAddServer(ServerId server_id);
+  void RemoveServer(ServerId server_id);
+  void RecordServerChange(ServerId server_id);
+  bool IsListedReplica(ServerId server_id, TabletId tablet_id, LogIndex added_index) const;
+  void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
+  void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
+  void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
+  void UncountPendingChange(TabletId tablet_id);
+  ServerState ComputeState(const ServerView& server) const;
+  void UpdateState(ServerView& server);
+  void ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status);
+  void ClearInventory(ServerView& server);
+  void ClearLeader(ServerView& server, TabletId tablet_id);
+  void SetLeader(TabletId tablet_id, TabletLeader& leader, ServerId server_id);
+  void SetFailedVoter(TabletId tablet_id, ServerId server_id);
+  void ForgetTablet(TabletId tablet_id);
+
+  const Catalog& catalog_;
+  const MasterOptions& options_;
+  Duration running_time_{};
+  std::map<ServerId, ServerView> servers_;
+  absl::flat_hash_map<ServerId, ServerView*> server_index_;
+  absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
+  absl::btree_set<ServerId> unreachable_ids_;
+  absl::btree_map<uint64_t, ServerId> directory_;
+  uint64_t directory_counter_ = 0;
+  TabletMap<TabletLeader> leaders_;
+  absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;
+  absl::btree_map<TabletId, CountedChange> counted_changes_;
+  absl::btree_map<TabletId, Configuration> newer_configurations_;
+  ClusterChanges changes_;
+  uint64_t server_version_ = 0;
+};
+
+}  // namespace nyala::master

@@ -1,0 +1,206 @@
+#include "master/view/heartbeat_service.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "runtime/scheduler.h"
+
+namespace nyala::master {
+namespace {
+
+// A heartbeat without credit is usually smaller, and so does not wait behind reports.
+constexpr size_t kMinLargeReportBytes = 4 * kKiB;
+// Only reports whose credit has expired can reach this.
+constexpr size_t kMaxQueuedReportBytes = 32 * kMiB;
+// After a start, each server is sent the address of every other, which must not delay the reports.
+constexpr int kMaxDirectoryEntriesPerResponse = 128;
+
+absl::Status MakeDivergenceError() {
+  return absl::FailedPreconditionError(
+      "one of the two servers runs on an older disk than the other has seen; if the cluster was "
+      "restored from a backup, start this tablet server with an empty --data-dir");
+}
+
+}  // namespace
+
+HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
+    : context_(context) {
+  rpc_server.RegisterRawMethod(proto::METHOD_HEARTBEAT,
+                               [this](std::string_view bytes, rpc::ServerCallPtr call) {
+                                 if (bytes.size() < kMinLargeReportBytes)
+                                   return AnswerHeartbeat(bytes, *call);
+                                 QueueHeartbeat(bytes, std::move(call));
+                               });
+}
+
+// Parsing is half of the cost of a report, so it is deferred too.
+void HeartbeatService::QueueHeartbeat(std::string_view encoded_request, rpc::ServerCallPtr call) {
+  if (queued_report_bytes_ + encoded_request.size() > kMaxQueuedReportBytes) {
+    return call->RespondWithError(absl::ResourceExhaustedError(
+        absl::StrFormat("%d bytes of reports are already queued", queued_report_bytes_)));
+  }
+  queued_report_bytes_ += encoded_request.size();
+  context_.runtime.scheduler.Post(
+      SchedulingGroup::kControl,
+      [this, bytes = std::string(encoded_request), call = std::move(call)] {
+        queued_report_bytes_ -= bytes.size();
+        if (context_.runtime.clock.GetMonotonicTime() < call->deadline())
+          AnswerHeartbeat(bytes, *call);
+      });
+}
+
+void HeartbeatService::AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call) {
+  proto::HeartbeatRequest request;
+  if (!rpc::RpcServer::ParseRequest(encoded_request, request, call)) return;
+  // The rest of that report may have gone to an earlier boot of this master.
+  if (request.directory_version().master_boot_id() != context_.host.GetBootId().value()) {
+    request.set_is_full_report(false);
+  }
+  const absl::StatusOr<proto::HeartbeatResponse> response = HandleHeartbeat(request);
+  if (response.ok()) {
+    call.Respond(*response);
+  } else {
+    call.RespondWithError(response.status());
+  }
+}
+
+absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
+    const proto::HeartbeatRequest& request) {
+  const ServerId server_id(request.server().server_id());
+  const auto& positions = request.boot_history().positions();
+  if (!server_id || request.server().address().empty() || positions.empty() ||
+      positions.rbegin()->boot_id() == 0) {
+    return absl::InvalidArgumentError("heartbeat lacks a server ID, an address or a boot ID");
+  }
+  proto::HeartbeatResponse response;
+  const ClusterId cluster_id = context_.host.GetClusterId();
+  if (!cluster_id) {
+    context_.unregistered_addresses.insert(request.server().address());
+    return response;
+  }
+  if (request.cluster_id() != 0 && request.cluster_id() != cluster_id.value()) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "tablet server %s belongs to cluster %016x, but master %s belongs to cluster %016x",
+        request.server().address(), request.cluster_id(), context_.options.host.advertised_address,
+        cluster_id.value()));
+  }
+  response.set_cluster_id(cluster_id.value());
+
+  const uint64_t boot_id = context_.host.GetBootId().value();
+  if (request.rolled_back_master_boot_id() == boot_id) {
+    if (context_.host.IsBootConfirmed()) return MakeDivergenceError();
+    context_.host.RejoinAsNewServer(
+        absl::StrFormat("tablet server %s has witnessed a log position that this disk lacks",
+                        request.server().address()));
+    return absl::UnavailableError("this master's disk is rolled back");
+  }
+  if (!first_confirmation_time_ && request.directory_version().master_boot_id() == boot_id) {
+    first_confirmation_time_ = context_.view.running_time();
+  }
+  response.set_master_id(context_.host.GetServerId().value());
+  *response.mutable_boot_history() = context_.host.GetBootHistory();
+
+  const proto::HistoryVerdict verdict =
+      context_.catalog.lost_server_ids().contains(server_id)
+          ? proto::HISTORY_ROLLED_BACK
+          : context_.host.CheckBootHistory(server_id, request.boot_history());
+  if (verdict == proto::HISTORY_DIVERGED) return MakeDivergenceError();
+  if (verdict != proto::HISTORY_ACCEPTED) {
+    context_.runtime.metrics.CountEvent("master_rolled_back_heartbeats_total");
+    response.set_is_rolled_back(true);
+    return response;
+  }
+  NYALA_RETURN_IF_ERROR(address_arbiter_.CheckClaim(server_id, request.server().address()));
+  for (const uint64_t id : context_.catalog.retired_master_ids())
+    response.add_retired_master_ids(id);
+  context_.host.SetServerAddress(server_id, request.server().address());
+  AddLeavingServers(response);
+  replication::HybridClock& clock = context_.host.GetHybridClock();
+  clock.ObserveTimestamp(request.timestamp());
+  response.set_timestamp(clock.GetLatestTimestamp());
+
+  if (request.is_full_report()) context_.runtime.metrics.CountEvent("master_full_reports_total");
+  response.set_needs_full_report(!context_.view.ApplyHeartbeat(request));
+  response.set_report_credit(
+      credit_.RenewGrant(server_id, request.unreported_count(), context_.view.running_time()));
+  response.set_interval_factor(context_.view.GetHeartbeatIntervalFactor());
+  if (context_.view.has_changes()) context_.request_step();
+  response.set_is_cluster_healthy(HasClusterStayedHealthy(*context_.view.FindServer(server_id)));
+
+  for (proto::ServerAddress& master : context_.ListMasters()) {
+    *response.add_masters() = std::move(master);
+  }
+  AddDirectoryChanges(request.directory_version(), response);
+  AddSuspectServers(response);
+  return response;
+}
+
+// A catalog without tablets may have no tablet servers to wait for.
+bool HeartbeatService::HaveWitnessesAnswered() const {
+  if (!first_confirmation_time_ && context_.catalog.tablets().size() > 0) return false;
+  return context_.view.running_time() - first_confirmation_time_.value_or(Duration()) >=
+         2 * context_.view.GetHeartbeatInterval();
+}
+
+// The period outlasts the liveness timeout, so it shows the loss of the server's earlier identity.
+bool HeartbeatService::HasClusterStayedHealthy(const ServerView& server) const {
+  if (!context_.healthy_since_time || !server.IsLive()) return false;
+  const Duration start_time = std::max(*context_.healthy_since_time, server.state_start_time);
+  return context_.view.running_time() - start_time >=
+         std::max(context_.options.repair_delay, 2 * context_.view.GetLivenessTimeout());
+}
+
+// The list is made once per tick, so that a heartbeat's cost does not follow the number of servers.
+void HeartbeatService::AddSuspectServers(proto::HeartbeatResponse& response) {
+  constexpr size_t kMaxSuspectCount = 64;
+  const replication::Replica* replica = context_.FindCatalogReplica();
+  if (replica == nullptr || !replica->IsReadyLeader()) return;
+  const Duration now = context_.view.running_time();
+  if (std::exchange(suspect_list_time_, now) != now) {
+    std::vector<const ServerView*> servers;
+    for (const auto& [server_id, server] : context_.view.servers()) {
+      if (!server.IsLive() && server.state != ServerState::kUnknown) servers.push_back(&server);
+    }
+    std::ranges::stable_sort(servers, std::greater(), &ServerView::silence_start_time);
+    servers.resize(std::min(servers.size(), kMaxSuspectCount));
+    suspect_server_ids_.clear();
+    for (const ServerView* server : servers) suspect_server_ids_.push_back(server->id);
+  }
+  for (const ServerId id : suspect_server_ids_) response.add_suspect_server_ids(id.value());
+}
+
+void HeartbeatService::UpdateLeavingServers() {
+  draining_server_ids_.clear();
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (server.mode == proto::SERVER_MODE_DRAINING) draining_server_ids_.push_back(server_id);
+  }
+  context_.host.SetDrainingServers(draining_server_ids_);
+  for (const ServerId id : context_.catalog.lost_server_ids()) context_.host.DeclareServerLost(id);
+}
+
+void HeartbeatService::AddLeavingServers(proto::HeartbeatResponse& response) const {
+  for (const ServerId id : context_.catalog.lost_server_ids()) {
+    response.add_lost_server_ids(id.value());
+  }
+  for (const ServerId id : draining_server_ids_) response.add_draining_server_ids(id.value());
+}
+
+void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,
+                                           proto::HeartbeatResponse& response) const {
+  proto::DirectoryVersion& version = *response.mutable_directory_version();
+  version.set_master_boot_id(context_.host.GetBootId().value());
+  if (known_version.master_boot_id() == version.master_boot_id()) {
+    version.set_counter(known_version.counter());
+  }
+  const auto& directory = context_.view.directory();
+  for (auto entry = directory.upper_bound(version.counter());
+       entry != directory.end() &&
+       response.changed_servers_size() < kMaxDirectoryEntriesPerResponse;
+       ++entry) {
+    *response.add_changed_servers() = context_.GetTabletServerAddress(entry->second);
+    version.set_counter(entry->first);
+  }
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,41 @@
+// The bytes of a page: consecutive rows of one column. See docs/formats/segment.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/units.h"
+#include "storage/encoding/column_vector.h"
+
+namespace nyala::storage {
+
+// Bounds the strings of one column in one block.
+inline constexpr size_t kMaxColumnBytes = 64 * kMiB;
+
+struct EncodedPage {
+  uint32_t row_count = 0;
+  uint32_t size = 0;
+};
+
+// Appends the pages of `column`, which is plain and not empty, to `output`, and lists them in
+// `pages`. Only strings without a dictionary take several pages, of about `string_page_bytes`. The
+// integers of null rows are overwritten.
+void EncodeColumnPages(ColumnVector& column, size_t string_page_bytes, PodBuffer<char>& output,
+                       std::vector<EncodedPage>& pages);
+
+// Encodes sorted strings, none of them null, as one page.
+void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
+                   std::vector<EncodedPage>& pages);
+
+// Appends the `row_count` rows of an untrusted page to `column`, which has not been narrowed.
+// Returns false, and leaves `column` unusable, if the page is malformed or has another type.
+[[nodiscard]] bool AppendDecodedPage(std::string_view page, uint32_t row_count,
+                                     ColumnVector& column);
+
+// Appends every row of a page of plain strings, without decompressing their contents. Returns
+// false, and appends nothing, if `page` is of another kind or is malformed.
+bool TryForwardStringPage(const SharedBuffer& page, uint32_t row_count,
+                          schema::ColumnBuilder& output);
+
+}  // namespace nyala::storage

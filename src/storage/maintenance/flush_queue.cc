@@ -1,0 +1,91 @@
+#include "storage/maintenance/flush_queue.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace nyala::storage {
+
+FlushQueue::FlushQueue(const Runtime& runtime, std::shared_ptr<SharedResources> resources,
+                       ExtentStore& extent_store, absl::AnyInvocable<void(FlushJob&)> on_flushed)
+    : runtime_(runtime),
+      resources_(std::move(resources)),
+      extent_store_(extent_store),
+      on_flushed_(std::move(on_flushed)),
+      retry_timer_(runtime.executor) {}
+
+void FlushQueue::AddTask(FlushTask task) {
+  ready_tasks_.push_back(std::move(task));
+  if (ready_tasks_.size() == 1) runtime_.executor.RunAfterIo([this] { StartJobs(); });
+}
+
+void FlushQueue::DelayTask(FlushTask task, uint64_t compaction_bytes) {
+  runtime_.metrics.CountEvent("storage_delayed_flushes_total");
+  delayed_tasks_.push_back({std::move(task), compaction_bytes});
+}
+
+void FlushQueue::CreditCompactionBytes(uint64_t byte_count) {
+  for (; !delayed_tasks_.empty(); delayed_tasks_.pop_front()) {
+    DelayedTask& delayed = delayed_tasks_.front();
+    if (delayed.remaining_bytes > byte_count) {
+      delayed.remaining_bytes -= byte_count;
+      return;
+    }
+    byte_count -= delayed.remaining_bytes;
+    AddTask(std::move(delayed.task));
+  }
+}
+
+void FlushQueue::StartJobs() {
+  std::vector<FlushTask> tasks;
+  uint64_t bytes = 0;
+  for (FlushTask& task : std::exchange(ready_tasks_, {})) {
+    if (*task.is_cancelled) continue;
+    bytes += task.GetMemoryBytes();
+    tasks.push_back(std::move(task));
+    if (bytes >= resources_->options.packed_file_bytes || tasks.size() == kMaxTasksPerJob) {
+      RunJob(std::exchange(tasks, {}));
+      bytes = 0;
+    }
+  }
+  if (!tasks.empty()) RunJob(std::move(tasks));
+}
+
+void FlushQueue::RunJob(std::vector<FlushTask> tasks) {
+  auto job = std::make_unique<FlushJob>(resources_, extent_store_, std::move(tasks));
+  const auto run = [running = job.get()] { return running->Run(); };
+  ComputeOnWorker(runtime_.executor, WorkQueue::kBackground, run,
+                  [this, job = std::move(job)](const absl::Status& status) {
+                    status.ok() ? CompleteJob(*job) : RetryJobLater(*job, status);
+                  });
+}
+
+void FlushQueue::CompleteJob(FlushJob& job) {
+  if (std::exchange(is_failing_, false)) runtime_.logger.LogInfo("Flushes succeed again");
+  Metrics& metrics = runtime_.metrics;
+  metrics.CountEvent("storage_flush_jobs_total");
+  metrics.GetMetric("storage_flushed_tablets_total").Add(std::ssize(job.tasks()));
+  metrics.GetMetric("storage_flush_bytes_total")
+      .Add(static_cast<int64_t>(job.file().appended_bytes()));
+  on_flushed_(job);
+  // Freeing a large memtable takes milliseconds, which would stall the loop.
+  runtime_.executor.RunOnWorker(
+      WorkQueue::kRead, [tasks = std::move(job.tasks())]() mutable { tasks.clear(); }, nullptr);
+}
+
+void FlushQueue::RetryJobLater(FlushJob& job, const absl::Status& cause) {
+  runtime_.metrics.CountEvent("storage_flush_failures_total");
+  if (!std::exchange(is_failing_, true)) {
+    runtime_.logger.LogError("Cannot flush %d tablets; retrying until it succeeds: %s",
+                             job.tasks().size(), cause.ToString());
+  }
+  std::ranges::move(job.tasks(), std::back_inserter(failed_tasks_));
+  if (retry_timer_.is_pending()) return;
+  retry_timer_.Start(runtime_.clock.GetMonotonicTime() + resources_->options.flush_retry_interval,
+                     [this] {
+                       for (FlushTask& task : std::exchange(failed_tasks_, {}))
+                         AddTask(std::move(task));
+                     });
+}
+
+}  // namespace nyala::storage

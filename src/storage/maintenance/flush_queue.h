@@ -1,0 +1,50 @@
+// Packs the flushes of many stores into jobs, and runs each job until it succeeds.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "runtime/runtime.h"
+#include "storage/maintenance/flush_job.h"
+
+namespace nyala::storage {
+
+// Used on the loop only. `extent_store` must outlive it.
+class FlushQueue {
+ public:
+  // `on_flushed` runs on the loop once the outputs of a job are durable.
+  FlushQueue(const Runtime& runtime, std::shared_ptr<SharedResources> resources,
+             ExtentStore& extent_store, absl::AnyInvocable<void(FlushJob&)> on_flushed);
+
+  // The tasks of one loop iteration share jobs.
+  void AddTask(FlushTask task);
+
+  // Adds `task` after the earlier delayed ones, once `compaction_bytes` more have been credited.
+  void DelayTask(FlushTask task, uint64_t compaction_bytes);
+  void CreditCompactionBytes(uint64_t byte_count);
+  bool has_delayed_tasks() const { return !delayed_tasks_.empty(); }
+
+ private:
+  struct DelayedTask {
+    FlushTask task;
+    uint64_t remaining_bytes = 0;
+  };
+
+  void StartJobs();
+  void RunJob(std::vector<FlushTask> tasks);
+  void CompleteJob(FlushJob& job);
+  void RetryJobLater(FlushJob& job, const absl::Status& cause);
+
+  const Runtime runtime_;
+  const std::shared_ptr<SharedResources> resources_;
+  ExtentStore& extent_store_;
+  absl::AnyInvocable<void(FlushJob&)> on_flushed_;
+  std::vector<FlushTask> ready_tasks_;
+  std::deque<DelayedTask> delayed_tasks_;
+  std::vector<FlushTask> failed_tasks_;
+  bool is_failing_ = false;
+  Timer retry_timer_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,310 @@
+#include "storage/maintenance/store_scheduler.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "runtime/scheduler.h"
+#include "storage/encoding/integer_encoding.h"
+#include "storage/segmented_store.h"
+
+namespace nyala::storage {
+namespace {
+
+// The time that the host gets to start the requested snapshots, before more stores are chosen.
+constexpr Duration kMemoryCheckInterval = 10ms;
+// Lets the tablets of one scan share a job and a file.
+constexpr Duration kCompactionBatchingDelay = 100ms;
+// At `max_live_segment_count`. It is about the write amplification of a large tablet.
+constexpr uint64_t kCompactedBytesPerFlushedByte = 4;
+
+}  // namespace
+
+std::unique_ptr<StorageEngine> StorageEngine::Create(
+    const Runtime& runtime, const StorageOptions& options, ExtentStore& extent_store,
+    absl::AnyInvocable<Timestamp()> get_server_timestamp) {
+  NYALA_CHECK(options.segment.block_row_count <= kMaxSequenceLength &&
+                  options.segment.block_bytes <= kMaxColumnBytes / 2,
+              "block_row_count ", options.segment.block_row_count, " or block_bytes ",
+              options.segment.block_bytes, " exceeds the limit of the segment format");
+  NYALA_CHECK(options.compaction_step_bytes > 0, "compaction_step_bytes is 0");
+  return std::make_unique<StoreScheduler>(runtime, options, extent_store,
+                                          std::move(get_server_timestamp));
+}
+
+StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& options,
+                               ExtentStore& extent_store,
+                               absl::AnyInvocable<Timestamp()> get_server_timestamp)
+    : runtime_(runtime),
+      extent_store_(extent_store),
+      get_server_timestamp_(std::move(get_server_timestamp)),
+      resources_(std::make_shared<SharedResources>(options)),
+      memtable_budget_bytes_(options.memtable_budget_bytes),
+      history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
+      flush_queue_(runtime, resources_, extent_store,
+                   [this](FlushJob& job) { CompleteFlush(job); }),
+      pressure_timer_(runtime.executor),
+      compaction_timer_(runtime.executor),
+      maintenance_timer_(runtime.executor) {
+  resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
+    runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
+  };
+  maintenance_timer_.Start(runtime.clock.GetMonotonicTime() + options.maintenance_interval,
+                           [this] { PerformMaintenance(); });
+}
+
+absl::StatusOr<std::unique_ptr<TabletStore>> StoreScheduler::OpenTabletStore(
+    schema::SchemaRef schema, const TabletStoreOptions& options, TabletStoreListener& listener,
+    StoreSnapshot snapshot) {
+  NYALA_ASSIGN_OR_RETURN(DurableState state,
+                         DecodeSnapshot(snapshot, resources_->caches.next_cache_id));
+  return std::make_unique<SegmentedStore>(*this, std::move(schema), options, listener,
+                                          std::move(state));
+}
+
+uint64_t StoreScheduler::AddStore(SegmentedStore& store) {
+  stores_[next_store_id_] = &store;
+  return next_store_id_++;
+}
+
+void StoreScheduler::RemoveStore(const SegmentedStore& store) {
+  unflushed_bytes_ -= store.unflushed_bytes();
+  stores_.erase(store.id());
+  if (store.unflushed_bytes() > 0) resources_->on_memory_released();
+}
+
+SegmentedStore* StoreScheduler::FindStore(uint64_t store_id) const {
+  const auto found = stores_.find(store_id);
+  return found == stores_.end() ? nullptr : found->second;
+}
+
+void StoreScheduler::ReportCorruption(uint64_t store_id, const absl::Status& cause) {
+  SegmentedStore* store = FindStore(store_id);
+  if (store == nullptr || store->is_corrupt()) return;
+  runtime_.metrics.CountEvent("storage_corrupt_tablets_total");
+  store->ReportCorruption(cause);
+}
+
+void StoreScheduler::RequestCheckpointSoon(uint64_t store_id) {
+  checkpoint_requests_.push_back(store_id);
+  if (checkpoint_requests_.size() > 1) return;
+  runtime_.executor.Post([this] {
+    for (const uint64_t requested_id : std::exchange(checkpoint_requests_, {})) {
+      if (SegmentedStore* store = FindStore(requested_id)) store->RequestCheckpoint();
+    }
+  });
+}
+
+void StoreScheduler::SetBudgetPercent(uint32_t percent) {
+  memtable_budget_bytes_ = options().memtable_budget_bytes * percent / 100;
+  AddUnflushedBytes(0);
+  resources_->on_memory_released();
+  // Evicting a tenth of a large cache takes too long for the loop.
+  runtime_.executor.RunOnWorker(
+      WorkQueue::kRead,
+      [resources = resources_, percent] {
+        resources->caches.metadata.SetCapacityPercent(percent);
+        resources->caches.pages.SetCapacityPercent(percent);
+      },
+      nullptr);
+}
+
+void StoreScheduler::ScheduleMemoryCheck(Duration delay) {
+  pressure_timer_.Start(runtime_.clock.GetMonotonicTime() + delay,
+                        [this] { FlushLargestStores(); });
+}
+
+// Flushing only the largest memtables lets the others grow, so that under even traffic a flushed
+// memtable has nearly twice the mean size.
+void StoreScheduler::FlushLargestStores() {
+  const uint64_t threshold_bytes = GetFlushThresholdBytes();
+  if (unflushed_bytes_ <= threshold_bytes) return;
+  runtime_.metrics.CountEvent("storage_memory_pressure_total");
+  std::vector<const SegmentedStore*> candidates;
+  for (const auto& [store_id, store] : stores_) {
+    if (store->unflushed_bytes() > 0 && !store->is_flushing()) candidates.push_back(store);
+  }
+  std::ranges::stable_sort(candidates, std::greater(), &SegmentedStore::unflushed_bytes);
+  uint64_t remaining_bytes = unflushed_bytes_;
+  for (const SegmentedStore* store : candidates) {
+    if (remaining_bytes <= threshold_bytes - threshold_bytes / 8) break;
+    remaining_bytes -= store->unflushed_bytes();
+    RequestCheckpointSoon(store->id());
+  }
+  ScheduleMemoryCheck(kMemoryCheckInterval);
+}
+
+// A delayed flush fills the memtables, which slows leaders and followers alike. The delay grows
+// with the backlog, but it lasts only while compactions make progress.
+void StoreScheduler::SubmitFlush(FlushTask task) {
+  const SegmentedStore* store = FindStore(task.store_id);
+  const uint64_t segment_count = store == nullptr ? 0 : store->live_segment_count();
+  const uint64_t max_count = options().max_live_segment_count;
+  if (segment_count <= max_count || running_compactions_.empty()) {
+    return flush_queue_.AddTask(std::move(task));
+  }
+  const uint64_t compaction_bytes =
+      task.GetMemoryBytes() * kCompactedBytesPerFlushedByte * segment_count / max_count;
+  flush_queue_.DelayTask(std::move(task), compaction_bytes);
+  UpdateCompactionShare();
+}
+
+void StoreScheduler::CompleteFlush(FlushJob& job) {
+  std::vector<SegmentRef> outputs;
+  for (FlushTask& task : job.tasks()) {
+    SegmentedStore* store = FindStore(task.store_id);
+    if (store == nullptr) continue;
+    outputs.clear();
+    for (const auto& pending : task.outputs) {
+      outputs.push_back(job.file().GetSegment(pending));
+    }
+    QueueForCompaction(task.store_id);
+    store->CompleteFlush(outputs);
+  }
+  StartCompactions();
+}
+
+void StoreScheduler::QueueForCompaction(uint64_t store_id) {
+  if (queued_store_ids_.insert(store_id).second) compaction_queue_.push_back(store_id);
+}
+
+void StoreScheduler::RequestCompactionSoon(uint64_t store_id) {
+  QueueForCompaction(store_id);
+  if (compaction_timer_.is_pending()) return;
+  compaction_timer_.Start(runtime_.clock.GetMonotonicTime() + kCompactionBatchingDelay,
+                          [this] { StartCompactions(); });
+}
+
+void StoreScheduler::StartCompactions() {
+  while (!compaction_queue_.empty() && !is_compaction_paused_ &&
+         running_compactions_.size() < options().max_concurrent_compactions) {
+    std::vector<CompactionTask> tasks;
+    const uint64_t max_bytes =
+        std::min(options().packed_file_bytes, extent_store_.GetSpaceBudget().writable_bytes / 8);
+    uint64_t bytes = 0;
+    do {
+      SegmentedStore* store = FindStore(compaction_queue_.front());
+      queued_store_ids_.erase(compaction_queue_.front());
+      compaction_queue_.pop_front();
+      if (auto task = store == nullptr ? std::nullopt : store->StartCompaction()) {
+        bytes += task->plan.GetInputBytes();
+        tasks.push_back(*std::move(task));
+      }
+    } while (!compaction_queue_.empty() && bytes < max_bytes && tasks.size() < kMaxTasksPerJob);
+    if (tasks.empty()) continue;
+    auto job = std::make_unique<CompactionJob>(resources_, extent_store_, std::move(tasks));
+    running_compactions_.push_back(job.get());
+    RunCompactionStep(std::move(job));
+  }
+  runtime_.metrics.GetMetric("storage_running_compactions").Set(std::ssize(running_compactions_));
+  UpdateCompactionShare();
+}
+
+// The guaranteed share rises with the square of the backlog. It is whole once writes wait for
+// compactions, through delayed flushes or for lack of space.
+void StoreScheduler::UpdateCompactionShare() {
+  double backlog =
+      flush_queue_.has_delayed_tasks() || extent_store_.GetSpaceBudget().is_low ? 1 : 0;
+  for (const CompactionJob* job : running_compactions_) {
+    for (const CompactionTask& task : job->tasks()) {
+      if (const SegmentedStore* store = FindStore(task.store_id)) {
+        backlog = std::max(backlog, static_cast<double>(store->live_segment_count()) /
+                                        options().max_live_segment_count);
+      }
+    }
+  }
+  runtime_.scheduler.SetMinWorkerLimit(SchedulingGroup::kCompaction,
+                                       backlog * backlog * options().max_concurrent_compactions);
+}
+
+void StoreScheduler::RunCompactionStep(std::unique_ptr<CompactionJob> job) {
+  const auto run = [running = job.get()] { return running->RunStep(); };
+  ComputeOnWorker(runtime_.scheduler, SchedulingGroup::kCompaction, run,
+                  [this, job = std::move(job)](const absl::StatusOr<bool>& is_complete) mutable {
+                    if (is_complete.ok() && !*is_complete) {
+                      flush_queue_.CreditCompactionBytes(options().compaction_step_bytes);
+                      UpdateCompactionShare();
+                      return RunCompactionStep(std::move(job));
+                    }
+                    CompleteCompaction(*job, is_complete.status());
+                    std::erase(running_compactions_, job.get());
+                    // The next plans must see which files the inputs leave sparse.
+                    job.reset();
+                    StartCompactions();
+                    // Without a running compaction, no further credit would arrive.
+                    flush_queue_.CreditCompactionBytes(!running_compactions_.empty()
+                                                           ? options().compaction_step_bytes
+                                                           : UINT64_MAX);
+                  });
+}
+
+void StoreScheduler::CompleteCompaction(const CompactionJob& job,
+                                        const absl::Status& write_status) {
+  Metrics& metrics = runtime_.metrics;
+  metrics.GetMetric("storage_compaction_bytes_total")
+      .Add(static_cast<int64_t>(job.GetWrittenBytes()));
+  absl::Status failure = write_status;
+  for (const CompactionTask& task : job.tasks()) {
+    SegmentedStore* store = FindStore(task.store_id);
+    if (store == nullptr) continue;
+    if (!write_status.ok() || !task.read_status.ok()) {
+      store->AbandonCompaction();
+      if (absl::IsDataLoss(task.read_status)) {
+        ReportCorruption(task.store_id, task.read_status);
+      } else {
+        failure.Update(task.read_status);
+      }
+      continue;
+    }
+    std::vector<SegmentRef> merge_outputs;
+    std::vector<SegmentRef> copies;
+    for (const auto& pending : task.merge_outputs) {
+      merge_outputs.push_back(job.GetSegment(pending));
+    }
+    for (size_t index = 0; index < task.copies.size(); ++index) {
+      copies.push_back(job.GetSegment(task.copies[index]));
+    }
+    for (const SegmentRef& copy : copies) {
+      metrics.CountEvent("storage_relocated_segments_total");
+      metrics.GetMetric("storage_relocated_bytes_total").Add(static_cast<int64_t>(copy->GetSize()));
+    }
+    if (!task.plan.merged.empty()) metrics.CountEvent("storage_merges_total");
+    store->CompleteCompaction(task.plan, merge_outputs, copies);
+    QueueForCompaction(task.store_id);
+  }
+  if (!failure.ok()) {
+    metrics.CountEvent("storage_compaction_failures_total");
+    if (!is_compaction_failing_) {
+      runtime_.logger.LogWarning("A compaction failed and will be retried: %s", failure.ToString());
+    }
+  }
+  is_compaction_failing_ = !failure.ok();
+  if (!write_status.ok()) is_compaction_paused_ = true;
+}
+
+void StoreScheduler::PerformMaintenance() {
+  const MonotonicTime now = runtime_.clock.GetMonotonicTime();
+  history_pins_.ExpirePins(now);
+  TabletStoreStatistics total;
+  for (const auto& [store_id, store] : stores_) {
+    store->PerformMaintenance();
+    const TabletStoreStatistics statistics = store->GetStatistics();
+    total.stored_bytes += statistics.stored_bytes;
+    total.segment_count += statistics.segment_count;
+  }
+  is_compaction_paused_ = false;
+  StartCompactions();
+
+  const auto set_gauge = [this](std::string_view name, uint64_t value) {
+    runtime_.metrics.GetMetric(name).Set(static_cast<int64_t>(value));
+  };
+  SegmentCaches& caches = resources_->caches;
+  set_gauge("storage_segment_bytes", total.stored_bytes);
+  set_gauge("storage_segments", total.segment_count);
+  set_gauge("storage_memtable_bytes", GetMemtableBytes());
+  set_gauge("storage_cache_bytes", caches.metadata.GetUsedBytes() + caches.pages.GetUsedBytes());
+  const Duration interval =
+      options().maintenance_interval / (extent_store_.GetSpaceBudget().is_low ? 10 : 1);
+  maintenance_timer_.Start(now + interval, [this] { PerformMaintenance(); });
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,110 @@
+// The StorageEngine: decides when stores are flushed and compacted, and runs the compactions.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
+#include "storage/history_pins.h"
+#include "storage/maintenance/compaction_job.h"
+#include "storage/maintenance/flush_queue.h"
+#include "storage/storage_engine.h"
+#include "storage/tablet_contents.h"
+
+namespace nyala::storage {
+
+class SegmentedStore;
+
+// Jobs and queues name a store by an ID that is never reused, since it may be destroyed any time.
+class StoreScheduler final : public StorageEngine {
+ public:
+  StoreScheduler(const Runtime& runtime, const StorageOptions& options, ExtentStore& extent_store,
+                 absl::AnyInvocable<Timestamp()> get_server_timestamp);
+
+  absl::StatusOr<std::unique_ptr<TabletStore>> OpenTabletStore(schema::SchemaRef schema,
+                                                               const TabletStoreOptions& options,
+                                                               TabletStoreListener& listener,
+                                                               StoreSnapshot snapshot) override;
+  uint64_t GetMemtableBytes() const override {
+    return unflushed_bytes_ + resources_->frozen_memtable_bytes;
+  }
+  bool IsOverMemoryBudget() const override { return GetMemtableBytes() > memtable_budget_bytes_; }
+  bool IsOverMemoryReserve() const override {
+    return GetMemtableBytes() > memtable_budget_bytes_ + memtable_budget_bytes_ / 4;
+  }
+  void SetMemoryReleaseCallback(std::function<void()> callback) override {
+    resources_->on_memory_released = std::move(callback);
+  }
+  void SetBudgetPercent(uint32_t percent) override;
+
+  // The methods below are for stores. None of them calls a store.
+
+  const Runtime& runtime() const { return runtime_; }
+  const StorageOptions& options() const { return resources_->options; }
+  const std::shared_ptr<SharedResources>& resources() const { return resources_; }
+  const ExtentStore& extent_store() const { return extent_store_; }
+  HistoryPins& history_pins() { return history_pins_; }
+  Timestamp GetServerTimestamp() { return get_server_timestamp_(); }
+
+  uint64_t AddStore(SegmentedStore& store);
+  void RemoveStore(const SegmentedStore& store);
+
+  void AddUnflushedBytes(uint64_t bytes) {
+    unflushed_bytes_ += bytes;
+    if (unflushed_bytes_ > GetFlushThresholdBytes() && !pressure_timer_.is_pending()) {
+      ScheduleMemoryCheck(Duration(0));
+    }
+  }
+  void RemoveUnflushedBytes(uint64_t bytes) { unflushed_bytes_ -= bytes; }
+
+  void RequestCheckpointSoon(uint64_t store_id);
+  void SubmitFlush(FlushTask task);
+  // The store is asked for a compaction when a job can start.
+  void QueueForCompaction(uint64_t store_id);
+  void RequestCompactionSoon(uint64_t store_id);  // Also starts the queued compactions.
+
+ private:
+  SegmentedStore* FindStore(uint64_t store_id) const;
+  void ReportCorruption(uint64_t store_id, const absl::Status& cause);
+
+  uint64_t GetFlushThresholdBytes() const { return memtable_budget_bytes_ / 3 * 2; }
+  void ScheduleMemoryCheck(Duration delay);
+  void FlushLargestStores();
+
+  void CompleteFlush(FlushJob& job);
+
+  void StartCompactions();
+  void UpdateCompactionShare();
+  void RunCompactionStep(std::unique_ptr<CompactionJob> job);
+  void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
+
+  void PerformMaintenance();
+
+  const Runtime runtime_;
+  ExtentStore& extent_store_;
+  absl::AnyInvocable<Timestamp()> get_server_timestamp_;
+  const std::shared_ptr<SharedResources> resources_;
+  uint64_t memtable_budget_bytes_;
+  HistoryPins history_pins_;
+
+  absl::btree_map<uint64_t, SegmentedStore*> stores_;
+  uint64_t next_store_id_ = 1;
+  uint64_t unflushed_bytes_ = 0;
+  std::vector<uint64_t> checkpoint_requests_;
+
+  FlushQueue flush_queue_;
+
+  std::deque<uint64_t> compaction_queue_;
+  absl::btree_set<uint64_t> queued_store_ids_;
+  std::vector<const CompactionJob*> running_compactions_;
+  bool is_compaction_failing_ = false;
+  bool is_compaction_paused_ = false;  // After a failed write, until the next maintenance.
+
+  Timer pressure_timer_;
+  Timer compaction_timer_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,137 @@
+// The versions of a tablet's rows that have not been flushed.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/ids.h"
+#include "schema/schema.h"
+#include "storage/memtable/version.h"
+#include "storage/memtable/version_index.h"
+#include "storage/pod_buffer.h"
+
+namespace nyala::storage {
+
+// An append-only list of versions in one schema, so a write is a copy. The hash index for lookups,
+// the version index for scans, and the sorted index for flushes and scans of key ranges are brought
+// up to date by those who need them; a follower only sorts, once.
+//
+// GetSortedVersions(), LockVersionIndex() and schema() are thread-safe. The other methods are
+// called on the loop, or on any thread after the last Append().
+class Memtable {
+  struct Chunk;
+
+  // The position of the next version to read.
+  struct Cursor {
+    const Chunk* chunk = nullptr;
+    uint32_t offset = 0;
+    uint32_t count = 0;  // Of all versions before it.
+  };
+
+ public:
+  // By key, then in the order of application.
+  struct SortedIndex {
+    // The first index at or after `from` whose key is not below `key`. Costs the logarithm of the
+    // distance.
+    size_t FindLowerBound(std::string_view key, size_t from = 0) const;
+
+    PodBuffer<SortedVersion> versions;
+    Cursor cursor;
+  };
+
+  struct LockedVersionIndex {
+    std::shared_lock<std::shared_mutex> lock;
+    const VersionIndex& index;
+  };
+
+  explicit Memtable(schema::SchemaRef schema)
+      : schema_(std::move(schema)),
+        fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())),
+        has_version_column_(schema_->version_column_index().has_value()) {}
+  Memtable(const Memtable&) = delete;
+  Memtable& operator=(const Memtable&) = delete;
+  ~Memtable();
+
+  // No `value` is a tombstone.
+  void Append(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value);
+
+  // Start to load what Append() accesses into the processor's cache. The second reads what the
+  // first loads.
+  void PrefetchFields() const { PrefetchBytes(this, 2 * kCacheLineBytes); }
+  void PrefetchFreeSpace() const {
+    __builtin_prefetch(last_chunk_);
+    PrefetchBytes(free_begin_, kCacheLineBytes);
+    PrefetchBytes(free_end_, 8 * kCacheLineBytes, -8 * static_cast<ptrdiff_t>(kCacheLineBytes));
+  }
+
+  // Returns null if there is no version of `key`. Loop only.
+  const Version* FindLatest(std::string_view key);
+
+  // Returns an index of at least the first `version_count` versions, which were appended before the
+  // caller's task was submitted.
+  std::shared_ptr<const SortedIndex> GetSortedVersions(uint32_t version_count) const;
+
+  // Like GetSortedVersions(). The caller holds one such lock at a time, and briefly.
+  LockedVersionIndex LockVersionIndex(uint32_t version_count) const;
+
+  // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
+  void ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter);
+
+  const schema::SchemaRef& schema() const { return schema_; }
+  uint32_t version_count() const { return version_count_; }
+  Timestamp last_timestamp() const { return last_timestamp_; }
+  // Includes an allowance for the indexes.
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+ private:
+  struct KeyOperations {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    static std::string_view GetKey(const Version* version) { return version->key(); }
+    static std::string_view GetKey(std::string_view key) { return key; }
+    size_t operator()(const auto& key) const { return absl::Hash<std::string_view>()(GetKey(key)); }
+    bool operator()(const auto& left, const auto& right) const {
+      return GetKey(left) == GetKey(right);
+    }
+  };
+
+  struct ScanState {
+    std::shared_mutex mutex;
+    VersionIndex index;
+    Cursor cursor;
+  };
+
+  void AddChunk(size_t version_bytes);
+  const Version* ReadNextVersion(Cursor& cursor) const;
+
+  const schema::SchemaRef schema_;
+  Chunk* first_chunk_ = nullptr;
+  Chunk* last_chunk_ = nullptr;
+  // The unused middle of the last chunk. Versions and keys fill it from the front and values from
+  // the back, so that sorting and indexing read dense memory.
+  char* free_begin_ = nullptr;
+  char* free_end_ = nullptr;
+  uint32_t version_count_ = 0;
+  const uint16_t fixed_bytes_;  // Of a value, aligned.
+  const bool has_version_column_;
+  Timestamp last_timestamp_ = 0;
+  uint64_t memory_bytes_ = 0;
+  std::shared_ptr<std::atomic<uint64_t>> memory_counter_;
+
+  absl::flat_hash_set<const Version*, KeyOperations, KeyOperations> latest_versions_;
+  Cursor hashed_cursor_;
+
+  mutable std::mutex sorted_index_mutex_;
+  mutable std::shared_ptr<const SortedIndex> sorted_index_;
+
+  mutable std::once_flag scan_state_flag_;
+  mutable std::unique_ptr<ScanState> scan_state_;
+};
+
+}  // namespace nyala::storage

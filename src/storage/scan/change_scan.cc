@@ -1,0 +1,85 @@
+#include "storage/scan/change_scan.h"
+
+#include "absl/container/flat_hash_set.h"
+#include "base/check.h"
+#include "storage/scan/compiled_scan.h"
+#include "storage/scan/scanner.h"
+
+namespace nyala::storage {
+namespace {
+
+ColumnVector MakeFlags(bool is_deleted, size_t row_count) {
+  ColumnVector flags(true);
+  std::fill_n(flags.ExtendIntegers(row_count), row_count, is_deleted ? 1 : 0);
+  return flags;
+}
+
+}  // namespace
+
+// A key is deleted if it changed and has no new row.
+absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& contents,
+                                                       Timestamp timestamp,
+                                                       const ScanPageRequest& request,
+                                                       schema::ColumnBatchBuilder& output) {
+  const CompiledScan& scan = request.scan;
+  const auto is_key_column = [&](const schema::Column* column) {
+    const std::optional<size_t> index = contents.schema->FindColumnById(column->id);
+    return index && contents.schema->slot(*index).is_key;
+  };
+  std::vector<const schema::Column*> key_projection;
+  std::ranges::copy_if(scan.projection, std::back_inserter(key_projection), is_key_column);
+
+  // Each pass may end the page earlier.
+  std::optional<std::string> resume_key;
+  const auto run_pass = [&](std::span<const schema::Column* const> projection,
+                            bool selects_every_change, RowSink& sink) -> absl::Status {
+    ScanContext context{.timestamp = timestamp,
+                        .projection = projection,
+                        .start_key = request.start_key,
+                        .sink = sink,
+                        .change_start = scan.change_start,
+                        .selects_every_change = selects_every_change};
+    NYALA_ASSIGN_OR_RETURN(
+        std::optional<std::string> end_key,
+        ScanKeyRange(contents, context, resume_key.value_or(""), request.max_bytes));
+    if (end_key) resume_key = std::move(end_key);
+    return absl::OkStatus();
+  };
+  VectorSink rows(scan.projection, true);
+  NYALA_RETURN_IF_ERROR(run_pass(scan.projection, false, rows));
+  VectorSink changes(key_projection, true);
+  NYALA_RETURN_IF_ERROR(run_pass(key_projection, true, changes));
+
+  absl::flat_hash_set<std::string_view> returned_keys;
+  const auto list_new_keys = [&](const VectorSink& sink) {
+    std::vector<uint32_t> selected_rows;
+    for (uint32_t row = 0; row < sink.row_count(); ++row) {
+      const std::string_view key = sink.columns().back().GetEntry(row);
+      if ((!resume_key || key < *resume_key) && returned_keys.insert(key).second) {
+        selected_rows.push_back(row);
+      }
+    }
+    return selected_rows;
+  };
+  const std::vector<uint32_t> written_rows = list_new_keys(rows);
+  const std::vector<uint32_t> deleted_rows = list_new_keys(changes);
+
+  auto key_column = changes.columns().begin();
+  for (size_t index = 0; index < scan.projection.size(); ++index) {
+    schema::ColumnBuilder& column = output.column(index);
+    GatherRows(rows.columns()[index], {written_rows}, column);
+    if (is_key_column(scan.projection[index])) {
+      GatherRows(*key_column++, {deleted_rows}, column);
+    } else if (!deleted_rows.empty()) {
+      const schema::Column nullable{.type = scan.projection[index]->type};
+      GatherRows(ColumnVector::MakeDefault(nullable, changes.row_count()), {deleted_rows}, column);
+    }
+  }
+  schema::ColumnBuilder& flags = output.column(scan.projection.size());
+  GatherRows(MakeFlags(false, rows.row_count()), {written_rows}, flags);
+  GatherRows(MakeFlags(true, changes.row_count()), {deleted_rows}, flags);
+  output.AddRows(written_rows.size() + deleted_rows.size());
+  return resume_key;
+}
+
+}  // namespace nyala::storage

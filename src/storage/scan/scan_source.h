@@ -1,0 +1,91 @@
+// One segment or memtable, as a scan sees it.
+#pragma once
+
+#include <limits>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "base/ids.h"
+#include "storage/scan/column_filter.h"
+#include "storage/scan/row_sink.h"
+
+namespace nyala::storage {
+
+// What the sources of one scan page share.
+struct ScanContext {
+  // Selects `row_count` rows from the first, of a vector of any length.
+  RowSelection SelectLeadingRows(size_t row_count) {
+    while (leading_rows.size() < row_count) leading_rows.Append(leading_rows.size());
+    return {.rows = {leading_rows.data(), row_count}, .is_consecutive = true};
+  }
+
+  // A default takes no space in a block, so the block's size does not bound its copies.
+  void AppendDefaultCells(size_t output_column, size_t row_count) {
+    const size_t default_bytes =
+        row_count * projection[output_column]->GetDefaultCell().bytes.size();
+    if (default_bytes > 0 && sink.GetByteCount() + default_bytes > max_sink_bytes)
+      has_overflowed = true;
+    if (has_overflowed) return;
+    sink.AppendCells(output_column,
+                     ColumnVector::MakeDefault(*projection[output_column], row_count),
+                     SelectLeadingRows(row_count));
+  }
+
+  // Called before each column is projected. `rows` has an element for each selected row, and loses
+  // those that the sink rejects. Returns whether any remain.
+  template <typename Row>
+  bool ApplySinkFilter(size_t output_column, PodBuffer<Row>& rows) {
+    if (output_column == 0 || output_column != sink.GetFilterColumnCount()) return true;
+    size_t count = 0;
+    for (const uint32_t index : sink.SelectRows(rows.size())) rows[count++] = rows[index];
+    rows.Resize(count);
+    return count != 0;
+  }
+
+  bool IsInChangeInterval(Timestamp time) const { return time > change_start && time <= timestamp; }
+
+  // For a segment or block. A change may precede `min_timestamp`, as the first version of a key.
+  bool MaySelectRows(Timestamp min_timestamp, Timestamp max_timestamp) const {
+    return max_timestamp > change_start && (selects_every_change || min_timestamp <= timestamp);
+  }
+
+  bool CheckOverflow() { return has_overflowed |= sink.GetByteCount() > max_sink_bytes; }
+
+  Timestamp timestamp;
+  std::span<const schema::Column* const> projection;
+  std::span<const ColumnFilter> filters;
+  std::string_view start_key;
+  RowSink& sink;
+  // Unless it is zero, only rows that were written after it are selected.
+  Timestamp change_start = 0;
+  // Selects instead at least one row or tombstone, visible or not, of each key that changed.
+  bool selects_every_change = false;
+  uint64_t examined_row_count = 0;
+  uint64_t max_sink_bytes = std::numeric_limits<uint64_t>::max();
+  bool has_overflowed = false;  // The sink's contents are then incomplete.
+
+  // Scratch space.
+  PodBuffer<uint8_t> mask;
+  PodBuffer<uint32_t> selected_rows;
+  PodBuffer<uint32_t> leading_rows;
+  ColumnVector vector{true};
+};
+
+// A sequence of blocks in key order, from the first that reaches the scan's start key. The rows
+// that are visible at one timestamp in all sources of a tablet have distinct keys.
+class ScanSource {
+ public:
+  virtual ~ScanSource() = default;
+
+  // The methods below require a current block.
+  virtual bool HasBlock() const = 0;
+  virtual std::string_view GetFirstKey() const = 0;
+  virtual std::string_view GetLastKey() const = 0;
+
+  // Gives the sink the block's visible, matching rows in [start key, `end_key`), and moves to the
+  // next block. An empty `end_key` is unbounded.
+  virtual absl::Status ScanBlock(std::string_view end_key) = 0;
+};
+
+}  // namespace nyala::storage

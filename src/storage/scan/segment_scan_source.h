@@ -1,0 +1,64 @@
+// Scans a segment: prunes by value ranges, evaluates predicates into a mask, removes invisible
+// rows, and only then reads the projected columns.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "absl/container/inlined_vector.h"
+#include "storage/scan/scan_source.h"
+#include "storage/segment/segment_marks.h"
+#include "storage/segment/segment_reader.h"
+
+namespace nyala::storage {
+
+class SegmentScanSource final : public ScanSource {
+ public:
+  // `mark_finder` and `segment_index` are used for a live segment only.
+  SegmentScanSource(ScanContext& context, SegmentReader& reader, MarkFinder& mark_finder,
+                    size_t segment_index)
+      : context_(context),
+        reader_(reader),
+        mark_finder_(mark_finder),
+        segment_index_(segment_index) {}
+
+  absl::Status Open(std::string_view end_key);
+
+  bool HasBlock() const override { return !blocks_.empty(); }
+  std::string_view GetFirstKey() const override { return blocks_.front().first_key; }
+  std::string_view GetLastKey() const override { return blocks_.front().last_key; }
+  absl::Status ScanBlock(std::string_view end_key) override;
+
+ private:
+  struct BoundFilter {
+    const ColumnFilter* filter;
+    uint32_t column;
+  };
+
+  bool is_history() const { return reader_.segment().summary.kind == SegmentKind::kHistory; }
+
+  void PrefetchNextBlock() const;
+  // The result is valid until the next call.
+  absl::StatusOr<SegmentReader::PageRef> GetPage(const BlockDirectory& directory, uint32_t column,
+                                                 const PageEntry& page, bool may_cache = true);
+  absl::Status MaskKeyRange(const BlockEntry& block, const BlockDirectory& directory,
+                            std::string_view end_key);
+  absl::Status MaskByFilter(const BlockDirectory& directory, const BoundFilter& bound);
+  absl::Status MaskUnchangedRows(const BlockDirectory& directory);
+  absl::Status MaskInvisibleRows(const BlockEntry& block, const BlockDirectory& directory);
+  absl::Status ProjectColumn(const BlockDirectory& directory, uint32_t column,
+                             size_t output_column);
+
+  ScanContext& context_;
+  SegmentReader& reader_;
+  MarkFinder& mark_finder_;
+  const size_t segment_index_;
+  std::span<const BlockEntry> blocks_;       // Those that remain.
+  bool is_repeated_scan_ = false;            // Of the current block.
+  const PageEntry* scratch_page_ = nullptr;  // Of the current block, and in context_.vector.
+  absl::InlinedVector<BoundFilter, 4> filters_;
+  absl::InlinedVector<std::optional<uint32_t>, 8> projected_columns_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,81 @@
+// A bounded cache of immutable objects that were read or derived from segments.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "storage/segment/cache_hint.h"
+
+namespace nyala::storage {
+
+// A segment's cache ID, and a number that identifies the object, and its type, within the segment.
+using CacheKey = std::pair<uint64_t, uint64_t>;
+
+using CacheKeys = absl::InlinedVector<CacheKey, 16>;
+
+// Thread-safe. Evicts by the second-chance algorithm. The entries of a segment that no longer
+// exists are evicted like any others.
+class Cache {
+ public:
+  explicit Cache(uint64_t capacity_bytes)
+      : capacity_bytes_(capacity_bytes), shard_capacity_bytes_(capacity_bytes / kShardCount) {}
+
+  // Evicts down to a share of the constructor's capacity, and stays there.
+  void SetCapacityPercent(uint32_t percent);
+
+  // Updates `hint`, if there is one.
+  template <typename T>
+  std::shared_ptr<const T> Find(CacheKey key, const CacheHint* hint = nullptr) {
+    return std::static_pointer_cast<const T>(FindObject(key, hint));
+  }
+
+  // Replaces the object that has `key`, if there is one.
+  template <typename T>
+  std::shared_ptr<const T> Insert(CacheKey key, T object) {
+    auto shared = std::make_shared<const T>(std::move(object));
+    InsertObject(key, shared, shared->GetAllocatedBytes());
+    return shared;
+  }
+
+  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for three
+  // dependent loads from memory; this makes the loads of all keys overlap.
+  void Prefetch(std::span<const CacheKey> keys);
+
+  uint64_t GetUsedBytes();
+
+ private:
+  static constexpr size_t kShardCount = 8;
+
+  struct Entry {
+    std::shared_ptr<const void> object;
+    uint64_t bytes : 63 = 0;
+    mutable uint64_t was_used : 1 = 0;
+  };
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    uint64_t generation = 1;  // See CacheHint.
+    absl::flat_hash_map<CacheKey, Entry> entries;
+    std::deque<CacheKey> eviction_queue;
+    uint64_t used_bytes = 0;
+  };
+
+  Shard& GetShard(CacheKey key);
+  std::shared_ptr<const void> FindObject(CacheKey key, const CacheHint* hint);
+  void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes);
+  void EvictExcess(Shard& shard);  // Requires the shard's lock.
+
+  const uint64_t capacity_bytes_;
+  std::atomic<uint64_t> shard_capacity_bytes_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,74 @@
+// What a tablet keeps in memory, and in its snapshot, about its segments.
+//
+// A tablet's *live* segments cover consecutive intervals of time, oldest first. Each holds one row
+// or tombstone per key: the last version of its interval, and the timestamp of the first. That
+// first timestamp is when the key's row in an older segment ended. Versions that were superseded
+// within one interval are in *history* segments with both their timestamps. No other row depends on
+// a history row, so lookups and recent scans never read history, and it expires without a rewrite.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/ids.h"
+#include "storage/extent_store.h"
+#include "storage/segment/cache_hint.h"
+#include "storage/segment/key_filter.h"
+#include "storage/tablet_store.h"
+
+namespace nyala::storage {
+
+enum class SegmentKind : uint8_t { kLive = 0, kHistory = 1 };
+
+struct SegmentSummary {
+  SegmentKind kind = SegmentKind::kLive;
+  uint32_t index_size = 0;  // The index ends the extent.
+  uint64_t index_checksum = 0;
+  uint64_t row_count = 0;  // Includes the tombstones.
+  uint64_t tombstone_count = 0;
+  Timestamp min_timestamp = 0;  // The lowest begin timestamp.
+  Timestamp max_timestamp = 0;  // The highest begin timestamp; for history, the highest end.
+  // Of the schema in which it was written. Together they tell whether it holds a dropped column.
+  uint32_t column_count = 0;
+  uint32_t next_column_id = 0;
+  KeySketch key_sketch;  // Live segments only.
+};
+
+struct Segment {
+  uint64_t GetSize() const { return extent->location().size; }
+
+  SegmentSummary summary;
+  ExtentRef extent;
+  uint64_t cache_id = 0;  // Unique in the process. A byte-for-byte copy keeps it.
+  CacheHint index_hint;
+};
+
+using SegmentRef = std::shared_ptr<const Segment>;
+
+struct SegmentSet {
+  std::vector<SegmentRef>& GetSegments(SegmentKind kind) {
+    return kind == SegmentKind::kLive ? live : history;
+  }
+
+  std::vector<SegmentRef> live;
+  std::vector<SegmentRef> history;
+};
+
+struct DurableState {
+  Timestamp last_timestamp = 0;
+  Timestamp history_floor = 0;
+  SegmentSet segments;
+};
+
+StoreSnapshot EncodeSnapshot(Timestamp last_timestamp, Timestamp history_floor,
+                             const SegmentSet& segments);
+
+// Takes the cache IDs from `next_cache_id`.
+absl::StatusOr<DurableState> DecodeSnapshot(const StoreSnapshot& snapshot,
+                                            std::atomic<uint64_t>& next_cache_id);
+
+}  // namespace nyala::storage

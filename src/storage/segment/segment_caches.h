@@ -1,0 +1,45 @@
+// What a server keeps in memory of its segments.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "storage/pod_buffer.h"
+#include "storage/segment/cache.h"
+#include "storage/segment/segment_index.h"
+
+namespace nyala::storage {
+
+// The verified bytes of a ChunkEntry.
+struct Chunk {
+  size_t GetAllocatedBytes() const { return sizeof(*this) + bytes.allocated_bytes(); }
+
+  PodBuffer<char> bytes;
+};
+
+// Pages have their own cache, so that a large scan does not evict what is expensive to rebuild.
+struct SegmentCaches {
+  explicit SegmentCaches(uint64_t total_bytes)
+      : metadata(total_bytes / 4), pages(total_bytes - total_bytes / 4) {}
+
+  Cache metadata;  // Indexes, directories, key filters and marks.
+  Cache pages;     // Decoded pages, and chunks.
+  std::atomic<uint64_t> next_cache_id = 1;
+};
+
+// The keys of one segment's objects.
+struct SegmentCacheKeys {
+  // Of a directory, key filter or decoded page.
+  CacheKey GetRangeKey(const ByteRange& range) const { return {cache_id, range.offset}; }
+  CacheKey GetChunkKey(const ChunkEntry& chunk) const {
+    return {cache_id, uint64_t{1} << 62 | chunk.bytes.offset};
+  }
+  CacheKey GetIndexKey() const { return {cache_id, ~uint64_t{0}}; }
+  CacheKey GetMarksKey(const BlockEntry& block) const {
+    return {cache_id, ~block.directory.GetEnd()};
+  }
+
+  uint64_t cache_id;
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,259 @@
+#include "storage/segment/segment_merger.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/check.h"
+
+namespace nyala::storage {
+
+// The current row of one input.
+struct SegmentMerger::Cursor {
+  Cursor(const Segment& segment, SegmentCaches& caches)
+      : reader(SegmentReader::CreateForSinglePass(segment, caches)) {}
+
+  void MoveToRow(uint32_t new_row) {
+    row = new_row;
+    key = columns[kKeyColumn].GetEntry(row);
+    key_ordinal = GetPaddedStringOrdinal(key);
+  }
+  Timestamp GetUnsigned(SystemColumn column) const {
+    return columns[column].GetPlainIntegers()[row];
+  }
+  bool IsTombstone() const { return GetUnsigned(kTombstoneColumn) != 0; }
+  bool HasSameKey(const Cursor& other) const {
+    return key_ordinal == other.key_ordinal && key == other.key;
+  }
+
+  // Cursors are stored oldest input first, so their addresses break ties.
+  bool Precedes(const Cursor& other) const {
+    if (key_ordinal != other.key_ordinal) return key_ordinal < other.key_ordinal;
+    const int order = key.compare(other.key);
+    return order != 0 ? order < 0 : this < &other;
+  }
+
+  Ordinal key_ordinal = 0;
+  std::string_view key;
+  uint32_t row = 0;
+  uint32_t row_count = 0;
+  std::vector<ColumnVector> columns;  // Of the current block, in the output's layout.
+  PodBuffer<uint32_t> row_bytes;
+  SegmentReader reader;
+  size_t next_block = 0;
+};
+
+// Collects the addresses of rows, and copies them a column at a time.
+class SegmentMerger::Output {
+ public:
+  explicit Output(SegmentWriter& writer) : writer_(writer) {}
+
+  void AppendRow(const Cursor& cursor, Timestamp span) {
+    rows_.Append({cursor.columns.data(), cursor.row});
+    spans_.Append(static_cast<int64_t>(span));
+    if (writer_.ReserveRow(cursor.row_bytes[cursor.row])) {
+      CopyRows();
+      writer_.WriteBlock();
+    }
+  }
+
+  // Must be called before a cursor replaces its block.
+  void CopyRows() {
+    if (rows_.empty()) return;
+    const std::span<ColumnVector> columns = writer_.columns();
+    for (uint32_t position = 0; position < columns.size(); ++position) {
+      if (position != kSpanColumn) CopyColumn(position, columns[position]);
+    }
+    std::ranges::copy(spans_, columns[kSpanColumn].ExtendIntegers(spans_.size()));
+    rows_.Clear();
+    spans_.Clear();
+  }
+
+  // An input has nulls in the column at `position`.
+  void NoteNulls(uint32_t position) {
+    if (position >= has_nulls_.size()) has_nulls_.resize(position + 1);
+    has_nulls_[position] = true;
+  }
+
+ private:
+  struct RowAddress {
+    const ColumnVector* columns;
+    uint32_t row;
+  };
+
+  void CopyColumn(uint32_t position, ColumnVector& target) const {
+    const size_t first_row = target.row_count;
+    const std::span<const RowAddress> rows = rows_;
+    if (target.is_integer) {
+      int64_t* values = target.ExtendIntegers(rows.size());
+      for (const RowAddress& address : rows) {
+        *values++ = address.columns[position].GetPlainIntegers()[address.row];
+      }
+    } else {
+      target.AppendPaddedStrings(rows.size(), [&](size_t index) {
+        const ColumnVector& source = rows[index].columns[position];
+        const uint32_t row = rows[index].row;
+        return source.GetEntry(source.has_dictionary ? source.GetPlainIntegers()[row] : row);
+      });
+    }
+    if (position >= has_nulls_.size() || !has_nulls_[position]) return;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (rows[index].columns[position].IsNull(rows[index].row)) target.MarkNull(first_row + index);
+    }
+  }
+
+  SegmentWriter& writer_;
+  PodBuffer<RowAddress> rows_;
+  PodBuffer<int64_t> spans_;
+  std::vector<bool> has_nulls_;
+};
+
+SegmentMerger::SegmentMerger(std::span<const SegmentRef> inputs, const Settings& settings,
+                             SegmentCaches& caches, SegmentWriter& live_writer,
+                             SegmentWriter& history_writer)
+    : settings_(settings),
+      live_(std::make_unique<Output>(live_writer)),
+      history_(std::make_unique<Output>(history_writer)) {
+  cursors_.reserve(inputs.size());
+  for (const SegmentRef& input : inputs) cursors_.emplace_back(*input, caches);
+}
+
+SegmentMerger::~SegmentMerger() = default;
+
+absl::Status SegmentMerger::Start() {
+  for (Cursor& cursor : cursors_) {
+    NYALA_RETURN_IF_ERROR(cursor.reader.LoadIndex());
+    if (cursor.reader.index().blocks.empty()) continue;
+    const size_t column_count = kSystemColumnCount + settings_.schema.column_count();
+    cursor.columns.reserve(column_count);
+    while (cursor.columns.size() < column_count) cursor.columns.emplace_back(true);
+    NYALA_RETURN_IF_ERROR(LoadNextBlock(cursor));
+    heap_.push_back(&cursor);
+  }
+  std::ranges::sort(heap_,
+                    [](const Cursor* left, const Cursor* right) { return left->Precedes(*right); });
+  is_started_ = true;
+  return absl::OkStatus();
+}
+
+absl::Status SegmentMerger::LoadNextBlock(Cursor& cursor) {
+  SegmentReader& reader = cursor.reader;
+  const BlockEntry& block = reader.index().blocks[cursor.next_block++];
+  NYALA_ASSIGN_OR_RETURN(const BlockDirectory directory, reader.ReadDirectory(block));
+  // The pages outside the chunks are adjacent.
+  const auto is_unchunked = [&](const PageEntry& page) {
+    return reader.index().FindChunk(page.bytes) == nullptr;
+  };
+  if (const auto first = std::ranges::find_if(directory.pages, is_unchunked);
+      first != directory.pages.end()) {
+    const auto last = std::find_if(directory.pages.rbegin(), directory.pages.rend(), is_unchunked);
+    reader.SetReadAhead(first->bytes.offset, last->bytes.GetEnd());
+  }
+  cursor.row_count = block.row_count;
+  cursor.row_bytes.Resize(block.row_count);
+  std::ranges::fill(cursor.row_bytes, settings_.schema.fixed_bytes());
+
+  for (uint32_t position = 0; position < cursor.columns.size(); ++position) {
+    ColumnVector& vector = cursor.columns[position];
+    std::optional<uint32_t> stored_position = position;
+    if (position >= kSystemColumnCount) {
+      const schema::Column& column = settings_.schema.column(position - kSystemColumnCount);
+      NYALA_ASSIGN_OR_RETURN(stored_position, reader.FindColumn(column));
+      if (!stored_position) vector = ColumnVector::MakeDefault(column, block.row_count);
+    }
+    if (stored_position)
+      NYALA_RETURN_IF_ERROR(reader.ReadColumn(directory, *stored_position, vector));
+    if (!vector.nulls.empty()) {
+      live_->NoteNulls(position);
+      history_->NoteNulls(position);
+    }
+    if (vector.is_integer) continue;
+    for (size_t row = 0; row < block.row_count; ++row) {
+      const size_t entry = vector.has_dictionary ? vector.GetPlainIntegers()[row] : row;
+      cursor.row_bytes[row] += vector.offsets[entry + 1] - vector.offsets[entry];
+    }
+  }
+  reader.ReleaseBuffer();
+  for (const uint32_t row_bytes : cursor.row_bytes) merged_bytes_ += row_bytes;
+  cursor.MoveToRow(0);
+  return absl::OkStatus();
+}
+
+void SegmentMerger::SiftDown() {
+  Cursor* const moved = heap_[0];
+  size_t parent = 0;
+  for (size_t child = 1; child < heap_.size(); child = 2 * parent + 1) {
+    if (child + 1 < heap_.size()) child += heap_[child + 1]->Precedes(*heap_[child]) ? 1 : 0;
+    if (!heap_[child]->Precedes(*moved)) break;
+    heap_[parent] = heap_[child];
+    parent = child;
+  }
+  heap_[parent] = moved;
+}
+
+absl::Status SegmentMerger::AdvanceTop() {
+  Cursor& cursor = *heap_[0];
+  if (cursor.row + 1 < cursor.row_count) {
+    cursor.MoveToRow(cursor.row + 1);
+  } else if (cursor.next_block < cursor.reader.index().blocks.size()) {
+    live_->CopyRows();
+    history_->CopyRows();
+    NYALA_RETURN_IF_ERROR(LoadNextBlock(cursor));
+  } else {
+    heap_[0] = heap_.back();
+    heap_.pop_back();
+  }
+  if (!heap_.empty()) SiftDown();
+  return absl::OkStatus();
+}
+
+void SegmentMerger::AppendHistory(const Cursor& cursor, Timestamp end) {
+  if (end > settings_.history_floor && !cursor.IsTombstone()) {
+    history_->AppendRow(cursor, end - cursor.GetUnsigned(kBeginColumn));
+  }
+}
+
+absl::Status SegmentMerger::MergeLiveKey() {
+  const auto get_first_timestamp = [](const Cursor& cursor) {
+    return cursor.GetUnsigned(kBeginColumn) - cursor.GetUnsigned(kSpanColumn);
+  };
+  const Timestamp first_timestamp = get_first_timestamp(*heap_[0]);
+  while (true) {
+    const Cursor& top = *heap_[0];
+    // The next version of the key, if there is one, is in a child of the top.
+    const Cursor* newer = nullptr;
+    for (size_t child = 1; child <= 2 && child < heap_.size(); ++child) {
+      if (heap_[child]->HasSameKey(top) && (newer == nullptr || heap_[child] < newer)) {
+        newer = heap_[child];
+      }
+    }
+    if (newer == nullptr) {
+      if (settings_.keeps_tombstones || !top.IsTombstone()) {
+        live_->AppendRow(top, top.GetUnsigned(kBeginColumn) - first_timestamp);
+      }
+      return AdvanceTop();
+    }
+    AppendHistory(top, get_first_timestamp(*newer));
+    NYALA_RETURN_IF_ERROR(AdvanceTop());
+  }
+}
+
+absl::Status SegmentMerger::MergeRows(uint64_t max_bytes) {
+  const uint64_t stop_bytes = merged_bytes_ + max_bytes;
+  if (!is_started_) NYALA_RETURN_IF_ERROR(Start());
+  const bool is_live = cursors_[0].reader.segment().summary.kind == SegmentKind::kLive;
+  while (!heap_.empty()) {
+    if (is_live) {
+      NYALA_RETURN_IF_ERROR(MergeLiveKey());
+    } else {
+      const Cursor& top = *heap_[0];
+      AppendHistory(top, top.GetUnsigned(kBeginColumn) + top.GetUnsigned(kSpanColumn));
+      NYALA_RETURN_IF_ERROR(AdvanceTop());
+    }
+    if (merged_bytes_ >= stop_bytes) break;
+  }
+  live_->CopyRows();
+  history_->CopyRows();
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::storage

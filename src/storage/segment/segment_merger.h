@@ -1,0 +1,57 @@
+// Merges segments by key, holding one decoded block of each.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+
+namespace nyala::storage {
+
+// Live inputs give one live segment, and history of the rows that they supersede. History inputs
+// give history. Rows that ended at or before the history floor are left out.
+class SegmentMerger {
+ public:
+  struct Settings {
+    // No input has a later schema version. Columns are added and dropped to match it.
+    const schema::Schema& schema;
+    Timestamp history_floor = 0;
+    bool keeps_tombstones = true;
+  };
+
+  // `inputs` are of one kind, oldest first. The arguments must outlive the merger. The caller
+  // starts both segments before the merge, and ends them after it.
+  SegmentMerger(std::span<const SegmentRef> inputs, const Settings& settings, SegmentCaches& caches,
+                SegmentWriter& live_writer, SegmentWriter& history_writer);
+  ~SegmentMerger();
+
+  // Merges at least one key, and stops after about `max_bytes` of decoded input. Blocks.
+  absl::Status MergeRows(uint64_t max_bytes);
+
+  bool is_complete() const { return is_started_ && heap_.empty(); }
+  uint64_t merged_bytes() const { return merged_bytes_; }
+
+ private:
+  struct Cursor;
+  class Output;
+
+  absl::Status Start();
+  absl::Status LoadNextBlock(Cursor& cursor);
+  absl::Status AdvanceTop();
+  void SiftDown();
+  absl::Status MergeLiveKey();
+  void AppendHistory(const Cursor& cursor, Timestamp end);
+
+  const Settings settings_;
+  std::vector<Cursor> cursors_;
+  std::vector<Cursor*> heap_;  // The top has the lowest key, and among those the oldest input.
+  std::unique_ptr<Output> live_;
+  std::unique_ptr<Output> history_;
+  bool is_started_ = false;
+  uint64_t merged_bytes_ = 0;
+};
+
+}  // namespace nyala::storage

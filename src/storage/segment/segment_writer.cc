@@ -1,0 +1,118 @@
+#include "storage/segment/segment_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "storage/segment/fingerprint_index.h"
+
+namespace nyala::storage {
+
+void SegmentWriter::StartSegment(SegmentKind kind, const schema::Schema& schema) {
+  schema_ = &schema;
+  summary_ = {.kind = kind,
+              .min_timestamp = std::numeric_limits<Timestamp>::max(),
+              .column_count = static_cast<uint32_t>(schema.column_count()),
+              .next_column_id = schema.next_column_id()};
+  index_.blocks.clear();
+  index_.chunks.clear();
+  index_.columns.resize(kSystemColumnCount);
+  for (const schema::Column& column : schema.columns()) {
+    index_.columns.push_back({.id = column.id, .is_integer = IsStoredAsInteger(column.type)});
+  }
+  while (columns_.size() < index_.columns.size()) columns_.emplace_back(true);
+  for (size_t position = 0; position < index_.columns.size(); ++position) {
+    columns_[position].Clear();
+    columns_[position].is_integer = index_.columns[position].is_integer;
+  }
+  cache_id_ = caches_.next_cache_id++;
+  stripe_writer_.StartSegment(index_, kind == SegmentKind::kLive ? &caches_ : nullptr, cache_id_);
+  reserved_row_count_ = 0;
+  reserved_bytes_ = 0;
+}
+
+BlockEntry SegmentWriter::DescribeBlock() {
+  const ColumnVector& keys = columns_[kKeyColumn];
+  BlockEntry block{.first_key = std::string(keys.GetEntry(0)),
+                   .last_key = std::string(keys.GetEntry(keys.row_count - 1)),
+                   .row_count = keys.row_count,
+                   .min_timestamp = std::numeric_limits<Timestamp>::max()};
+  const std::span<const int64_t> begins = columns_[kBeginColumn].GetPlainIntegers();
+  const std::span<const int64_t> spans = columns_[kSpanColumn].GetPlainIntegers();
+  const bool is_history = summary_.kind == SegmentKind::kHistory;
+  for (size_t row = 0; row < block.row_count; ++row) {
+    const Timestamp begin = begins[row];
+    block.min_timestamp = std::min(block.min_timestamp, begin);
+    block.max_timestamp = std::max(block.max_timestamp, is_history ? begin + spans[row] : begin);
+  }
+  const size_t tombstone_count =
+      std::ranges::count(columns_[kTombstoneColumn].GetPlainIntegers(), 1);
+  block.has_tombstones = tombstone_count != 0;
+
+  summary_.row_count += block.row_count;
+  summary_.tombstone_count += tombstone_count;
+  summary_.min_timestamp = std::min(summary_.min_timestamp, block.min_timestamp);
+  summary_.max_timestamp = std::max(summary_.max_timestamp, block.max_timestamp);
+  return block;
+}
+
+void SegmentWriter::EncodeColumn(uint32_t position) {
+  ColumnVector& column = columns_[position];
+  NYALA_CHECK(column.row_count == reserved_row_count_, "column ", position, " has ",
+              column.row_count, " rows, but ", reserved_row_count_, " were reserved");
+  ValueRange range;
+  if (position >= kSystemColumnCount) {
+    range = ValueRange::Compute(column, schema_->column(position - kSystemColumnCount).type.kind);
+    index_.columns[position].range.Include(range);
+  }
+  column_bytes_.Clear();
+  encoded_pages_.clear();
+  if (position == kKeyColumn) {
+    EncodeKeyPage(column, column_bytes_, encoded_pages_);
+  } else {
+    EncodeColumnPages(column, options_.string_page_bytes, column_bytes_, encoded_pages_);
+  }
+  stripe_writer_.AddColumn(range, encoded_pages_, AsStringView(column_bytes_));
+}
+
+void SegmentWriter::AddLiveBlock(BlockEntry block) {
+  const ColumnVector& keys = columns_[kKeyColumn];
+  PodBuffer<uint64_t> key_hashes(keys.row_count);
+  column_bytes_.Resize(keys.row_count * sizeof(Fingerprint));
+  for (size_t row = 0; row < keys.row_count; ++row) {
+    key_hashes[row] = HashKey(keys.GetEntry(row));
+    summary_.key_sketch.AddKey(key_hashes[row]);
+    StoreFixed(column_bytes_.data() + row * sizeof(Fingerprint), GetFingerprint(key_hashes[row]));
+  }
+  stripe_writer_.AddBlock(std::move(block), AsStringView(column_bytes_),
+                          KeyFilter(key_hashes).GetBytes());
+}
+
+void SegmentWriter::WriteBlock() {
+  if (reserved_row_count_ == 0) return;
+  BlockEntry block = DescribeBlock();
+  for (uint32_t position = 0; position < index_.columns.size(); ++position) EncodeColumn(position);
+  if (summary_.kind == SegmentKind::kLive) {
+    AddLiveBlock(std::move(block));
+  } else {
+    stripe_writer_.AddBlock(std::move(block), {}, {});
+  }
+  for (ColumnVector& column : columns()) column.Clear();
+  reserved_row_count_ = 0;
+  reserved_bytes_ = 0;
+}
+
+std::optional<SegmentFile::PendingSegment> SegmentWriter::EndSegment() {
+  WriteBlock();
+  if (index_.blocks.empty()) return std::nullopt;
+  stripe_writer_.WriteStripe();
+  const std::string index_bytes = index_.Encode();
+  summary_.index_size = index_bytes.size();
+  summary_.index_checksum = ComputeChecksum(index_bytes);
+  file_.Append(index_bytes);
+  if (summary_.kind == SegmentKind::kLive) {
+    caches_.metadata.Insert(SegmentCacheKeys{cache_id_}.GetIndexKey(), index_);
+  }
+  return file_.EndSegment(summary_, cache_id_);
+}
+
+}  // namespace nyala::storage

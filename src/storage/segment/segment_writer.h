@@ -1,0 +1,65 @@
+// Writes segments, a block at a time.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "schema/schema.h"
+#include "storage/encoding/column_vector.h"
+#include "storage/encoding/page_encoding.h"
+#include "storage/segment/segment.h"
+#include "storage/segment/segment_index.h"
+#include "storage/segment/stripe_writer.h"
+#include "storage/storage_options.h"
+
+namespace nyala::storage {
+
+// Writes any number of segments, one after the other, and reuses its buffers. For each row in key
+// order, the caller calls ReserveRow(); it appends the reserved rows to every column, in batches of
+// any size, before it calls WriteBlock() or EndSegment().
+class SegmentWriter {
+ public:
+  SegmentWriter(const SegmentOptions& options, SegmentFile& file, SegmentCaches& caches)
+      : options_(options), file_(file), caches_(caches), stripe_writer_(options, file) {}
+
+  // `schema` must live until the segment ends.
+  void StartSegment(SegmentKind kind, const schema::Schema& schema);
+
+  // `row_bytes` is about the size of the row's key and cells. Returns true if the block is full.
+  bool ReserveRow(size_t row_bytes) {
+    reserved_bytes_ += row_bytes;
+    return ++reserved_row_count_ >= options_.block_row_count ||
+           reserved_bytes_ >= options_.block_bytes;
+  }
+
+  // The system columns, then those of the schema.
+  std::span<ColumnVector> columns() { return {columns_.data(), index_.columns.size()}; }
+
+  void WriteBlock();
+
+  // Returns nullopt, and writes nothing, if the segment has no rows.
+  std::optional<SegmentFile::PendingSegment> EndSegment();
+
+ private:
+  BlockEntry DescribeBlock();
+  void EncodeColumn(uint32_t position);
+  void AddLiveBlock(BlockEntry block);
+
+  const SegmentOptions options_;
+  SegmentFile& file_;
+  SegmentCaches& caches_;
+  StripeWriter stripe_writer_;
+  const schema::Schema* schema_ = nullptr;
+  SegmentSummary summary_;
+  SegmentIndex index_;
+  uint64_t cache_id_ = 0;
+  uint32_t reserved_row_count_ = 0;
+  uint64_t reserved_bytes_ = 0;
+
+  std::vector<ColumnVector> columns_;
+  PodBuffer<char> column_bytes_;
+  std::vector<EncodedPage> encoded_pages_;
+};
+
+}  // namespace nyala::storage

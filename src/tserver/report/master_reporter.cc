@@ -1,0 +1,306 @@
+#include "tserver/report/master_reporter.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr Duration kHeartbeatTimeout = 5s;
+// A lower memory limit shrinks the buffers, but does not describe a process.
+constexpr uint64_t kMinProcessMemoryBytes = 32 * kMiB;
+// Until the server is active, heartbeats are this many times more frequent.
+constexpr int kStartupSpeedup = 5;
+
+// If thousands of servers gave up on a busy master as quickly as a client does, their pings and
+// reconnections would keep it busy.
+rpc::RpcClientOptions MakeRpcOptions(Duration heartbeat_interval) {
+  return {.ping_interval = 2 * heartbeat_interval, .silence_timeout = 4 * heartbeat_interval};
+}
+
+}  // namespace
+
+MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
+                               replication::Host& host, SuspectList& suspects)
+    : runtime_(runtime),
+      options_(options),
+      host_(host),
+      rpc_client_(
+          rpc::RpcClient::Create(runtime, MakeRpcOptions(options.master_heartbeat_interval))),
+      relaying_client_(runtime, *rpc_client_,
+                       [this](const auto& /*target*/) { return SelectRelay(); }),
+      suspects_(suspects),
+      heartbeat_timer_(runtime.executor),
+      report_timer_(runtime.executor) {
+  UpdateLinks();
+}
+
+void MasterReporter::Start() {
+  heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime(), [this] { OnHeartbeatTimer(); });
+}
+
+void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
+  for (const LinkRef& link : links_) link->reports.AddTablet(tablet_id);
+  ScheduleReport();
+}
+
+// One timer serves all masters, so an idle server wakes once per interval.
+void MasterReporter::OnHeartbeatTimer() {
+  for (const LinkRef& link : links_) link->is_heartbeat_due = true;
+  SendHeartbeats();
+  uint32_t factor = 0;
+  for (const LinkRef& link : links_) {
+    if (link->state == Link::State::kConfirmed && (factor == 0 || link->interval_factor < factor))
+      factor = link->interval_factor;
+  }
+  const Duration interval = std::max(factor, 1U) * options_.master_heartbeat_interval /
+                            (host_.IsActive() ? 1 : kStartupSpeedup);
+  const Duration delay = interval - interval / 10 + runtime_.random.AddJitter(interval / 10);
+  heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] { OnHeartbeatTimer(); });
+}
+
+void MasterReporter::ScheduleReport() {
+  if (report_timer_.is_pending()) return;
+  report_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.report_delay,
+                      [this] { SendHeartbeats(); });
+}
+
+void MasterReporter::SendHeartbeats() {
+  for (const LinkRef& link : links_) {
+    if (!link->is_in_flight && (link->is_heartbeat_due || HasPendingReport(*link)) &&
+        !IsAlias(*link)) {
+      SendHeartbeat(link);
+    }
+  }
+  // The host does not announce its activation, which follows within a round trip to its peers.
+  if (is_activation_allowed_ && !host_.IsActive()) ScheduleReport();
+}
+
+// A master that did not answer is tried again only at the regular interval.
+bool MasterReporter::HasPendingReport(const Link& link) const {
+  return link.state == Link::State::kConfirmed &&
+         ((link.reports.HasPendingReport() && !link.reports.is_waiting_for_credit()) ||
+          link.has_reported_active != host_.IsActive());
+}
+
+// A master can be configured under one address and advertise another. The reports of two links to
+// it could overtake each other.
+bool MasterReporter::IsAlias(const Link& link) const {
+  const uint64_t boot_id = link.directory_version.master_boot_id();
+  for (const LinkRef& other : links_) {
+    if (other.get() == &link) break;
+    if (boot_id != 0 && other->state == Link::State::kConfirmed &&
+        other->directory_version.master_boot_id() == boot_id) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void MasterReporter::SendHeartbeat(const LinkRef& link) {
+  proto::HeartbeatRequest request;
+  request.set_cluster_id(host_.GetClusterId().value());
+  request.mutable_server()->set_server_id(host_.GetServerId().value());
+  request.mutable_server()->set_address(options_.host.advertised_address);
+  *request.mutable_boot_history() = host_.GetBootHistory();
+  request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
+  request.set_location(options_.location);
+  *request.mutable_degradation() = host_.GetDegradation(host_.GetServerId());
+  request.set_http_address(options_.http_address);
+  request.set_version(options_.version);
+  *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
+  request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
+  request.set_is_active(link->has_reported_active = host_.IsActive());
+  request.set_sequence_number(++sequence_number_);
+  *request.mutable_directory_version() = link->directory_version;
+  request.set_rolled_back_master_boot_id(link->rolled_back_boot_id);
+
+  // An unreachable master is probed without a report. So is one whose history is unchecked: the
+  // tablet IDs of a restored cluster may mean other tablets.
+  if (link->state == Link::State::kConfirmed) {
+    link->reports.FillRequest(host_, request);
+  } else {
+    link->reports.FillProbe(request);
+  }
+  if (request.is_full_report()) runtime_.metrics.CountEvent("full_reports_sent_total");
+
+  link->is_in_flight = true;
+  link->is_heartbeat_due = false;
+  relaying_client_.Call<proto::HeartbeatResponse>(
+      {.address = link->address, .cluster_id = host_.GetClusterId(), .timeout = kHeartbeatTimeout},
+      proto::METHOD_HEARTBEAT, request,
+      [this, link](const absl::StatusOr<rpc::Reply<proto::HeartbeatResponse>>& reply) {
+        link->is_in_flight = false;
+        if (reply.ok() && reply->message.is_rolled_back() &&
+            ClusterId(reply->message.cluster_id()) == host_.GetClusterId()) {
+          host_.RejoinAsNewServer(absl::StrCat(
+              "master ", link->address, " has witnessed a log position that this disk lacks"));
+          return;
+        }
+        reply.ok() ? OnResponse(*link, reply->message) : OnFailure(*link, reply.status());
+        UpdateLinks();
+        UpdateSuspects();
+        UpdateActivation();
+        if (link->reports.has_credit()) SendHeartbeats();
+        if (link->is_heartbeat_due || HasPendingReport(*link)) ScheduleReport();
+      });
+}
+
+// A master that answers directly, or a member of one of this server's tablets. Members are
+// preferred, so that the probes for a dead master do not all go to the surviving ones.
+std::string MasterReporter::SelectRelay() const {
+  constexpr int kSampledTabletCount = 4;
+  if (!options_.relays_heartbeats || !host_.GetClusterId()) return "";
+  std::vector<std::string> addresses;
+  for (const LinkRef& link : links_) {
+    if (link->state == Link::State::kConfirmed &&
+        !relaying_client_.routes().contains(link->address)) {
+      addresses.push_back(link->address);
+    }
+  }
+  const std::vector<TabletId> tablet_ids = host_.ListTablets();
+  for (int count = 0; count < kSampledTabletCount && !tablet_ids.empty(); ++count) {
+    const replication::Replica* replica =
+        host_.FindReplica(tablet_ids[runtime_.random.GenerateBelow(tablet_ids.size())]);
+    if (replica == nullptr) continue;
+    const proto::ReplicaStatus status = replica->GetStatus();
+    for (const proto::Member& member : status.committed_configuration().members()) {
+      const ServerId server_id(member.server_id());
+      if (server_id != host_.GetServerId()) addresses.push_back(host_.GetServerAddress(server_id));
+    }
+  }
+  return addresses.empty() ? "" : addresses[runtime_.random.GenerateBelow(addresses.size())];
+}
+
+void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& response) {
+  const ClusterId cluster_id(response.cluster_id());
+  if (!cluster_id) {
+    return OnFailure(link, absl::FailedPreconditionError(
+                               "it belongs to no cluster yet; see `nyala cluster init`"));
+  }
+  if (!host_.GetClusterId()) {
+    runtime_.logger.LogInfo("Joining cluster %016x", cluster_id.value());
+    host_.JoinCluster(cluster_id);
+  } else if (cluster_id != host_.GetClusterId()) {
+    return OnFailure(link, absl::PermissionDeniedError(absl::StrCat(
+                               "it belongs to cluster ", absl::Hex(cluster_id.value()))));
+  }
+  if (response.has_boot_history() &&
+      host_.CheckBootHistory(ServerId(response.master_id()), response.boot_history()) !=
+          proto::HISTORY_ACCEPTED) {
+    const uint64_t boot_id = response.directory_version().master_boot_id();
+    link.is_heartbeat_due |= std::exchange(link.rolled_back_boot_id, boot_id) != boot_id;
+    return OnFailure(link, absl::DataLossError("its disk is rolled back"));
+  }
+  if (link.state == Link::State::kFailed) {
+    runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
+  }
+  host_.GetHybridClock().ObserveTimestamp(response.timestamp());
+  if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);
+  for (const uint64_t master_id : response.retired_master_ids()) {
+    if (banned_master_ids_.insert(master_id).second) host_.BanServer(ServerId(master_id));
+  }
+  link.state = Link::State::kConfirmed;
+  has_been_confirmed_ = true;
+  link.reports.OnResponse(response);
+  link.interval_factor = std::max(response.interval_factor(), 1U);
+  link.directory_version = response.directory_version();
+  for (const proto::ServerAddress& server : response.changed_servers()) {
+    host_.SetServerAddress(ServerId(server.server_id()), server.address());
+  }
+  link.suspect_server_ids.assign(response.suspect_server_ids().begin(),
+                                 response.suspect_server_ids().end());
+  link.listed_addresses.clear();
+  for (const proto::ServerAddress& master : response.masters()) {
+    if (!master.address().empty()) link.listed_addresses.push_back(master.address());
+    if (master.server_id() == response.master_id()) {
+      host_.SetServerAddress(ServerId(master.server_id()), master.address());
+    }
+  }
+  for (const uint64_t server_id : response.lost_server_ids()) {
+    host_.DeclareServerLost(ServerId(server_id));
+  }
+  host_.SetDrainingServers(std::vector<ServerId>(response.draining_server_ids().begin(),
+                                                 response.draining_server_ids().end()));
+}
+
+void MasterReporter::OnFailure(Link& link, const absl::Status& status) {
+  if (link.state != Link::State::kFailed) {
+    runtime_.logger.LogWarning("Master %s does not accept heartbeats: %s", link.address,
+                               status.message());
+  }
+  link.state = Link::State::kFailed;
+  link.reports.OnFailure();
+  link.is_in_another_cluster = absl::IsPermissionDenied(status);
+
+  // One address may have passed to another cluster. A majority, at the start, is a wrong --masters.
+  const size_t foreign_count = std::ranges::count_if(links_, &Link::is_in_another_cluster);
+  if (!has_been_confirmed_ && foreign_count > links_.size() / 2) {
+    runtime_.process.Terminate(absl::FailedPreconditionError(absl::StrFormat(
+        "the data directory %s belongs to cluster %016x, and the masters belong to another "
+        "cluster; correct --masters, or pass an empty --data-dir",
+        options_.host.data_directory, host_.GetClusterId().value())));
+  }
+}
+
+// Keeps a link to each configured address, and to each address that a reachable master lists.
+void MasterReporter::UpdateLinks() {
+  std::vector<std::string> addresses = options_.master_addresses;
+  const size_t configured_count = addresses.size();
+  for (const LinkRef& link : links_) {
+    if (link->state != Link::State::kConfirmed) continue;
+    addresses.insert(addresses.end(), link->listed_addresses.begin(), link->listed_addresses.end());
+  }
+  if (addresses.size() > configured_count) {
+    std::erase_if(links_, [&](const LinkRef& link) {
+      return std::ranges::find(addresses, link->address) == addresses.end();
+    });
+  }
+  for (const std::string& address : addresses) {
+    if (std::ranges::none_of(links_,
+                             [&](const LinkRef& link) { return link->address == address; })) {
+      links_.push_back(std::make_shared<Link>(Link{address}));
+    }
+  }
+}
+
+void MasterReporter::UpdateSuspects() {
+  std::vector<uint64_t> server_ids;
+  for (const LinkRef& link : links_) {
+    if (link->state != Link::State::kConfirmed || IsAlias(*link)) continue;
+    server_ids.insert(server_ids.end(), link->suspect_server_ids.begin(),
+                      link->suspect_server_ids.end());
+  }
+  suspects_.SetMasterSuspects(std::move(server_ids));
+}
+
+void MasterReporter::UpdateActivation() {
+  if (is_activation_allowed_ || !host_.GetClusterId()) return;
+  std::set<uint64_t> confirming_boot_ids;
+  size_t master_count = 0;
+  bool has_untried_link = false;
+  for (const LinkRef& link : links_) {
+    has_untried_link |= link->state == Link::State::kUntried;
+    if (link->state != Link::State::kConfirmed) continue;
+    confirming_boot_ids.insert(link->directory_version.master_boot_id());
+    master_count = std::max(master_count, link->listed_addresses.size());
+  }
+  if (master_count == 0) master_count = links_.size();
+  if (confirming_boot_ids.size() <= master_count / 2) {
+    if (has_untried_link || std::exchange(is_waiting_for_peers_, true)) return;
+    runtime_.logger.LogWarning(
+        "Most masters are unreachable; serving starts when they are back, or when every peer has "
+        "checked this disk");
+    host_.AllowActivationByAllPeers();
+    return;
+  }
+  is_activation_allowed_ = true;
+  host_.AllowActivation();
+  ScheduleReport();
+}
+
+}  // namespace nyala::tserver

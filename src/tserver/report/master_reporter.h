@@ -1,0 +1,85 @@
+// Sends heartbeats and replica reports to every master. Their answers make the server join the
+// cluster. Each side is a witness in the other's rejoin check.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_set.h"
+#include "absl/status/statusor.h"
+#include "proto/master.pb.h"
+#include "replication/host.h"
+#include "rpc/relay.h"
+#include "rpc/rpc_client.h"
+#include "runtime/runtime.h"
+#include "tserver/report/quarantine_cleaner.h"
+#include "tserver/report/replica_report_queue.h"
+#include "tserver/suspect_list.h"
+#include "tserver/tablet_server_options.h"
+
+namespace nyala::tserver {
+
+// Used on the loop only.
+class MasterReporter {
+ public:
+  // The arguments outlive the reporter.
+  MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
+                 replication::Host& host, SuspectList& suspects);
+
+  void Start();
+
+  // Reports the replica's status, or its deletion, with the next heartbeat and brings that forward.
+  void OnReplicaChanged(TabletId tablet_id);
+
+ private:
+  // The connection to one master address.
+  struct Link {
+    enum class State : uint8_t { kUntried, kConfirmed, kFailed };
+
+    std::string address;
+    State state = State::kUntried;
+    bool is_in_another_cluster = false;
+    bool is_in_flight = false;
+    bool is_heartbeat_due = true;
+    bool has_reported_active = false;
+    uint64_t rolled_back_boot_id = 0;  // A boot of the master that failed the rejoin check.
+    ReplicaReportQueue reports;
+    uint32_t interval_factor = 1;
+    proto::DirectoryVersion directory_version;
+    std::vector<std::string> listed_addresses;  // The masters in its last response.
+    std::vector<uint64_t> suspect_server_ids;   // Likewise.
+  };
+  using LinkRef = std::shared_ptr<Link>;
+
+  void OnHeartbeatTimer();
+  void ScheduleReport();
+  void SendHeartbeats();
+  bool HasPendingReport(const Link& link) const;
+  bool IsAlias(const Link& link) const;
+  void SendHeartbeat(const LinkRef& link);
+  std::string SelectRelay() const;
+  void OnResponse(Link& link, const proto::HeartbeatResponse& response);
+  void OnFailure(Link& link, const absl::Status& status);
+  void UpdateLinks();
+  void UpdateSuspects();
+  void UpdateActivation();
+
+  Runtime runtime_;
+  const TabletServerOptions& options_;
+  replication::Host& host_;
+  std::unique_ptr<rpc::RpcClient> rpc_client_;
+  rpc::RelayingClient relaying_client_;
+  SuspectList& suspects_;
+  std::vector<LinkRef> links_;  // The configured addresses come first.
+  QuarantineCleaner quarantine_cleaner_{runtime_, host_, *rpc_client_};
+  absl::btree_set<uint64_t> banned_master_ids_;
+  Timer heartbeat_timer_;
+  Timer report_timer_;
+  uint64_t sequence_number_ = 0;
+  bool has_been_confirmed_ = false;  // By any master, since the start.
+  bool is_activation_allowed_ = false;
+  bool is_waiting_for_peers_ = false;
+};
+
+}  // namespace nyala::tserver

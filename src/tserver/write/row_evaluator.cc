@@ -1,0 +1,181 @@
+#include "tserver/write/row_evaluator.h"
+
+#include <bit>
+#include <limits>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "base/check.h"
+#include "schema/row.h"
+#include "tserver/tablet_command.h"
+
+namespace nyala::tserver {
+namespace {
+
+using schema::Cell;
+using schema::Operation;
+
+// Returns a cell that points into `sum`.
+absl::StatusOr<Cell> AddCells(const schema::Column& column, Cell existing, Cell increment,
+                              int64_t& sum) {
+  if (existing.is_null()) {
+    return schema::MakeColumnError(column, "cannot increment null; set a value first");
+  }
+  const auto left = std::get<int64_t>(schema::DecodeCell(column.type.kind, existing));
+  const auto right = std::get<int64_t>(schema::DecodeCell(column.type.kind, increment));
+  const size_t width = existing.bytes.size();
+  const int64_t maximum = std::numeric_limits<int64_t>::max() >> (64 - 8 * width);
+  if (__builtin_add_overflow(left, right, &sum) || sum > maximum || sum < -maximum - 1) {
+    return schema::MakeColumnError(column, absl::StrCat("adding ", right, " to ", left,
+                                                        " overflows ", FormatType(column.type)));
+  }
+  return Cell::FromBytes({std::bit_cast<const char*>(&sum), width});
+}
+
+void AppendValueError(EvaluatedWrite& write, uint32_t row_index, const absl::Status& status) {
+  AppendRowError(write.row_errors, row_index, proto::RowError::INVALID_VALUE,
+                 {status.message().data(), status.message().size()});
+}
+
+}  // namespace
+
+RowEvaluator::RowState* RowEvaluator::TrackKey(std::string_view key) {
+  const auto [entry, is_new] = states_.try_emplace(key);
+  return is_new ? &entry->second : nullptr;
+}
+
+bool RowEvaluator::IsValueUnread(std::string_view key) const {
+  const RowState& state = states_.at(key);
+  return state && state->size() < schema_->fixed_bytes();
+}
+
+EvaluatedWrite RowEvaluator::EvaluateBatch(std::string_view batch, bool has_invalid_values,
+                                           size_t max_bytes) {
+  EvaluatedWrite write;
+  write.rows.reserve(batch.size());
+  schema::WriteBatchReader reader(*schema_, batch);
+  schema::WriteRow row;
+  for (uint32_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    if (!write.has_deferred_rows && NeedsExistingValue(*schema_, row)) {
+      write.lacks_value = IsValueUnread(row.key);
+      write.has_deferred_rows = write.lacks_value || write.rows.size() > max_bytes;
+    }
+    if (write.has_deferred_rows) {
+      AppendRowError(write.row_errors, row_index, proto::RowError::DEFERRED);
+      continue;
+    }
+    const absl::Status status =
+        has_invalid_values ? schema::ValidateWriteValue(*schema_, row) : absl::OkStatus();
+    if (status.ok()) {
+      EvaluateRow(row, row_index, write);
+    } else {
+      AppendValueError(write, row_index, status);
+    }
+  }
+  return write;
+}
+
+void RowEvaluator::EvaluateRow(const schema::WriteRow& row, uint32_t row_index,
+                               EvaluatedWrite& write) {
+  const auto entry = states_.find(row.key);
+  if (entry == states_.end()) {
+    NYALA_CHECK(!NeedsExistingRow(*schema_, row), "the key of row ", row_index, " is not tracked");
+    write.rows.append(row.encoded);
+    return;
+  }
+  RowState& state = entry->second;
+  if (const std::optional<uint32_t> index = schema_->version_column_index();
+      index && EvaluateVersion(row, row_index, *index, state, write)) {
+    return;
+  }
+  const std::string* existing_value =
+      state && !schema::IsDeletedValue(*schema_, *state) ? &*state : nullptr;
+  if (row.operation == Operation::kInsert && existing_value != nullptr) {
+    AppendRowError(write.row_errors, row_index, proto::RowError::KEY_EXISTS);
+    return;
+  }
+  if (row.operation != Operation::kInsert && row.operation != Operation::kUpsert &&
+      existing_value == nullptr) {
+    AppendRowError(write.row_errors, row_index, proto::RowError::KEY_NOT_FOUND);
+    return;
+  }
+  if (row.operation == Operation::kDelete) {
+    schema::AppendEncodedRow(Operation::kDelete, row.key, {}, {}, write.rows);
+    state.reset();
+    return;
+  }
+  std::string_view value = row.value;
+  if (NeedsExistingValue(*schema_, row)) {
+    if (const absl::Status status = MergeRow(row, existing_value); !status.ok()) {
+      AppendValueError(write, row_index, status);
+      return;
+    }
+    value = merged_value_;
+  }
+  schema::AppendEncodedRow(Operation::kUpsert, row.key, {}, value, write.rows);
+  state = value;
+}
+
+bool RowEvaluator::EvaluateVersion(const schema::WriteRow& row, uint32_t row_index,
+                                   uint32_t column_index, RowState& state, EvaluatedWrite& write) {
+  const schema::Schema& schema = *schema_;
+  const schema::Column& column = schema.column(column_index);
+  const bool is_delete = row.operation == Operation::kDelete;
+  const bool is_deleted = state && schema::IsDeletedValue(schema, *state);
+  Cell version = state ? schema::RowView(schema, *state).GetCell(column_index) : Cell{};
+  if (row.IsPresent(schema.slot(column_index))) {
+    const Cell stored_version =
+        std::exchange(version, schema::RowView(schema, row.value).GetCell(column_index));
+    if (state) {
+      const schema::Value stored = schema::DecodeCell(column.type.kind, stored_version);
+      const schema::Value written = schema::DecodeCell(column.type.kind, version);
+      // A delete wins a tie, so that a replay of the deleted row does not restore it.
+      if (written < stored || (is_deleted && written == stored)) return true;
+    }
+  } else if (is_deleted &&
+             (row.operation == Operation::kInsert || row.operation == Operation::kUpsert)) {
+    AppendValueError(write, row_index,
+                     schema::MakeColumnError(column, "a row that was deleted needs a new version"));
+    return true;
+  } else if (!state || is_deleted) {
+    return false;
+  }
+  if (!is_delete) return false;
+  cells_.assign(schema.column_count(), Cell{});
+  cells_[column_index] = version;
+  merged_value_.clear();
+  schema::AppendRowValue(schema, cells_, merged_value_);
+  schema::MarkValueDeleted(schema, merged_value_.data());
+  schema::AppendEncodedRow(Operation::kUpsert, row.key, {}, merged_value_, write.rows);
+  state = merged_value_;
+  return true;
+}
+
+absl::Status RowEvaluator::MergeRow(const schema::WriteRow& row,
+                                    const std::string* existing_value) {
+  const schema::Schema& schema = *schema_;
+  cells_.resize(schema.column_count());
+  if (row.operation == Operation::kIncrement) sums_.resize(schema.column_count());
+  const schema::RowView written(schema, row.value);
+  for (const uint32_t index : schema.value_column_indexes()) {
+    const schema::Column& column = schema.column(index);
+    Cell& cell = cells_[index];
+    cell = existing_value != nullptr ? schema::RowView(schema, *existing_value).GetCell(index)
+                                     : column.GetDefaultCell();
+    if (!row.IsPresent(schema.slot(index))) {
+      if (!cell.is_absent()) continue;
+      return schema::MakeColumnError(
+          column, "a new row needs a value, because the column is not nullable and has no default");
+    }
+    if (row.operation == Operation::kIncrement) {
+      NYALA_ASSIGN_OR_RETURN(cell, AddCells(column, cell, written.GetCell(index), sums_[index]));
+    } else {
+      cell = written.GetCell(index);
+    }
+  }
+  merged_value_.clear();
+  schema::AppendRowValue(schema, cells_, merged_value_);
+  return schema::CheckRowValueSize(merged_value_.size());
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,63 @@
+// One Write call in progress.
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <utility>
+
+#include "proto/tserver.pb.h"
+#include "tserver/tablet_call.h"
+#include "tserver/tablet_command.h"
+#include "tserver/write/bytes_in_flight.h"
+
+namespace nyala::tserver {
+
+class WriteCall : public TabletCall<proto::WriteResponse> {
+ public:
+  using TabletCall::TabletCall;
+  WriteCall(const WriteCall&) = delete;
+  WriteCall& operator=(const WriteCall&) = delete;
+  ~WriteCall() {
+    if (bytes_in_flight_) bytes_in_flight_->Release(byte_count_);
+  }
+
+  // Adds `byte_count` to `*bytes_in_flight` until the call is destroyed. Called at most once.
+  void CountBytesInFlight(std::shared_ptr<BytesInFlight> bytes_in_flight, uint64_t byte_count) {
+    bytes_in_flight_ = std::move(bytes_in_flight);
+    byte_count_ = byte_count;
+    bytes_in_flight_->byte_count += byte_count;
+  }
+
+  // For what evaluation adds to the rows of an admitted call.
+  void AddBytesInFlight(uint64_t byte_count) {
+    byte_count_ += byte_count;
+    bytes_in_flight_->byte_count += byte_count;
+  }
+
+  void AddOutcome(uint32_t write_index, Timestamp timestamp, std::string_view row_errors) {
+    Result& result = StartResult();
+    result.set_write_index(write_index);
+    result.set_timestamp(timestamp);
+    if (!row_errors.empty()) DecodeRowErrors(row_errors, result);
+    FinishResult();
+  }
+
+  // This attempt was not logged, and never will be.
+  void AddRefusal(uint32_t write_index, proto::TabletError error) {
+    AddError(write_index, std::move(error), /*was_not_logged=*/true);
+  }
+
+  void AddError(uint32_t write_index, proto::TabletError error, bool was_not_logged) {
+    Result& result = StartResult();
+    result.set_write_index(write_index);
+    *result.mutable_error() = std::move(error);
+    result.set_was_not_logged(was_not_logged);
+    FinishResult();
+  }
+
+ private:
+  std::shared_ptr<BytesInFlight> bytes_in_flight_;
+  uint64_t byte_count_ = 0;
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,365 @@
+#include "tserver/write/write_pipeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "tserver/server_context.h"
+#include "tserver/tablet.h"
+#include "tserver/tablet_errors.h"
+
+namespace nyala::tserver {
+namespace {
+
+proto::TabletError MakeExpiredError(const WriteIdentity& identity) {
+  return MakeTabletError(
+      proto::TabletError::RETRY_RECORD_EXPIRED,
+      absl::StrCat("write ", identity.sequence_number, " of writer ", identity.writer_id.value(),
+                   " is too old to be retried; an earlier attempt may have been applied"));
+}
+
+proto::TabletError MakeEvaluationError(const Runtime& runtime, const absl::Status& cause) {
+  if (!absl::IsResourceExhausted(cause)) return MakeStorageError(cause);
+  runtime.metrics.CountEvent("write_evaluations_refused_total");
+  return MakeOverloadedError(cause.message(), runtime.random.AddJitter(50ms));
+}
+
+TabletCommand MakeCommand(const WriteAttempt& write) {
+  return {TabletCommand::Kind::kWrite, write.identity, write.schema_version, {}, write.rows};
+}
+
+void EncodeCommand(const TabletCommand& command, WriteAttempt& write) {
+  write.payload = command.Encode();
+  write.prepared_command = replication::PrepareCommand(write.payload);
+}
+
+}  // namespace
+
+void WritePipeline::PrepareWrite(WriteAttempt& attempt) const {
+  if (attempt.schema_version != tablet_.schema().version()) return;
+  TableMetadata::KeyScratch scratch(tablet_.schema());
+  ValidateRows(attempt, scratch);
+  if (attempt.batch_status.ok() && !attempt.needs_existing_rows && !attempt.has_invalid_values) {
+    EncodeCommand(MakeCommand(attempt), attempt);
+  }
+}
+
+void WritePipeline::SubmitWrite(WriteAttempt attempt) {
+  queue_.push_back({std::move(attempt)});
+  ProcessQueue();
+}
+
+void WritePipeline::SubmitAlteration(schema::SchemaRef schema, AlterationCallback on_done) {
+  alterations_.push_back({std::move(schema), std::move(on_done)});
+  ProcessQueue();
+}
+
+void WritePipeline::ProcessQueue() {
+  while (!evaluation_ || !evaluation_->is_reading) {
+    if (evaluation_ && (queue_.empty() || !queue_.front().has_tracked_keys)) evaluation_.reset();
+    if (!evaluation_ && !alterations_.empty()) {
+      if (alterations_.front().index != 0) return;
+      ProcessAlteration();
+      continue;
+    }
+    if (queue_.empty()) return;
+    Write& write = queue_.front();
+    if (ResolveWithoutExecuting(write)) continue;
+    // The write that starts an evaluation has passed this check, and its values have been read.
+    if (write.needs_existing_values && !write.starts_evaluation &&
+        tablet_.context().merge_budget.IsExhausted()) {
+      RefuseFirstWrite(
+          MakeEvaluationError(tablet_.context().runtime, MergeBudget::MakeExhaustedError()));
+    } else if (!evaluation_ && (write.needs_existing_rows || write.has_invalid_values)) {
+      StartEvaluation();
+    } else {
+      ProposeFirstWrite();
+    }
+  }
+}
+
+void WritePipeline::ProcessAlteration() {
+  Alteration& alteration = alterations_.front();
+  const schema::SchemaRef& schema = alteration.schema;
+  std::optional<proto::TabletError> error;
+  // A seal supersedes every schema.
+  if (!tablet_.is_sealed() && (!schema || schema->version() > tablet_.schema().version())) {
+    const absl::StatusOr<std::string_view> patch =
+        schema ? tablet_.table().EncodePatch(schema) : std::string_view();
+    if (patch.ok()) {
+      TabletCommand command{schema ? TabletCommand::Kind::kPatchSchema
+                                   : TabletCommand::Kind::kSeal};
+      command.body = *patch;
+      if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {
+        alteration.index = proposal->index;
+        return;
+      }
+    }
+    error = patch.ok() ? tablet_.replica().MakeNotLeaderError()
+                       : MakeInvalidRequestError(patch.status());
+  }
+  alteration.on_done(std::move(error));
+  alterations_.pop_front();
+}
+
+// The duplicate check comes first, because the errors after it promise that no attempt of the write
+// was or will be applied. They can: a ready leader has applied every entry of earlier terms, and
+// the schema version and the seal that it checks are committed and never go back.
+bool WritePipeline::ResolveWithoutExecuting(Write& write) {
+  ServerContext& context = tablet_.context();
+  const WriteIdentity& identity = write.identity;
+  bool is_superseded = false;
+  const bool has_proposal =
+      std::ranges::find(proposal_writer_ids_, identity.writer_id) != proposal_writer_ids_.end();
+  for (auto proposal = proposals_.begin(); has_proposal && proposal != proposals_.end();
+       ++proposal) {
+    if (proposal->identity.writer_id != identity.writer_id) continue;
+    is_superseded |= proposal->identity.sequence_number > identity.sequence_number;
+    if (proposal->identity.sequence_number != identity.sequence_number) continue;
+    context.runtime.metrics.CountEvent("duplicate_writes_in_log_total");
+    write.index = proposal->index;
+    MoveFirstWriteToProposals(std::next(proposal));
+    return true;
+  }
+  if (const RetryRecord* record = tablet_.retry_records().FindRecord(identity.writer_id)) {
+    is_superseded |= record->sequence_number > identity.sequence_number;
+    if (record->sequence_number == identity.sequence_number) {
+      context.runtime.metrics.CountEvent("duplicate_writes_applied_total");
+      write.call->AddOutcome(write.write_index, record->timestamp, record->GetRowErrors());
+      queue_.pop_front();
+      return true;
+    }
+  }
+  if (is_superseded || identity.sequence_number < identity.watermark ||
+      context.writers.IsExpired(identity.writer_id, identity.sequence_number,
+                                identity.issue_timestamp)) {
+    context.runtime.metrics.CountEvent("expired_writes_total");
+    RefuseFirstWrite(MakeExpiredError(identity));
+    return true;
+  }
+  if (std::optional<proto::TabletError> error = tablet_.CheckAccess(write.schema_version)) {
+    RefuseFirstWrite(*std::move(error));
+    return true;
+  }
+  if (const absl::Status status = tablet_.replica().CheckDiskSpace(); !status.ok()) {
+    context.runtime.metrics.CountEvent("writes_refused_for_disk_space_total");
+    RefuseFirstWrite(MakeOverloadedError(status.message(), context.runtime.random.AddJitter(20ms)));
+    return true;
+  }
+  ValidateRows(write, tablet_.loop_key_scratch());
+  if (write.batch_status.ok()) return false;
+  RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
+  return true;
+}
+
+void WritePipeline::RefuseFirstWrite(proto::TabletError error) {
+  queue_.front().call->AddRefusal(queue_.front().write_index, std::move(error));
+  queue_.pop_front();
+}
+
+void WritePipeline::MoveFirstWriteToProposals(std::list<Write>::iterator position) {
+  proposal_writer_ids_.push_back(queue_.front().identity.writer_id);
+  proposals_.splice(position, queue_, queue_.begin());
+}
+
+void WritePipeline::ValidateRows(WriteAttempt& write, TableMetadata::KeyScratch& scratch) const {
+  if (std::exchange(write.is_validated, true)) return;
+  if (write.rows.size() > kMaxWriteBytes) {
+    write.batch_status = absl::InvalidArgumentError(
+        absl::StrCat("the write has ", write.rows.size(),
+                     " bytes for one tablet, more than the limit of ", kMaxWriteBytes));
+    return;
+  }
+  const schema::Schema& schema = tablet_.schema();
+  schema::WriteBatchReader reader(schema, write.rows);
+  schema::WriteRow row;
+  for (size_t row_index = 0; reader.ReadRow(row); ++row_index) {
+    if (const absl::Status status = tablet_.ValidateKey(row.key, scratch); !status.ok()) {
+      write.batch_status =
+          absl::InvalidArgumentError(absl::StrCat("row ", row_index, ": ", status.message()));
+      return;
+    }
+    write.needs_existing_rows |= NeedsExistingRow(tablet_.schema(), row);
+    write.needs_existing_values |= NeedsExistingValue(tablet_.schema(), row);
+    write.has_invalid_values |= !schema::ValidateWriteValue(schema, row).ok();
+  }
+  if (!reader.ok()) write.batch_status = absl::InvalidArgumentError("malformed write batch");
+}
+
+// Covers the whole queue, so that writes which piled up behind one read share the next.
+void WritePipeline::StartEvaluation() {
+  evaluation_ = std::make_shared<Evaluation>(tablet_.table().schema());
+  IndexProposedRows();
+  std::vector<const Write*> readers;
+  uint64_t total_share_bytes = 0;
+  for (Write& write : queue_) {
+    write.has_tracked_keys = true;
+    if (write.schema_version != tablet_.schema().version()) continue;
+    ValidateRows(write, tablet_.loop_key_scratch());
+    if (!write.batch_status.ok() || !write.needs_existing_rows) continue;
+    readers.push_back(&write);
+    evaluation_->key_owners.push_back(write.call);
+    total_share_bytes += write.max_merged_bytes;
+  }
+  queue_.front().starts_evaluation = true;
+  storage::ValueLimits limits{
+      .byte_count =
+          std::max(std::min(total_share_bytes, tablet_.context().options.max_merged_bytes),
+                   queue_.front().max_merged_bytes)};
+  // The first value that the first write needs is read whatever its size, so it makes progress.
+  evaluation_->remaining_value_bytes = static_cast<int64_t>(limits.byte_count);
+  for (const Write* write : readers) {
+    if (write->needs_existing_values) TrackKeys(*write, /*reads_values=*/true);
+  }
+  limits.key_count = evaluation_->unknown_keys.size();
+  for (const Write* write : readers) TrackKeys(*write, /*reads_values=*/false);
+  if (evaluation_->unknown_keys.empty()) return;
+  evaluation_->is_reading = true;
+  tablet_.context().row_reader.LookUpRows(
+      tablet_.store().CreateLookupView(), std::move(evaluation_->unknown_keys), limits,
+      [this, evaluation = std::weak_ptr(evaluation_)](const std::vector<std::string>& keys,
+                                                      absl::StatusOr<RowReader::Values> values) {
+        if (!evaluation.expired()) OnRowsRead(keys, std::move(values));
+      },
+      limits.key_count > 0 ? std::optional(tablet_.context().merge_budget) : std::nullopt);
+}
+
+// Tracks either the rows that need existing values, or those that need only existence.
+void WritePipeline::TrackKeys(const Write& write, bool reads_values) {
+  schema::WriteBatchReader reader(tablet_.schema(), write.rows);
+  for (schema::WriteRow row; reader.ReadRow(row);) {
+    if (!NeedsExistingRow(tablet_.schema(), row) ||
+        NeedsExistingValue(tablet_.schema(), row) != reads_values)
+      continue;
+    RowEvaluator::RowState* state = evaluation_->evaluator.TrackKey(row.key);
+    if (state == nullptr) continue;
+    std::string value;
+    const bool reads_value = reads_values && evaluation_->remaining_value_bytes >= 0;
+    if (const auto proposed = proposed_rows_.find(row.key); proposed != proposed_rows_.end()) {
+      if (!proposed->second) continue;
+      if (reads_value) value = *proposed->second;
+    } else {
+      const storage::RowPresence presence =
+          tablet_.store().LookUpInMemory(row.key, reads_value ? &value : nullptr);
+      if (presence == storage::RowPresence::kUnknown)
+        evaluation_->unknown_keys.emplace_back(row.key);
+      if (presence != storage::RowPresence::kPresent) continue;
+    }
+    evaluation_->remaining_value_bytes -= std::ssize(value);
+    *state = std::move(value);
+  }
+}
+
+void WritePipeline::OnRowsRead(const std::vector<std::string>& keys,
+                               absl::StatusOr<RowReader::Values> values) {
+  if (values.ok()) {
+    for (size_t index = 0; index < keys.size(); ++index) {
+      evaluation_->evaluator.SetRowState(keys[index], std::move((*values)[index]));
+    }
+    evaluation_->is_reading = false;
+  } else {
+    const proto::TabletError error =
+        MakeEvaluationError(tablet_.context().runtime, values.status());
+    while (!queue_.empty()) RefuseFirstWrite(error);
+    evaluation_.reset();
+  }
+  ProcessQueue();
+}
+
+void WritePipeline::IndexProposedRows() {
+  // The indexed proposals are a prefix, apart from repeated attempts, which have no rows.
+  auto write = std::find_if(proposals_.rbegin(), proposals_.rend(), [](const Write& proposal) {
+                 return proposal.is_indexed;
+               }).base();
+  for (; write != proposals_.end(); ++write) {
+    write->is_indexed = true;
+    schema::WriteBatchReader reader(tablet_.schema(), write->logged_rows);
+    for (schema::WriteRow row; reader.ReadRow(row);) {
+      // Erasing first makes the entry's key point into the latest proposal, like its value.
+      proposed_rows_.erase(row.key);
+      proposed_rows_.emplace(row.key, row.operation == schema::Operation::kDelete
+                                          ? std::nullopt
+                                          : std::optional(row.value));
+    }
+  }
+}
+
+void WritePipeline::UnindexProposedRows(const Write& write) {
+  schema::WriteBatchReader reader(tablet_.schema(), write.logged_rows);
+  for (schema::WriteRow row; reader.ReadRow(row);) {
+    const auto entry = proposed_rows_.find(row.key);
+    if (entry != proposed_rows_.end() && entry->first.data() == row.key.data()) {
+      proposed_rows_.erase(entry);
+    }
+  }
+  if (proposed_rows_.empty()) proposed_rows_.rehash(0);
+}
+
+void WritePipeline::ProposeFirstWrite() {
+  Write& write = queue_.front();
+  TabletCommand command = MakeCommand(write);
+  EvaluatedWrite evaluated;
+  if (evaluation_) {
+    evaluated = evaluation_->evaluator.EvaluateBatch(write.rows, write.has_invalid_values,
+                                                     write.rows.size() + write.max_merged_bytes);
+    // Earlier writes have used up the limit on values, so a new evaluation starts with this one.
+    if (evaluated.lacks_value && !write.starts_evaluation) return evaluation_.reset();
+    if (evaluated.has_deferred_rows) {
+      tablet_.context().runtime.metrics.CountEvent("writes_with_deferred_rows_total");
+    }
+    if (evaluated.rows.size() > write.rows.size()) {
+      const uint64_t merged_bytes = evaluated.rows.size() - write.rows.size();
+      write.call->AddBytesInFlight(merged_bytes);
+      write.merged_bytes = tablet_.context().merge_budget.ReserveBytes(merged_bytes);
+    }
+    command.row_errors = evaluated.row_errors;
+    command.body = evaluated.rows;
+  }
+  const bool is_changed =
+      evaluation_ && (!command.row_errors.empty() || command.body != write.rows);
+  if (write.payload.empty() || is_changed) EncodeCommand(command, write);
+  write.logged_rows = write.payload.view().substr(write.payload.size() - command.body.size());
+  const absl::StatusOr<replication::Proposal> proposal =
+      tablet_.replica().ProposePrepared(std::move(write.prepared_command));
+  if (proposal.ok()) {
+    write.index = proposal->index;
+    MoveFirstWriteToProposals(proposals_.end());
+    return;
+  }
+  // The evaluator now holds the effects of a write that is not in the log.
+  evaluation_.reset();
+  const proto::TabletError error = tablet_.replica().MakeNotLeaderError();
+  while (!queue_.empty()) RefuseFirstWrite(error);
+}
+
+void WritePipeline::OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors) {
+  while (!proposals_.empty() && proposals_.front().index == index) {
+    const Write& write = proposals_.front();
+    if (write.is_indexed) UnindexProposedRows(write);
+    write.call->AddOutcome(write.write_index, timestamp, row_errors);
+    proposal_writer_ids_.erase(std::ranges::find(proposal_writer_ids_, write.identity.writer_id));
+    proposals_.pop_front();
+  }
+  if (proposals_.empty()) proposal_writer_ids_.clear();  // Frees its allocation.
+  if (alterations_.empty() || alterations_.front().index != index) return;
+  alterations_.front().on_done(std::nullopt);
+  alterations_.pop_front();
+  if (IsIdle()) return;
+  ServerContext& context = tablet_.context();
+  context.runtime.executor.Post([&context, tablet_id = tablet_.id()] {
+    if (Tablet* tablet = context.tablets.FindTablet(tablet_id)) tablet->pipeline().ProcessQueue();
+  });
+}
+
+void WritePipeline::Abort(const proto::TabletError& error) {
+  evaluation_.reset();
+  proposed_rows_ = {};
+  proposal_writer_ids_.clear();
+  for (const Write& write : std::exchange(proposals_, {})) {
+    write.call->AddError(write.write_index, error, /*was_not_logged=*/false);
+  }
+  while (!queue_.empty()) RefuseFirstWrite(error);
+  for (Alteration& alteration : std::exchange(alterations_, {})) alteration.on_done(error);
+}
+
+}  // namespace nyala::tserver

@@ -1,0 +1,48 @@
+// Serves Write: admits requests, and hands each tablet's rows to its WritePipeline.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proto/tserver.pb.h"
+#include "rpc/rpc_server.h"
+#include "tserver/server_context.h"
+#include "tserver/write/write_admission.h"
+#include "tserver/write/write_pipeline.h"
+
+namespace nyala::tserver {
+
+class WriteService {
+ public:
+  WriteService(ServerContext& context, rpc::RpcServer& rpc_server);
+
+  uint64_t GetBytesInFlight() const { return admission_.bytes_in_flight()->byte_count; }
+
+  // Called once the storage engine exists.
+  void Start() { admission_.WatchMemtables(); }
+
+ private:
+  struct TabletWrite {
+    TabletId tablet_id;
+    WriteAttempt attempt;
+  };
+
+  void HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call);
+
+  // Returns the error for a request that waiting cannot help.
+  std::optional<proto::TabletError> CheckRequest(const proto::WriteRequest& request);
+
+  // Answers and removes the writes to tablets that this server does not lead.
+  void RedirectWrites(std::vector<TabletWrite>& writes);
+  void RefuseWrites(std::vector<TabletWrite>& writes, const proto::TabletError& error);
+  void PrepareWritesInParallel(std::vector<TabletWrite>& writes);
+  void PrefetchTablets(std::span<const TabletWrite> writes) const;
+  void SubmitWrites(std::vector<TabletWrite>& writes, ServerId suspect_server_id);
+
+  ServerContext& context_;
+  WriteAdmission admission_;
+  Metric& request_counter_;
+};
+
+}  // namespace nyala::tserver

@@ -1,0 +1,82 @@
+#include "tserver/write/writer_registry.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/coding.h"
+
+namespace nyala::tserver {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr int64_t kBytesPerWriter = 64;  // With the hash table's unused slots.
+
+}  // namespace
+
+bool WriterRegistry::IsExpired(WriterId writer_id, uint64_t sequence_number,
+                               Timestamp issue_timestamp) const {
+  if (issue_timestamp < retry_floor_) return true;
+  const auto writer = writers_.find(writer_id);
+  return writer != writers_.end() && sequence_number < writer->second.watermark;
+}
+
+void WriterRegistry::NoteWrite(const WriteIdentity& identity) {
+  Writer& writer = writers_[identity.writer_id];
+  writer.watermark = std::max(writer.watermark, identity.watermark);
+  writer.max_issue_timestamp = std::max(writer.max_issue_timestamp, identity.issue_timestamp);
+  writer.idle_since = MonotonicTime::max();
+  ++change_count_;
+}
+
+void WriterRegistry::ExpireWriters(MonotonicTime now, Duration lifetime) {
+  for (auto& [writer_id, writer] : writers_) {
+    writer.idle_since = std::min(writer.idle_since, now);
+    if (now - writer.idle_since >= lifetime) {
+      retry_floor_ = std::max(retry_floor_, writer.max_issue_timestamp + 1);
+    }
+  }
+  const size_t erased_count = absl::erase_if(
+      writers_, [&](const auto& entry) { return entry.second.max_issue_timestamp < retry_floor_; });
+  if (erased_count == 0) return;
+  writers_.rehash(0);
+  ++change_count_;
+}
+
+std::string WriterRegistry::Encode() const {
+  std::vector<std::pair<WriterId, Writer>> writers(writers_.begin(), writers_.end());
+  std::ranges::sort(writers, {}, &std::pair<WriterId, Writer>::first);
+  std::string bytes;
+  AppendVarint(bytes, kFormatVersion, retry_floor_, writers.size());
+  for (const auto& [writer_id, writer] : writers) {
+    AppendFixed(bytes, writer_id.value());
+    AppendFixed(bytes, writer.max_issue_timestamp);
+    AppendVarint(bytes, writer.watermark);
+  }
+  return bytes;
+}
+
+absl::Status WriterRegistry::Merge(std::string_view bytes) {
+  if (bytes.empty()) return absl::OkStatus();
+  ByteReader reader(bytes);
+  if (reader.ReadVarint() != kFormatVersion) reader.MarkFailed();
+  const Timestamp retry_floor = reader.ReadVarint();
+  std::vector<WriteIdentity> identities(reader.ReadCount());
+  for (WriteIdentity& identity : identities) {
+    identity.writer_id = WriterId(reader.ReadFixed<uint64_t>());
+    identity.issue_timestamp = reader.ReadFixed<uint64_t>();
+    identity.watermark = reader.ReadVarint();
+  }
+  if (!reader.ok() || !reader.empty()) {
+    return absl::DataLossError("the writers' watermarks are malformed");
+  }
+  retry_floor_ = std::max(retry_floor_, retry_floor);
+  for (const WriteIdentity& identity : identities) NoteWrite(identity);
+  ++change_count_;
+  return absl::OkStatus();
+}
+
+int64_t WriterRegistry::GetMemoryBytes() const {
+  return record_bytes_ + static_cast<int64_t>(writers_.size()) * kBytesPerWriter;
+}
+
+}  // namespace nyala::tserver
