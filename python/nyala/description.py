@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala.errors import InvalidArgument
+from nyala.type_names import format_type
 from nyala.values import ColumnCodec, Physical, load_time_zone
 
 # (lower, upper). A bound is a value, a tuple of values for several columns, or None for unbounded.
@@ -80,8 +81,8 @@ class TableDescription:
         for name, expected_type in expected_types:
             if name in self.codecs and self.codecs[name].type != expected_type:
                 raise InvalidArgument(
-                    f"column {name!r} of table {self.name!r} was {expected_type}, "
-                    f"and is now {self.codecs[name].type}; scan the table again"
+                    f"column {name!r} of table {self.name!r} was {format_type(expected_type)}, "
+                    f"and is now {format_type(self.codecs[name].type)}; scan the table again"
                 )
 
     def check_keys(self, keys: list[dict[str, Any]]) -> None:

@@ -19,6 +19,7 @@ from typing import Any
 import pyarrow as pa
 
 from nyala.errors import InvalidArgument
+from nyala.type_names import format_type
 
 Physical = None | bool | int | float | str | bytes | tuple[int, int]
 
@@ -53,7 +54,8 @@ class ColumnCodec:
         except (TypeError, ValueError, ArithmeticError) as error:
             reason = f": {error}" if type(error) is ValueError and error.args else ""
             raise InvalidArgument(
-                f"column {self.name!r} ({self.type}) cannot hold {_format_value(value)}{reason}"
+                f"column {self.name!r} ({format_type(self.type)}) cannot hold "
+                f"{_format_value(value)}{reason}"
             ) from None
 
     def decode(self, value: Physical) -> Any:

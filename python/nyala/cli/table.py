@@ -19,8 +19,9 @@ from nyala.cli.rows import print_rows
 from nyala.cli.table_files import export_table, import_files
 from nyala.client import Client
 from nyala.description import TableDescription
-from nyala.files.definitions import TYPE_NAMES, export_definition
+from nyala.files.definitions import export_definition
 from nyala.files.formatting import format_as_text, format_json_objects
+from nyala.type_names import TYPE_NAMES
 
 name_argument = click.argument("name", metavar="TABLE")
 default_option = click.option(

@@ -24,13 +24,13 @@ from nyala.cli.rows import format_row_count
 from nyala.cli.table_arguments import parse_field
 from nyala.client import Client
 from nyala.errors import AlreadyExists, Error, NotFound
-from nyala.files.definitions import format_type
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import create_table_for_files, import_file, open_source
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
+from nyala.type_names import format_type
 from nyala.writing import Operation
 
 MAX_PRINTED_REJECTION_COUNT = 100

@@ -16,30 +16,8 @@ from nyala.files.formatting import format_as_text
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import parse_column
 from nyala.table import Table
+from nyala.type_names import TYPE_NAMES, TYPES_BY_NAME, format_type
 from nyala.values import load_time_zone
-
-TYPES_BY_NAME = {
-    "bool": pa.bool_(),
-    "int8": pa.int8(),
-    "int16": pa.int16(),
-    "int32": pa.int32(),
-    "int64": pa.int64(),
-    "float32": pa.float32(),
-    "float64": pa.float64(),
-    "string": pa.string(),
-    "binary": pa.binary(),
-    "date": pa.date32(),
-    "timestamp": pa.timestamp("us"),
-}
-TYPE_NAMES = f"{', '.join(TYPES_BY_NAME)}, timestamp[ZONE], decimal128(PRECISION,SCALE)"
-
-
-def format_type(data_type: pa.DataType) -> str:
-    if pa.types.is_decimal(data_type):
-        return f"decimal128({data_type.precision},{data_type.scale})"
-    if pa.types.is_timestamp(data_type) and data_type.tz:
-        return f"timestamp[{data_type.tz}]"
-    return next(name for name, each in TYPES_BY_NAME.items() if each == data_type)
 
 
 def parse_type(text: str) -> pa.DataType:

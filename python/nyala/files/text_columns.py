@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from nyala.errors import InvalidArgument
 from nyala.files import spellings
 from nyala.files.spellings import AmbiguousText, Conventions, parse_text
+from nyala.type_names import format_type
 from nyala.values import ColumnCodec
 
 SAMPLE_VALUE_COUNT = 32
@@ -91,7 +92,8 @@ def parse_column(
             value, message = None, str(error)
         except ValueError as error:
             quoted_text = repr(text[:MAX_QUOTED_LENGTH])
-            message = f"column {field.name!r} ({field.type}) cannot hold {quoted_text}: {error}"
+            column = f"column {field.name!r} ({format_type(field.type)})"
+            message = f"{column} cannot hold {quoted_text}: {error}"
         distinct_values.append(value)
         messages.append(message)
     row_messages = pa.array(messages, pa.string()).take(encoded_texts.indices)
