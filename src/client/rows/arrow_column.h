@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "client/rows/value_conversion.h"
@@ -17,6 +18,8 @@ struct ArrowType {
   enum class Layout { kNull, kBits, kFixed, kOffsets32, kOffsets64, kViews };
 
   static absl::StatusOr<ArrowType> Parse(std::string_view format);
+
+  std::string FormatName() const;
 
   std::string format;
   Layout layout = Layout::kFixed;
@@ -32,12 +35,20 @@ struct ArrowType {
 // The Arrow format string of `type`.
 std::string GetArrowFormat(const DataType& type);
 
-// The type of a field: its values', and its indexes' if it is dictionary-encoded.
+// A step from the index of an element to an index in another array.
+struct ArrowEncoding {
+  enum class Kind { kDictionary, kRunEnd };
+
+  Kind kind = Kind::kDictionary;
+  ArrowType index_type;  // Of the dictionary indexes or the run ends.
+};
+
+// The type of a field's values, and the encodings around them.
 struct ArrowField {
   static absl::StatusOr<ArrowField> Parse(const ArrowSchema& schema);
 
   ArrowType type;
-  std::optional<ArrowType> index_type;
+  std::vector<ArrowEncoding> encodings;  // The outermost first.
 };
 
 // Borrows the buffers of an array.
@@ -71,6 +82,24 @@ struct ArrowBuffers {
 
  private:
   std::string_view GetUncommonBytes(const ArrowType& type, size_t buffer_index) const;
+};
+
+// Borrows the arrays of an ArrowField.
+struct ArrowColumn {
+  static absl::StatusOr<ArrowColumn> Create(const ArrowField& field, const ArrowArray& array,
+                                            int64_t parent_offset, int64_t length);
+
+  // Returns the index in `values` of element `index`, or nullopt if an encoding makes it null.
+  absl::StatusOr<std::optional<size_t>> ResolveIndex(const ArrowField& field, size_t index) const;
+
+  struct Indexes {
+    ArrowBuffers buffers;
+    size_t logical_offset = 0;  // Of a run-end encoded array.
+    size_t value_count = 0;     // The length of the array that the indexes refer to.
+  };
+
+  ArrowBuffers values;
+  std::vector<Indexes> indexes;  // For each of the field's encodings.
 };
 
 }  // namespace nyala::client

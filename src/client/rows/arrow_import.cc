@@ -9,6 +9,7 @@ namespace nyala {
 namespace {
 
 using client::ArrowBuffers;
+using client::ArrowColumn;
 using client::ArrowField;
 using client::ArrowType;
 using client::RowEncoder;
@@ -25,26 +26,21 @@ bool AreZonesCompatible(std::string_view left, std::string_view right) {
   return zone == "UTC" || zone == "Etc/UTC" || zone == "+00:00";
 }
 
-struct ChunkColumn {
-  ArrowBuffers values;   // The dictionary, if the field has one.
-  ArrowBuffers indexes;  // Unused without a dictionary.
-};
-
 struct Chunk {
   size_t row_count = 0;
   ArrowBuffers rows;  // Only the validity of the struct itself.
-  std::vector<ChunkColumn> columns;
+  std::vector<ArrowColumn> columns;
   std::shared_ptr<const void> owner;
 };
 
 // Moves one column of one chunk into the encoder's cell, row by row.
 class ColumnReader {
  public:
-  ColumnReader(const ArrowField& field, const ChunkColumn& buffers,
+  ColumnReader(const ArrowField& field, const ArrowColumn& buffers,
                const RowEncoder::Binding& binding)
       : field_(field), buffers_(buffers), column_(*binding.column), cell_(*binding.cell) {
     const ArrowType& type = field.type;
-    is_direct_ = !field.index_type && type.has_cell_layout &&
+    is_direct_ = field.encodings.empty() && type.has_cell_layout &&
                  type.column_type->kind == column_.type.kind && type.scale == column_.type.scale;
   }
 
@@ -59,12 +55,12 @@ class ColumnReader {
   absl::Status ReadAndConvert(size_t row_index) {
     cell_ = schema::Cell::MakeNull();
     size_t index = row_index;
-    if (field_.index_type) {
-      if (buffers_.indexes.IsNull(row_index)) return absl::OkStatus();
-      index = static_cast<size_t>(buffers_.indexes.GetValue(*field_.index_type, row_index).number);
-      if (index >= buffers_.values.length) {
-        return schema::MakeColumnError(column_, "the dictionary index is out of range");
-      }
+    if (!field_.encodings.empty()) {
+      const absl::StatusOr<std::optional<size_t>> resolved = buffers_.ResolveIndex(field_, index);
+      if (!resolved.ok()) return schema::MakeColumnError(column_, resolved.status().message());
+      const std::optional<size_t> value_index = *resolved;
+      if (!value_index) return absl::OkStatus();
+      index = *value_index;
     }
     if (field_.type.layout == ArrowType::Layout::kNull || buffers_.values.IsNull(index)) {
       return absl::OkStatus();
@@ -78,7 +74,7 @@ class ColumnReader {
 
  private:
   const ArrowField& field_;
-  const ChunkColumn buffers_;
+  const ArrowColumn buffers_;
   const Column& column_;
   schema::Cell& cell_;
   bool is_direct_ = false;
@@ -122,7 +118,8 @@ class ArrowRowSource : public client::RowSource {
       chunk.rows.validity = static_cast<const uint8_t*>(array->buffers[0]);
     }
     for (size_t index = 0; index < fields_.size(); ++index) {
-      absl::StatusOr<ChunkColumn> column = ImportColumn(fields_[index], *array, index);
+      absl::StatusOr<ArrowColumn> column = ArrowColumn::Create(
+          fields_[index], *array->children[index], array->offset, array->length);
       if (!column.ok()) return AddColumnName(names_[index], column.status());
       chunk.columns.push_back(*column);
     }
@@ -143,10 +140,9 @@ class ArrowRowSource : public client::RowSource {
       return absl::OkStatus();
     }
     return schema::MakeColumnError(
-        column,
-        absl::StrCat("its type is ", schema::FormatType(column.type), ", but the rows have ",
-                     type.column_type ? schema::FormatType(*type.column_type) : type.format,
-                     is_convertible ? "; add or remove their time zone first" : ""));
+        column, absl::StrCat("its type is ", schema::FormatType(column.type),
+                             ", but the rows have ", type.FormatName(),
+                             is_convertible ? "; add or remove their time zone first" : ""));
   }
 
   size_t EstimateStringBytes() const override {
@@ -154,8 +150,8 @@ class ArrowRowSource : public client::RowSource {
     for (const Chunk& chunk : chunks_) {
       for (size_t index = 0; index < fields_.size() && chunk.row_count > 0; ++index) {
         const ArrowType& type = fields_[index].type;
-        if (fields_[index].index_type || (type.layout != ArrowType::Layout::kOffsets32 &&
-                                          type.layout != ArrowType::Layout::kOffsets64)) {
+        if (!fields_[index].encodings.empty() || (type.layout != ArrowType::Layout::kOffsets32 &&
+                                                  type.layout != ArrowType::Layout::kOffsets64)) {
           continue;
         }
         const ArrowBuffers& values = chunk.columns[index].values;
@@ -171,21 +167,6 @@ class ArrowRowSource : public client::RowSource {
   }
 
  private:
-  static absl::StatusOr<ChunkColumn> ImportColumn(const ArrowField& field, const ArrowArray& parent,
-                                                  size_t index) {
-    const ArrowArray& array = *parent.children[index];
-    ChunkColumn column;
-    NYALA_ASSIGN_OR_RETURN(column.values,
-                           ArrowBuffers::Create(field.index_type ? *field.index_type : field.type,
-                                                array, parent.offset, parent.length));
-    if (!field.index_type) return column;
-    if (array.dictionary == nullptr) return absl::InvalidArgumentError("the dictionary is missing");
-    column.indexes = column.values;
-    NYALA_ASSIGN_OR_RETURN(column.values, ArrowBuffers::Create(field.type, *array.dictionary, 0,
-                                                               array.dictionary->length));
-    return column;
-  }
-
   void EmitChunk(const Chunk& chunk, RowEncoder& encoder) const {
     std::vector<ColumnReader> readers;
     readers.reserve(encoder.bindings().size());
@@ -246,8 +227,8 @@ absl::StatusOr<std::vector<Column>> ImportArrowSchema(const ArrowSchema& schema)
     NYALA_ASSIGN_OR_RETURN(const ArrowField field, ArrowField::Parse(child));
     if (!field.type.column_type) {
       return AddColumnName(
-          name, absl::InvalidArgumentError(absl::StrCat("no column type fits the Arrow format '",
-                                                        field.type.format, "'")));
+          name, absl::InvalidArgumentError(
+                    absl::StrCat("no column type fits the Arrow type ", field.type.FormatName())));
     }
     columns.push_back({.name = name,
                        .type = *field.type.column_type,

@@ -90,7 +90,9 @@ std::string FormatValue(const SourceValue& value) {
     case Kind::kFloat:
       return absl::StrFormat("%.17g", value.floating_point);
     case Kind::kInstant:
-      return absl::StrCat(FormatDecimal(value.number, 9), " seconds since the Unix epoch");
+      return FormatInstant(value.number);
+    case Kind::kWideDecimal:
+      return "a decimal of more than 38 digits";
     case Kind::kBytes:
       break;
   }

@@ -11,11 +11,12 @@ namespace nyala::client {
 
 struct SourceValue {
   enum class Kind {
-    kBool,     // `number` is 0 or 1.
-    kExact,    // An integer or a decimal: `number` / 10^`scale`.
-    kFloat,    // `floating_point`.
-    kInstant,  // A date or a timestamp: `number` nanoseconds since the Unix epoch.
-    kBytes,    // `bytes`.
+    kBool,         // `number` is 0 or 1.
+    kExact,        // An integer or a decimal: `number` / 10^`scale`.
+    kFloat,        // `floating_point`.
+    kInstant,      // A date or a timestamp: `number` nanoseconds since the Unix epoch.
+    kBytes,        // `bytes`.
+    kWideDecimal,  // One that exceeds 128 bits, and so fits no column.
   };
 
   static constexpr int64_t kNanosPerMicro = 1000;

@@ -29,8 +29,7 @@ std::string FormatKeyCell(const DataType& type, std::string_view bytes) {
   const int64_t number = std::get<int64_t>(value);
   if (type.kind == TypeKind::kDate) return absl::FormatCivilTime(absl::CivilDay(1970) + number);
   if (type.kind != TypeKind::kTimestamp) return absl::StrCat(number);
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixMicros(number),
-                          absl::UTCTimeZone());
+  return FormatInstant(schema::Int128{number} * 1000);
 }
 
 }  // namespace
@@ -44,6 +43,14 @@ std::string FormatDecimal(schema::Int128 unscaled, int scale) {
     digits.insert(digits.size() - scale, 1, '.');
   }
   return absl::StrCat(unscaled < 0 ? "-" : "", digits);
+}
+
+std::string FormatInstant(schema::Int128 unix_nanos) {
+  constexpr int64_t kNanosPerSecond = 1'000'000'000;
+  const absl::Time time =
+      absl::FromUnixSeconds(static_cast<int64_t>(unix_nanos / kNanosPerSecond)) +
+      absl::Nanoseconds(static_cast<int64_t>(unix_nanos % kNanosPerSecond));
+  return absl::FormatTime("%E4Y-%m-%dT%H:%M:%E*SZ", time, absl::UTCTimeZone());
 }
 
 std::string FormatKey(const schema::Schema& schema, std::string_view encoded_key) {

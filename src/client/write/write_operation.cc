@@ -32,9 +32,7 @@ void WriteOperation::RecordApplied(size_t row_count, Timestamp timestamp) {
 void WriteOperation::RecordRejected(size_t row_index, RowError::Code code,
                                     const std::string& problem) {
   ++resolved_row_count_;
-  row_errors_.push_back(
-      {row_index, code,
-       absl::StrCat("table '", encoded_rows_->table().name, "', row ", row_index, ": ", problem)});
+  row_errors_.push_back({row_index, code, problem});
 }
 
 void WriteOperation::RecordInvalid(size_t row_index) {
@@ -75,8 +73,9 @@ void WriteOperation::Finish(Timestamp timestamp) {
     std::ranges::sort(result.row_errors, {}, &RowError::index);
     result.outcome = WriteOutcome::kRowErrors;
     result.status = absl::InvalidArgumentError(
-        absl::StrCat(result.row_errors.size(), " of ", row_count_,
-                     " rows were rejected; the first: ", result.row_errors.front().message));
+        absl::StrCat(result.row_errors.size(), " of ", row_count_, " rows were rejected by table '",
+                     encoded_rows_->table().name, "'; the first is row ",
+                     result.row_errors.front().index, ": ", result.row_errors.front().message));
   }
   SetResult(std::move(result));
 }

@@ -42,13 +42,12 @@ TEST_F(WriteTest, ReportsRowErrorsByTheCallersIndexes) {
                  Field(&RowError::message, HasSubstr(message_part)));
   };
   EXPECT_EQ(result.outcome, WriteOutcome::kRowErrors);
-  EXPECT_THAT(
-      result.row_errors,
-      ElementsAre(is_error(0, RowError::Code::kKeyExists, "(id=150) already exists"),
-                  is_error(2, RowError::Code::kInvalidValue, "'events', row 2: column 'amount'"),
-                  is_error(3, RowError::Code::kNoRange, "(id=900)"),
-                  is_error(4, RowError::Code::kKeyExists, "(id=7)"),
-                  is_error(5, RowError::Code::kInvalidValue, "column 'id'")));
+  EXPECT_THAT(result.row_errors,
+              ElementsAre(is_error(0, RowError::Code::kKeyExists, "(id=150) already exists"),
+                          is_error(2, RowError::Code::kInvalidValue, "column 'amount'"),
+                          is_error(3, RowError::Code::kNoRange, "(id=900)"),
+                          is_error(4, RowError::Code::kKeyExists, "(id=7)"),
+                          is_error(5, RowError::Code::kInvalidValue, "column 'id'")));
   EXPECT_EQ(client().GetAmount(8), 1);
 }
 
