@@ -91,3 +91,22 @@ around, as with the common end date 9999-12-31; reading them as microseconds tru
 instead, so they are read in both units and compared. pandas keeps a named range index only in its
 metadata, and an unnamed index of labels or times was dropped with the unnamed row numbers. The first
 file's type decided a column, so an all-null first file made it text.
+
+## Files with no natural key
+
+| Key | Finding |
+|---|---|
+| All columns | Equal rows collapse, and floats and nulls cannot be in a key. |
+| A counter that continues from the table's maximum | Two imports at once collide. After an interrupted import, the advised repetition stores rows twice. |
+| The file's name and the row number | With `--upsert`, tomorrow's `data.csv` overwrites today's rows. |
+| A hash of the name, the partition values and the contents, and the row number (chosen) | Costs one more pass over the file. A corrected file counts as a new one. |
+
+These were compared by reasoning, not built. Without a key, nothing names the header row. The existing rule,
+the widest row, would have taken a malformed data row for the header and skipped all rows above it. So such a
+file's header is its first row that is no title, and a file whose rows are wider than that is refused.
+
+## Formatted numbers
+
+`$19.99`, `5%` and `1 234` made a column text, and `1,234,567` made it a float. They are now numbers, with the same
+replacements in the inference and in the parser. Dropping the sign loses nothing only if the whole column has one
+currency, so each block reports its signs along with its types.

@@ -1,6 +1,7 @@
 """An import keeps every column and value of other programs' files, and adds no row."""
 
 import json
+import re
 import uuid
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
@@ -14,7 +15,7 @@ import pytest
 import nyala
 from nyala.files.importing import infer_schema, open_source
 from nyala.files.partitions import list_data_files
-from nyala.files.source import ReadOptions
+from nyala.files.source import GENERATED_KEY, ReadOptions
 from support.tables import list_rows
 
 UUID = uuid.UUID("0f8fad5b-d9cb-469f-a165-70867728950e")
@@ -157,3 +158,51 @@ def test_sql_finds_rows_of_a_partitioned_directory(run_nyala, client, table_name
     assert list_rows(client.open_table(table_name)) == expected
     result = run_nyala("sql", f"FROM {table_name} WHERE id = '{UUID}'", "--json")
     assert json.loads(result.stdout) == expected
+
+
+@pytest.mark.parametrize("flavor", [None, "spark"])
+def test_nanoseconds_are_dropped_only_on_request(tmp_path, flavor):
+    values = pa.array([1000, 1001, -1], pa.timestamp("ns"))
+    pq.write_table(pa.table({"id": [1, 2, 3], "at": values}), tmp_path / "a.parquet", flavor=flavor)
+    rejections = read_path(tmp_path)[1]
+    assert list(rejections) == [2, 3] and "--truncate-nanoseconds" in rejections[2]
+    rows, rejections = read_path(tmp_path, truncate_nanoseconds=True)
+    assert [row["at"] for row in rows] == pa.array([1, 1, -1], pa.timestamp("us")).to_pylist()
+    assert not rejections
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_names"),
+    [
+        ("city,pieces\nOslo,3\nLyon,4,extra\n", ["city", "pieces"]),
+        ("Report\n\ncity;weight\nOslo;1,5\nLyon;2,5\n", ["city", "weight"]),
+        ("Report,,\ncity,2026,2027\nOslo,3,4\n", ["city", "2026", "2027"]),
+        ("city\nOslo\nParis; TX\n", ["city"]),
+        ("1,2\n3,4\n", None),
+        ("city,pieces\nfirst,Oslo,3\nsecond,Lyon,4\n", None),
+    ],
+)
+def test_header_of_a_file_without_a_key(tmp_path, text, expected_names):
+    path = tmp_path / "rows.csv"
+    path.write_text(text)
+    if expected_names is None:
+        with pytest.raises(nyala.InvalidArgument, match="no header"):
+            open_source(path, ReadOptions(), GENERATED_KEY)
+    else:
+        assert open_source(path, ReadOptions(), GENERATED_KEY).list_stored_names() == expected_names
+
+
+@pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
+def test_files_without_a_key_keep_equal_rows_and_load_once(
+    run_nyala, client, table_name, tmp_path, suffix
+):
+    paths = [tmp_path / f"{index}.{suffix}" for index in range(3)]
+    for path in paths:
+        duckdb.sql(f"COPY (SELECT 'Oslo' AS city, 3 AS pieces FROM range(2)) TO '{path}'")
+    run_nyala("table", "import", table_name, *paths[:2], "--create")
+    errors = run_nyala("table", "import", table_name, *paths[1:], exit_code=1).stderr.splitlines()
+    assert [len(re.findall(r"(?:row|line) \d", line)) for line in errors[:2]] == [1, 1]
+    run_nyala("table", "export", table_name, paths[0])
+    run_nyala("table", "import", table_name, paths[0], "--upsert")
+    rows = client.open_table(table_name).scan(["city", "pieces"]).to_arrow().to_pylist()
+    assert rows == [{"city": "Oslo", "pieces": 3}] * 6

@@ -9,7 +9,7 @@ from rich.cells import cell_len
 
 from nyala.cli.output import escape_control_characters
 from nyala.files.exporting import write_csv
-from nyala.files.formatting import format_as_text, format_json_objects
+from nyala.files.formatting import format_for_terminal, format_json_objects
 
 # The first rows set the widths of the columns. A later, longer value shifts the rest of its line.
 MEASURED_ROW_COUNT = 1000
@@ -43,7 +43,7 @@ def _print_json_array(batches: Iterable[pa.RecordBatch]) -> None:
 
 def _format_rows(batches: Iterable[pa.RecordBatch]) -> Iterator[tuple[str, ...]]:
     for batch in batches:
-        columns = [format_as_text(values).fill_null("NULL").to_pylist() for values in batch.columns]
+        columns = list(map(format_for_terminal, batch.columns))
         yield from zip(*(map(escape_control_characters, texts) for texts in columns), strict=True)
 
 

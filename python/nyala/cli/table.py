@@ -20,7 +20,7 @@ from nyala.cli.table_files import export_table, import_files
 from nyala.client import Client
 from nyala.description import TableDescription
 from nyala.files.definitions import export_definition
-from nyala.files.formatting import format_as_text, format_json_objects
+from nyala.files.formatting import format_for_terminal, format_json_objects
 from nyala.type_names import TYPE_NAMES
 
 name_argument = click.argument("name", metavar="TABLE")
@@ -215,7 +215,7 @@ def get_row(client: Client, name: str, key_texts: list[str], as_json: bool) -> N
     if as_json:
         click.echo(format_json_objects(batch)[0].as_py())
         return
-    texts = [format_as_text(values).fill_null("NULL")[0].as_py() for values in batch.columns]
+    texts = [format_for_terminal(values)[0] for values in batch.columns]
     print_table(["Column", "Value"], zip(batch.schema.names, texts, strict=True))
 
 

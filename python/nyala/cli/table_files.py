@@ -73,7 +73,12 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
     type=click.Path(exists=True, path_type=Path),
 )
 @click.option("--create", "should_create", is_flag=True, help="Create the table from the files.")
-@click.option("--primary-key", metavar="COLUMN,...", callback=split_names, help="With --create.")
+@click.option(
+    "--primary-key",
+    metavar="COLUMN,...",
+    callback=split_names,
+    help="With --create. Default: two new columns that identify the file and the row.",
+)
 @click.option(
     "--column",
     "column_texts",
@@ -106,6 +111,11 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
     default="reject",
     show_default=True,
     help="What to do with a CSV row that looks like a spreadsheet's total.",
+)
+@click.option(
+    "--truncate-nanoseconds",
+    is_flag=True,
+    help="Round timestamps down to microseconds; do not reject their rows.",
 )
 @click.option("--ignore-unknown-columns", is_flag=True)
 @click.option(
@@ -247,7 +257,7 @@ def _open_target_table(client: Client, name: str, should_create: bool) -> Table 
     except NotFound as error:
         if should_create:
             return None
-        raise NotFound(f"{error}; --create --primary-key COLUMN,... creates it") from None
+        raise NotFound(f"{error}; --create creates it") from None
     if should_create:
         raise AlreadyExists(f"table {name!r} exists; leave out --create to add rows to it")
     return table

@@ -5,21 +5,26 @@ unless the file quotes every cell.
 """
 
 import codecs
-import csv
-import io
 import itertools
 import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
 from nyala.errors import InvalidArgument
+from nyala.files.csv_header import (
+    HEADER_SEARCH_ROW_COUNT,
+    Header,
+    find_header_by_key,
+    find_header_by_width,
+)
 from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
 from nyala.files.source import (
+    GENERATED_KEY,
     Chunk,
     ReadOptions,
     Rejection,
@@ -27,26 +32,17 @@ from nyala.files.source import (
     combine_batches,
     list_true_indexes,
     map_in_parallel,
-    normalize_name,
 )
-from nyala.files.text_columns import is_blank, list_possible_types
+from nyala.files.text_columns import is_blank
 from nyala.files.total_rows import find_total_rows
+from nyala.files.type_inference import PossibleTypes, list_possible_types
 
 DELIMITERS = ",;\t|"
 HEADER_SEARCH_BYTES = 512 << 10
-HEADER_SEARCH_ROW_COUNT = 100
 MAX_QUOTED_CELL_BYTES = 32 << 20
 TEXT_TYPES = (pa.string(), pa.binary())
 
 Result = TypeVar("Result")
-
-
-class Header(NamedTuple):
-    delimiter: str
-    names: list[str]
-    row_number: int
-    byte_count: int  # Up to the end of the header row.
-    is_padded: bool  # Whether a space follows every delimiter, as in "id, name".
 
 
 class CsvSource(Source):
@@ -93,11 +89,16 @@ class CsvSource(Source):
 
         def list_chunk_types(chunk: Chunk) -> dict[str, Any]:
             names = [name for name in self._names if name not in text_names]
-            return {name: list_possible_types(chunk.batch[name]) for name in names}
+            return {
+                name: list_possible_types(chunk.batch[name], self._get_conventions(name))
+                for name in names
+            }
 
         yield dict.fromkeys(self._names)
         for types_by_name, _ in self._map_chunks(list_chunk_types):
-            text_names.update(name for name, types in types_by_name.items() if types == set())
+            text_names.update(
+                name for name, types in types_by_name.items() if types == PossibleTypes()
+            )
             yield types_by_name
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
@@ -109,22 +110,25 @@ class CsvSource(Source):
             text = codecs.getincrementaldecoder("utf-8")().decode(data[:HEADER_SEARCH_BYTES])
         except UnicodeError:
             raise self.create_encoding_error() from None
-        key_names = set(map(normalize_name, primary_key))
-        headers = [
-            header
-            for delimiter in self.options.delimiter or DELIMITERS
-            for header in _list_leading_rows(text, delimiter)
-            if key_names <= set(map(normalize_name, header.names))
-        ]
-        if not headers:
-            if "\0" in text[:100]:
-                raise self.create_encoding_error()
-            raise InvalidArgument(
-                f"{self.path} has no header: none of its first {HEADER_SEARCH_ROW_COUNT} rows "
-                f"names the primary key columns ({', '.join(primary_key)}); if its separator is "
-                "not a comma, semicolon, tab or bar, pass --delimiter"
-            )
-        return max(headers, key=lambda header: (sum(map(bool, header.names)), -header.row_number))
+        delimiters = self.options.delimiter or DELIMITERS
+        has_key = tuple(primary_key) != GENERATED_KEY
+        header = (
+            find_header_by_key(text, delimiters, primary_key)
+            if has_key
+            else find_header_by_width(text, delimiters)
+        )
+        if header is not None:
+            return header
+        if "\0" in text[:100]:
+            raise self.create_encoding_error()
+        columns = (
+            f"the primary key columns ({', '.join(primary_key)})" if has_key else "every column"
+        )
+        raise InvalidArgument(
+            f"{self.path} has no header: none of its first {HEADER_SEARCH_ROW_COUNT} rows "
+            f"names {columns}; if its separator is not a comma, semicolon, tab or bar, "
+            "pass --delimiter"
+        )
 
     def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
         """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
@@ -263,23 +267,6 @@ def _find_end(data: bytes) -> int:
         quote_count -= data.count(b'"', previous_end, end)
         end = previous_end
     return end or (last_end if len(data) > MAX_QUOTED_CELL_BYTES else 0)
-
-
-def _list_leading_rows(text: str, delimiter: str) -> Iterator[Header]:
-    lines = list(io.StringIO(text, newline=""))
-    rows = csv.reader(
-        (line.removeprefix("\ufeff") for line in lines),
-        delimiter=delimiter,
-        skipinitialspace=delimiter != " ",
-    )
-    try:
-        for index, cells in enumerate(itertools.islice(rows, HEADER_SEARCH_ROW_COUNT)):
-            byte_count = len("".join(lines[: rows.line_num]).encode())
-            is_padded = 0 < len(cells) - 1 <= lines[rows.line_num - 1].count(f"{delimiter} ")
-            names = [cell.strip() for cell in cells]
-            yield Header(delimiter, names, index + 1, byte_count, is_padded)
-    except csv.Error:  # With the wrong delimiter, a cell can exceed the csv module's limit.
-        return
 
 
 def _list_blank_rows(batch: pa.RecordBatch, needs_visible_text: bool) -> list[int]:

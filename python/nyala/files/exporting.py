@@ -1,5 +1,6 @@
 """Writes a snapshot of a table to a file."""
 
+import itertools
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator
@@ -7,7 +8,6 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 import pyarrow.parquet
 
 from nyala.description import TableDescription
@@ -58,7 +58,7 @@ def export_scan(
                 delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
                 write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
             else:
-                _write_json_lines(stream, read_batches())
+                _write_lines(stream, read_batches(), format_json_objects)
         replace_durably(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)
@@ -74,31 +74,31 @@ def write_csv(
     """Quotes all text, so that the empty string differs from null, which is an empty cell."""
 
     def format_column(values: pa.Array) -> pa.Array:
-        if is_unquoted_in_csv(values.type):
-            return values
         texts = format_as_text(values)
-        return escape_formulas(texts) if should_escape_formulas else texts
+        if not is_unquoted_in_csv(values.type):
+            texts = escape_formulas(texts) if should_escape_formulas else texts
+            texts = pc.binary_join_element_wise(
+                '"', pc.replace_substring(texts, '"', '""'), '"', ""
+            )
+        return texts.fill_null("")
 
-    names = format_column(pa.array(schema.names, pa.string())).to_pylist()
+    def format_rows(batch: pa.RecordBatch) -> pa.Array:
+        return pc.binary_join_element_wise(*map(format_column, batch.columns), delimiter)
 
-    def format_batch(batch: pa.RecordBatch, include_header: bool = False) -> pa.Buffer:
-        buffer = pa.BufferOutputStream()
-        options = pyarrow.csv.WriteOptions(include_header=include_header, delimiter=delimiter)
-        text_batch = pa.record_batch(list(map(format_column, batch.columns)), names=names)
-        pyarrow.csv.write_csv(text_batch, buffer, options)
-        return buffer.getvalue()
-
-    stream.write(format_batch(pa.RecordBatch.from_pylist([], schema), include_header=True))
-    for buffer in map_in_parallel(format_batch, batches):
-        stream.write(buffer)
+    header = pa.record_batch([[name] for name in schema.names], names=schema.names)
+    _write_lines(stream, itertools.chain([header], batches), format_rows)
 
 
-def _write_json_lines(stream: pa.NativeFile, batches: Iterable[pa.RecordBatch]) -> None:
+def _write_lines(
+    stream: pa.NativeFile,
+    batches: Iterable[pa.RecordBatch],
+    format_rows: Callable[[pa.RecordBatch], pa.Array],
+) -> None:
     def format_batch(batch: pa.RecordBatch) -> pa.Buffer:
-        lines = pa.ListArray.from_arrays([0, batch.num_rows], format_json_objects(batch))
+        lines = pa.ListArray.from_arrays([0, batch.num_rows], format_rows(batch))
         return pc.binary_join(lines, "\n")[0].as_buffer()
 
-    for buffer in map_in_parallel(format_batch, batches):
+    for buffer in map_in_parallel(format_batch, filter(len, batches)):
         stream.write(buffer)
         stream.write(b"\n")
 

@@ -2,11 +2,18 @@
 
 import base64
 import json
-import math
+from collections.abc import Callable
 from datetime import timedelta
+from decimal import Decimal
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from nyala.files.extreme_dates import format_extreme_date
+
+BINARY_TYPES = (pa.binary(), pa.large_binary(), pa.binary_view())
+UUID_GROUP_BOUNDS = ((0, 8), (8, 12), (12, 16), (16, 20), (20, 32))
 
 # A spreadsheet runs a cell that starts like this as a formula. An apostrophe in front keeps it
 # text. Text that already has apostrophes there gets one more, so that the escape can be undone.
@@ -37,46 +44,110 @@ def is_unquoted_in_csv(data_type: pa.DataType) -> bool:
 
 
 def format_as_text(values: pa.Array) -> pa.Array:
-    """Binary becomes Base64, and a timestamp ISO 8601, in UTC if it has a time zone."""
+    """Binary becomes Base64, a nested value JSON, and a timestamp ISO 8601 (any zone is UTC)."""
     data_type = values.type
-    if data_type in (pa.binary(), pa.large_binary(), pa.binary_view()):
+    if data_type == pa.uuid():
+        return _format_uuids(values.storage)
+    if isinstance(data_type, pa.BaseExtensionType):
+        return format_as_text(values.storage)
+    if pa.types.is_dictionary(data_type):
+        return format_as_text(values.dictionary_decode())
+    if data_type in BINARY_TYPES or pa.types.is_fixed_size_binary(data_type):
         texts = [each and base64.b64encode(each) for each in values.to_pylist()]
         return pa.array(texts, pa.string())
-    if pa.types.is_timestamp(data_type):
-        texts = values.cast(pa.timestamp(data_type.unit)).cast(pa.string())
-        texts = pc.replace_substring(
-            pc.replace_substring(
-                texts, ".000000", "", max_replacements=int(data_type.unit == "us")
-            ),
-            " ",
-            "T",
+    if pa.types.is_timestamp(data_type) or data_type == pa.date32():
+        return _format_dates(values)
+    if pa.types.is_interval(data_type):
+        return pa.array(
+            [each and _format_interval(each) for each in values.to_pylist()], pa.string()
         )
-        return pc.binary_join_element_wise(texts, "Z", "") if data_type.tz else texts
-    try:
-        return values.cast(pa.string())
-    except pa.ArrowNotImplementedError:  # A list, struct or interval from a SQL query.
-        return pa.array(map(_format_object, values.to_pylist()), pa.string())
+    if pa.types.is_nested(data_type):
+        return pc.if_else(values.is_valid(), _format_nested_values(values), None)
+    texts = values.cast(pa.string())
+    if pa.types.is_decimal(data_type) or pa.types.is_floating(data_type):
+        # pyarrow writes the decimal 0 as 0E-10, and the float 12345678901.5 as 1.23456789015e+10.
+        pattern = "E" if pa.types.is_decimal(data_type) else r"e\+1[0-4]$"
+        mask = pc.match_substring_regex(texts, pattern)
+        return _replace_texts(texts, mask, texts, lambda text: format(Decimal(text), "f"))
+    return texts
 
 
-def _format_object(value: object) -> str | None:
-    if isinstance(value, pa.MonthDayNano):
-        duration = timedelta(days=value.days, microseconds=value.nanoseconds // 1000)
-        sign = "-" if duration < timedelta() else ""
-        return f"{f'{value.months} months, ' if value.months else ''}{sign}{abs(duration)}"
-    if value is None:
-        return None
-    return json.dumps(_convert_to_json(value), default=str, ensure_ascii=False)
+def format_for_terminal(values: pa.Array) -> list[str]:
+    """Null is NULL, so a text is quoted if it is that, or is empty, or has a space at an end."""
+    texts = format_as_text(values)
+    mask = pc.match_substring_regex(texts, r'^(NULL|".*"|)$|^ | $')
+    quoted_texts = _replace_texts(texts, mask, texts, lambda text: f'"{text}"')
+    return list(quoted_texts.fill_null("NULL").to_pylist())
 
 
-def _convert_to_json(value: object) -> object:
-    """Spells the values that JSON lacks as they are spelled outside a list or struct."""
-    if isinstance(value, dict):
-        return {key: _convert_to_json(each) for key, each in value.items()}
-    if isinstance(value, list | tuple):
-        return list(map(_convert_to_json, value))
-    if isinstance(value, bytes):
-        return base64.b64encode(value).decode()
-    return str(value) if isinstance(value, float) and not math.isfinite(value) else value
+def _replace_texts(
+    texts: pa.Array, mask: pa.Array, values: pa.Array, format_value: Callable[[Any], str]
+) -> pa.Array:
+    """Replaces the texts that `mask` selects with format_value() of their `values`."""
+    if mask.true_count == 0:
+        return texts
+    mask = mask.fill_null(False)
+    replacements = pa.array(map(format_value, values.filter(mask).to_pylist()), pa.string())
+    return pc.replace_with_mask(texts, mask, replacements)
+
+
+def _format_dates(values: pa.Array) -> pa.Array:
+    data_type = values.type
+    if data_type == pa.date32():
+        texts, numbers = values.cast(pa.string()), values.cast(pa.int32())
+    else:
+        texts, numbers = (
+            values.cast(pa.timestamp(data_type.unit)).cast(pa.string()),
+            values.cast(pa.int64()),
+        )
+        if data_type.unit == "us":
+            texts = pc.replace_substring(texts, ".000000", "")
+        texts = pc.replace_substring(texts, " ", "T")
+        if data_type.tz:
+            texts = pc.binary_join_element_wise(texts, "Z", "")
+    is_out_of_range = pc.starts_with(texts, "<")  # As in <value out of range: 11248738>.
+    return _replace_texts(
+        texts, is_out_of_range, numbers, lambda number: format_extreme_date(number, data_type)
+    )
+
+
+def _format_interval(value: pa.MonthDayNano) -> str:
+    duration = timedelta(days=value.days, microseconds=value.nanoseconds // 1000)
+    sign = "-" if duration < timedelta() else ""
+    return f"{f'{value.months} months, ' if value.months else ''}{sign}{abs(duration)}"
+
+
+def _format_uuids(values: pa.Array) -> pa.Array:
+    validity, data = values.buffers()
+    buffers = [validity, pa.py_buffer(data.hex().lower())]
+    digits = pa.Array.from_buffers(pa.binary(32), len(values), buffers, offset=values.offset)
+    digits = digits.cast(pa.binary())
+    groups = [pc.binary_slice(digits, start, end) for start, end in UUID_GROUP_BOUNDS]
+    return pc.binary_join_element_wise(*groups, b"-").cast(pa.string())
+
+
+def _format_nested_values(values: pa.Array) -> pa.Array:
+    """The text of a null value is unspecified."""
+    data_type = values.type
+    if pa.types.is_union(data_type):
+        members = (pa.repeat(each.value, 1) if each.is_valid else pa.nulls(1) for each in values)
+        return pa.array([format_as_json(each)[0] for each in members], pa.string())
+    if pa.types.is_struct(data_type):
+        names = [field.name for field in data_type]
+        return _join_json_members(names, values.flatten(), len(values))
+    if is_map := pa.types.is_map(data_type):
+        values = values.cast(pa.list_(pa.struct([data_type.key_field, data_type.item_field])))
+        keys, items = values.flatten().flatten()
+        elements = pc.binary_join_element_wise(
+            _quote_texts(format_as_text(keys)), format_as_json(items), ": "
+        )
+    else:
+        elements = format_as_json(values.flatten())
+    lengths = pc.list_value_length(values).fill_null(0).cast(pa.int32())
+    offsets = pc.cumulative_sum(pa.concat_arrays([pa.array([0], pa.int32()), lengths]))
+    contents = pc.binary_join(pa.ListArray.from_arrays(offsets, elements), ", ")
+    opening, closing = ("{", "}") if is_map else ("[", "]")
+    return pc.binary_join_element_wise(opening, contents, closing, "")
 
 
 def escape_formulas(texts: pa.Array) -> pa.Array:
@@ -95,10 +166,14 @@ def unescape_formulas(texts: pa.Array) -> pa.Array:
 
 def format_json_objects(batch: pa.RecordBatch) -> pa.Array:
     """Returns the text of one JSON object per row. A decimal is a number with all its digits."""
-    if batch.num_columns == 0:
-        return pa.array(["{}"] * batch.num_rows, pa.string())
+    return _join_json_members(batch.schema.names, batch.columns, batch.num_rows)
+
+
+def _join_json_members(names: list[str], columns: list[pa.Array], row_count: int) -> pa.Array:
+    if not names:
+        return pa.array(["{}"] * row_count, pa.string())
     parts = []
-    for index, (name, values) in enumerate(zip(batch.schema.names, batch.columns, strict=True)):
+    for index, (name, values) in enumerate(zip(names, columns, strict=True)):
         parts.append(f"{', ' if index else '{'}{json.dumps(name, ensure_ascii=False)}: ")
         parts.append(format_as_json(values))
     return pc.binary_join_element_wise(*parts, "}", "")
@@ -118,6 +193,5 @@ def format_as_json(values: pa.Array) -> pa.Array:
 
 def _quote_texts(texts: pa.Array) -> pa.Array:
     quoted_texts = pc.binary_join_element_wise('"', texts, '"', "")
-    needs_escapes = pc.match_substring_regex(texts, r'["\\\x00-\x1f\x7f-\x9f]').fill_null(False)
-    escaped_texts = [json.dumps(text) for text in texts.filter(needs_escapes).to_pylist()]
-    return pc.replace_with_mask(quoted_texts, needs_escapes, pa.array(escaped_texts, pa.string()))
+    needs_escapes = pc.match_substring_regex(texts, r'["\\\x00-\x1f\x7f-\x9f]')
+    return _replace_texts(quoted_texts, needs_escapes, texts, json.dumps)

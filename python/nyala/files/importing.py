@@ -14,9 +14,10 @@ from nyala.files.definitions import create_table_from_definition
 from nyala.files.formats import select_format
 from nyala.files.json_source import JsonSource
 from nyala.files.parquet_source import ParquetSource
-from nyala.files.source import ReadOptions, Rejection, Source, find_matching_name
-from nyala.files.text_columns import choose_type
+from nyala.files.source import GENERATED_KEY, ReadOptions, Rejection, Source, find_matching_name
+from nyala.files.type_inference import choose_type
 from nyala.table import Table
+from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
 
 
@@ -64,6 +65,8 @@ def infer_schema(
                 findings.setdefault(name if match is None or match in part else match, []).append(
                     finding
                 )
+    if tuple(primary_key) == GENERATED_KEY:
+        findings |= {name: [pa.int64()] for name in GENERATED_KEY}
     for name in given_names:
         if name not in findings:
             raise InvalidArgument(
@@ -88,9 +91,10 @@ def _unify_types(name: str, data_types: set[pa.DataType]) -> pa.DataType:
         schemas = [pa.schema([(name, each)]) for each in data_types]
         unified_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]
     except pa.ArrowException:
+        type_names = " and ".join(sorted(map(format_type, data_types)))
         raise InvalidArgument(
-            f"column {name!r} has the types {' and '.join(sorted(map(str, data_types)))} in "
-            f"different files; pass --column {name}:TYPE"
+            f"column {name!r} has the types {type_names} in different files; "
+            f"pass --column {name}:TYPE"
         ) from None
     return pa.string() if unified_type == pa.null() else unified_type
 
@@ -110,8 +114,7 @@ def create_table_for_files(
         if not column_types and hash_buckets is None:
             return create_table_from_definition(client, name, definition)
         primary_key = definition["primary_key"]
-    if not primary_key:
-        raise InvalidArgument("--create needs --primary-key COLUMN,...")
+    primary_key = primary_key or GENERATED_KEY
     sources = [open_source(path, options, primary_key) for path in paths]
     schema = infer_schema(sources, primary_key, column_types)
     next(sources[0].read_chunks(schema, {}), None)  # An ambiguous file leaves no table behind.

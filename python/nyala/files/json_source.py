@@ -1,6 +1,7 @@
 """Reads JSON Lines files. A position is a line number. A missing key gets the default."""
 
 import codecs
+import itertools
 import json
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -19,7 +20,8 @@ from nyala.files.source import (
     find_matching_name,
     map_in_parallel,
 )
-from nyala.files.text_columns import MAX_FLOAT64_DIGIT_COUNT, list_possible_types
+from nyala.files.spellings import Conventions
+from nyala.files.type_inference import MAX_FLOAT64_DIGIT_COUNT, PossibleTypes, list_possible_types
 
 TOO_MANY_DIGITS = rf"[1-9](\.?\d){{{MAX_FLOAT64_DIGIT_COUNT}}}"
 
@@ -38,7 +40,10 @@ class JsonSource(Source):
     position_name = "line"
 
     def list_stored_names(self) -> list[str]:
-        return list(dict.fromkeys(name for part in self.list_stored_types() for name in part))
+        """Reads only the first block. A key that first occurs later counts as an unknown column."""
+        first_blocks = itertools.islice(self._read_lines(), 1)
+        rows = (row for lines in first_blocks for row in self._parse_lines(lines)[0].values())
+        return list(dict.fromkeys(name for row in rows for name in row))
 
     def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         default_texts = {
@@ -178,11 +183,13 @@ def _list_regular_types(data: bytes) -> dict[str, Any] | None:
         if values.null_count == len(values):
             types_by_name[name] = None
         elif values.type == pa.string():
-            types_by_name[name] = _restrict_quoted_types(list_possible_types(values), values)
+            types_by_name[name] = _restrict_quoted_types(
+                list_possible_types(values, Conventions()), values
+            )
         elif values.type in (pa.int64(), pa.bool_()):
-            types_by_name[name] = list_possible_types(values.cast(pa.string()))
+            types_by_name[name] = list_possible_types(values.cast(pa.string()), Conventions())
         elif values.type == pa.float64() and pc.max(pc.abs(values)).as_py() < 1e15:
-            types_by_name[name] = {pa.float64()}
+            types_by_name[name] = PossibleTypes(frozenset([pa.float64()]))
         else:
             return None
     return types_by_name
@@ -214,16 +221,16 @@ def _format_value(value: Any) -> str | None:
     return json.dumps(value, ensure_ascii=False)
 
 
-def _list_json_types(values: list[Any]) -> set[pa.DataType] | None:
-    types = list_possible_types(pa.array(map(_format_value, values), pa.string()))
+def _list_json_types(values: list[Any]) -> PossibleTypes | None:
+    types = list_possible_types(pa.array(map(_format_value, values), pa.string()), Conventions())
     quoted_texts = pa.array([value for value in values if type(value) is str], pa.string())
     return _restrict_quoted_types(types, quoted_texts)
 
 
 def _restrict_quoted_types(
-    types: set[pa.DataType] | None, quoted_texts: pa.Array
-) -> set[pa.DataType] | None:
+    types: PossibleTypes | None, quoted_texts: pa.Array
+) -> PossibleTypes | None:
     """A JSON string is text, a date, a time, or a float that JSON has no number for."""
     if pc.is_in(quoted_texts.drop_null(), pa.array(["nan", "inf", "-inf"])).false_count == 0:
         return types
-    return {each for each in types or () if pa.types.is_temporal(each)}
+    return PossibleTypes(frozenset(filter(pa.types.is_temporal, types.types if types else ())))

@@ -19,6 +19,7 @@ from nyala.files.source import (
     list_true_indexes,
     map_in_parallel,
 )
+from nyala.files.spellings import NANOSECONDS_PROBLEM
 
 DEFINITION_METADATA_KEY = b"nyala.definition"
 MAX_BATCH_ROW_COUNT = 65536
@@ -59,6 +60,10 @@ class ParquetSource(Source):
 
         def convert_chunk(chunk: Chunk) -> Chunk:
             for name, field in fields.items():
+                if pa.types.is_timestamp(field.type) and _has_nanosecond_unit(
+                    chunk.batch[name].type
+                ):
+                    self._convert_to_microseconds(chunk, name)
                 values = convert_stored_values(chunk.batch[name], field.type)
                 index = chunk.batch.schema.get_field_index(name)
                 chunk.batch = chunk.batch.set_column(index, name, values)
@@ -72,6 +77,20 @@ class ParquetSource(Source):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         chunks = self._read_columns([name])
         return (convert_stored_values(chunk.batch[name], pa.string()) for chunk in chunks)
+
+    def _convert_to_microseconds(self, chunk: Chunk, name: str) -> None:
+        nanosecond_batch = chunk.batch.select([name])
+        values = nanosecond_batch[name]
+        nanoseconds = values.cast(pa.int64())
+        quotients = pc.divide(nanoseconds, 1000)  # Rounds toward 0.
+        was_rounded_up = pc.greater(pc.multiply(quotients, 1000), nanoseconds)
+        floors = pc.subtract(quotients, was_rounded_up.cast(pa.int64()))
+        index = chunk.batch.schema.get_field_index(name)
+        chunk.batch = chunk.batch.set_column(
+            index, name, floors.cast(pa.timestamp("us", values.type.tz))
+        )
+        if not self.options.truncate_nanoseconds:
+            _reject_truncated_timestamps(chunk, nanosecond_batch)
 
     def _open_file(self, int96_unit: str = "us") -> pyarrow.parquet.ParquetFile:
         return pyarrow.parquet.ParquetFile(
@@ -105,9 +124,13 @@ class ParquetSource(Source):
                 for name, values in self._index_ranges.items():
                     batch = batch.append_column(name, pa.array(values[start:end], pa.int64()))
                 chunk = Chunk(batch, range(start + 1, end + 1), end / row_count)
-                if int96_names:
+                if int96_names and not self.options.truncate_nanoseconds:
                     _reject_truncated_timestamps(chunk, next(nanosecond_batches))
                 yield chunk
+
+
+def _has_nanosecond_unit(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(data_type) and data_type.unit == "ns")
 
 
 def _reject_truncated_timestamps(chunk: Chunk, nanosecond_batch: pa.RecordBatch) -> None:
@@ -117,6 +140,6 @@ def _reject_truncated_timestamps(chunk: Chunk, nanosecond_batch: pa.RecordBatch)
     for name in nanosecond_batch.schema.names:
         scaled_values = pc.multiply(chunk.batch[name].cast(pa.int64()), 1000)
         is_truncated = pc.not_equal(scaled_values, nanosecond_batch[name].cast(pa.int64()))
-        message = f"the timestamp in column {name!r} is more precise than a microsecond"
+        message = f"the timestamp in column {name!r} is {NANOSECONDS_PROBLEM}"
         errors |= dict.fromkeys(list_true_indexes(is_truncated), message)
     chunk.reject_rows(errors)

@@ -6,7 +6,6 @@ import pyarrow.compute as pc
 from nyala.files.formatting import format_as_text, is_text_type
 
 MAX_DECIMAL_PRECISION = 38
-UUID_GROUP_BOUNDS = ((0, 8), (8, 12), (12, 16), (16, 20), (20, 32))
 
 # The smallest types that hold every value of types that no column has.
 WIDENED_TYPES = {
@@ -44,7 +43,7 @@ def select_column_type(stored_type: pa.DataType) -> pa.DataType:
 def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Array:
     """Returns `values` in a type that the client converts to `column_type`, if there is one."""
     if values.type == pa.uuid() and column_type != pa.binary():
-        return _format_uuids(values.storage)
+        return format_as_text(values)
     if isinstance(values.type, pa.BaseExtensionType):
         return convert_stored_values(values.storage, column_type)
     if pa.types.is_dictionary(values.type):
@@ -56,13 +55,5 @@ def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Arra
     if pa.types.is_duration(values.type):
         return pc.binary_join_element_wise(values.cast(pa.string()), values.type.unit, " ")
     lossless_type = select_column_type(values.type)
-    return format_as_text(values) if lossless_type == pa.string() else values.cast(lossless_type)
-
-
-def _format_uuids(values: pa.Array) -> pa.Array:
-    validity, data = values.buffers()
-    buffers = [validity, pa.py_buffer(data.hex().lower())]
-    digits = pa.Array.from_buffers(pa.binary(32), len(values), buffers, offset=values.offset)
-    digits = digits.cast(pa.binary())
-    groups = [pc.binary_slice(digits, start, end) for start, end in UUID_GROUP_BOUNDS]
-    return pc.binary_join_element_wise(*groups, b"-").cast(pa.string())
+    is_text = pa.string() in (lossless_type, column_type)
+    return format_as_text(values) if is_text else values.cast(lossless_type)

@@ -1,5 +1,6 @@
 """What the readers of all file formats have in common."""
 
+import hashlib
 import re
 import threading
 from abc import ABC, abstractmethod
@@ -17,12 +18,16 @@ from nyala.errors import InvalidArgument
 from nyala.files.formatting import is_text_type
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.spellings import AmbiguousText, Conventions
-from nyala.files.text_columns import list_possible_types, match_texts, parse_column
+from nyala.files.text_columns import match_texts, parse_column
+from nyala.files.type_inference import list_possible_types
 
 CHUNK_BYTES = 4 << 20
 MAX_ROW_BYTES = 128 << 20
 MAX_THREAD_COUNT = 8
 COMPRESSIONS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+
+# The primary key of a table that was created from files without one.
+GENERATED_KEY = ("_file_id", "_row_number")
 
 Input = TypeVar("Input")
 Output = TypeVar("Output")
@@ -39,6 +44,7 @@ class ReadOptions:
     total_rows: str = "reject"  # What happens to a CSV file's total rows; or "skip" or "keep".
     ignore_unknown_columns: bool = False
     unescape_formulas: bool = True
+    truncate_nanoseconds: bool = False
 
 
 class Rejection(NamedTuple):
@@ -90,18 +96,28 @@ class Source(ABC):
             if errors:
                 raise InvalidArgument(f"the directory of {self.path}: {errors[0]}")
             partition_values[target.name] = values[0]
+        file_id_name, row_number_name = GENERATED_KEY
+        generates_key = set(GENERATED_KEY) <= set(schema.names) and set(GENERATED_KEY).isdisjoint(
+            self.list_stored_names()
+        )
+        if generates_key:
+            partition_values[file_id_name] = pa.scalar(self._compute_file_id())
+            schema = schema.remove(schema.get_field_index(row_number_name))
         stored_schema = pa.schema(each for each in schema if each.name not in partition_values)
         stored_defaults = {name: defaults[name] for name in defaults.keys() - partition_values}
         for chunk in self.read_stored_chunks(stored_schema, stored_defaults):
             for name, value in partition_values.items():
                 chunk.batch = chunk.batch.append_column(name, pa.repeat(value, len(chunk.batch)))
+            if generates_key:
+                row_numbers = pa.array(chunk.positions, pa.int64())
+                chunk.batch = chunk.batch.append_column(row_number_name, row_numbers)
             yield chunk
 
     def list_column_types(self) -> Iterator[dict[str, Any]]:
         """Yields, for each part of the file, each column's type or `list_possible_types()`."""
         yield from self.list_stored_types()
         texts = self._get_partition_texts()
-        yield {name: list_possible_types(texts[name]) for name in texts}
+        yield {name: list_possible_types(texts[name], Conventions()) for name in texts}
 
     @abstractmethod
     def list_stored_names(self) -> list[str]:
@@ -195,6 +211,13 @@ class Source(ABC):
         chunk.reject_rows(errors)
         return chunk
 
+    def _compute_file_id(self) -> int:
+        """A repeated import of a file gives the same keys, and so adds no row twice."""
+        prefix = repr((self.path.name, parse_partition_texts(self.path))).encode()
+        with self.path.open("rb") as file:
+            digest = hashlib.file_digest(file, lambda: hashlib.sha256(prefix)).digest()
+        return int.from_bytes(digest[:8]) >> 1
+
     def _get_partition_texts(self) -> dict[str, pa.Array]:
         """Returns the one value of each column that only the file's directories name."""
         texts = parse_partition_texts(self.path)
@@ -219,6 +242,7 @@ class Source(ABC):
             options.decimal_separator,
             options.date_format,
             self.may_group_with_point,
+            options.truncate_nanoseconds,
         )
 
 

@@ -10,20 +10,36 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, time, timedelta, timezone
-from decimal import Decimal, InvalidOperation
+from decimal import MAX_PREC, Context, Decimal, InvalidOperation
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
 
 from nyala.errors import InvalidArgument
+from nyala.files.extreme_dates import parse_extreme_date
 from nyala.values import load_time_zone
 
 NULL_TEXTS = ("", "null", "na", "n/a", "#n/a", "\\n")  # Only in columns that are not text.
 BOOLEANS = {"true": True, "t": True, "yes": True, "y": True, "1": True}
 BOOLEANS |= {"false": False, "f": False, "no": False, "n": False, "0": False}
 
+NANOSECONDS_PROBLEM = "more precise than a microsecond; --truncate-nanoseconds drops the rest"
+
 GROUP_SPACES = " '\u00a0\u202f\u2019"
 EXPONENT = r"(?:e[+-]?\d+)?"
+
+CURRENCY_SIGNS = "$€£¥₹₩₽₺₪"
+UNIT_PATTERNS = {unit: f".*[{unit}].*" for unit in f"{CURRENCY_SIGNS}%"}
+MINUS_SIGN = "\u2212"
+SPACES = "[ \u00a0\u202f]*"
+# In order, these remove what a spreadsheet's currency, accounting and percent formats add.
+NUMBER_FORMAT_REPLACEMENTS = [
+    (rf"^[{CURRENCY_SIGNS}]{SPACES}-$|^-{SPACES}[{CURRENCY_SIGNS}]$", "0"),
+    (rf"^([-{MINUS_SIGN}(]?){SPACES}[{CURRENCY_SIGNS}]{SPACES}([^{CURRENCY_SIGNS}%]+)$", r"\1\2"),
+    (rf"(\d){SPACES}[{CURRENCY_SIGNS}%](\)?)$", r"\1\2"),
+    (r"^\((.+)\)$", r"-\1"),
+]
 
 MONTH_NAMES = [
     *("january", "february", "march", "april", "may", "june"),
@@ -47,6 +63,9 @@ def create_number_pattern(decimal_separator: str) -> str:
 
 
 NUMBER_PATTERNS = {separator: create_number_pattern(separator) for separator in ".,"}
+FORMATTED_NUMBER_PATTERNS = {
+    separator: rf"[^\w.,]*{pattern}[^\w.,]*" for separator, pattern in NUMBER_PATTERNS.items()
+}
 DATE_ORDER_PATTERNS = {
     "%d/%m/%Y": r"\d{1,2}[-/](?:0?[1-9]|1[0-2])[-/]\d{4}.*",
     "%m/%d/%Y": r"(?:0?[1-9]|1[0-2])[-/]\d{1,2}[-/]\d{4}.*",
@@ -66,6 +85,7 @@ class Conventions:
     decimal_separator: str | None = None
     date_format: str | None = None
     may_group_with_point: bool = False  # Whether 1.234 alone could be 1234.
+    truncate_nanoseconds: bool = False
 
 
 def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> Any:
@@ -85,8 +105,11 @@ def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> A
             raise ValueError("it is neither true nor false")
         return BOOLEANS[text.lower()]
     if pa.types.is_temporal(data_type):
-        return _parse_datetime(text, getattr(data_type, "tz", None), conventions)
-    number = _parse_number(text, conventions)
+        time_zone = getattr(data_type, "tz", None)
+        parse_datetime = partial(_parse_datetime, time_zone=time_zone, conventions=conventions)
+        physical_value = parse_extreme_date(text, data_type, parse_datetime)
+        return parse_datetime(text) if physical_value is None else physical_value
+    number = _parse_formatted_number(text, conventions)
     if not pa.types.is_floating(data_type):
         return number
     nearest_float = pa.scalar(float(number), data_type).as_py()
@@ -99,13 +122,26 @@ def _match(pattern: str, text: str) -> re.Match[str] | None:
     return re.fullmatch(pattern, text, re.IGNORECASE | re.ASCII)
 
 
+def _parse_formatted_number(text: str, conventions: Conventions) -> Decimal:
+    """($1,200) is -1200, and 5% is 0.05."""
+    if text[0].isdigit() and text[-1].isdigit():
+        return _parse_number(text, conventions)
+    unit = next((each for each in UNIT_PATTERNS if each in text), None)
+    if unit and (column_unit := conventions.choose(UNIT_PATTERNS)) not in (None, unit):
+        raise ValueError(f"other values of the column are in {column_unit}")
+    for pattern, replacement in NUMBER_FORMAT_REPLACEMENTS:
+        text = re.sub(pattern, replacement, text, flags=re.ASCII)
+    number = _parse_number(text, conventions)
+    return number.scaleb(-2, Context(prec=MAX_PREC, traps=[])) if unit == "%" else number
+
+
 def _parse_number(text: str, conventions: Conventions) -> Decimal:
     if _match(r"[+-]?(nan|inf|infinity)", text):
         return Decimal(text)
-    text = text.replace("\u2212", "-")
+    text = text.replace(MINUS_SIGN, "-")
     separator = conventions.decimal_separator
     if separator is None and ("," in text or "." in text):
-        separator = conventions.choose(NUMBER_PATTERNS)
+        separator = conventions.choose(FORMATTED_NUMBER_PATTERNS)
         valid_separators = [key for key, each in NUMBER_PATTERNS.items() if _match(each, text)]
         if separator is None and len(valid_separators) == 1:
             separator = valid_separators[0]
@@ -134,8 +170,8 @@ def _parse_datetime(text: str, time_zone: str | None, conventions: Conventions) 
     if match is None:
         raise ValueError("it is not a date")
     date_text, hour_text, minute, second, fraction, half_day, zone = match.groups("")
-    if fraction[6:].strip("0"):
-        raise ValueError("it is more precise than a microsecond")
+    if fraction[6:].strip("0") and not conventions.truncate_nanoseconds:
+        raise ValueError(f"it is {NANOSECONDS_PROBLEM}")
     hour = int(hour_text or 0)
     if half_day and hour <= 12:
         hour = hour % 12 + (12 if half_day.upper() == "PM" else 0)

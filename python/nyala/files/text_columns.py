@@ -1,7 +1,4 @@
-"""Converts columns of text to typed columns, and infers the types for a new table."""
-
-import re
-from collections.abc import Iterable
+"""Converts columns of text to typed columns."""
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,53 +9,7 @@ from nyala.files.spellings import AmbiguousText, Conventions, parse_text
 from nyala.type_names import format_type
 from nyala.values import ColumnCodec
 
-SAMPLE_VALUE_COUNT = 32
 MAX_QUOTED_LENGTH = 60
-MAX_FLOAT64_DIGIT_COUNT = 17
-
-# Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
-INTEGER = "[-\u2212]?" r"(?:0|[1-9]\d{0,18})"
-COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
-POINT_GROUPS = r"[1-9]\d{0,2}(?:\.\d{3})+"
-SPACE_GROUPS = rf"[1-9]\d{{0,2}}(?:[{spellings.GROUP_SPACES}]\d{{3}})+"
-FLOAT = "[-\u2212]?(?:{})".format(
-    "|".join(
-        [
-            "nan|inf|infinity",
-            r"(?:0|[1-9]\d{0,14})(?:e[+-]\d{1,3})?",
-            r"(?:0?|[1-9]\d*)[.,]\d+(?:e[+-]?\d{1,3})?",
-            rf"{COMMA_GROUPS}(?:\.\d+)?|{POINT_GROUPS},\d+|{SPACE_GROUPS}[.,]\d+",
-        ]
-    )
-)
-DATE = "(?:{})".format(
-    "|".join(
-        [
-            spellings.YEAR_FIRST_DATE,
-            spellings.DOTTED_DATE,
-            spellings.YEAR_LAST_DATE,
-            spellings.DAY_MONTH_NAME_DATE,
-            spellings.MONTH_NAME_DAY_DATE,
-            spellings.SHORT_YEAR_DATE,
-        ]
-    )
-)
-# In order of preference.
-TYPE_PATTERNS = {
-    pa.bool_(): "true|false",
-    pa.int64(): INTEGER,
-    pa.float64(): FLOAT,
-    pa.date32(): DATE,
-    pa.timestamp("us"): f"{DATE}(?:{spellings.TIME_OF_DAY})?",
-    pa.timestamp("us", "UTC"): f"{DATE}{spellings.TIME_OF_DAY}{spellings.ZONE}",
-}
-
-STANDARD_SPELLINGS = {
-    r"-?(?:0|[1-9][0-9]{0,14})": [pa.int64(), pa.float64()],
-    r"-?(?:0|[1-9][0-9]{0,17})": [pa.int64()],
-    r"-?(?:0|[1-9][0-9]{0,8})(?:\.[0-9]{1,8})?": [pa.float64()],
-    r"[0-9]{4}-[0-9]{2}-[0-9]{2}": [pa.date32(), pa.timestamp("us")],
-}
 
 
 def match_texts(texts: pa.Array, pattern: str) -> pa.Array:
@@ -116,7 +67,7 @@ def _cast_standard_spelling(
             conventions.decimal_separator is None
             and conventions.may_group_with_point
             and pc.any(match_texts(texts, r"[+-]?[1-9]\d{0,2}\.\d{3}")).as_py()
-            and conventions.choose(spellings.NUMBER_PATTERNS) != "."
+            and conventions.choose(spellings.FORMATTED_NUMBER_PATTERNS) != "."
         ):
             return None
     try:
@@ -131,64 +82,4 @@ def _cast_standard_spelling(
 
 def _has_zone(texts: pa.Array) -> bool:
     sample = texts.drop_null().slice(0, 1)
-    return bool(pc.any(match_texts(sample, TYPE_PATTERNS[pa.timestamp("us", "UTC")])).as_py())
-
-
-def list_possible_types(texts: pa.Array) -> set[pa.DataType] | None:
-    """Returns the types of TYPE_PATTERNS that can hold all `texts`, or None if all are null."""
-    texts = texts.drop_null()
-    if (types_of_standard_texts := _classify_standard_spelling(texts)) is not None:
-        return types_of_standard_texts
-    sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
-    types = [
-        data_type
-        for data_type, pattern in TYPE_PATTERNS.items()
-        if all(re.fullmatch(pattern, text, re.IGNORECASE) for text in sample.to_pylist())
-    ]
-    if not types:
-        return set()
-    texts = _drop_null_texts(texts.unique())
-    if len(texts) == 0:
-        return None
-    return {
-        each for each in types if _match_all(texts, TYPE_PATTERNS[each]) and _fit_type(texts, each)
-    }
-
-
-def choose_type(possible_types: Iterable[set[pa.DataType] | None], is_key: bool) -> pa.DataType:
-    """Returns the preferred type that every part of a column allows."""
-    known_sets = [types for types in possible_types if types is not None]
-    allowed_types = set.intersection(*known_sets) if known_sets else set()
-    if is_key:
-        allowed_types.discard(pa.float64())
-    return next((each for each in TYPE_PATTERNS if each in allowed_types), pa.string())
-
-
-def _classify_standard_spelling(texts: pa.Array) -> set[pa.DataType] | None:
-    """The fast path of `list_possible_types`: one small pattern instead of all large ones."""
-    first_text = texts[0].as_py() if len(texts) else ""
-    for pattern, types in STANDARD_SPELLINGS.items():
-        is_possible = re.fullmatch(pattern, first_text)
-        if is_possible and pc.match_substring_regex(texts, f"^{pattern}$").false_count == 0:
-            return set(types)
-    return None
-
-
-def _drop_null_texts(texts: pa.Array) -> pa.Array:
-    texts = pc.utf8_trim_whitespace(texts)
-    return texts.filter(pc.invert(pc.is_in(pc.ascii_lower(texts), pa.array(spellings.NULL_TEXTS))))
-
-
-def _match_all(texts: pa.Array, pattern: str) -> bool:
-    return bool(pc.all(match_texts(texts, pattern), min_count=0).as_py())
-
-
-def _fit_type(texts: pa.Array, data_type: pa.DataType) -> bool:
-    """Checks that no digit of a number would be lost."""
-    if data_type == pa.int64():
-        return not parse_column(texts, pa.field("", data_type), Conventions())[1]
-    if data_type != pa.float64():
-        return True
-    long_texts = texts.filter(pc.greater(pc.binary_length(texts), MAX_FLOAT64_DIGIT_COUNT))
-    digits = pc.utf8_trim(pc.replace_substring_regex(long_texts, r"[eE].*|\D", ""), "0")
-    return (pc.max(pc.binary_length(digits)).as_py() or 0) <= MAX_FLOAT64_DIGIT_COUNT
+    return bool(pc.any(match_texts(sample, f".*{spellings.TIME_OF_DAY}{spellings.ZONE}")).as_py())

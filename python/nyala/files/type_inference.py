@@ -1,0 +1,176 @@
+"""Infers the type of a new column from its texts, one part of a file at a time."""
+
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from nyala.files import spellings
+from nyala.files.spellings import Conventions
+from nyala.files.text_columns import match_texts
+
+SAMPLE_VALUE_COUNT = 32
+MAX_FLOAT64_DIGIT_COUNT = 17
+
+# Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
+COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
+POINT_GROUPS = r"[1-9]\d{0,2}(?:\.\d{3})+"
+SPACE_GROUPS = rf"[1-9]\d{{0,2}}(?:[{spellings.GROUP_SPACES}]\d{{3}})+"
+INTEGER = (
+    rf"[-{spellings.MINUS_SIGN}]?(?:0|[1-9]\d{{0,18}}|{COMMA_GROUPS}|{POINT_GROUPS}|{SPACE_GROUPS})"
+)
+# A column of nothing but these has telephone numbers or network addresses.
+GROUPED_IDENTIFIER = r"\d{3}(?: \d{3}){2,}|\d{1,3}(?:\.\d{3}){3}"
+FLOAT = "[-\u2212]?(?:{})".format(
+    "|".join(
+        [
+            "nan|inf|infinity",
+            r"(?:0|[1-9]\d{0,14})(?:e[+-]\d{1,3})?",
+            r"(?:0?|[1-9]\d*)[.,]\d+(?:e[+-]?\d{1,3})?",
+            rf"{COMMA_GROUPS}\.\d+|{POINT_GROUPS},\d+|{SPACE_GROUPS}[.,]\d+",
+            *(
+                rf"[1-9]\d{{0,2}}(?:[{each}]\d{{3}}){{1,4}}"
+                for each in (",", ".", spellings.GROUP_SPACES)
+            ),
+        ]
+    )
+)
+DATE = "(?:{})".format(
+    "|".join(
+        [
+            spellings.YEAR_FIRST_DATE,
+            spellings.DOTTED_DATE,
+            spellings.YEAR_LAST_DATE,
+            spellings.DAY_MONTH_NAME_DATE,
+            spellings.MONTH_NAME_DAY_DATE,
+            spellings.SHORT_YEAR_DATE,
+        ]
+    )
+)
+# In order of preference.
+TYPE_PATTERNS = {
+    pa.bool_(): "true|false",
+    pa.int64(): INTEGER,
+    pa.float64(): FLOAT,
+    pa.date32(): DATE,
+    pa.timestamp("us"): f"{DATE}(?:{spellings.TIME_OF_DAY})?",
+    pa.timestamp("us", "UTC"): f"{DATE}{spellings.TIME_OF_DAY}{spellings.ZONE}",
+}
+
+NUMBER_TYPES = frozenset([pa.int64(), pa.float64()])
+
+STANDARD_SPELLINGS = {
+    r"-?(?:0|[1-9][0-9]{0,14})": [pa.int64(), pa.float64()],
+    r"-?(?:0|[1-9][0-9]{0,17})": [pa.int64()],
+    r"-?(?:0|[1-9][0-9]{0,8})(?:\.[0-9]{1,8})?": [pa.float64()],
+    r"[0-9]{4}-[0-9]{2}-[0-9]{2}": [pa.date32(), pa.timestamp("us")],
+}
+
+
+class PossibleTypes(NamedTuple):
+    """What one part of a column allows. A part that has only nulls has None instead."""
+
+    types: frozenset[pa.DataType] = frozenset()
+    units: frozenset[str] = frozenset()  # The currency and percent signs of its numbers.
+
+
+def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTypes | None:
+    """Returns the types of TYPE_PATTERNS that can hold all `texts`."""
+    texts = texts.drop_null()
+    if (standard_types := _classify_standard_spelling(texts)) is not None and not (
+        _get_group_separator(conventions) == "."
+        and match_texts(texts, f"-?{POINT_GROUPS}").true_count
+    ):
+        return PossibleTypes(frozenset(standard_types))
+    sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
+    if not (types := _select_types(sample, TYPE_PATTERNS, conventions)):
+        return PossibleTypes()
+    texts = _drop_null_texts(texts.unique())
+    if len(texts) == 0:
+        return None
+    types = _select_types(texts, types, conventions)
+    units = spellings.UNIT_PATTERNS if types & NUMBER_TYPES else {}
+    return PossibleTypes(
+        types, frozenset(unit for unit in units if pc.match_substring(texts, unit).true_count)
+    )
+
+
+def choose_type(parts: Iterable[PossibleTypes | None], is_key: bool) -> pa.DataType:
+    """Returns the preferred type that every part of a column allows."""
+    known_parts = [part for part in parts if part is not None]
+    if not known_parts or len({unit for part in known_parts for unit in part.units}) > 1:
+        return pa.string()
+    allowed_types = frozenset.intersection(*(part.types for part in known_parts))
+    if is_key:
+        allowed_types -= {pa.float64()}
+    return next((each for each in TYPE_PATTERNS if each in allowed_types), pa.string())
+
+
+def _select_types(
+    texts: pa.Array, candidates: Iterable[pa.DataType], conventions: Conventions
+) -> frozenset[pa.DataType]:
+    types = {
+        each
+        for each in candidates
+        if each not in NUMBER_TYPES and _match_all(texts, TYPE_PATTERNS[each])
+    }
+    number_types = NUMBER_TYPES.intersection(candidates)
+    if not number_types or (len(texts) and _match_all(texts, GROUPED_IDENTIFIER)):
+        return frozenset(types)
+    has_percentage = pc.match_substring(texts, "%").true_count > 0
+    for pattern, replacement in spellings.NUMBER_FORMAT_REPLACEMENTS:
+        texts = pc.replace_substring_regex(texts, pattern, replacement)
+    if pa.int64() in number_types and not has_percentage and _fit_int64(texts, conventions):
+        types.add(pa.int64())
+    if pa.float64() in number_types and _fit_float64(texts):
+        types.add(pa.float64())
+    return frozenset(types)
+
+
+def _classify_standard_spelling(texts: pa.Array) -> set[pa.DataType] | None:
+    """The fast path of `list_possible_types`: one small pattern instead of all large ones."""
+    first_text = texts[0].as_py() if len(texts) else ""
+    for pattern, types in STANDARD_SPELLINGS.items():
+        is_possible = re.fullmatch(pattern, first_text)
+        if is_possible and pc.match_substring_regex(texts, f"^{pattern}$").false_count == 0:
+            return set(types)
+    return None
+
+
+def _drop_null_texts(texts: pa.Array) -> pa.Array:
+    texts = pc.utf8_trim_whitespace(texts)
+    return texts.filter(pc.invert(pc.is_in(pc.ascii_lower(texts), pa.array(spellings.NULL_TEXTS))))
+
+
+def _match_all(texts: pa.Array, pattern: str) -> bool:
+    return bool(pc.all(match_texts(texts, pattern), min_count=0).as_py())
+
+
+def _get_group_separator(conventions: Conventions) -> str:
+    """Where this is a guess that no value confirms, parsing stops and asks for the separator."""
+    if conventions.decimal_separator is None:
+        return "." if conventions.may_group_with_point else ","
+    return "." if conventions.decimal_separator == "," else ","
+
+
+def _fit_int64(texts: pa.Array, conventions: Conventions) -> bool:
+    decimal_separator = "," if _get_group_separator(conventions) == "." else "."
+    if not _match_all(texts, INTEGER) or pc.match_substring(texts, decimal_separator).true_count:
+        return False
+    texts = pc.replace_substring(texts, spellings.MINUS_SIGN, "-")
+    try:
+        pc.replace_substring_regex(texts, r"[^-\d]", "").cast(pa.int64())
+    except pa.ArrowInvalid:
+        return False
+    return True
+
+
+def _fit_float64(texts: pa.Array) -> bool:
+    """Checks that no digit would be lost."""
+    if not _match_all(texts, FLOAT):
+        return False
+    long_texts = texts.filter(pc.greater(pc.binary_length(texts), MAX_FLOAT64_DIGIT_COUNT))
+    digits = pc.utf8_trim(pc.replace_substring_regex(long_texts, r"[eE].*|\D", ""), "0")
+    return (pc.max(pc.binary_length(digits)).as_py() or 0) <= MAX_FLOAT64_DIGIT_COUNT
