@@ -40,6 +40,9 @@ class SimulatedDisk::OpenedFile final : public File {
   absl::Status Read(uint64_t offset, std::span<char> target) override {
     NYALA_RETURN_IF_ERROR(disk_.CheckAttached());
     NYALA_RETURN_IF_ERROR(disk_.read_status_);
+    if (disk_.is_read_failing_ && disk_.is_read_failing_(path_, offset, target.size())) {
+      return absl::DataLossError(absl::StrCat(path_, ": input/output error"));
+    }
     const std::string& bytes = inode_->contents.bytes();
     if (offset > bytes.size() || target.size() > bytes.size() - offset) {
       return absl::OutOfRangeError(absl::StrCat(path_, ": cannot read ", target.size(),

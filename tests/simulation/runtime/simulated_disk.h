@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -56,6 +57,9 @@ class SimulatedDisk final : public FileSystem {
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Unless `status` is OK, File::Read() returns it.
   void SetReadStatus(absl::Status status) { read_status_ = std::move(status); }
+  // File::Read() gives DataLoss whenever `is_failing`, which may be null, returns true.
+  using ReadFault = std::function<bool(const std::string& path, uint64_t offset, uint64_t size)>;
+  void SetReadFault(ReadFault is_failing) { is_read_failing_ = std::move(is_failing); }
 
   // Runs `callback` just before the `operation_count`-th next write, sync, creation, rename or
   // removal; 1 means the next. A null `callback` cancels the previous one.
@@ -121,6 +125,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;
   absl::Status read_status_;
+  ReadFault is_read_failing_;
   uint64_t operation_count_ = 0;
   uint64_t sync_count_ = 0;
   uint64_t callback_operation_number_ = 0;
