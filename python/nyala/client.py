@@ -22,7 +22,7 @@ from nyala.scan import Scan
 from nyala.table import Table
 
 if TYPE_CHECKING:
-    from nyala.sql.database import Database
+    from nyala.sql.database import Databases
 
 
 def connect(
@@ -50,7 +50,7 @@ class Client:
 
     def __init__(self, native: _native.Client) -> None:
         self._native = native
-        self._sql_database: Database | None = None
+        self._sql_databases: Databases | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -61,7 +61,7 @@ class Client:
     def close(self) -> None:
         """Ends every call in progress, and every later one, with an error."""
         self._native.close()
-        self._sql_database = None
+        self._sql_databases = None
 
     def create_table(
         self,

@@ -73,7 +73,11 @@ class Dataset(ds.FileSystemDataset):
     """
 
     def __init__(
-        self, table: "Table", schema: pa.Schema, timestamp: int, filter: pc.Expression | None = None
+        self,
+        table: "Table",
+        schema: pa.Schema,
+        timestamp: int | None,
+        filter: pc.Expression | None = None,
     ) -> None:
         check_distinct_names("columns", schema.names)
         file_format, file_system = ds.IpcFileFormat(), pyarrow.fs.LocalFileSystem()

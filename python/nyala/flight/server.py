@@ -17,7 +17,7 @@ from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
 from nyala.sql.preparation import bind_parameters, describe_statement
-from nyala.sql.statement import open_isolated_result
+from nyala.sql.statement import open_result
 
 # gRPC clients refuse a message above 4 MiB by default.
 MAX_BATCH_BYTES = 2 << 20
@@ -117,7 +117,7 @@ class FlightSqlServer(flight.FlightServerBase):
     def do_get(self, context: Any, ticket: flight.Ticket) -> flight.GeneratorStream:
         command = _parse_command(ticket.ticket)
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            schema, batches = open_isolated_result(self._client, command.query)
+            schema, batches = open_result(self._client, command.query)
             decoded_schema = pa.schema(map(_decode_field, schema))
             if decoded_schema != schema:
                 batches = (batch.cast(decoded_schema) for batch in batches)

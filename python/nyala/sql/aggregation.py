@@ -109,7 +109,7 @@ class _AggregationPlanner:
 
     def _is_aggregate(self, node: Node) -> bool:
         name = get_function_name(node)
-        return name in FUNCTIONS or name in self._session.database.function_names.aggregate
+        return name in FUNCTIONS or name in self._session.databases.function_names.aggregate
 
     def _visit_clauses(self) -> None:
         select = self._select
@@ -148,7 +148,7 @@ class _AggregationPlanner:
             return self._visit_aggregate(node)
         if (
             node["class"] not in TRANSPARENT_CLASSES
-            and get_function_name(node) not in self._session.database.function_names.stable
+            and get_function_name(node) not in self._session.databases.function_names.stable
         ):
             raise Untranslatable
         with contextlib.suppress(Untranslatable):

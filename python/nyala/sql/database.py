@@ -1,4 +1,4 @@
-"""The DuckDB database that the statements of one client share, since opening one takes 70 ms."""
+"""The DuckDB databases that the statements of one client share, since opening one takes 70 ms."""
 
 import shutil
 import tempfile
@@ -22,11 +22,14 @@ class FunctionNames:
 class Database:
     """Its statements can reach neither files, the network, extensions nor Python variables."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_serial: bool = False) -> None:
         spill_directory = tempfile.mkdtemp(prefix="nyala-sql-")
         weakref.finalize(self, shutil.rmtree, spill_directory, ignore_errors=True)
         self._lock = threading.Lock()
-        self._connection = duckdb.connect(config={"temp_directory": spill_directory})
+        thread_settings = {"threads": "1"} if is_serial else {}
+        self._connection = duckdb.connect(
+            config={"temp_directory": spill_directory, **thread_settings}
+        )
         self._connection.execute(
             "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; "
             "SET GLOBAL python_enable_replacements = false; "
@@ -39,9 +42,18 @@ class Database:
         with self._lock:
             return self._connection.cursor()
 
+
+class Databases:
+    def __init__(self) -> None:
+        self.serial = Database(is_serial=True)
+
+    @cached_property
+    def parallel(self) -> Database:
+        return Database()
+
     @cached_property
     def function_names(self) -> FunctionNames:
-        with self.create_connection() as connection:
+        with self.serial.create_connection() as connection:
             rows = connection.sql(
                 "SELECT function_name, "
                 "bool_and(function_type = 'scalar' AND stability != 'VOLATILE'), "

@@ -128,7 +128,10 @@ def _fetch_keys(session: Session, column: Column) -> pa.Array:
     if leaf.source is not None:
         steps = LocalSteps(limit=MAX_SMALL_ROW_COUNT + 1)
         rows = leaf.source.table._open_scan(
-            [column.find_field().name], leaf.source.query, session.timestamp, steps
+            [column.find_field().name],
+            leaf.source.query,
+            session.context.snapshot.fix_timestamp(),
+            steps,
         ).to_arrow()
         if rows.num_rows > MAX_SMALL_ROW_COUNT:
             raise Untranslatable

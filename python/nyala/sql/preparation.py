@@ -12,12 +12,12 @@ from nyala.client import Client
 from nyala.conditions import Untranslatable
 from nyala.errors import InvalidArgument
 from nyala.sql.constants import SQL_TYPES, format_sql_type
+from nyala.sql.registration import register_tables
 from nyala.sql.session import Session
 from nyala.sql.statement import (
     check_statement,
     create_session,
-    open_isolated_result,
-    register_tables,
+    open_result,
     translate_errors,
 )
 from nyala.sql.syntax import Node, quote_text, replace_node, walk_tree
@@ -31,18 +31,18 @@ def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Sc
 
     Only a statement without a syntax tree, such as EXPLAIN or PIVOT, is executed for this.
     """
-    session = create_session(client)
+    session = create_session(client, UNUSED_TIMESTAMP)
     with session.connection, translate_errors(session):
         check_statement(session.connection, statement)
         if root := _parse_query(session, statement):
-            register_tables(session, client, statement, root, UNUSED_TIMESTAMP)
+            register_tables(session, client, statement, root)
             types = dict(_infer_parameter_types(session, root))
             if names := _list_parameter_names(root):
                 literals = {name: _format_null(types.get(name)) for name in names}
                 statement = _substitute_literals(session, root, literals)
             parameter_schema = pa.schema((name, types.get(name, pa.string())) for name in names)
             return _describe_query(session, statement), parameter_schema
-    return open_isolated_result(client, statement)[0], pa.schema([])
+    return open_result(client, statement)[0], pa.schema([])
 
 
 def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar]) -> str:

@@ -33,7 +33,6 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
         or any(node.get("type") in ("SHOW_REF", "PIVOT") for node in syntax.walk_tree(root))
     ):
         return text
-    connection.begin()  # Gives now() one value in the statement and in its constants.
     try:
         _keep_output_names(session, root, original.columns)
         _rewrite_tree(session, root, [])
@@ -45,8 +44,7 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
         # A constant may fail in a branch that DuckDB never evaluates.
         if session.scan_errors or isinstance(error, duckdb.InterruptException):
             raise
-    connection.rollback()
-    session.sources.clear()
+    session.discard_rewrite()
     return text
 
 
@@ -146,6 +144,13 @@ def _rewrite_select(session: Session, select: Node, outer_terms: list[Node]) -> 
         if not any(_try_push_down_term(each, term) for each in translators.values())
     ]
     select["where_clause"] = syntax.create_conjunction(remaining_terms)
+    tables = [
+        leaf.source
+        for leaf in from_clause.leaves
+        if leaf.source and leaf.node["type"] == "BASE_TABLE"
+    ]
+    if len(tables) == session.table_reference_count:
+        session.context.snapshot.scope = [source.get_rows() for source in tables]
     small_leaves = add_join_filters(session, select, from_clause) if from_clause.joins else set()
 
     for leaf in sorted(translators, key=small_leaves.__contains__):

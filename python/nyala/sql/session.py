@@ -9,8 +9,9 @@ import pyarrow as pa
 
 from nyala.conditions import Untranslatable
 from nyala.errors import Error
-from nyala.sql.database import Database
+from nyala.sql.database import Database, Databases
 from nyala.sql.source import Source, SourceDataset
+from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node, Syntax, find_expressions, fold_case, get_function_name, walk_tree
 
 # A relation of up to this many rows is small: it is evaluated first, and can filter other tables.
@@ -35,11 +36,14 @@ PLAIN_TYPE_IDS = (
 
 
 class Session:
-    def __init__(self, database: Database) -> None:
+    def __init__(self, databases: Databases, database: Database, context: StatementContext) -> None:
+        self.databases = databases
         self.database = database
+        self.context = context
         self.connection = database.create_connection()
         self.syntax = Syntax(self.connection)
-        self.timestamp = 0
+        self.table_reference_count = 0  # In the whole statement.
+        self._is_in_transaction = False
         self.tables: dict[str, Source] = {}  # By lowercase name.
         self.sources: dict[str, Source] = {}  # By generated name.
         self.scan_errors: list[Error] = []
@@ -49,7 +53,7 @@ class Session:
         self._name_numbers = itertools.count(1)
 
     def register_source(self, name: str, source: Source) -> None:
-        self.connection.register(name, SourceDataset(source, self.timestamp, self.scan_errors))
+        self.connection.register(name, SourceDataset(source, self.context, self.scan_errors))
 
     def add_source(self, source: Source) -> Node:
         """Returns a table reference to the result of the source's query."""
@@ -58,7 +62,10 @@ class Session:
         self.register_source(name, source)
         return self.syntax.create_table_reference(name, source.alias)
 
-    def index_common_tables(self, root: Node) -> None:
+    def index_statement(self, root: Node) -> None:
+        self.table_reference_count = sum(
+            node.get("type") in ("BASE_TABLE", "TABLE_FUNCTION") for node in walk_tree(root)
+        )
         entries = list(_list_common_tables(root))
         counts = Counter([*self.tables, *(fold_case(entry["key"]) for entry in entries)])
         for entry in entries:
@@ -67,7 +74,7 @@ class Session:
 
     def has_only_stable_functions(self, tree: object) -> bool:
         return all(
-            get_function_name(call) in self.database.function_names.stable
+            get_function_name(call) in self.databases.function_names.stable
             for call in find_expressions(tree, "FUNCTION")
         )
 
@@ -80,6 +87,7 @@ class Session:
 
         The caller removes `query` from the statement, unless each evaluation gives the same rows.
         """
+        self._begin_transaction()
         self._materialize_common_tables(query)
         relation = self.bind_query(query)
         if len(relation.types) != 1 or relation.types[0].id not in PLAIN_TYPE_IDS:
@@ -95,6 +103,7 @@ class Session:
         Rows that give a join's key filter must be the rows that are joined, and two evaluations of
         a query can differ, as with LIMIT or random().
         """
+        self._begin_transaction()
         self._materialize_common_tables(query)
         text = self._format_closed_query(query)
         self._bind_text(text)
@@ -103,6 +112,19 @@ class Session:
         if self.connection.execute(statement).fetchall()[0][0] > MAX_SMALL_ROW_COUNT:
             raise Untranslatable
         return name
+
+    def discard_rewrite(self) -> None:
+        if self._is_in_transaction:
+            self.connection.rollback()
+        self._is_in_transaction = False
+        self.sources.clear()
+        self.context.snapshot.start_execution([each.get_rows() for each in self.tables.values()])
+
+    def _begin_transaction(self) -> None:
+        """Gives now() one value in the statement and in the parts that are evaluated early."""
+        if not self._is_in_transaction:
+            self.connection.begin()
+        self._is_in_transaction = True
 
     def _bind_text(self, text: str) -> duckdb.DuckDBPyRelation:
         try:

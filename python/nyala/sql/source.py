@@ -13,6 +13,8 @@ from nyala.dataset import Dataset
 from nyala.errors import Error, InvalidArgument
 from nyala.expressions import Expression, Kind, Query
 from nyala.scan import LocalSteps, Scan
+from nyala.sql.snapshot import TableRows
+from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node, fold_case
 from nyala.table import Table
 
@@ -31,6 +33,9 @@ class Source:
 
     def __post_init__(self) -> None:
         self._fields = {fold_case(field.name): field for field in self.schema}
+
+    def get_rows(self) -> TableRows:
+        return TableRows(self.table, self.query.conditions)
 
     def find_field(self, name: str) -> pa.Field | None:
         return self._fields.get(fold_case(name))
@@ -87,6 +92,18 @@ class SourceScanner:
     to_reader: Callable[[], pa.RecordBatchReader]
 
 
+@dataclass(eq=False)
+class FilterKey:
+    """The == of pyarrow's expressions builds another expression."""
+
+    expression: pc.Expression | None
+
+    def __eq__(self, other: Any) -> bool:
+        if self.expression is None or other.expression is None:
+            return self.expression is other.expression
+        return bool(self.expression.equals(other.expression))
+
+
 class SourceDataset(Dataset):
     """Gives DuckDB the result of a source's query.
 
@@ -95,12 +112,13 @@ class SourceDataset(Dataset):
     the scans are appended to `errors` as well.
     """
 
-    def __init__(self, source: Source, timestamp: int, errors: list[Error]) -> None:
+    def __init__(self, source: Source, context: StatementContext, errors: list[Error]) -> None:
         fields = {each.name: each for each in source.schema}
         if source.query.is_aggregation:
             # These come first, since DuckDB reads the first column if it needs none.
             fields = {each.name: each for each in source.describe_result(source.query)} | fields
-        super().__init__(source.table, pa.schema(fields.values()), timestamp)
+        super().__init__(source.table, pa.schema(fields.values()), timestamp=None)
+        self._context = context
         self._source = source
         self._errors = errors
 
@@ -112,11 +130,18 @@ class SourceDataset(Dataset):
     ) -> Any:
         names = self.schema.names if columns is None else list(columns)
 
+        source = self._source
+        key = (source.table, source.query, source.limit, names, FilterKey(filter))
+        rows = source.get_rows() if filter is None else None
+
+        def open_scan(timestamp: int | None) -> Scan:
+            scan = self._open_scan(names, filter, timestamp)
+            self._check_column_types()
+            return scan
+
         def read_batches() -> Iterator[pa.RecordBatch]:
             try:
-                scan = self._open_scan(names, filter)
-                self._check_column_types()
-                for batch in _combine_small_batches(scan.to_batches()):
+                for batch in _combine_small_batches(self._context.read_scan(key, rows, open_scan)):
                     # A group key is nullable even if its column is not.
                     yield pa.record_batch(batch.columns, schema) if names else batch
             except Error as error:
@@ -126,16 +151,18 @@ class SourceDataset(Dataset):
         schema = pa.schema(map(self.schema.field, names))
         return SourceScanner(lambda: pa.RecordBatchReader.from_batches(schema, read_batches()))
 
-    def _open_scan(self, names: list[str], filter: pc.Expression | None) -> Scan:
+    def _open_scan(
+        self, names: list[str], filter: pc.Expression | None, timestamp: int | None
+    ) -> Scan:
         query = self._source.query
         if not query.is_reduction:
             return self._table._open_filtered_scan(
-                names, filter, query, self.timestamp, self._source.limit
+                names, filter, query, timestamp, self._source.limit
             )
         server_columns = names if filter is None else self.schema.names
         return self._table._open_scan(
             [] if query.is_aggregation else server_columns,
             query,
-            self.timestamp,
+            timestamp,
             LocalSteps(filter, names),
         )

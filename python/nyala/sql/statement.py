@@ -1,7 +1,6 @@
 """Runs one statement."""
 
 import contextlib
-import re
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
@@ -11,17 +10,17 @@ import pyarrow as pa
 
 from nyala.client import Client
 from nyala.conditions import Untranslatable
-from nyala.dataset import check_distinct_names
-from nyala.description import TableDescription
 from nyala.errors import Error, InvalidArgument
 from nyala.scan import LocalSteps
-from nyala.sql.database import Database
+from nyala.sql.database import Database, Databases
 from nyala.sql.explanation import explain_source
 from nyala.sql.from_clause import find_source_of_query
 from nyala.sql.pushdown import rewrite_statement
+from nyala.sql.registration import register_tables
+from nyala.sql.serial_attempt import SerialLimitExceeded
 from nyala.sql.session import Session
-from nyala.sql.source import Source
-from nyala.sql.syntax import Node, fold_case, walk_tree
+from nyala.sql.statement_context import StatementContext
+from nyala.sql.syntax import Node
 
 # DuckDB expands PIVOT into several statements, which it calls MULTI.
 READING_STATEMENT_TYPES = ("SELECT", "EXPLAIN", "MULTI")
@@ -39,21 +38,7 @@ def open_result(client: Client, statement: str, timestamp: int | None = None) ->
     Without `timestamp`, every table is read at one that covers all writes acknowledged before the
     call.
     """
-    return _start_statement(create_session(client), client, statement, timestamp)
-
-
-def open_isolated_result(client: Client, statement: str) -> Result:
-    """Like `open_result()`, for a client that runs the statements of several users.
-
-    EXPLAIN ANALYZE and PIVOT can wrap a statement that creates DuckDB objects, which later
-    statements would see. So only a SELECT runs in the shared database.
-    """
-    session = create_session(client)
-    with translate_errors(session):
-        statements = session.connection.extract_statements(statement)
-    if any(each.type.name != "SELECT" for each in statements):
-        session = Session(Database())
-    return _start_statement(session, client, statement, None)
+    return Statement(client, statement, timestamp).start_execution()
 
 
 @contextlib.contextmanager
@@ -61,7 +46,7 @@ def run_query(
     client: Client, statement: str, timestamp: int | None = None
 ) -> Iterator[tuple[pa.Schema, Iterator[pa.RecordBatch]]]:
     """Like `open_result()`, but Ctrl-C ends the statement at once, and closes `client`."""
-    session = create_session(client)
+    running_statement = Statement(client, statement, timestamp)
     with ThreadPoolExecutor(1) as executor:
         # DuckDB ignores signals while it computes an Arrow batch, so another thread calls it.
         def call_interruptibly(function: Callable[[], Any]) -> Any:
@@ -72,23 +57,21 @@ def run_query(
                 client.close()
                 while wait([future], INTERRUPT_INTERVAL_SECONDS).not_done:
                     with contextlib.suppress(duckdb.ConnectionException):
-                        session.connection.interrupt()
+                        running_statement.session.connection.interrupt()
                 raise
 
         def read_batches() -> Iterator[pa.RecordBatch]:
             while (batch := call_interruptibly(lambda: next(batches, None))) is not None:
                 yield batch
 
-        schema, batches = call_interruptibly(
-            lambda: _start_statement(session, client, statement, timestamp)
-        )
-        with session.connection:
+        schema, batches = call_interruptibly(running_statement.start_execution)
+        with running_statement.session.connection:
             yield schema, read_batches()
 
 
-def create_session(client: Client) -> Session:
-    database = client._sql_database = client._sql_database or Database()
-    return Session(database)
+def create_session(client: Client, timestamp: int | None = None) -> Session:
+    databases = client._sql_databases = client._sql_databases or Databases()
+    return Session(databases, databases.serial, StatementContext(timestamp))
 
 
 @contextlib.contextmanager
@@ -103,34 +86,73 @@ def translate_errors(session: Session) -> Iterator[None]:
         raise (InvalidArgument if isinstance(error, STATEMENT_ERRORS) else Error)(message) from None
 
 
-def _start_statement(
-    session: Session, client: Client, statement: str, timestamp: int | None
-) -> Result:
-    connection = session.connection
+class Statement:
+    def __init__(self, client: Client, text: str, timestamp: int | None) -> None:
+        self._client = client
+        self._text = text
+        self.session = create_session(client, timestamp)  # Of the current execution.
 
-    def read_batches() -> Generator[pa.RecordBatch, None, None]:
-        with connection, translate_errors(session):
-            if prefix:
-                yield _explain_split(session, text, reader.schema)
-            yield from reader
+    def start_execution(self) -> Result:
+        session = self.session
+        with session.connection:
+            with translate_errors(session):
+                check_statement(session.connection, self._text)
+                prefix, text, root = _parse_statement(session, self._text)
+            if root is not None and not prefix:
+                with contextlib.suppress(SerialLimitExceeded):
+                    return self._execute_serially(text, root)
+        # EXPLAIN ANALYZE and PIVOT can wrap a statement that creates DuckDB objects, which later
+        # statements must not see.
+        database = Database() if root is None else session.databases.parallel
+        self.session = Session(session.databases, database, session.context)
+        return self._execute_in_parallel()
 
-    with contextlib.ExitStack() as cleanup, translate_errors(session):
-        cleanup.enter_context(connection)
-        check_statement(connection, statement)
-        prefix, text, root = _parse_statement(session, statement)
-        register_tables(session, client, statement, root, timestamp)
-        if root is not None:
-            text = rewrite_statement(session, text, root)
-            if session.sources and not prefix and (source := find_source_of_query(session, root)):
-                return _read_source(source, session.timestamp)
-        reader = connection.sql(prefix + text).to_arrow_reader(BATCH_ROW_COUNT)
-        cleanup.pop_all()
-    return reader.schema, read_batches()
+    def _execute_serially(self, text: str, root: Node) -> Result:
+        session = self.session
+        attempt = session.context.serial_attempt
+        with translate_errors(session):
+            register_tables(session, self._client, self._text, root)
+            with attempt.enforce_limits(session.connection, session.scan_errors):
+                text = rewrite_statement(session, text, root)
+                if result := _bypass_duckdb(session, root):
+                    return result
+                reader = session.connection.sql(text).to_arrow_reader(BATCH_ROW_COUNT)
+                batches = list(map(attempt.charge_batch, reader))
+        return reader.schema, (batch for batch in batches)
+
+    def _execute_in_parallel(self) -> Result:
+        session = self.session
+
+        def read_batches() -> Generator[pa.RecordBatch, None, None]:
+            with session.connection, translate_errors(session):
+                if prefix:
+                    yield _explain_split(session, text, reader.schema)
+                yield from reader
+
+        with contextlib.ExitStack() as cleanup, translate_errors(session):
+            cleanup.enter_context(session.connection)
+            prefix, text, root = _parse_statement(session, self._text)
+            register_tables(session, self._client, self._text, root)
+            if root is not None:
+                text = rewrite_statement(session, text, root)
+                if not prefix and (result := _bypass_duckdb(session, root)):
+                    return result
+            session.context.snapshot.fix_timestamp()
+            reader = session.connection.sql(prefix + text).to_arrow_reader(BATCH_ROW_COUNT)
+            cleanup.pop_all()
+        return reader.schema, read_batches()
 
 
-def _read_source(source: Source, timestamp: int) -> Result:
-    """Nothing is left for DuckDB to do, but the schema is the one that it would give."""
-    scan = source.table._open_scan(source.schema.names, source.query, timestamp, LocalSteps())
+def _bypass_duckdb(session: Session, root: Node) -> Result | None:
+    """If the rewrite has left DuckDB nothing to do, returns the result that it would give."""
+    if not session.sources or (source := find_source_of_query(session, root)) is None:
+        return None
+    scan = session.context.snapshot.open_scan(
+        source.get_rows(),
+        lambda timestamp: source.table._open_scan(
+            source.schema.names, source.query, timestamp, LocalSteps()
+        ),
+    )
     schema = pa.schema(
         (each.name, pa.timestamp("us", "UTC") if getattr(each.type, "tz", None) else each.type)
         for each in scan.schema
@@ -170,51 +192,3 @@ def check_statement(connection: duckdb.DuckDBPyConnection, statement: str) -> No
             f"nyala sql is read-only, and does not run {statements[0].type.name} statements; "
             "`nyala table` and the clients change data"
         )
-
-
-def register_tables(
-    session: Session, client: Client, statement: str, root: Node | None, timestamp: int | None
-) -> None:
-    """Opens only the tables that the statement mentions, so that no other can make it fail."""
-    descriptions = client.describe_tables()
-    text = statement.replace('""', '"').replace("''", "'")
-    mentioned_names = [
-        each.name
-        for each in descriptions
-        if re.search(rf"(?<!\w){re.escape(each.name)}(?!\w)", text, re.IGNORECASE)
-    ]
-    check_distinct_names("tables", mentioned_names)
-    tables = {name: client.open_table(name) for name in mentioned_names}
-    if timestamp is None:
-        timestamp = max((table.get_snapshot_timestamp() for table in tables.values()), default=0)
-    session.timestamp = timestamp
-    for name, table in tables.items():
-        source = session.tables[fold_case(name)] = Source(table, table.schema, name)
-        session.register_source(name, source)
-    if root is not None:
-        session.index_common_tables(root)
-    if root is None or any(_may_read_catalog(session, node) for node in walk_tree(root)):
-        for description in descriptions:
-            if description.name.lower() not in map(str.lower, tables):
-                _register_placeholder(session.connection, description)
-
-
-def _may_read_catalog(session: Session, node: Node) -> bool:
-    if node.get("type") == "BASE_TABLE":
-        return fold_case(node["table_name"]) not in session.tables | session.common_tables or bool(
-            node["schema_name"]
-        )
-    return node.get("type") in ("SHOW_REF", "TABLE_FUNCTION")
-
-
-def _register_placeholder(
-    connection: duckdb.DuckDBPyConnection, description: TableDescription
-) -> None:
-    """Lists a table for SHOW TABLES. A name computed at run time gives an error, not no rows."""
-
-    def refuse_read() -> Iterator[pa.RecordBatch]:
-        raise InvalidArgument(f"write the name of table {description.name!r} in the statement")
-        yield
-
-    reader = pa.RecordBatchReader.from_batches(description.schema, refuse_read())
-    connection.register(description.name, reader)

@@ -23,7 +23,7 @@ def walk_tree(tree: Any, is_leaf: Callable[[Node], bool] = lambda _: False) -> I
             stack += reversed(node)
         elif type(node) is dict:
             if not is_leaf(node):
-                stack += reversed(node.values())
+                stack += filter(None, reversed(node.values()))
             yield node
 
 

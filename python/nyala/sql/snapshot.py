@@ -1,0 +1,60 @@
+"""The timestamp at which one statement reads all of its tables."""
+
+import threading
+from collections.abc import Callable
+from typing import NamedTuple
+
+from nyala.expressions import Expression, Query
+from nyala.scan import LocalSteps, Scan
+from nyala.table import Table
+
+
+class TableRows(NamedTuple):
+    table: Table
+    conditions: tuple[Expression, ...] = ()
+
+
+class Snapshot:
+    """Unless a timestamp is given, the first scan fixes one that covers the writes to `scope`.
+
+    So a statement over the latest range does not wait for the tablets of the others.
+    """
+
+    def __init__(self, timestamp: int | None) -> None:
+        self.scope: list[TableRows] = []  # No other row affects the result.
+        self._is_given = timestamp is not None
+        self._timestamp = timestamp or 0
+        self._covered_scope: list[TableRows] = []
+        self._is_in_use = self._is_given
+        self._lock = threading.Lock()
+
+    def start_execution(self, scope: list[TableRows]) -> None:
+        """An earlier execution's timestamp stays if the first scan finds the same scope again."""
+        self.scope = scope
+        self._is_in_use = self._is_given
+
+    def fix_timestamp(self) -> int:
+        with self._lock:
+            if not self._has_timestamp():
+                scans = (
+                    table._open_scan([], Query(conditions), None, LocalSteps(limit=0))
+                    for table, conditions in self.scope
+                )
+                self._set_timestamp(max((scan.timestamp for scan in scans), default=0))
+            self._is_in_use = True
+            return self._timestamp
+
+    def open_scan(self, rows: TableRows | None, open_at: Callable[[int | None], Scan]) -> Scan:
+        """`rows` is what the scan reads, if known. A scan of the whole scope fixes its own."""
+        with self._lock:
+            if not self._has_timestamp() and self.scope == [rows]:
+                scan = open_at(None)
+                self._set_timestamp(scan.timestamp)
+                return scan
+        return open_at(self.fix_timestamp())
+
+    def _has_timestamp(self) -> bool:
+        return self._is_in_use or self._covered_scope == self.scope
+
+    def _set_timestamp(self, timestamp: int) -> None:
+        self._timestamp, self._covered_scope, self._is_in_use = timestamp, self.scope, True
