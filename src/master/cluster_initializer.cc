@@ -65,7 +65,7 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
       return absl::InvalidArgumentError(absl::StrFormat(
           "master '%s' is listed twice, or without an ID or address", master.address()));
     }
-    configuration.members.push_back({server_id});
+    configuration.members.push_back({{server_id}});
     AppendFixed(encoded_ids, server_id.value());
   }
 
@@ -95,7 +95,7 @@ absl::Status ClusterInitializer::InitializeCluster(proto::InitializeClusterReque
     host.SetServerAddress(ServerId(master.server_id()), master.address());
   }
   NYALA_RETURN_IF_ERROR(
-      host.CreateReplica(kCatalogTabletId, configuration.ToProto(), {Catalog().EncodeSnapshot()}));
+      host.CreateReplica(kCatalogTabletId, ToProto(configuration), {Catalog().EncodeSnapshot()}));
   host.JoinCluster(cluster_id);
   context_.runtime.logger.LogInfo("Initialized cluster %016x with %d masters", cluster_id.value(),
                                   masters.size());

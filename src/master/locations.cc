@@ -23,12 +23,12 @@ void FillLocation(const Catalog& catalog, const ClusterView& view, TabletId tabl
   location.set_configuration_index(configuration.index);
   location.clear_voter_ids();
   for (const Member& member : configuration.members) {
-    if (member.IsVoter()) location.add_voter_ids(member.server_id.value());
+    if (member.can_vote()) location.add_voter_ids(member.id.server_id.value());
   }
   const TabletLeader leader = view.GetLeader(tablet_id);
   const Member* member = configuration.FindMember(leader.server_id);
   location.set_term(leader.term.value());
-  location.set_leader_id(member != nullptr && member->IsVoter() ? leader.server_id.value() : 0);
+  location.set_leader_id(member != nullptr && member->can_vote() ? leader.server_id.value() : 0);
 }
 
 void SetPartitionKey(size_t bucket, const std::string& range_key, std::string& partition_key) {

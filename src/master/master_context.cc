@@ -27,15 +27,16 @@ proto::TabletError MasterContext::MakeOverloadedError() const {
 Configuration MasterContext::GetMasterConfiguration() const {
   const replication::Replica* replica = FindCatalogReplica();
   if (replica == nullptr) return {};
-  return Configuration::FromProto(replica->GetStatus().committed_configuration());
+  return replication::FromProto(replica->GetStatus().committed_configuration())
+      .value_or(Configuration());
 }
 
 std::vector<proto::ServerAddress> MasterContext::ListMasters() const {
   std::vector<proto::ServerAddress> masters;
   for (const Member& member : GetMasterConfiguration().members) {
     proto::ServerAddress& master = masters.emplace_back();
-    master.set_server_id(member.server_id.value());
-    master.set_address(host.GetServerAddress(member.server_id));
+    master.set_server_id(member.id.server_id.value());
+    master.set_address(host.GetServerAddress(member.id.server_id));
   }
   return masters;
 }

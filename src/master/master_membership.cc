@@ -52,7 +52,7 @@ void MasterMembership::RunStep() {
 void MasterMembership::RenewIdentity(ServerId server_id, const std::string& address) {
   context_.runtime.metrics.CountEvent("master_renewed_identities_total");
   proto::RenewIdentityRequest request;
-  *request.mutable_configuration() = context_.GetMasterConfiguration().ToProto();
+  *request.mutable_configuration() = ToProto(context_.GetMasterConfiguration());
   context_.rpc_client.Call<proto::RenewIdentityResponse>(
       {.address = address, .server_id = server_id, .timeout = context_.options.rpc_timeout},
       proto::METHOD_RENEW_IDENTITY, request, {}, [](const auto& /*reply*/) {});

@@ -35,6 +35,8 @@ struct Member {
   Role role = Role::kVoter;
 
   bool can_vote() const { return role != Role::kLearner; }
+
+  friend bool operator==(const Member&, const Member&) = default;
 };
 
 struct Configuration {
@@ -86,6 +88,8 @@ struct Configuration {
                       GetHalfValue(half, kMajority, get_witnessed));
     });
   }
+
+  friend bool operator==(const Configuration&, const Configuration&) = default;
 
  private:
   enum QuorumSize : uint8_t { kMajority, kLarge };

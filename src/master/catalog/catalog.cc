@@ -214,7 +214,7 @@ void Catalog::PlaceTablets(const proto::CatalogCommand::PlaceTablets& command) {
     tablet_id = next_tablet_id_++;
     Tablet tablet{TableId(command.table_id())};
     for (uint32_t index = 0; index < replication_factor; ++index) {
-      tablet.configuration.members.push_back({ServerId(command.server_ids().at(server_index++))});
+      tablet.configuration.members.push_back({{ServerId(command.server_ids().at(server_index++))}});
     }
     AddTablet(TabletId(tablet_id), std::move(tablet));
   }
@@ -432,7 +432,7 @@ ServerId Catalog::FindSurvivor(TabletId tablet_id) const {
 
 size_t Catalog::CountLostMembers(const Configuration& configuration) const {
   return std::ranges::count_if(configuration.members, [&](const Member& member) {
-    return lost_server_ids_.contains(member.server_id);
+    return lost_server_ids_.contains(member.id.server_id);
   });
 }
 

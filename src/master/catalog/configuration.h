@@ -1,4 +1,4 @@
-// The compact form of a tablet's configuration, in memory and in the catalog's formats.
+// A tablet's configuration as the masters use it, and its form in the catalog's formats.
 #pragma once
 
 #include <string>
@@ -8,7 +8,8 @@
 #include "absl/container/inlined_vector.h"
 #include "base/coding.h"
 #include "base/ids.h"
-#include "proto/common.pb.h"
+#include "raft/configuration.h"
+#include "replication/proto_conversion.h"
 
 namespace nyala::master {
 
@@ -18,34 +19,13 @@ using ServerIds = absl::InlinedVector<ServerId, kMaxReplicationFactor + 1>;
 
 inline size_t GetMajority(size_t voter_count) { return voter_count / 2 + 1; }
 
-struct Member {
-  ServerId server_id;
-  uint64_t added_index : 62 = 0;
-  uint64_t role : 2 = proto::Member::VOTER;
+using raft::Configuration;
+using raft::Member;
+using raft::Role;
+using replication::ToProto;
 
-  bool IsVoter() const { return role != proto::Member::LEARNER; }
-
-  friend bool operator==(const Member&, const Member&) = default;
-};
-
-// See proto::Configuration.
-struct Configuration {
-  static Configuration FromProto(const proto::Configuration& message);
-  proto::Configuration ToProto() const;
-
-  const Member* FindMember(ServerId server_id) const;
-  bool HasPendingChange() const;
-
-  // The servers that hold the tablet once the pending change, if there is one, has succeeded.
-  ServerIds ListFinalServers() const;
-
-  friend bool operator==(const Configuration&, const Configuration&) = default;
-
-  uint64_t index : 63 = 0;
-  uint64_t is_repair : 1 = 0;
-  ServerId replaced_server_id;
-  absl::InlinedVector<Member, 3> members;
-};
+// The servers that hold the tablet once the pending change, if there is one, has succeeded.
+ServerIds ListFinalServers(const Configuration& configuration);
 
 // Writes a sequence of configurations, with each server ID spelled out only once.
 class ConfigurationEncoder {

@@ -34,32 +34,32 @@ const ReplicaLoad::TableLoad& ReplicaLoad::GetTableLoad(TableId table_id) const 
 
 void ReplicaLoad::CountTablet(TabletId tablet_id, TableId table_id,
                               const Configuration& configuration, int32_t delta) {
-  const ServerIds final_ids = configuration.ListFinalServers();
+  const ServerIds final_ids = ListFinalServers(configuration);
   TableLoad& table_load = tables_[table_id];
   for (const Member& member : configuration.members) {
-    ServerLoad& load = servers_[member.server_id];
+    ServerLoad& load = servers_[member.id.server_id];
     load.member_count += delta;
     if (delta > 0) {
       load.tablet_ids.push_back(tablet_id);
     } else {
-      RemoveTabletId(member.server_id, tablet_id, load);
+      RemoveTabletId(member.id.server_id, tablet_id, load);
     }
-    if (!member.IsVoter()) load.incoming_count += delta;
-    if (std::ranges::find(final_ids, member.server_id) == final_ids.end()) {
+    if (!member.can_vote()) load.incoming_count += delta;
+    if (std::ranges::find(final_ids, member.id.server_id) == final_ids.end()) {
       load.outgoing_count += delta;
     } else {
-      for (ReplicaCounts* counts : {&load.counts, &table_load[member.server_id]}) {
+      for (ReplicaCounts* counts : {&load.counts, &table_load[member.id.server_id]}) {
         counts->replica_count += delta;
-        if (member.server_id == final_ids.front()) counts->first_member_count += delta;
+        if (member.id.server_id == final_ids.front()) counts->first_member_count += delta;
       }
       for (const ServerId peer_id : final_ids) {
-        if (peer_id == member.server_id) continue;
+        if (peer_id == member.id.server_id) continue;
         if ((load.shared_tablet_counts[peer_id] += delta) == 0) {
           load.shared_tablet_counts.erase(peer_id);
         }
       }
     }
-    if (load.member_count == 0) servers_.erase(member.server_id);
+    if (load.member_count == 0) servers_.erase(member.id.server_id);
   }
 }
 

@@ -25,14 +25,14 @@ InventoryVerdict FindGarbageReplicas(const Catalog& catalog, const ServerView& s
     const LogIndex added_index = server.inventory.at(tablet_id);
     const Configuration& configuration = tablet->configuration;
     const Member* member = configuration.FindMember(server.id);
-    if (member != nullptr && member->added_index == added_index) continue;
+    if (member != nullptr && member->id.added_index == added_index) continue;
     if (configuration.index <= added_index) {
       verdict.has_undecided_replica = true;
       continue;
     }
     proto::DeleteReplicasRequest::Deletion& deletion = *verdict.request.add_deletions();
     deletion.set_tablet_id(tablet_id.value());
-    *deletion.mutable_excluding_configuration() = configuration.ToProto();
+    *deletion.mutable_excluding_configuration() = ToProto(configuration);
   }
   return verdict;
 }

@@ -127,15 +127,15 @@ bool TabletCreator::IsTabletComplete(const Batch& batch, TabletId tablet_id) con
   return context_.view.FindLiveLeader(tablet_id) &&
          std::ranges::all_of(context_.catalog.tablets().Find(tablet_id)->configuration.members,
                              [&](const Member& member) {
-                               return batch.finished_server_ids.contains(member.server_id) &&
-                                      context_.view.IsServerLive(member.server_id);
+                               return batch.finished_server_ids.contains(member.id.server_id) &&
+                                      context_.view.IsServerLive(member.id.server_id);
                              });
 }
 
 bool TabletCreator::HasLostMember(TabletId tablet_id) const {
   return !std::ranges::all_of(
       context_.catalog.tablets().Find(tablet_id)->configuration.members,
-      [&](const Member& member) { return context_.view.IsServerLive(member.server_id); });
+      [&](const Member& member) { return context_.view.IsServerLive(member.id.server_id); });
 }
 
 // A replica is deleted only after its tablet's creation is over in the catalog, and its tombstone
@@ -186,19 +186,19 @@ void TabletCreator::EncodeNextSlot(const Table& table, Batch& batch) const {
   const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
   proto::CreateReplicasRequest::Tablet tablet;
   tablet.set_tablet_id(tablet_id.value());
-  *tablet.mutable_configuration() = configuration.ToProto();
+  *tablet.mutable_configuration() = ToProto(configuration);
   GetSlotPartition(table.operation->target(), table.bucket_count, slot,
                    *tablet.mutable_partition_start(), *tablet.mutable_partition_end());
   std::string encoded_tablet;
   AppendEncodedField(encoded_tablet, proto::CreateReplicasRequest::kTabletsFieldNumber, tablet);
   for (const Member& member : configuration.members) {
-    if (!batch.boot_ids.contains(member.server_id) ||
-        batch.finished_server_ids.contains(member.server_id)) {
+    if (!batch.boot_ids.contains(member.id.server_id) ||
+        batch.finished_server_ids.contains(member.id.server_id)) {
       continue;
     }
-    Recipient& recipient = batch.recipients[member.server_id];
+    Recipient& recipient = batch.recipients[member.id.server_id];
     recipient.encoded_tablets += encoded_tablet;
-    for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.server_id);
+    for (const Member& peer : configuration.members) recipient.member_ids.insert(peer.id.server_id);
   }
 }
 

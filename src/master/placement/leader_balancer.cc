@@ -90,8 +90,8 @@ ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView&
   ServerId best_id;
   std::pair<int64_t, int64_t> best_counts;
   for (const Member& member : tablet.configuration.members) {
-    const ServerView* server = view_.FindServer(member.server_id);
-    if (member.role != proto::Member::VOTER || server == nullptr || server == &leader ||
+    const ServerView* server = view_.FindServer(member.id.server_id);
+    if (member.role != Role::kVoter || server == nullptr || server == &leader ||
         !server->AcceptsReplicas()) {
       continue;
     }

@@ -447,8 +447,8 @@ Placer::NodeIndexes Placer::ListNodes(const Configuration& configuration,
                                       ServerId excluded_id) const {
   NodeIndexes indexes;
   for (const Member& member : configuration.members) {
-    const auto node = node_indexes_.find(member.server_id);
-    if (member.server_id != excluded_id && node != node_indexes_.end()) {
+    const auto node = node_indexes_.find(member.id.server_id);
+    if (member.id.server_id != excluded_id && node != node_indexes_.end()) {
       indexes.push_back(node->second);
     }
   }

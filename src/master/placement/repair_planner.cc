@@ -161,12 +161,12 @@ RepairPlanner::Diagnosis RepairPlanner::DiagnoseTablet(TabletId tablet_id,
   bool has_voter_in_maintenance = false;
   const ServerId failed_id = view_.FindFailedVoter(tablet_id);
   for (const Member& member : configuration.members) {
-    if (member.role == proto::Member::LEARNER || member.role == proto::Member::INCOMING) {
-      diagnosis.learner_id = member.server_id;
+    if (member.role == Role::kLearner || member.role == Role::kIncoming) {
+      diagnosis.learner_id = member.id.server_id;
       continue;
     }
     ++voter_count;
-    const ServerView* server = view_.FindServer(member.server_id);
+    const ServerView* server = view_.FindServer(member.id.server_id);
     if (server == nullptr) continue;
     if (server->mode == proto::SERVER_MODE_DRAINING) draining_id = server->id;
     if (server->IsLive() && server->id == failed_id) {

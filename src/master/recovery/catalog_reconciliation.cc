@@ -59,7 +59,7 @@ class Reconciler {
     }
     const auto& members = copy_.tablets().Find(tablet_id)->configuration.members;
     const size_t answer_count = std::ranges::count_if(members, [&](const Member& member) {
-      return inventory_.server_ids.contains(member.server_id);
+      return inventory_.server_ids.contains(member.id.server_id);
     });
     return answer_count >= GetMajority(members.size());
   }
@@ -184,10 +184,11 @@ class Reconciler {
         const auto reported = state.tablets.find(tablet_id);
         if (reported != state.tablets.end() &&
             reported->second.configuration().index() >= tablet.configuration.index) {
-          tablet.configuration = Configuration::FromProto(reported->second.configuration());
+          tablet.configuration = replication::FromProto(reported->second.configuration())
+                                     .value_or(tablet.configuration);
         }
         max_member_count =
-            std::max(max_member_count, tablet.configuration.ListFinalServers().size());
+            std::max(max_member_count, ListFinalServers(tablet.configuration).size());
       }
     }
     // A replication factor is odd, and a tablet may be short of a member.

@@ -11,13 +11,13 @@ namespace {
 // In a joint configuration, both halves need a majority.
 bool HasMajorityWithout(const Configuration& configuration,
                         const absl::btree_set<ServerId>& lost_ids) {
-  for (const uint64_t role : {proto::Member::OUTGOING, proto::Member::INCOMING}) {
+  for (const Role role : {Role::kOutgoing, Role::kIncoming}) {
     size_t voter_count = 0;
     size_t remaining_count = 0;
     for (const Member& member : configuration.members) {
-      if (member.role != proto::Member::VOTER && member.role != role) continue;
+      if (member.role != Role::kVoter && member.role != role) continue;
       ++voter_count;
-      if (!lost_ids.contains(member.server_id)) ++remaining_count;
+      if (!lost_ids.contains(member.id.server_id)) ++remaining_count;
     }
     if (remaining_count < GetMajority(voter_count)) return false;
   }
@@ -114,9 +114,9 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
     for (const Member& member : tablet->configuration.members) {
-      if (!recovery->lost_ids.contains(member.server_id)) {
-        surveyed_ids.insert(member.server_id);
-      } else if (const ServerId successor_id = FindSuccessor(member.server_id)) {
+      if (!recovery->lost_ids.contains(member.id.server_id)) {
+        surveyed_ids.insert(member.id.server_id);
+      } else if (const ServerId successor_id = FindSuccessor(member.id.server_id)) {
         inspections[successor_id].add_tablet_ids(tablet_id.value());
       }
     }
@@ -179,8 +179,8 @@ absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery
 
   std::vector<Candidate> candidates;
   for (const Member& member : tablet->configuration.members) {
-    const bool is_lost = recovery.lost_ids.contains(member.server_id);
-    const ServerId server_id = is_lost ? FindSuccessor(member.server_id) : member.server_id;
+    const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
+    const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
     if (!server_id) continue;
     const std::string address = context_.GetTabletServerAddress(server_id).address();
     if (is_lost) {

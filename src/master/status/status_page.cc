@@ -143,12 +143,12 @@ void AppendProgress(const MasterContext& context, const ReplicaManager& manager,
 std::string DescribeMembers(const ClusterView& view, const Configuration& configuration) {
   std::string text;
   for (const Member& member : configuration.members) {
-    const ServerView* server = view.FindServer(member.server_id);
+    const ServerView* server = view.FindServer(member.id.server_id);
     if (server == nullptr) continue;
     absl::StrAppend(&text, text.empty() ? "" : ", ",
                     server->IsLive() ? "<span>" : "<span class=bad>", EscapeHtml(server->address));
     if (!server->IsLive()) absl::StrAppend(&text, " (", DescribeServerState(server->state), ")");
-    absl::StrAppend(&text, member.IsVoter() ? "" : " (learner)", "</span>");
+    absl::StrAppend(&text, member.can_vote() ? "" : " (learner)", "</span>");
   }
   return text;
 }

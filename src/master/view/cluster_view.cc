@@ -101,9 +101,9 @@ void ClusterView::UpdateDisk(ServerView& server, const proto::DiskStatus& disk) 
 }
 
 void ClusterView::CountPendingChange(TabletId tablet_id, const Configuration& configuration) {
-  const auto* learner = std::ranges::find_if_not(configuration.members, &Member::IsVoter);
-  if (learner == configuration.members.end()) return;
-  const CountedChange change{configuration.replaced_server_id, learner->server_id,
+  const Member* learner = configuration.FindLearner();
+  if (learner == nullptr) return;
+  const CountedChange change{configuration.replaced_server_id, learner->id.server_id,
                              GetLeader(tablet_id).data_bytes};
   counted_changes_[tablet_id] = change;
   FindOrAddServer(change.target_id).incoming_bytes += change.byte_count;
@@ -177,12 +177,12 @@ void ClusterView::ApplyReplicaStatus(ServerView& server, const proto::ReplicaSta
 
   const proto::Configuration& reported = status.committed_configuration();
   if (reported.index() <= (tablet == nullptr ? 0 : tablet->configuration.index) ||
-      reported.members().empty() || reported.members_size() > int{kMaxReplicationFactor} + 1) {
+      reported.members_size() > int{kMaxReplicationFactor} + 1) {
     return;
   }
-  Configuration& newest = newer_configurations_[tablet_id];
-  if (reported.index() > newest.index) {
-    newest = Configuration::FromProto(reported);
+  absl::StatusOr<Configuration> configuration = replication::FromProto(reported);
+  if (configuration.ok() && reported.index() > newer_configurations_[tablet_id].index) {
+    newer_configurations_[tablet_id] = *std::move(configuration);
     changes_.tablet_ids.push_back(tablet_id);
   }
 }
@@ -247,7 +247,7 @@ bool ClusterView::IsListedReplica(ServerId server_id, TabletId tablet_id,
                                   LogIndex added_index) const {
   const Tablet* tablet = catalog_.tablets().Find(tablet_id);
   const Member* member = tablet == nullptr ? nullptr : tablet->configuration.FindMember(server_id);
-  return member != nullptr && member->added_index == added_index;
+  return member != nullptr && member->id.added_index == added_index;
 }
 
 void ClusterView::UpdateUnlistedReplicas(ServerId server_id) {
@@ -363,18 +363,19 @@ ServerId ClusterView::FindFailedVoter(TabletId tablet_id) const {
 bool ClusterView::IsTabletStable(TabletId tablet_id, const Configuration& configuration) const {
   return !configuration.HasPendingChange() && FindLiveLeader(tablet_id) &&
          !newer_configurations_.contains(tablet_id) &&
-         std::ranges::all_of(configuration.members,
-                             [&](const Member& member) { return IsServerLive(member.server_id); });
+         std::ranges::all_of(configuration.members, [&](const Member& member) {
+           return IsServerLive(member.id.server_id);
+         });
 }
 
 void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_configuration,
                                   const Configuration* new_configuration) {
   for (const Member& member : old_configuration.members) {
     const Member* new_member =
-        new_configuration == nullptr ? nullptr : new_configuration->FindMember(member.server_id);
-    if (new_member == nullptr || new_member->added_index != member.added_index) {
-      changes_.inventory_server_ids.insert(member.server_id);
-      const auto server = server_index_.find(member.server_id);
+        new_configuration == nullptr ? nullptr : new_configuration->FindMember(member.id.server_id);
+    if (new_member == nullptr || new_member->id.added_index != member.id.added_index) {
+      changes_.inventory_server_ids.insert(member.id.server_id);
+      const auto server = server_index_.find(member.id.server_id);
       if (server != server_index_.end() && server->second->inventory.contains(tablet_id)) {
         server->second->unlisted_ids.insert(tablet_id);
       }
@@ -388,7 +389,7 @@ void ClusterView::OnTabletChanged(TabletId tablet_id, const Configuration& old_c
     return;
   }
   // A member that was never heard from must still be able to count as silent.
-  for (const Member& member : new_configuration->members) FindOrAddServer(member.server_id);
+  for (const Member& member : new_configuration->members) FindOrAddServer(member.id.server_id);
   CountPendingChange(tablet_id, *new_configuration);
   const auto newer = newer_configurations_.find(tablet_id);
   if (newer != newer_configurations_.end() && newer->second.index <= new_configuration->index) {
@@ -424,7 +425,7 @@ void ClusterView::OnCatalogRestored() {
   while (!counted_changes_.empty()) UncountPendingChange(counted_changes_.begin()->first);
   catalog_.tablets().VisitAll([&](TabletId tablet_id, const Tablet& tablet) {
     CountPendingChange(tablet_id, tablet.configuration);
-    for (const Member& member : tablet.configuration.members) FindOrAddServer(member.server_id);
+    for (const Member& member : tablet.configuration.members) FindOrAddServer(member.id.server_id);
   });
 
   std::vector<TabletId> dropped_ids;

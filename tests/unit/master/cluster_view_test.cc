@@ -14,8 +14,8 @@ class ClusterViewTest : public ::testing::Test {
   ClusterViewTest() {
     model_.AddServers(3);
     tablet_id_ = model_.catalog.GetTable(model_.CreateTable("events", 1)).tablet_ids[0];
-    leader_id_ = model_.GetConfiguration(tablet_id_).members[0].server_id;
-    follower_id_ = model_.GetConfiguration(tablet_id_).members[1].server_id;
+    leader_id_ = model_.GetConfiguration(tablet_id_).members[0].id.server_id;
+    follower_id_ = model_.GetConfiguration(tablet_id_).members[1].id.server_id;
   }
 
   ServerState GetState(ServerId server_id) { return view_.FindServer(server_id)->state; }
@@ -145,7 +145,7 @@ TEST_F(ClusterViewTest, ReplicaThatIsAheadOfTheCatalogIsNotGarbage) {
   const ServerId new_id = model_.AddServer();
   Configuration newer = model_.GetConfiguration(tablet_id_);
   newer.index = 7;
-  newer.members.push_back({new_id, 7, proto::Member::LEARNER});
+  newer.members.push_back({{new_id, 7}, Role::kLearner});
   model_.ReportReplica(new_id, tablet_id_, newer);
   model_.ReportReplica(new_id, TabletId(1000), newer);
   const InventoryVerdict verdict = FindGarbage(new_id);

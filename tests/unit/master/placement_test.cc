@@ -190,7 +190,7 @@ TEST(BalancingTest, ServerThatReplacesOnlyFollowersGetsLeaderships) {
   EXPECT_EQ(count_transfers(), 0);
   for (const TabletId tablet_id : model.catalog.GetTable(table_id).tablet_ids) {
     model.CompleteReplacement(
-        {tablet_id, 0, model.GetConfiguration(tablet_id).members[1].server_id, new_id});
+        {tablet_id, 0, model.GetConfiguration(tablet_id).members[1].id.server_id, new_id});
   }
   EXPECT_GT(count_transfers(), 0);
 }

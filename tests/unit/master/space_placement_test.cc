@@ -114,7 +114,7 @@ size_t CountTabletsWithSharedHost(const ClusterModel& model) {
   model.catalog.tablets().VisitAll([&](TabletId, const Tablet& tablet) {
     std::set<std::string> hosts;
     for (const Member& member : tablet.configuration.members)
-      hosts.insert(model.view.FindServer(member.server_id)->host);
+      hosts.insert(model.view.FindServer(member.id.server_id)->host);
     if (hosts.size() < tablet.configuration.members.size()) ++tablet_count;
   });
   return tablet_count;

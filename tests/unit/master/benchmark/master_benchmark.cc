@@ -103,7 +103,7 @@ void MeasureReports(ClusterModel& model) {
         proto::ReplicaStatus& status = *heartbeat.add_replicas();
         status.set_tablet_id(next->value());
         status.set_term(1);
-        status.set_is_leader(model.GetConfiguration(*next).members[0].server_id == id);
+        status.set_is_leader(model.GetConfiguration(*next).members[0].id.server_id == id);
       }
       const std::string bytes = heartbeat.SerializeAsString();
       timer.RunStep([&] {
@@ -221,7 +221,7 @@ void RunBenchmark(size_t server_count, size_t tablet_count, size_t location_coun
   LeaderBalancer balancer(model.catalog, model.view, model.options, model.random);
   MeasureLeaderBalancing(model, balancer, "count and balance leaders");
   const TabletId tablet_id = model.catalog.GetTable(table_id).tablet_ids.back();
-  model.ElectLeader(tablet_id, model.GetConfiguration(tablet_id).members.back().server_id);
+  model.ElectLeader(tablet_id, model.GetConfiguration(tablet_id).members.back().id.server_id);
   MeasureLeaderBalancing(model, balancer, "balance after one election");
   PrintBalance(model, "balanced");
 

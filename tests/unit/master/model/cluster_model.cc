@@ -51,11 +51,11 @@ void ClusterModel::StopServer(ServerId server_id) {
     if (view.GetLeader(tablet_id).server_id != server_id) continue;
     const auto& members = GetConfiguration(tablet_id).members;
     const auto is_running = [&](const Member& member) {
-      return member.IsVoter() && !stopped_ids_.contains(member.server_id);
+      return member.can_vote() && !stopped_ids_.contains(member.id.server_id);
     };
     if (std::cmp_greater_equal(std::ranges::count_if(members, is_running),
                                GetMajority(members.size()))) {
-      ElectLeader(tablet_id, std::ranges::find_if(members, is_running)->server_id);
+      ElectLeader(tablet_id, std::ranges::find_if(members, is_running)->id.server_id);
     }
   }
 }
@@ -133,7 +133,7 @@ void ClusterModel::FinishOperation(TableId table_id) {
     for (const TabletId tablet_id : batch) {
       const Configuration& configuration = GetConfiguration(tablet_id);
       for (const Member& member : configuration.members) {
-        ReportReplica(member.server_id, tablet_id, configuration,
+        ReportReplica(member.id.server_id, tablet_id, configuration,
                       Term(&member == configuration.members.data() ? 1 : 0));
       }
     }
@@ -157,12 +157,12 @@ void ClusterModel::ReportReplica(ServerId server_id, TabletId tablet_id,
   if (const Member* member = configuration.FindMember(server_id)) {
     proto::ReplicaStatus& status = *heartbeat.add_replicas();
     status.set_tablet_id(tablet_id.value());
-    status.set_added_index(member->added_index);
+    status.set_added_index(member->id.added_index);
     status.set_term(leader_term.value());
     status.set_is_leader(static_cast<bool>(leader_term));
     if (tablet_bytes.contains(tablet_id)) status.set_data_bytes(tablet_bytes.at(tablet_id));
     if (configuration.index != 0) {
-      *status.mutable_committed_configuration() = configuration.ToProto();
+      *status.mutable_committed_configuration() = ToProto(configuration);
     }
   } else {
     heartbeat.add_deleted_tablet_ids(tablet_id.value());
@@ -186,17 +186,17 @@ void ClusterModel::CommitConfiguration(TabletId tablet_id, Configuration configu
   pending.erase(tablet_id);
 
   for (const Member& member : configuration.members) {
-    if (previous.FindMember(member.server_id) == nullptr) {
-      ReportReplica(member.server_id, tablet_id, configuration);
+    if (previous.FindMember(member.id.server_id) == nullptr) {
+      ReportReplica(member.id.server_id, tablet_id, configuration);
     }
   }
   for (const Member& member : previous.members) {
-    if (configuration.FindMember(member.server_id) == nullptr) {
-      ReportReplica(member.server_id, tablet_id, configuration);
+    if (configuration.FindMember(member.id.server_id) == nullptr) {
+      ReportReplica(member.id.server_id, tablet_id, configuration);
     }
   }
   if (!view.GetLeader(tablet_id).server_id) {
-    ElectLeader(tablet_id, configuration.members.back().server_id);
+    ElectLeader(tablet_id, configuration.members.back().id.server_id);
   }
 }
 
@@ -207,8 +207,9 @@ void ClusterModel::AddLearner(const Replacement& replacement) {
   configuration.replaced_server_id = replacement.old_server_id;
   configuration.is_repair = replacement.is_repair;
   configuration.members.insert(
-      std::ranges::find(configuration.members, replacement.old_server_id, &Member::server_id),
-      {replacement.new_server_id, configuration.index + 1U, proto::Member::LEARNER});
+      std::ranges::find(configuration.members, replacement.old_server_id,
+                        [](const Member& member) { return member.id.server_id; }),
+      {{replacement.new_server_id, configuration.index + 1}, Role::kLearner});
   CommitConfiguration(replacement.tablet_id, std::move(configuration));
 }
 
@@ -216,8 +217,8 @@ void ClusterModel::CompleteReplacement(const Replacement& replacement) {
   if (!GetConfiguration(replacement.tablet_id).HasPendingChange()) AddLearner(replacement);
   Configuration configuration;
   for (const Member& member : GetConfiguration(replacement.tablet_id).members) {
-    if (member.server_id != replacement.old_server_id) {
-      configuration.members.push_back({member.server_id, member.added_index});
+    if (member.id.server_id != replacement.old_server_id) {
+      configuration.members.push_back({member.id});
     }
   }
   CommitConfiguration(replacement.tablet_id, std::move(configuration));
@@ -257,7 +258,7 @@ size_t ClusterModel::CountTabletsWithSharedLocation() const {
   catalog.tablets().VisitAll([&](TabletId, const Tablet& tablet) {
     std::set<std::string> locations;
     for (const Member& member : tablet.configuration.members) {
-      locations.insert(view.FindServer(member.server_id)->location);
+      locations.insert(view.FindServer(member.id.server_id)->location);
     }
     if (locations.size() != tablet.configuration.members.size()) ++count;
   });
