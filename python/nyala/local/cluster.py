@@ -280,10 +280,13 @@ class LocalCluster:
 
 
 def _build_arguments(options: LocalClusterOptions, role: str, index: int) -> list[str]:
-    """Gives each server an equal share of the cores, and of half the machine's memory."""
+    """Gives each server an equal share of half the machine's memory.
+
+    The masters are mostly idle, so together they count as one server in the shares of the cores.
+    """
     process_count = max(1, options.tserver_count + (0 if options.join else options.master_count))
     core_count = len(os.sched_getaffinity(0))
-    thread_count = min(max(1, core_count // process_count), MAX_THREAD_COUNT)
+    thread_count = min(max(1, core_count // (options.tserver_count + 1)), MAX_THREAD_COUNT)
     flags = {"--threads": str(thread_count), "--repair-delay": options.repair_delay}
     extra_arguments = options.master_arguments
     if role == "tserver":
