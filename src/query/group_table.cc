@@ -1,6 +1,8 @@
 #include "query/group_table.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 #include "absl/container/inlined_vector.h"
 #include "base/cpu_dispatch.h"
@@ -10,6 +12,8 @@ namespace nyala::query {
 namespace {
 
 constexpr size_t kMinMeanRunLength = 16;
+constexpr size_t kSampleRowCount = 8 * kMinMeanRunLength;
+constexpr uint64_t kSmallDenseIndexCount = 4096;
 constexpr uint64_t kMaxDenseIndexCount = 1 << 17;
 // Clearing this many dense indexes costs about as much as one lookup in the hash table.
 constexpr uint64_t kMaxDenseIndexesPerRow = 64;
@@ -95,6 +99,7 @@ const GroupedRows& GroupTable::AssignGroups(std::span<const Vector* const> keys,
   row_count_ = row_count;
   result_.runs.clear();
   result_.group_ids = {};
+  if (keys.size() == 1 && TryAssignByCodes(*keys[0])) return result_;
   ConvertKeys(keys);
   if (keys.empty()) {
     result_.runs.push_back({FindOrAddGroup(0), 0, static_cast<uint32_t>(row_count)});
@@ -104,6 +109,34 @@ const GroupedRows& GroupTable::AssignGroups(std::span<const Vector* const> keys,
     result_.group_ids = {group_ids, row_count};
   }
   return result_;
+}
+
+bool GroupTable::TryAssignByCodes(const Vector& key) {
+  if (!key.HasDictionary() || key.GetNulls() != nullptr) return false;
+  const auto sample = std::span(key.codes).first(std::min(row_count_, kSampleRowCount));
+  const size_t change_count = std::inner_product(sample.begin() + 1, sample.end(), sample.begin(),
+                                                 size_t{0}, std::plus(), std::not_equal_to());
+  if (change_count * kMinMeanRunLength < sample.size()) return false;
+
+  // Each entry is looked up as a batch of one row, when a row first has its code.
+  int64_t word = 0;
+  zero_words_.resize(std::max<size_t>(zero_words_.size(), 1));
+  word_columns_[0].words = zero_words_.data();
+  word_columns_[1].words = &word;
+  varying_columns_ = std::span(word_columns_).subspan(1);
+  auto* entry_group_ids = ResizeBuffer<uint32_t>(scratch_, key.dictionary.size());
+  std::fill_n(entry_group_ids, key.dictionary.size(), kNoGroup);
+  auto* group_ids = ResizeBuffer<uint32_t>(group_id_buffer_, row_count_);
+  result_.group_ids = {group_ids, row_count_};
+  for (const uint32_t code : key.codes) {
+    if (entry_group_ids[code] == kNoGroup) [[unlikely]] {
+      word = keys_[0].string_index.InternString(key.dictionary[code]);
+      entry_group_ids[code] = FindOrAddGroup(0);
+    }
+    *group_ids++ = entry_group_ids[code];
+  }
+  word_columns_[1].words = nullptr;
+  return true;
 }
 
 void GroupTable::ConvertToWords(Key& key, const Vector& values) {
@@ -161,7 +194,6 @@ void GroupTable::ConvertKeys(std::span<const Vector* const> keys) {
 }
 
 bool GroupTable::TryAssignRuns() {
-  constexpr size_t kSampleRowCount = 8 * kMinMeanRunLength;
   auto* is_run_start = ResizeBuffer<uint8_t>(scratch_, row_count_);
   for (const size_t row_count : {std::min(row_count_, kSampleRowCount), row_count_}) {
     std::fill_n(is_run_start, row_count, 0);
@@ -178,8 +210,8 @@ bool GroupTable::TryAssignRuns() {
   return true;
 }
 
-// The range grows to cover the batch if that at most doubles what the batch needs. Otherwise, as
-// for keys that rise from batch to batch, it moves.
+// The range grows to cover the batch if it stays small, or at most twice what the batch needs.
+// Otherwise, as for keys that rise from batch to batch, it moves.
 bool GroupTable::TryFitDenseRange() {
   absl::InlinedVector<std::pair<int64_t, int64_t>, 8> bounds;
   uint64_t batch_count = 1;
@@ -194,7 +226,8 @@ bool GroupTable::TryFitDenseRange() {
   }
   if (union_count == dense_group_ids_.size()) return true;
   if (batch_count > kMaxDenseIndexesPerRow * row_count_) return false;
-  const bool grows = union_count <= std::min(2 * batch_count, kMaxDenseIndexCount);
+  const bool grows =
+      union_count <= std::clamp(2 * batch_count, kSmallDenseIndexCount, kMaxDenseIndexCount);
   for (size_t index = 0; index < bounds.size(); ++index) {
     WordColumn& column = word_columns_[index];
     column.minimum = grows ? std::min(column.minimum, bounds[index].first) : bounds[index].first;

@@ -67,6 +67,7 @@ class GroupTable {
 
   void ConvertToWords(Key& key, const Vector& values);
   void ConvertKeys(std::span<const Vector* const> keys);
+  bool TryAssignByCodes(const Vector& key);
   bool TryAssignRuns();
   bool TryFitDenseRange();
   void AssignByDenseIndex(uint32_t* group_ids);

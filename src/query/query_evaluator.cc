@@ -11,6 +11,7 @@ namespace {
 
 // The vectors of this many rows stay in the processor's cache.
 constexpr size_t kSliceRowCount = 2048;
+constexpr size_t kMaxCountedRowCount = 16384;
 
 // For a query that only has a condition.
 class RowCollector final : public RowConsumer {
@@ -89,6 +90,10 @@ void QueryEvaluator::KeepRows(RowIndexes rows) {
 }
 
 void QueryEvaluator::AddRows(size_t row_count) {
+  // A scan without columns can add a whole segment, and the masks have a byte for each row.
+  for (; inputs_.columns.empty() && row_count > kMaxCountedRowCount;
+       row_count -= kMaxCountedRowCount)
+    AddRows(kMaxCountedRowCount);
   if (inputs_.row_count == 0 && row_count != 0) ApplyFilters(row_count);
   const ExpressionEvaluator::Scope scope(expressions_);
   if (inputs_.row_count != 0) consumer_->AddRows();

@@ -1,6 +1,7 @@
 #include "query/vector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coding.h"
 #include "base/cpu_dispatch.h"
@@ -63,9 +64,31 @@ void Vector::AppendRows(const Vector& source, RowIndexes rows) {
   }
 }
 
+std::span<uint32_t> Vector::ExtendWithCodes(size_t count) {
+  const size_t pending_code_count = std::exchange(pending_code_count_, 0) + count;
+  Extend<std::string_view>(count);
+  pending_code_count_ = pending_code_count;
+  codes.resize(codes.size() + count);
+  return std::span(codes).last(count);
+}
+
+void Vector::DecodePendingCodes() const {
+  const size_t count = std::exchange(pending_code_count_, 0);
+  if (count == 0) return;
+  std::ranges::transform(std::span(codes).last(count),
+                         reinterpret_cast<std::string_view*>(values_.data()) + size_ - count,
+                         [entries = dictionary.data()](uint32_t code) { return entries[code]; });
+}
+
 void Vector::KeepRows(RowIndexes rows) {
+  const bool has_only_codes = pending_code_count_ == size_;
+  if (has_only_codes) {
+    pending_code_count_ = rows.size();
+  } else {
+    DecodePendingCodes();
+  }
   VisitElementType(kind_, [&]<typename T>(T) {
-    CompactElements(reinterpret_cast<T*>(values_.data()), rows);
+    if (!has_only_codes) CompactElements(reinterpret_cast<T*>(values_.data()), rows);
     values_.Truncate(rows.size() * sizeof(T));
   });
   const auto compact_if_present = [&](auto& elements) {

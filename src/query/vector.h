@@ -73,12 +73,14 @@ class Vector {
 
   template <typename T>
   const T* GetValues() const {
+    if constexpr (std::is_same_v<T, std::string_view>) DecodePendingCodes();
     return reinterpret_cast<const T*>(values_.view().data());
   }
 
   // Appends `count` rows that are not null, and returns their uninitialized elements.
   template <typename T>
   T* Extend(size_t count) {
+    if constexpr (std::is_same_v<T, std::string_view>) DecodePendingCodes();
     size_ += count;
     if (!nulls_.empty()) nulls_.resize(size_);
     return reinterpret_cast<T*>(values_.Extend(count * sizeof(T)));
@@ -102,6 +104,8 @@ class Vector {
   bool HasDictionary() const { return codes.size() == size_ && dictionary.size() < size_; }
   std::vector<std::string_view> dictionary;
   std::vector<uint32_t> codes;
+  // Like Extend(), but returns the rows' codes. Their elements are filled when they are first read.
+  std::span<uint32_t> ExtendWithCodes(size_t count);
 
   // Copies the contents of strings too.
   void AppendRows(const Vector& source, RowIndexes rows);
@@ -110,9 +114,12 @@ class Vector {
   void Clear();
 
  private:
+  void DecodePendingCodes() const;
+
   TypeKind kind_;
   size_t size_ = 0;
-  schema::ByteBuffer values_;
+  mutable schema::ByteBuffer values_;
+  mutable size_t pending_code_count_ = 0;  // This many last rows have only their codes.
   std::vector<uint8_t> nulls_;
   StringArena strings_;
 };

@@ -35,9 +35,8 @@ NYALA_VECTORIZED void AppendStrings(const ColumnVector& source, RowSelection sel
                                     Vector& output) {
   const size_t count = selection.rows.size();
   const size_t entry_count = source.GetEntryCount();
-  auto* strings = output.Extend<std::string_view>(count);
   if (entry_count > (source.has_dictionary ? count : 2 * count)) {
-    return GatherElements(selection, strings, [&](size_t row) {
+    return GatherElements(selection, output.Extend<std::string_view>(count), [&](size_t row) {
       return output.strings().StoreString(source.GetString(row));
     });
   }
@@ -47,19 +46,16 @@ NYALA_VECTORIZED void AppendStrings(const ColumnVector& source, RowSelection sel
   const auto get_entry = [=](size_t entry) {
     return std::string_view(bytes + offsets[entry], offsets[entry + 1] - offsets[entry]);
   };
-  if (!source.has_dictionary) return GatherElements(selection, strings, get_entry);
+  if (!source.has_dictionary)
+    return GatherElements(selection, output.Extend<std::string_view>(count), get_entry);
 
   const auto first_code = static_cast<uint32_t>(output.dictionary.size() + source.base);
   for (size_t entry = 0; entry < entry_count; ++entry)
     output.dictionary.push_back(get_entry(entry));
-  output.codes.resize(output.codes.size() + count);
-  const std::span codes = std::span(output.codes).last(count);
+  const std::span codes = output.ExtendWithCodes(count);
   source.VisitCodes([&](const auto* source_codes) {
     GatherElements(selection, codes.data(),
                    [=](size_t row) { return first_code + source_codes[row]; });
-  });
-  std::ranges::transform(codes, strings, [entries = output.dictionary.data()](uint32_t code) {
-    return entries[code];
   });
 }
 
