@@ -102,6 +102,7 @@ void Vector::KeepRows(RowIndexes rows) {
 }
 
 void Vector::Clear() {
+  pending_code_count_ = 0;
   size_ = 0;
   values_.Truncate(0);
   nulls_.clear();
