@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "query/query.h"
+#include "schema/bucket_layout.h"
 #include "schema/column_batch.h"
 #include "schema/partition_schema.h"
 #include "schema/predicate.h"
@@ -43,8 +44,16 @@ using Row = std::vector<Value>;         // In column order.
 using RangeBound = std::vector<Value>;
 
 struct Range {
-  RangeBound lower;  // Inclusive.
-  RangeBound upper;  // Exclusive.
+  RangeBound lower;                // Inclusive.
+  RangeBound upper;                // Exclusive.
+  uint32_t hash_bucket_count = 0;  // Of a new range. 0 is the table's default.
+};
+
+// Makes the cluster add and drop ranges of the first range column, a timestamp or a date.
+struct RollingRanges {
+  Duration interval = 24h;
+  std::optional<Duration> retention;  // A range is dropped this long after its upper bound.
+  uint32_t ahead_count = 3;           // The number of intervals that exist beyond the current time.
 };
 
 struct TableDefinition {
@@ -60,6 +69,8 @@ struct TableDefinition {
   Duration history_retention = 24h;
   // Unless it is empty, a write with a lower value in this column than the stored row's is ignored.
   std::string version_column;
+  std::vector<Range> ranges;  // Instead of `range_bounds` and `range_splits`. May leave gaps.
+  std::optional<RollingRanges> rolling_ranges;  // Divides a last range without an upper bound.
 };
 
 // All steps are applied as one.
@@ -68,6 +79,10 @@ struct TableAlteration {
   schema::SchemaAlteration columns;
   std::vector<Range> drop_ranges;
   std::vector<Range> add_ranges;
+  std::optional<uint32_t> hash_bucket_count;  // The default for `add_ranges` and later ranges.
+  std::optional<Duration> history_retention;
+  std::optional<RollingRanges> rolling_ranges;
+  bool stops_rolling = false;
 };
 
 // One version of a table's catalog entry.
@@ -96,6 +111,9 @@ struct TableDescription {
   Timestamp name_timestamp = 0;      // Below it, `name` may have belonged to another table.
   std::vector<FormerColumnName> former_column_names;
   std::vector<std::string> reassigned_names;  // Former names that another table has taken.
+  // Of `ranges`. The count in `partition_schema` is the default for new ones.
+  schema::BucketLayout bucket_layout;
+  std::optional<RollingRanges> rolling_ranges;
 };
 
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;
@@ -185,7 +203,7 @@ struct ScanTokens {
 
 struct TabletLocation {
   uint64_t tablet_id = 0;
-  // The tablet's partition keys; see PartitionSchema::ComputePartitionKey().
+  // The tablet's partition keys; see schema::BucketLayout::AssignBucket().
   schema::KeyRange partition;
   std::string leader_address;  // Empty if unknown.
   std::vector<std::string> voter_addresses;

@@ -33,14 +33,39 @@ std::vector<Column> ImportColumnsWithDefaults(const nb::dict& source) {
 }
 
 Range ImportRange(nb::handle bounds) {
-  const auto pair = nb::cast<nb::tuple>(bounds);
-  return {ImportValues(pair[0]), ImportValues(pair[1])};
+  const auto fields = nb::cast<nb::dict>(bounds);
+  Range range{ImportValues(fields["lower"]), ImportValues(fields["upper"])};
+  ImportField(fields, "hash_buckets", range.hash_bucket_count);
+  return range;
 }
 
 std::vector<Range> ImportRanges(nb::handle sequence) {
   std::vector<Range> ranges;
   for (const nb::handle bounds : sequence) ranges.push_back(ImportRange(bounds));
   return ranges;
+}
+
+std::optional<Duration> ImportDuration(nb::handle duration) {
+  if (duration.is_none()) return std::nullopt;
+  if (!nb::hasattr(duration, "total_seconds")) {
+    RaiseIfError(absl::InvalidArgumentError(
+        absl::StrCat(nb::repr(duration).c_str(), " is not a timedelta")));
+  }
+  return ConvertSeconds(nb::cast<double>(duration.attr("total_seconds")()));
+}
+
+std::optional<RollingRanges> ImportRollingRanges(nb::handle policy) {
+  if (policy.is_none()) return std::nullopt;
+  const auto fields = nb::cast<nb::dict>(policy);
+  RollingRanges result{ImportDuration(fields["interval"]).value_or(0s),
+                       ImportDuration(fields["retention"])};
+  ImportField(fields, "ahead_count", result.ahead_count);
+  return result;
+}
+
+nb::object ExportDuration(std::optional<Duration> duration) {
+  if (!duration) return nb::none();
+  return nb::module_::import_("datetime").attr("timedelta")(0, 0, *duration / 1us);
 }
 
 nb::list ExportBound(const TableDescription& description, const std::string& encoded_bound) {
@@ -77,7 +102,9 @@ TableDefinition ImportDefinition(const nb::dict& definition) {
     result.range_splits.push_back(ImportValues(split));
   }
   ImportField(definition, "replication_factor", result.replication_factor);
-  result.history_retention = ConvertSeconds(nb::cast<double>(definition["history_retention"]));
+  result.history_retention = ImportDuration(definition["history_retention"]).value_or(0s);
+  result.ranges = ImportRanges(definition["ranges"]);
+  result.rolling_ranges = ImportRollingRanges(definition["rolling_ranges"]);
   return result;
 }
 
@@ -89,6 +116,10 @@ TableAlteration ImportAlteration(const nb::dict& alteration) {
   ImportField(alteration, "rename_columns", result.columns.rename_columns);
   result.drop_ranges = ImportRanges(alteration["drop_ranges"]);
   result.add_ranges = ImportRanges(alteration["add_ranges"]);
+  ImportField(alteration, "hash_buckets", result.hash_bucket_count);
+  result.history_retention = ImportDuration(alteration["history_retention"]);
+  result.rolling_ranges = ImportRollingRanges(alteration["rolling_ranges"]);
+  ImportField(alteration, "stop_rolling", result.stops_rolling);
   return result;
 }
 
@@ -121,8 +152,10 @@ nb::dict ExportDescription(const TableDescription& description) {
                         ? ExportValue(kind, schema::DecodeCell(kind, column.GetDefaultCell()))
                         : nb::none());
   }
+  nb::list range_hash_buckets;
   nb::list ranges;
   for (const schema::KeyRange& range : description.ranges) {
+    range_hash_buckets.append(description.bucket_layout.GetBucketCount(range.lower));
     ranges.append(nb::make_tuple(ExportBound(description, range.lower),
                                  ExportBound(description, range.upper)));
   }
@@ -141,8 +174,13 @@ nb::dict ExportDescription(const TableDescription& description) {
   result["range_columns"] = ExportColumnNames(schema, partitioning.GetRangeColumnIndexes(schema));
   result["ranges"] = ranges;
   result["replication_factor"] = description.replication_factor;
-  result["history_retention"] =
-      std::chrono::duration<double>(description.history_retention).count();
+  result["history_retention"] = ExportDuration(description.history_retention);
+  result["range_hash_buckets"] = range_hash_buckets;
+  result["rolling_ranges"] = nb::none();
+  if (const std::optional<RollingRanges>& policy = description.rolling_ranges) {
+    result["rolling_ranges"] = nb::make_tuple(
+        ExportDuration(policy->interval), ExportDuration(policy->retention), policy->ahead_count);
+  }
   return result;
 }
 

@@ -1,7 +1,7 @@
 """The Python client of Nyala, a replicated table store. Start with `connect()`."""
 
 from nyala.client import Client, connect
-from nyala.description import TableDescription
+from nyala.description import RollingRanges, TableDescription
 from nyala.errors import (
     AlreadyExists,
     Error,
@@ -30,6 +30,7 @@ __all__ = [
     "Operation",
     "OutcomeUnknown",
     "PermissionDenied",
+    "RollingRanges",
     "RowError",
     "RowErrorCode",
     "RowErrors",

@@ -10,11 +10,13 @@ import pyarrow as pa
 from nyala import _native
 from nyala.description import (
     Range,
+    RollingRanges,
     TableDescription,
     create_codecs,
     encode_bound,
     encode_columns,
     encode_range,
+    encode_rolling_ranges,
     list_names,
 )
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument
@@ -74,6 +76,8 @@ class Client:
         range_columns: Sequence[str] | None = None,
         range_splits: Iterable[Any] | None = None,
         range_bounds: Range | None = None,
+        ranges: Iterable[Range] = (),
+        rolling_ranges: RollingRanges | None = None,
         defaults: Mapping[str, Any] | None = None,
         replication_factor: int = 3,
         history_retention: timedelta = timedelta(hours=24),
@@ -84,6 +88,7 @@ class Client:
 
         Hash and range columns are primary key columns; with `hash_buckets` alone, the whole key is
         hashed. `range_splits` divides `range_bounds`, with a tuple per split for several columns.
+        `ranges` lists the ranges instead. `rolling_ranges` divides an unbounded last range.
         `defaults` maps column names to the values of new rows that leave them out. A write with a
         lower value in `version_column` than the stored row's is ignored.
         """
@@ -109,7 +114,9 @@ class Client:
             ],
             "range_bounds": encode_range(range_bounds or (None, None), range_codecs),
             "replication_factor": replication_factor,
-            "history_retention": history_retention.total_seconds(),
+            "history_retention": history_retention,
+            "ranges": [encode_range(bounds, range_codecs) for bounds in ranges],
+            "rolling_ranges": encode_rolling_ranges(rolling_ranges),
         }
         return Table(self._native.create_table(definition, timeout))
 

@@ -14,7 +14,21 @@ from nyala.type_names import format_type
 from nyala.values import ColumnCodec, Physical, load_time_zone
 
 # (lower, upper). A bound is a value, a tuple of values for several columns, or None for unbounded.
-Range = tuple[Any, Any]
+# A new range may have its number of hash buckets as a third element.
+Range = tuple[Any, Any] | tuple[Any, Any, int]
+
+
+@dataclasses.dataclass(frozen=True)
+class RollingRanges:
+    """Makes the cluster add and drop ranges of the first range column, a timestamp or a date.
+
+    `ahead_count` ranges of length `interval` exist beyond the current time. A range is dropped
+    `retention` after its upper bound, or never.
+    """
+
+    interval: timedelta
+    retention: timedelta | None = None
+    ahead_count: int = 3
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,15 +40,17 @@ class TableDescription:
     defaults: dict[str, Any]
     primary_key: list[str]
     hash_columns: list[str]
-    hash_buckets: int
+    hash_buckets: int  # Of new ranges.
     range_columns: list[str]
-    ranges: list[Range]
+    ranges: list[tuple[Any, Any]]
     replication_factor: int
     history_retention: timedelta
     version_column: str | None = None
     # These stay the same through renames, and are never reused.
     table_id: int = dataclasses.field(default=0, compare=False)
     column_ids: list[int] = dataclasses.field(default_factory=list, compare=False)
+    range_hash_buckets: list[int] = dataclasses.field(default_factory=list)  # Of each of `ranges`.
+    rolling_ranges: RollingRanges | None = None
 
     @classmethod
     def from_native(cls, fields: dict[str, Any]) -> Self:
@@ -56,13 +72,13 @@ class TableDescription:
                 if value is not None
             },
             "ranges": [tuple(map(decode_bound, bounds)) for bounds in fields["ranges"]],
-            "history_retention": timedelta(seconds=fields["history_retention"]),
+            "rolling_ranges": fields["rolling_ranges"] and RollingRanges(*fields["rolling_ranges"]),
         }
         return cls(**fields | decoded_fields)
 
     @property
     def tablet_count(self) -> int:
-        return self.hash_buckets * len(self.ranges)
+        return sum(self.range_hash_buckets)
 
     @cached_property
     def codecs(self) -> dict[str, ColumnCodec]:
@@ -134,9 +150,21 @@ def encode_bound(bound: Any, codecs: Sequence[ColumnCodec]) -> list[Physical]:
     return [codec.encode(value) for codec, value in zip(codecs, values, strict=False)]
 
 
-def encode_range(
-    bounds: Range, codecs: Sequence[ColumnCodec]
-) -> tuple[list[Physical], list[Physical]]:
-    if not isinstance(bounds, tuple | list) or len(bounds) != 2:
-        raise InvalidArgument(f"a range is a (lower, upper) pair, not {bounds!r}")
-    return encode_bound(bounds[0], codecs), encode_bound(bounds[1], codecs)
+def encode_range(bounds: Range, codecs: Sequence[ColumnCodec]) -> dict[str, Any]:
+    if not isinstance(bounds, tuple | list) or len(bounds) not in (2, 3) or 0 in bounds[2:]:
+        raise InvalidArgument(
+            f"a range is a (lower, upper) pair or (lower, upper, hash_buckets), not {bounds!r}"
+        )
+    return {
+        "lower": encode_bound(bounds[0], codecs),
+        "upper": encode_bound(bounds[1], codecs),
+        "hash_buckets": bounds[2] if len(bounds) == 3 else 0,
+    }
+
+
+def encode_rolling_ranges(policy: RollingRanges | None) -> dict[str, Any] | None:
+    if policy is None:
+        return None
+    if not isinstance(policy, RollingRanges):
+        raise InvalidArgument(f"rolling_ranges is a nyala.RollingRanges, not {policy!r}")
+    return dataclasses.asdict(policy)

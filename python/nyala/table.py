@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from datetime import timedelta
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import pyarrow as pa
@@ -14,9 +15,11 @@ from nyala.arrow_filters import FilterPlan, plan_filter
 from nyala.conditions import is_column_predicate
 from nyala.description import (
     Range,
+    RollingRanges,
     TableDescription,
     encode_columns,
     encode_range,
+    encode_rolling_ranges,
     import_schema,
     list_names,
 )
@@ -249,12 +252,17 @@ class Table(WriteOperations[WriteResult]):
         drop_ranges: Iterable[Range] = (),
         add_ranges: Iterable[Range] = (),
         new_name: str | None = None,
+        hash_buckets: int | None = None,
+        history_retention: timedelta | None = None,
+        rolling_ranges: RollingRanges | None = None,
+        stop_rolling: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> None:
         """Applies all of the steps, or none.
 
         `defaults` is for the added columns. Drops and renames refer to the names before the call.
         A range is (lower, upper), with the lower bound inclusive and None for unbounded.
+        `hash_buckets` applies to `add_ranges` and to later ranges, never to existing ones.
         """
         if new_name == "":
             raise InvalidArgument(f"the new name of table {self.name!r} is empty")
@@ -266,6 +274,10 @@ class Table(WriteOperations[WriteResult]):
             "rename_columns": list((rename_columns or {}).items()),
             "drop_ranges": [encode_range(bounds, range_codecs) for bounds in drop_ranges],
             "add_ranges": [encode_range(bounds, range_codecs) for bounds in add_ranges],
+            "hash_buckets": hash_buckets,
+            "history_retention": history_retention,
+            "rolling_ranges": encode_rolling_ranges(rolling_ranges),
+            "stop_rolling": stop_rolling,
         }
         self._native.alter(alteration, timeout)
 

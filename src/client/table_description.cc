@@ -20,16 +20,75 @@ absl::StatusOr<schema::KeyRange> EncodeRange(const schema::Schema& schema,
   return encoded;
 }
 
-absl::Status AppendRanges(const TableDescription& table, const std::vector<Range>& ranges,
+absl::Status AppendRanges(const schema::Schema& schema,
+                          const schema::PartitionSchema& partition_schema,
+                          const std::vector<Range>& ranges,
                           google::protobuf::RepeatedPtrField<proto::KeyRange>& output) {
   for (const Range& range : ranges) {
     NYALA_ASSIGN_OR_RETURN(const schema::KeyRange encoded,
-                           EncodeRange(*table.schema, table.partition_schema, range));
+                           EncodeRange(schema, partition_schema, range));
     proto::KeyRange& added = *output.Add();
     added.set_lower(encoded.lower);
     added.set_upper(encoded.upper);
+    added.set_bucket_count(range.hash_bucket_count);
   }
   return absl::OkStatus();
+}
+
+absl::Status AppendSplitRanges(const schema::Schema& schema,
+                               const schema::PartitionSchema& partition_schema,
+                               const TableDefinition& definition,
+                               proto::CreateTableRequest& request) {
+  NYALA_ASSIGN_OR_RETURN(const schema::KeyRange bounds,
+                         EncodeRange(schema, partition_schema, definition.range_bounds));
+  std::vector<std::string> starts = {bounds.lower};
+  for (size_t index = 0; index < definition.range_splits.size(); ++index) {
+    NYALA_ASSIGN_OR_RETURN(std::string split, partition_schema.EncodeRangeBound(
+                                                  schema, definition.range_splits[index]));
+    if (split == bounds.lower || !bounds.Contains(split)) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("range_splits[", index, "] is not strictly inside range_bounds"));
+    }
+    starts.push_back(std::move(split));
+  }
+  std::ranges::sort(starts);
+  if (std::ranges::adjacent_find(starts) != starts.end()) {
+    return absl::InvalidArgumentError("range_splits holds the same value twice");
+  }
+  for (size_t index = 0; index < starts.size(); ++index) {
+    proto::KeyRange& range = *request.add_ranges();
+    range.set_lower(starts[index]);
+    range.set_upper(index + 1 < starts.size() ? starts[index + 1] : bounds.upper);
+    range.set_bucket_count(definition.range_bounds.hash_bucket_count);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckDuration(const char* name, std::optional<Duration> duration) {
+  if (!duration || *duration >= 1ms) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(name, " must be at least 1 ms"));
+}
+
+template <typename Request>
+absl::Status SetRetentions(std::optional<Duration> history_retention,
+                           const std::optional<RollingRanges>& rolling_ranges, Request& request) {
+  NYALA_RETURN_IF_ERROR(CheckDuration("history_retention", history_retention));
+  request.set_history_retention_ms(history_retention.value_or(0ms) / 1ms);
+  if (!rolling_ranges) return absl::OkStatus();
+  NYALA_RETURN_IF_ERROR(CheckDuration("rolling_ranges.interval", rolling_ranges->interval));
+  NYALA_RETURN_IF_ERROR(CheckDuration("rolling_ranges.retention", rolling_ranges->retention));
+  proto::RollingRanges& policy = *request.mutable_rolling_ranges();
+  policy.set_interval_ms(rolling_ranges->interval / 1ms);
+  policy.set_retention_ms(rolling_ranges->retention.value_or(0ms) / 1ms);
+  policy.set_ahead_count(rolling_ranges->ahead_count);
+  return absl::OkStatus();
+}
+
+RollingRanges DecodeRollingRanges(const proto::RollingRanges& policy) {
+  RollingRanges result{.interval = milliseconds(policy.interval_ms()),
+                       .ahead_count = policy.ahead_count()};
+  if (policy.retention_ms() != 0) result.retention = milliseconds(policy.retention_ms());
+  return result;
 }
 
 }  // namespace
@@ -44,6 +103,7 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
                          schema::PartitionSchema::Decode(*table->schema, info.partition_schema()));
   for (const proto::KeyRange& range : info.ranges()) {
     table->ranges.push_back({range.lower(), range.upper()});
+    table->bucket_layout.AppendRange(range.lower(), range.bucket_count());
   }
   for (const proto::TableInfo::DroppedRange& dropped : info.dropped_ranges()) {
     table->dropped_ranges.push_back(
@@ -51,6 +111,7 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   }
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());
+  if (info.has_rolling_ranges()) table->rolling_ranges = DecodeRollingRanges(info.rolling_ranges());
   table->min_scan_timestamp = info.version() == 1 ? info.timestamp() : info.min_scan_timestamp();
   table->name_timestamp = info.name_timestamp();
   for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
@@ -76,38 +137,23 @@ absl::StatusOr<proto::CreateTableRequest> MakeCreateTableRequest(
       const schema::PartitionSchema partition_schema,
       schema::PartitionSchema::Create(*schema, definition.hash_columns,
                                       definition.hash_bucket_count, definition.range_columns));
-  NYALA_ASSIGN_OR_RETURN(const schema::KeyRange bounds,
-                         EncodeRange(*schema, partition_schema, definition.range_bounds));
-  std::vector<std::string> starts = {bounds.lower};
-  for (size_t index = 0; index < definition.range_splits.size(); ++index) {
-    NYALA_ASSIGN_OR_RETURN(std::string split, partition_schema.EncodeRangeBound(
-                                                  *schema, definition.range_splits[index]));
-    if (split == bounds.lower || !bounds.Contains(split)) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("range_splits[", index, "] is not strictly inside range_bounds"));
-    }
-    starts.push_back(std::move(split));
-  }
-  std::ranges::sort(starts);
-  if (std::ranges::adjacent_find(starts) != starts.end()) {
-    return absl::InvalidArgumentError("range_splits holds the same value twice");
-  }
-  if (definition.history_retention < 1ms) {
-    return absl::InvalidArgumentError("history_retention must be at least 1 ms");
-  }
-
   proto::CreateTableRequest request;
   request.set_name(definition.name);
   request.set_schema(schema->encoded());
   request.set_partition_schema(partition_schema.Encode());
-  for (size_t index = 0; index < starts.size(); ++index) {
-    proto::KeyRange& range = *request.add_ranges();
-    range.set_lower(starts[index]);
-    range.set_upper(index + 1 < starts.size() ? starts[index + 1] : bounds.upper);
+  if (definition.ranges.empty()) {
+    NYALA_RETURN_IF_ERROR(AppendSplitRanges(*schema, partition_schema, definition, request));
+  } else if (definition.range_splits.empty() && definition.range_bounds.lower.empty() &&
+             definition.range_bounds.upper.empty()) {
+    NYALA_RETURN_IF_ERROR(
+        AppendRanges(*schema, partition_schema, definition.ranges, *request.mutable_ranges()));
+  } else {
+    return absl::InvalidArgumentError(
+        "ranges cannot be combined with range_bounds or range_splits");
   }
   request.set_replication_factor(definition.replication_factor);
-  request.set_history_retention_ms(
-      std::chrono::duration_cast<milliseconds>(definition.history_retention).count());
+  NYALA_RETURN_IF_ERROR(
+      SetRetentions(definition.history_retention, definition.rolling_ranges, request));
   return request;
 }
 
@@ -117,9 +163,21 @@ absl::StatusOr<proto::AlterTableRequest> MakeAlterTableRequest(const TableDescri
   request.set_table_id(table.id.value());
   request.set_new_name(alteration.new_name);
   request.set_schema_alteration(alteration.columns.Encode());
+  NYALA_RETURN_IF_ERROR(AppendRanges(*table.schema, table.partition_schema, alteration.drop_ranges,
+                                     *request.mutable_drop_ranges()));
+  NYALA_RETURN_IF_ERROR(AppendRanges(*table.schema, table.partition_schema, alteration.add_ranges,
+                                     *request.mutable_add_ranges()));
+  if (alteration.hash_bucket_count) {
+    NYALA_RETURN_IF_ERROR(
+        table.partition_schema.WithBucketCount(*alteration.hash_bucket_count).status());
+    request.set_bucket_count(*alteration.hash_bucket_count);
+  }
+  if (alteration.stops_rolling && alteration.rolling_ranges) {
+    return absl::InvalidArgumentError("an alteration cannot both set and stop rolling ranges");
+  }
+  if (alteration.stops_rolling) request.set_stops_rolling(true);
   NYALA_RETURN_IF_ERROR(
-      AppendRanges(table, alteration.drop_ranges, *request.mutable_drop_ranges()));
-  NYALA_RETURN_IF_ERROR(AppendRanges(table, alteration.add_ranges, *request.mutable_add_ranges()));
+      SetRetentions(alteration.history_retention, alteration.rolling_ranges, request));
   return request;
 }
 

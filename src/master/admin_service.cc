@@ -51,6 +51,9 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   for (std::string& line : operation_driver_.DescribeDelayedOperations()) {
     response.add_delayed_operations(std::move(line));
   }
+  for (const auto& [table_id, problem] : range_roller_.problems()) {
+    response.add_delayed_operations(problem);
+  }
   response.set_tablet_count(context_.catalog.tablets().size());
   response.set_under_replicated_count(repair_planner_.under_replicated_count());
   response.set_unavailable_count(repair_planner_.CountUnavailableTablets());

@@ -3,6 +3,7 @@
 
 #include "master/catalog/catalog_writer.h"
 #include "master/ddl/operation_driver.h"
+#include "master/ddl/range_roller.h"
 #include "master/master_context.h"
 #include "master/placement/repair_planner.h"
 #include "rpc/rpc_server.h"
@@ -12,9 +13,11 @@ namespace nyala::master {
 class AdminService {
  public:
   AdminService(MasterContext& context, const OperationDriver& operation_driver,
-               CatalogWriter& catalog_writer, const RepairPlanner& repair_planner)
+               const RangeRoller& range_roller, CatalogWriter& catalog_writer,
+               const RepairPlanner& repair_planner)
       : context_(context),
         operation_driver_(operation_driver),
+        range_roller_(range_roller),
         catalog_writer_(catalog_writer),
         repair_planner_(repair_planner) {}
 
@@ -37,6 +40,7 @@ class AdminService {
 
   MasterContext& context_;
   const OperationDriver& operation_driver_;
+  const RangeRoller& range_roller_;
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
   Duration next_drain_check_time_{};

@@ -24,8 +24,8 @@ struct Leader {
         garbage_collector(context),
         master_membership(context),
         tablet_recovery(context, replica_manager.repair_planner()),
-        admin_service(context, operation_driver, catalog_writer, replica_manager.repair_planner()) {
-  }
+        admin_service(context, operation_driver, ddl_service.range_roller(), catalog_writer,
+                      replica_manager.repair_planner()) {}
 
   // Each component does a bounded amount of work, and requests another step if it has more.
   void RunStep(const ClusterChanges& changes) {

@@ -37,10 +37,11 @@ void SetPartitionKey(size_t bucket, const std::string& range_key, std::string& p
   range_key.copy(partition_key.data() + schema::kBucketBytes, range_key.size());
 }
 
-// The slots of at most `max_count` tablets from request.partition_start() on, in partition key
+// At most `max_count` tablets from request.partition_start() on, in partition key
 // order.
-std::vector<size_t> ListSlots(const Table& table, const proto::GetLocationsRequest& request,
-                              size_t max_count) {
+std::vector<SlotLayout::Partition> ListPartitions(const Table& table,
+                                                  const proto::GetLocationsRequest& request,
+                                                  size_t max_count) {
   const auto& ranges = table.info.ranges();
   if (ranges.empty()) return {};
   // A start that is shorter than a bucket number sorts before that number padded with zeros.
@@ -63,37 +64,38 @@ std::vector<size_t> ListSlots(const Table& table, const proto::GetLocationsReque
                                                       }) -
                                  ranges.begin();
   size_t range_index = std::max(count_ranges_below(start_range_key), first_range_index);
-  size_t bucket = schema::PartitionSchema::GetBucket(start);
-  if (bucket >= table.bucket_count && ranges.rbegin()->upper().empty()) {
-    bucket = table.bucket_count - 1;  // The last tablet's interval is unbounded.
-    range_index = ranges.size() - 1;
-  }
+  uint32_t bucket = schema::PartitionSchema::GetBucket(start);
 
-  std::vector<size_t> slots;
-  while (bucket < table.bucket_count && slots.size() < max_count) {
-    if (range_index >= end_range_index) {
-      range_index = first_range_index;
-      ++bucket;
-    } else {
-      slots.push_back(range_index++ * table.bucket_count + bucket);
+  std::vector<SlotLayout::Run> runs = table.slots.runs();
+  std::vector<SlotLayout::Partition> partitions;
+  for (; !runs.empty() && partitions.size() < max_count;
+       ++bucket, range_index = first_range_index) {
+    std::erase_if(runs, [&](const SlotLayout::Run& run) {
+      return run.bucket_count <= bucket || std::max(run.first_range_index, first_range_index) >=
+                                               std::min(run.end_range_index, end_range_index);
+    });
+    for (const SlotLayout::Run& run : runs) {
+      range_index = std::max(range_index, run.first_range_index);
+      while (range_index < std::min(run.end_range_index, end_range_index) &&
+             partitions.size() < max_count) {
+        partitions.push_back({range_index++, bucket});
+      }
     }
   }
-  return slots;
+  return partitions;
 }
 
 }  // namespace
 
-void GetSlotPartition(const proto::TableInfo& info, uint32_t bucket_count, size_t slot,
-                      std::string& start, std::string& end) {
-  const proto::KeyRange& range = info.ranges(static_cast<int>(slot / bucket_count));
-  const size_t bucket = slot % bucket_count;
+void GetPartitionBounds(const proto::TableInfo& info, SlotLayout::Partition partition,
+                        std::string& start, std::string& end) {
+  const proto::KeyRange& range = info.ranges(static_cast<int>(partition.range_index));
+  const uint32_t bucket = partition.bucket;
   SetPartitionKey(bucket, range.lower(), start);
   if (!range.upper().empty()) {
     SetPartitionKey(bucket, range.upper(), end);
-  } else if (bucket + 1 < bucket_count) {
-    SetPartitionKey(bucket + 1, {}, end);
   } else {
-    end.clear();
+    SetPartitionKey(bucket + 1, {}, end);
   }
 }
 
@@ -104,21 +106,28 @@ proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& v
   response.set_is_confirmed(is_confirmed);
   response.set_table_version(table.info.version());
   response.set_table_timestamp(table.info.timestamp());
-  const std::vector<size_t> slots = ListSlots(table, request, max_tablet_count + 1);
-  std::vector<TabletId> tablet_ids(slots.size());
-  std::ranges::transform(slots, tablet_ids.begin(),
-                         [&](size_t slot) { return table.tablet_ids[slot]; });
+  for (const SlotLayout::Run& run : table.slots.runs()) {
+    proto::KeyRange& step = *response.add_bucket_steps();
+    step.set_lower(table.info.ranges(static_cast<int>(run.first_range_index)).lower());
+    step.set_bucket_count(run.bucket_count);
+  }
+  const std::vector<SlotLayout::Partition> partitions =
+      ListPartitions(table, request, max_tablet_count + 1);
+  std::vector<TabletId> tablet_ids(partitions.size());
+  std::ranges::transform(partitions, tablet_ids.begin(), [&](SlotLayout::Partition partition) {
+    return table.tablet_ids[table.slots.GetSlot(partition)];
+  });
 
   std::string encoded_tablets;
   proto::TabletLocation location;
   absl::flat_hash_set<uint64_t> named_ids;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    if (index + kPrefetchDistance < slots.size()) {
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    if (index + kPrefetchDistance < partitions.size()) {
       catalog.tablets().Prefetch(tablet_ids[index + kPrefetchDistance]);
       view.PrefetchLeader(tablet_ids[index + kPrefetchDistance]);
     }
-    GetSlotPartition(table.info, table.bucket_count, slots[index],
-                     *location.mutable_partition_start(), *location.mutable_partition_end());
+    GetPartitionBounds(table.info, partitions[index], *location.mutable_partition_start(),
+                       *location.mutable_partition_end());
     if (!request.partition_end().empty() && location.partition_start() >= request.partition_end()) {
       break;
     }
@@ -128,7 +137,7 @@ proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& v
     }
     FillLocation(catalog, view, tablet_ids[index], location);
     AppendEncodedField(encoded_tablets, proto::GetLocationsResponse::kTabletsFieldNumber, location);
-    if (index == 0) encoded_tablets.reserve((encoded_tablets.size() + 24) * slots.size());
+    if (index == 0) encoded_tablets.reserve((encoded_tablets.size() + 24) * partitions.size());
     for (const uint64_t server_id : location.voter_ids()) {
       if (!named_ids.insert(server_id).second) continue;
       proto::ServerAddress& address = *response.add_servers();

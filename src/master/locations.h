@@ -7,9 +7,9 @@
 
 namespace nyala::master {
 
-// The partition key interval of the tablet at `slot`, which is range index * bucket_count + bucket.
-void GetSlotPartition(const proto::TableInfo& info, uint32_t bucket_count, size_t slot,
-                      std::string& start, std::string& end);
+// The partition key interval of one tablet of `info`.
+void GetPartitionBounds(const proto::TableInfo& info, SlotLayout::Partition partition,
+                        std::string& start, std::string& end);
 
 // Returns a GetLocationsResponse. Takes time in proportion to the number of results.
 proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& view,

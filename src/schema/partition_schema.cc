@@ -63,14 +63,9 @@ std::string EncodeBucket(uint32_t bucket) {
   return bytes;
 }
 
-KeyRange MakePartition(uint32_t bucket, uint32_t bucket_count, const KeyRange& range) {
-  KeyRange partition{EncodeBucket(bucket) + range.lower};
-  if (!range.upper.empty()) {
-    partition.upper = EncodeBucket(bucket) + range.upper;
-  } else if (bucket + 1 < bucket_count) {
-    partition.upper = EncodeBucket(bucket + 1);
-  }
-  return partition;
+KeyRange MakePartition(uint32_t bucket, const KeyRange& range) {
+  return {EncodeBucket(bucket) + range.lower,
+          range.upper.empty() ? EncodeBucket(bucket + 1) : EncodeBucket(bucket) + range.upper};
 }
 
 // Returns the shortest list of values that a predicate allows for `column`, or null.
@@ -125,6 +120,17 @@ absl::StatusOr<PartitionSchema> PartitionSchema::Create(
 absl::Status PartitionSchema::Validate(const Schema& schema) const {
   NYALA_RETURN_IF_ERROR(ValidateKeyPositions(schema, hash_positions_));
   NYALA_RETURN_IF_ERROR(ValidateKeyPositions(schema, range_positions_));
+  return ValidateBucketCount();
+}
+
+absl::StatusOr<PartitionSchema> PartitionSchema::WithBucketCount(uint32_t bucket_count) const {
+  PartitionSchema result = *this;
+  result.bucket_count_ = bucket_count;
+  NYALA_RETURN_IF_ERROR(result.ValidateBucketCount());
+  return result;
+}
+
+absl::Status PartitionSchema::ValidateBucketCount() const {
   if (bucket_count_ < 1 || bucket_count_ > kMaxBucketCount) {
     return absl::InvalidArgumentError(absl::StrCat("the number of hash buckets must be from 1 to ",
                                                    kMaxBucketCount, ", not ", bucket_count_));
@@ -170,24 +176,37 @@ std::vector<uint32_t> PartitionSchema::GetRangeColumnIndexes(const Schema& schem
   return GetColumnIndexes(schema, range_positions_);
 }
 
-uint32_t PartitionSchema::ComputeBucket(const KeyParts& parts) const {
+void PartitionSchema::ComputeHashedKey(const KeyParts& parts, std::string& hashed_key) const {
   uint64_t hash = 0;
   for (const uint32_t position : hash_positions_) hash = ComputeChecksum(parts[position], hash);
-  return MapHashToBucket(hash, bucket_count_);
+  hashed_key.clear();
+  AppendFixed(hashed_key, static_cast<uint32_t>(hash >> 32));
+  for (const uint32_t position : range_positions_) hashed_key.append(parts[position]);
+}
+
+bool PartitionSchema::ComputeHashedKey(const Schema& schema, std::string_view key,
+                                       std::string& hashed_key) const {
+  KeyParts parts;
+  if (!SplitKey(schema, key, parts)) return false;
+  ComputeHashedKey(parts, hashed_key);
+  return true;
+}
+
+void PartitionSchema::AssignBucket(uint32_t bucket_count, std::string& key) {
+  const uint64_t hash = uint64_t{LoadFixed<uint32_t>(key.data())} << 32;
+  StoreFixed(key.data(), __builtin_bswap32(MapHashToBucket(hash, bucket_count)));
 }
 
 bool PartitionSchema::ComputePartitionKey(const Schema& schema, std::string_view key,
                                           std::string& partition_key) const {
-  KeyParts parts;
-  if (!SplitKey(schema, key, parts)) return false;
-  ComputePartitionKey(parts, partition_key);
+  if (!ComputeHashedKey(schema, key, partition_key)) return false;
+  AssignBucket(bucket_count_, partition_key);
   return true;
 }
 
 void PartitionSchema::ComputePartitionKey(const KeyParts& parts, std::string& partition_key) const {
-  partition_key.clear();
-  AppendFixed(partition_key, __builtin_bswap32(ComputeBucket(parts)));
-  for (const uint32_t position : range_positions_) partition_key.append(parts[position]);
+  ComputeHashedKey(parts, partition_key);
+  AssignBucket(bucket_count_, partition_key);
 }
 
 absl::StatusOr<std::string> PartitionSchema::EncodeRangeBound(const Schema& schema,
@@ -240,11 +259,12 @@ absl::Status PartitionSchema::ValidateRange(const Schema& schema, const KeyRange
   return absl::OkStatus();
 }
 
-std::vector<KeyRange> PartitionSchema::ListPartitions(const KeyRange& range) const {
+std::vector<KeyRange> PartitionSchema::ListPartitions(const KeyRange& range,
+                                                      uint32_t bucket_count) {
   std::vector<KeyRange> partitions;
-  partitions.reserve(bucket_count_);
-  for (uint32_t bucket = 0; bucket < bucket_count_; ++bucket) {
-    partitions.push_back(MakePartition(bucket, bucket_count_, range));
+  partitions.reserve(bucket_count);
+  for (uint32_t bucket = 0; bucket < bucket_count; ++bucket) {
+    partitions.push_back(MakePartition(bucket, range));
   }
   return partitions;
 }
@@ -263,21 +283,15 @@ KeyRange PartitionSchema::GetRange(std::string_view partition_start,
 
 PartitionPruner::PartitionPruner(const Schema& schema, const PartitionSchema& partition_schema,
                                  std::span<const Predicate> predicates)
-    : range_(DeriveKeyRange(schema, partition_schema.GetRangeColumnIndexes(schema), predicates)) {
-  const std::optional<std::vector<uint64_t>> hashes =
-      ListAllowedHashes(schema, partition_schema.GetHashColumnIndexes(schema), predicates);
-  is_bucket_selected_.resize(partition_schema.bucket_count(), !hashes);
-  if (!hashes) return;
-  for (const uint64_t hash : *hashes) {
-    is_bucket_selected_[MapHashToBucket(hash, partition_schema.bucket_count())] = true;
-  }
+    : hashes_(ListAllowedHashes(schema, partition_schema.GetHashColumnIndexes(schema), predicates)),
+      range_(DeriveKeyRange(schema, partition_schema.GetRangeColumnIndexes(schema), predicates)) {
+  if (hashes_) std::ranges::sort(*hashes_);
 }
 
-bool PartitionPruner::MayMatchPartition(std::string_view partition_start,
-                                        std::string_view partition_end) const {
-  const uint32_t bucket = PartitionSchema::GetBucket(partition_start);
-  return bucket < is_bucket_selected_.size() && is_bucket_selected_[bucket] &&
-         MayMatchRange(PartitionSchema::GetRange(partition_start, partition_end));
+bool PartitionPruner::MayMatchBucket(uint32_t bucket, uint32_t bucket_count) const {
+  return !hashes_ || std::ranges::binary_search(*hashes_, bucket, {}, [&](uint64_t hash) {
+    return MapHashToBucket(hash, bucket_count);
+  });
 }
 
 bool PartitionPruner::MayMatchRange(const KeyRange& range) const {

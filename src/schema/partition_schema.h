@@ -1,8 +1,10 @@
 // Maps primary keys to tablets. A partition key is a 4-byte big-endian hash bucket followed by the
 // range key (the key parts of the range columns), so one bucket of one range is one interval of
-// partition keys. Range keys and partition keys are the same in every schema version.
+// partition keys. Range keys and partition keys are the same in every schema version. A "hashed
+// key" has 4 bytes of the hash in place of the bucket, and so is the same for every bucket count.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,6 +32,8 @@ class PartitionSchema {
   std::string Encode() const;
   static absl::StatusOr<PartitionSchema> Decode(const Schema& schema, std::string_view bytes);
 
+  absl::StatusOr<PartitionSchema> WithBucketCount(uint32_t bucket_count) const;
+
   uint32_t bucket_count() const { return bucket_count_; }  // At least 1.
   std::vector<uint32_t> GetHashColumnIndexes(const Schema& schema) const;
   std::vector<uint32_t> GetRangeColumnIndexes(const Schema& schema) const;
@@ -38,6 +42,10 @@ class PartitionSchema {
   bool ComputePartitionKey(const Schema& schema, std::string_view key,
                            std::string& partition_key) const;
   void ComputePartitionKey(const KeyParts& parts, std::string& partition_key) const;
+
+  // The two steps of ComputePartitionKey(), for a range with its own bucket count.
+  bool ComputeHashedKey(const Schema& schema, std::string_view key, std::string& hashed_key) const;
+  static void AssignBucket(uint32_t bucket_count, std::string& key);
 
   // `values` are for the range columns, or for a prefix of them. No values is unbounded.
   absl::StatusOr<std::string> EncodeRangeBound(const Schema& schema,
@@ -49,7 +57,7 @@ class PartitionSchema {
   absl::Status ValidateRange(const Schema& schema, const KeyRange& range) const;
 
   // Returns the partition key interval of each tablet of `range`, in bucket order.
-  std::vector<KeyRange> ListPartitions(const KeyRange& range) const;
+  static std::vector<KeyRange> ListPartitions(const KeyRange& range, uint32_t bucket_count);
 
   // The inverse of ListPartitions(), for the interval [start, end) of one tablet.
   static uint32_t GetBucket(std::string_view partition_start);
@@ -59,7 +67,8 @@ class PartitionSchema {
 
  private:
   absl::Status Validate(const Schema& schema) const;
-  uint32_t ComputeBucket(const KeyParts& parts) const;
+  absl::Status ValidateBucketCount() const;
+  void ComputeHashedKey(const KeyParts& parts, std::string& hashed_key) const;
 
   std::vector<uint32_t> hash_positions_;  // Among the key columns.
   uint32_t bucket_count_ = 1;
@@ -72,11 +81,11 @@ class PartitionPruner {
   PartitionPruner(const Schema& schema, const PartitionSchema& partition_schema,
                   std::span<const Predicate> predicates);
 
-  bool MayMatchPartition(std::string_view partition_start, std::string_view partition_end) const;
+  bool MayMatchBucket(uint32_t bucket, uint32_t bucket_count) const;
   bool MayMatchRange(const KeyRange& range) const;
 
  private:
-  std::vector<bool> is_bucket_selected_;
+  std::optional<std::vector<uint64_t>> hashes_;  // Sorted. Unset allows every hash.
   KeyRange range_;
 };
 

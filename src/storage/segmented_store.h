@@ -26,6 +26,7 @@ class SegmentedStore final : public TabletStore {
                 std::optional<std::string_view> value) override;
   void AccountStagedRows() override;
   void SetSchema(schema::SchemaRef schema) override;
+  void SetHistoryRetention(Duration retention) override { options_.history_retention = retention; }
   const schema::SchemaRef& GetSchema() const override { return schema_; }
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
   TabletView CreateLookupView() override;
@@ -74,7 +75,7 @@ class SegmentedStore final : public TabletStore {
   StoreScheduler& scheduler_;
   TabletStoreListener& listener_;
   const uint64_t id_;
-  const TabletStoreOptions options_;
+  TabletStoreOptions options_;
   schema::SchemaRef schema_;
   // As of the latest CreateSnapshot(). Compactions write in it, so that no snapshot has a segment
   // that lacks a column of the schema that its owner stored with it.

@@ -76,6 +76,8 @@ class TabletStore {
   // `schema` is a later version. Existing rows are read through it by column ID.
   virtual void SetSchema(schema::SchemaRef schema) = 0;
   virtual const schema::SchemaRef& GetSchema() const = 0;
+  // A longer retention does not bring back versions that were already discarded.
+  virtual void SetHistoryRetention(Duration retention) = 0;
 
   // Looks for the latest version of `key` in memory. For kPresent, replaces `*value` (unless it is
   // null) with the row value in GetSchema(). For kUnknown, the answer at this moment is that of a

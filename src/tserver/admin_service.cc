@@ -24,7 +24,7 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
       TableMetadata::Encode(TableId(request.table_id()), request.schema(),
                             request.partition_schema(), request.history_retention_ms()));
   // Validates the table, and keeps it decoded while its tablets are restored.
-  NYALA_ASSIGN_OR_RETURN(const auto metadata, context.tables.InternTable(table));
+  NYALA_ASSIGN_OR_RETURN(auto metadata, context.tables.InternTable(table));
   for (const proto::ServerAddress& server : request.servers()) {
     host.SetServerAddress(ServerId(server.server_id()), server.address());
   }
@@ -33,6 +33,11 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
     if (tablet_id <= kCatalogTabletId) {
       return absl::InvalidArgumentError(
           absl::StrCat("tablet ID ", tablet_id.value(), " is reserved"));
+    }
+    if (tablet.bucket_count() != 0 &&
+        tablet.bucket_count() != metadata->partition_schema().bucket_count()) {
+      NYALA_ASSIGN_OR_RETURN(metadata,
+                             context.tables.ApplyBucketCount(*metadata, tablet.bucket_count()));
     }
     NYALA_RETURN_IF_ERROR(host.CreateReplica(
         tablet_id, tablet.configuration(),
@@ -72,14 +77,16 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
       if (error) *result.mutable_error() = *std::move(error);
       call->FinishResult();
     };
-    context.tablets.WaitForLeader(TabletId(id), {},
-                                  [&context, id, schema = *schema, add_result](Tablet* tablet) {
-                                    if (tablet != nullptr) {
-                                      tablet->pipeline().SubmitAlteration(schema, add_result);
-                                    } else {
-                                      add_result(context.tablets.MakeRoutingError(TabletId(id)));
-                                    }
-                                  });
+    context.tablets.WaitForLeader(
+        TabletId(id), {},
+        [&context, id, schema = *schema, retention_ms = request.history_retention_ms(),
+         add_result](Tablet* tablet) {
+          if (tablet != nullptr) {
+            tablet->pipeline().SubmitAlteration(schema, retention_ms, add_result);
+          } else {
+            add_result(context.tablets.MakeRoutingError(TabletId(id)));
+          }
+        });
   }
 }
 

@@ -14,18 +14,23 @@ namespace {
 struct FinalState {
   schema::SchemaRef schema;
   bool is_sealed = false;
+  uint64_t history_retention_ms = 0;
 };
 
 // The catalog commits an alteration before any tablet logs it, so an uncommitted entry counts too.
 absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& tablet) {
   FinalState state{tablet.table().schema(), tablet.is_sealed()};
+  state.history_retention_ms = tablet.table().GetHistoryRetention() / 1ms;
   NYALA_ASSIGN_OR_RETURN(const auto commands, host.ListUnappliedCommands(tablet.id()));
   for (const replication::CommittedCommand& encoded : commands) {
     NYALA_ASSIGN_OR_RETURN(const auto command, TabletCommand::Decode(encoded.payload.view()));
     state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
     if (command.kind == TabletCommand::Kind::kAlterSchema) {
       NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
-    } else if (command.kind == TabletCommand::Kind::kPatchSchema) {
+    } else if (command.HasPatch()) {
+      if (command.history_retention_ms != 0) {
+        state.history_retention_ms = command.history_retention_ms;
+      }
       NYALA_ASSIGN_OR_RETURN(state.schema, ApplySchemaPatch(*state.schema, command.body));
     }
   }
@@ -48,13 +53,14 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
       output.set_table_id(table.table_id().value());
       output.set_schema(state.schema->encoded());
       output.set_partition_schema(table.partition_schema().Encode());
-      output.set_history_retention_ms(table.GetHistoryRetention() / 1ms);
+      output.set_history_retention_ms(state.history_retention_ms);
     }
     proto::DescribeTabletsResponse::Tablet& output = *response.add_tablets();
     output.set_tablet_id(tablet_id.value());
     output.set_table_id(table.table_id().value());
     output.set_partition_start(tablet.partition().lower);
     output.set_partition_end(tablet.partition().upper);
+    output.set_bucket_count(table.partition_schema().bucket_count());
     output.set_is_sealed(state.is_sealed);
     *output.mutable_configuration() = tablet.replica().GetStatus().committed_configuration();
     for (const proto::Member& member : output.configuration().members()) {

@@ -101,28 +101,39 @@ absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::InternTable(
 }
 
 absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplySchema(
-    const TableMetadata& table, std::string_view schema) {
+    const TableMetadata& table, std::string_view schema, uint64_t history_retention_ms) {
+  if (history_retention_ms == 0) history_retention_ms = table.history_retention_ms_;
   NYALA_ASSIGN_OR_RETURN(
       std::shared_ptr<TableMetadata> successor,
-      InternTable(std::make_shared<const replication::CommonState>(
-          TableMetadata::Encode(table.table_id_, schema, table.partition_schema_.Encode(),
-                                table.history_retention_ms_))));
+      InternTable(std::make_shared<const replication::CommonState>(TableMetadata::Encode(
+          table.table_id_, schema, table.partition_schema_.Encode(), history_retention_ms))));
   NYALA_RETURN_IF_ERROR(table.CheckSuccessor(*successor->schema()));
   return successor;
 }
 
-absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplyPatch(TableMetadata& table,
-                                                                         std::string_view patch) {
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplyPatch(
+    TableMetadata& table, std::string_view patch, uint64_t history_retention_ms) {
+  if (history_retention_ms == 0) history_retention_ms = table.history_retention_ms_;
   if (std::shared_ptr<TableMetadata> known = table.successor_.lock();
-      known && table.applied_patch_ == patch) {
+      known && table.applied_patch_ == patch &&
+      known->history_retention_ms_ == history_retention_ms) {
     return known;
   }
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, ApplySchemaPatch(*table.schema(), patch));
   NYALA_ASSIGN_OR_RETURN(std::shared_ptr<TableMetadata> successor,
-                         ApplySchema(table, schema->encoded()));
+                         ApplySchema(table, schema->encoded(), history_retention_ms));
   table.applied_patch_ = patch;
   table.successor_ = successor;
   return successor;
+}
+
+absl::StatusOr<std::shared_ptr<TableMetadata>> TableRegistry::ApplyBucketCount(
+    const TableMetadata& table, uint32_t bucket_count) {
+  NYALA_ASSIGN_OR_RETURN(const schema::PartitionSchema partition_schema,
+                         table.partition_schema_.WithBucketCount(bucket_count));
+  return InternTable(std::make_shared<const replication::CommonState>(
+      TableMetadata::Encode(table.table_id_, table.schema_->encoded(), partition_schema.Encode(),
+                            table.history_retention_ms_)));
 }
 
 }  // namespace nyala::tserver

@@ -73,11 +73,17 @@ class TableRegistry {
   // Decodes the result of TableMetadata::Encode(). Equal bytes give the same object.
   absl::StatusOr<std::shared_ptr<TableMetadata>> InternTable(replication::CommonStateRef encoded);
 
-  // Both return a later version of `table`.
+  // Both return a later version of `table`. A retention of 0 keeps that of `table`.
   absl::StatusOr<std::shared_ptr<TableMetadata>> ApplySchema(const TableMetadata& table,
-                                                             std::string_view schema);
+                                                             std::string_view schema,
+                                                             uint64_t history_retention_ms = 0);
   absl::StatusOr<std::shared_ptr<TableMetadata>> ApplyPatch(TableMetadata& table,
-                                                            std::string_view patch);
+                                                            std::string_view patch,
+                                                            uint64_t history_retention_ms);
+
+  // Returns `table` for a range with `bucket_count` buckets.
+  absl::StatusOr<std::shared_ptr<TableMetadata>> ApplyBucketCount(const TableMetadata& table,
+                                                                  uint32_t bucket_count);
 
  private:
   std::map<uint64_t, std::weak_ptr<TableMetadata>> tables_;  // By CommonState::id.

@@ -118,10 +118,12 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
     is_sealed_ = true;
     return absl::OkStatus();
   }
-  NYALA_ASSIGN_OR_RETURN(table_, command.kind == TabletCommand::Kind::kPatchSchema
-                                     ? context_.tables.ApplyPatch(*table_, command.body)
-                                     : context_.tables.ApplySchema(*table_, command.body));
+  NYALA_ASSIGN_OR_RETURN(
+      table_, command.HasPatch()
+                  ? context_.tables.ApplyPatch(*table_, command.body, command.history_retention_ms)
+                  : context_.tables.ApplySchema(*table_, command.body));
   store_->SetSchema(table_->schema());
+  store_->SetHistoryRetention(table_->GetHistoryRetention());
   return absl::OkStatus();
 }
 

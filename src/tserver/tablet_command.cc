@@ -21,6 +21,8 @@ SharedBuffer TabletCommand::Encode() const {
     end = StoreVarint(end + 2 * sizeof(uint64_t), identity.sequence_number);
     end = StoreVarint(end, identity.sequence_number - identity.watermark);
     end = StoreVarint(StoreVarint(end, schema_version), row_errors.size());
+  } else if (kind == Kind::kPatchTable) {
+    end = StoreVarint(end, history_retention_ms);
   }
   const size_t size = (end - header.data()) + row_errors.size() + body.size();
   std::shared_ptr<char[]> bytes = std::make_shared_for_overwrite<char[]>(size);
@@ -43,10 +45,12 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
     identity.watermark = identity.sequence_number - reader.ReadVarint();
     command.schema_version = static_cast<schema::SchemaVersion>(reader.ReadVarint());
     command.row_errors = reader.ReadLengthPrefixed();
+  } else if (command.kind == Kind::kPatchTable) {
+    command.history_retention_ms = reader.ReadVarint();
   }
   command.body = reader.remaining();
   if (!reader.ok() || format_version != kFormatVersion || command.kind < Kind::kWrite ||
-      command.kind > Kind::kPatchSchema || identity.watermark > identity.sequence_number) {
+      command.kind > Kind::kPatchTable || identity.watermark > identity.sequence_number) {
     return absl::DataLossError("a tablet command is malformed or has an unknown format version");
   }
   return command;

@@ -22,21 +22,29 @@ struct WriteIdentity {
 
 // A view of a log entry's payload.
 struct TabletCommand {
-  // Only the logs of earlier releases have kAlterSchema.
-  enum class Kind : uint8_t { kWrite = 1, kAlterSchema = 2, kSeal = 3, kPatchSchema = 4 };
+  // Only the logs of earlier releases have kAlterSchema and kPatchSchema.
+  enum class Kind : uint8_t {
+    kWrite = 1,
+    kAlterSchema = 2,
+    kSeal = 3,
+    kPatchSchema = 4,
+    kPatchTable = 5
+  };
 
   SharedBuffer Encode() const;
   static absl::StatusOr<TabletCommand> Decode(std::string_view payload);
   // Validates nothing. Zero unless `payload` begins like a write.
   static WriterId PeekWriterId(std::string_view payload);
+  bool HasPatch() const { return kind == Kind::kPatchSchema || kind == Kind::kPatchTable; }
 
   Kind kind = Kind::kWrite;
   WriteIdentity identity;                    // kWrite only.
   schema::SchemaVersion schema_version = 0;  // kWrite only.
   std::string_view row_errors;               // kWrite only. From AppendRowError().
   // For kWrite, a write batch of full upserts and deletes. For kAlterSchema, the new schema.
-  // For kPatchSchema, the result of EncodeSchemaPatch().
+  // For kPatchSchema and kPatchTable, the result of EncodeSchemaPatch().
   std::string_view body;
+  uint64_t history_retention_ms = 0;  // kPatchTable only. 0 keeps the tablet's.
 };
 
 // Only INVALID_VALUE has a `message`, which is not empty; the other codes imply theirs.

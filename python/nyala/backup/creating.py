@@ -13,7 +13,7 @@ from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tab
 from nyala.backup.records import Backup, Part, TableBackup, TabletPlan
 from nyala.client import Client
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, SnapshotExpired, Unavailable
-from nyala.files.definitions import export_definition
+from nyala.files.definitions import export_definition, list_range_hash_buckets
 from nyala.files.exporting import write_parquet
 from nyala.table import Table
 
@@ -161,11 +161,17 @@ def _wait_for_drop(client: Client, table_id: int, tablet_id: int) -> bool:
 def _remove_dropped_ranges(table: TableBackup) -> None:
     """A range is in the backup with all of its buckets, or not at all."""
     parts = iter(table.parts.items())
-    kept_ranges, kept_parts = [], {}
-    for bounds in table.definition["ranges"]:
-        range_parts = dict(itertools.islice(parts, table.definition["hash_buckets"]))
+    bucket_counts = list_range_hash_buckets(table.definition)
+    kept_ranges, kept_counts, kept_parts = [], [], {}
+    for bounds, bucket_count in zip(table.definition["ranges"], bucket_counts, strict=True):
+        range_parts = dict(itertools.islice(parts, bucket_count))
         if not any(part.was_dropped for part in range_parts.values()):
             kept_ranges.append(bounds)
+            kept_counts.append(bucket_count)
             kept_parts.update(range_parts)
-    table.definition |= {"ranges": kept_ranges, "tablet_count": len(kept_parts)}
+    table.definition |= {
+        "ranges": kept_ranges,
+        "range_hash_buckets": kept_counts,
+        "tablet_count": len(kept_parts),
+    }
     table.parts = kept_parts

@@ -1,6 +1,7 @@
 """Loads a backup into staging tables, and gives each its name once all of its rows are there."""
 
 import contextlib
+import dataclasses
 import functools
 import hashlib
 from collections.abc import Mapping
@@ -14,7 +15,7 @@ from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup
 from nyala.client import Client
 from nyala.errors import AlreadyExists, Error, NotFound
-from nyala.files.definitions import create_table_from_definition
+from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
 from nyala.table import Table
 
 # A row says that a tablet of the backup is loaded into the staging table with that ID.
@@ -39,10 +40,12 @@ def restore_backup(
     new_names: Mapping[str, str] | None = None,
     shard: Shard | None = None,
     job_count: int = DEFAULT_JOB_COUNT,
+    keep_expired: bool = False,
 ) -> Backup:
     """Restores the tables that `new_names` maps (default: all), or continues to.
 
-    With `shard`, only loads that share. Returns the backup with only those tables.
+    With `shard`, only loads that share. With `keep_expired`, rolling ranges lose their retention.
+    Returns the backup with only those tables.
     """
     backup = _read_manifest(archive, number)
     new_names = new_names or {name: name for name in backup.tables}
@@ -85,7 +88,10 @@ def restore_backup(
             )
     if shard is None:
         for name, staging_name in staging_names.items():
-            client.open_table(staging_name).alter(new_name=new_names[name])
+            policy = import_rolling_ranges(backup.tables[name].definition)
+            if policy and keep_expired:
+                policy = dataclasses.replace(policy, retention=None)
+            client.open_table(staging_name).alter(new_name=new_names[name], rolling_ranges=policy)
         client.drop_table(progress_name)
     backup.tables = {new_name: backup.tables[name] for name, new_name in new_names.items()}
     return backup

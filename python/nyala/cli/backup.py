@@ -87,6 +87,11 @@ def run_create(
     metavar="NAME[=NEW_NAME]",
     help="Repeatable. Default: all tables.",
 )
+@click.option(
+    "--keep-expired",
+    is_flag=True,
+    help="Remove the retention of rolling ranges, so that none is dropped.",
+)
 @number_option
 @shard_option
 @jobs_option
@@ -96,6 +101,7 @@ def run_restore(
     client: Client,
     uri: str,
     table_texts: list[str],
+    keep_expired: bool,
     number: int | None,
     shard: Shard | None,
     job_count: int,
@@ -104,7 +110,7 @@ def run_restore(
     """Create the tables of a backup, or continue to. Each appears with all of its rows."""
     pairs = (text.partition("=") for text in table_texts)
     new_names = {name: new_name or name for name, _, new_name in pairs}
-    result = restore_backup(client, Archive(uri), number, new_names, shard, job_count)
+    result = restore_backup(client, Archive(uri), number, new_names, shard, job_count, keep_expired)
     _print_backup("Loaded a share of" if shard else "Restored", result, as_json)
 
 

@@ -1,6 +1,5 @@
 """`nyala table`: DDL, and reading rows."""
 
-import math
 from datetime import timedelta
 
 import click
@@ -17,6 +16,13 @@ from nyala.cli.options import (
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.rows import print_rows
 from nyala.cli.table_files import export_table, import_files
+from nyala.cli.table_policies import (
+    describe_rolling_ranges,
+    format_duration,
+    history_option,
+    parse_rolling_ranges,
+    rolling_options,
+)
 from nyala.client import Client
 from nyala.description import TableDescription
 from nyala.files.definitions import export_definition
@@ -64,13 +70,8 @@ def table() -> None:
     help=RANGE_HELP,
 )
 @click.option("--replication-factor", type=click.IntRange(1), default=3, show_default=True)
-@click.option(
-    "--history-hours",
-    type=click.FloatRange(0, 1e6, min_open=True),
-    default=24,
-    show_default=True,
-    help="How long old snapshots can be scanned.",
-)
+@history_option
+@rolling_options
 @client_option
 @json_option
 def create_table(
@@ -86,12 +87,13 @@ def create_table(
     split_texts: list[str],
     range_bounds: tuple[str, str],
     replication_factor: int,
-    history_hours: float,
+    history_retention: timedelta | None,
+    roll_interval: str | None,
+    roll_retention: str | None,
+    roll_ahead: int | None,
     as_json: bool,
 ) -> None:
     """Create a table."""
-    if math.isnan(history_hours):
-        raise click.BadParameter("nan is not a number of hours", param_hint="--history-hours")
     schema = arguments.parse_schema(column_texts)
     range_fields = [arguments.find_field(schema, column) for column in range_columns]
     created_table = client.create_table(
@@ -106,7 +108,8 @@ def create_table(
         range_bounds=arguments.parse_range(range_bounds, range_fields),
         defaults=arguments.parse_assignments(default_texts, schema),
         replication_factor=replication_factor,
-        history_retention=timedelta(hours=history_hours),
+        history_retention=timedelta(hours=24) if history_retention is None else history_retention,
+        rolling_ranges=parse_rolling_ranges(None, roll_interval, roll_retention, roll_ahead),
     )
     _print_description(created_table.description, as_json)
 
@@ -148,6 +151,10 @@ def describe_table(client: Client, name: str, as_json: bool) -> None:
     "--add-range", "add_ranges", nargs=2, multiple=True, metavar="LOWER UPPER", help=RANGE_HELP
 )
 @click.option("--drop-range", "drop_ranges", nargs=2, multiple=True, metavar="LOWER UPPER")
+@click.option("--hash-buckets", type=click.IntRange(1), help="For ranges added from now on.")
+@history_option
+@rolling_options
+@click.option("--stop-rolling", is_flag=True, help="No longer add or drop ranges automatically.")
 @click.option("--rename", "new_name", metavar="NAME", help="The table's new name.")
 @click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Drop data without asking.")
 @client_option
@@ -161,19 +168,32 @@ def alter_table(
     rename_texts: list[str],
     add_ranges: list[tuple[str, str]],
     drop_ranges: list[tuple[str, str]],
+    hash_buckets: int | None,
+    history_retention: timedelta | None,
+    roll_interval: str | None,
+    roll_retention: str | None,
+    roll_ahead: int | None,
+    stop_rolling: bool,
     new_name: str | None,
     is_confirmed: bool,
     as_json: bool,
 ) -> None:
     """Apply any number of changes as one."""
-    if not any([column_texts, drop_columns, rename_texts, add_ranges, drop_ranges, new_name]):
+    changes = [column_texts, drop_columns, rename_texts, add_ranges, drop_ranges, new_name]
+    settings = [hash_buckets, history_retention, roll_interval, roll_retention, roll_ahead]
+    if not (any(changes) or any(settings) or stop_rolling):
         raise click.UsageError("Name at least one change.")
     opened_table = client.open_table(name)
     range_fields = list(map(opened_table.schema.field, opened_table.description.range_columns))
     added_fields = arguments.parse_schema(column_texts)
-    if (drop_columns or drop_ranges) and not is_confirmed:
-        parts = [f"column {column!r}" for column in drop_columns]
-        parts += [f"range [{lower}, {upper})" for lower, upper in drop_ranges]
+    policy = parse_rolling_ranges(
+        opened_table.description.rolling_ranges, roll_interval, roll_retention, roll_ahead
+    )
+    parts = [f"column {column!r}" for column in drop_columns]
+    parts += [f"range [{lower}, {upper})" for lower, upper in drop_ranges]
+    if roll_retention and policy and policy.retention:
+        parts.append(f"each range older than {format_duration(policy.retention)}")
+    if parts and not is_confirmed:
         _confirm_deletion(f"Delete the data in {' and '.join(parts)} of table {name!r}?")
     opened_table.alter(
         add_columns=added_fields,
@@ -183,6 +203,10 @@ def alter_table(
         add_ranges=[arguments.parse_range(texts, range_fields) for texts in add_ranges],
         drop_ranges=[arguments.parse_range(texts, range_fields) for texts in drop_ranges],
         new_name=new_name,
+        hash_buckets=hash_buckets,
+        history_retention=history_retention,
+        rolling_ranges=policy,
+        stop_rolling=stop_rolling,
     )
     _print_description(opened_table.description, as_json)
 
@@ -275,9 +299,12 @@ def _print_description(description: TableDescription, as_json: bool) -> None:
         lines.append(f"Hash: {description.hash_buckets} buckets of {hashed_names}")
     if description.range_columns:
         lines.append(f"Ranges of {', '.join(description.range_columns)}:")
-        for bounds in definition["ranges"]:
+        for bounds, count in zip(definition["ranges"], description.range_hash_buckets, strict=True):
             lower, upper = (",".join(bound or [arguments.UNBOUNDED]) for bound in bounds)
-            lines.append(f"  [{lower}, {upper})")
+            note = "" if count == description.hash_buckets else f" in {count} buckets"
+            lines.append(f"  [{lower}, {upper}){note}")
+    if description.rolling_ranges:
+        lines.append(f"Rolling ranges: {describe_rolling_ranges(description.rolling_ranges)}")
     lines.append(f"Tablets: {description.tablet_count}")
     lines.append(f"Replicas per tablet: {description.replication_factor}")
     lines.append(f"History: {description.history_retention / timedelta(hours=1):g} hours")

@@ -1,7 +1,5 @@
 """A table's definition as JSON, with types and values as the command line takes them."""
 
-import itertools
-import json
 import re
 from collections.abc import Sequence
 from datetime import timedelta
@@ -10,7 +8,7 @@ from typing import Any
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.description import TableDescription
+from nyala.description import RollingRanges, TableDescription
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import format_as_text
 from nyala.files.spellings import Conventions
@@ -68,6 +66,7 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
         value = description.defaults.get(field.name)
         return None if value is None else format_value(value, field)
 
+    policy = description.rolling_ranges
     return {
         "name": description.name,
         "columns": [
@@ -85,25 +84,43 @@ def export_definition(description: TableDescription) -> dict[str, Any]:
         "hash_buckets": description.hash_buckets,
         "range_columns": description.range_columns,
         "ranges": [list(map(format_bound, bounds)) for bounds in description.ranges],
+        "range_hash_buckets": description.range_hash_buckets,
+        "rolling_ranges": policy
+        and {
+            "interval_seconds": policy.interval.total_seconds(),
+            "retention_seconds": policy.retention and policy.retention.total_seconds(),
+            "ahead_count": policy.ahead_count,
+        },
         "tablet_count": description.tablet_count,
         "replication_factor": description.replication_factor,
         "history_retention_seconds": description.history_retention.total_seconds(),
     }
 
 
+def list_range_hash_buckets(definition: dict[str, Any]) -> list[int]:
+    """A definition from an earlier release has one count for all ranges."""
+    counts: list[int] | None = definition.get("range_hash_buckets")
+    return counts or [definition["hash_buckets"]] * len(definition["ranges"])
+
+
+def import_rolling_ranges(definition: dict[str, Any]) -> RollingRanges | None:
+    if not (policy := definition.get("rolling_ranges")):
+        return None
+    retention = policy["retention_seconds"] and timedelta(seconds=policy["retention_seconds"])
+    return RollingRanges(
+        timedelta(seconds=policy["interval_seconds"]), retention, policy["ahead_count"]
+    )
+
+
 def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:
-    """The inverse of `export_definition`."""
+    """The inverse of `export_definition`, except that the ranges do not roll."""
     columns = definition["columns"]
     schema = pa.schema(
         pa.field(column["name"], parse_type(column["type"]), column["nullable"])
         for column in columns
     )
     range_fields = [schema.field(column) for column in definition["range_columns"]]
-    # A new table has no gaps between its ranges, so each gap is created and then dropped.
-    ranges = definition["ranges"]
-    edges = [bound for bounds in ranges or [[None, None]] for bound in bounds]
-    splits = [json.loads(text) for text in dict.fromkeys(map(json.dumps, edges[1:-1]))]
-    all_ranges = itertools.pairwise([edges[0], *splits, edges[-1]])
+    ranges = zip(definition["ranges"], list_range_hash_buckets(definition), strict=True)
     table = client.create_table(
         name,
         schema,
@@ -112,8 +129,10 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
         hash_columns=definition["hash_columns"],
         hash_buckets=definition["hash_buckets"],
         range_columns=definition["range_columns"],
-        range_bounds=(parse_bound(edges[0], range_fields), parse_bound(edges[-1], range_fields)),
-        range_splits=[parse_bound(split, range_fields) for split in splits],
+        ranges=[
+            (parse_bound(lower, range_fields), parse_bound(upper, range_fields), bucket_count)
+            for (lower, upper), bucket_count in ranges
+        ],
         defaults={
             column["name"]: parse_value(column["default"], schema.field(column["name"]))
             for column in columns
@@ -122,11 +141,6 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
         replication_factor=definition["replication_factor"],
         history_retention=timedelta(seconds=definition["history_retention_seconds"]),
     )
-    gaps = [
-        (parse_bound(lower, range_fields), parse_bound(upper, range_fields))
-        for lower, upper in all_ranges
-        if [lower, upper] not in ranges
-    ]
-    if gaps:
-        table.alter(drop_ranges=gaps)
+    if not definition["ranges"]:
+        table.alter(drop_ranges=[(None, None)])
     return table

@@ -28,7 +28,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
             "table '", table.name, "', key ", keys_.size(), ": ", encoded.status().message())));
       }
       Key& key = keys_.emplace_back(Key{.encoded = *std::move(encoded)});
-      table.partition_schema.ComputePartitionKey(*table.schema, key.encoded, key.partition_key);
+      table.partition_schema.ComputeHashedKey(*table.schema, key.encoded, key.hashed_key);
     }
     StartRound();
   }
@@ -36,6 +36,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
  private:
   struct Key {
     std::string encoded;
+    std::string hashed_key;
     std::string partition_key;
     bool has_no_range = false;
   };
@@ -62,7 +63,12 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     absl::InlinedVector<size_t, 1> key_indexes;  // The first are those of `encoded_keys`.
   };
 
+  void AssignBuckets() {
+    for (Key& key : keys_) table_.bucket_layout().AssignBucket(key.partition_key = key.hashed_key);
+  }
+
   void StartRound() {
+    AssignBuckets();
     const std::string* lowest_missing_key = nullptr;
     for (const Key& key : keys_) {
       if (key.has_no_range || table_.FindTablet(key.partition_key) != nullptr) continue;
@@ -78,6 +84,7 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
 
   void HandleLookup(const absl::StatusOr<LookupCoverage>& coverage) {
     if (coverage.ok()) {
+      AssignBuckets();
       for (Key& key : keys_) key.has_no_range |= table_.IsAbsent(key.partition_key, *coverage);
     } else if (!IsTransient(coverage.status())) {
       return Finish(coverage.status());

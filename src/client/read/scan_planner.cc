@@ -98,8 +98,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     for (size_t index = first_index; index < ranges.size(); ++index) {
       const KeyRange& range = ranges[index];
       if (!MayMatchRange(range)) continue;
-      for (KeyRange& partition : plan_.table->partition_schema.ListPartitions(range)) {
-        if (!pruner_->MayMatchPartition(partition.lower, partition.upper) ||
+      const uint32_t bucket_count = plan_.table->bucket_layout.GetBucketCount(range.lower);
+      for (KeyRange& partition : PartitionSchema::ListPartitions(range, bucket_count)) {
+        if (!pruner_->MayMatchBucket(PartitionSchema::GetBucket(partition.lower), bucket_count) ||
             (query_.token && !RangesOverlap(partition, query_.token->partition))) {
           continue;
         }
@@ -173,9 +174,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       const absl::Status status = ValidateSnapshot(query_, plan_, current_timestamp);
       if (absl::IsUnavailable(status)) return RetryRound(status);
       if (!status.ok()) {
-        return is_refreshed_ || absl::IsOutOfRange(status)
-                   ? Finish(AddTableName(*plan_.table, status))
-                   : RefreshDescription();
+        return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
       }
     }
     const Timestamp oldest_timestamp =

@@ -51,7 +51,8 @@ CachedTable::CachedTable(CoreContext& context, MasterClient& masters, ServerDire
       masters_(masters),
       servers_(servers),
       shared_description_(std::make_shared<Synchronized<TableDescriptionRef>>(description)),
-      description_(std::move(description)) {}
+      description_(std::move(description)),
+      bucket_layout_(description_->bucket_layout) {}
 
 void CachedTable::UpdateDescription(TableDescriptionRef description) {
   if (std::pair(description->version, !HasPendingTimestamp(*description)) <=
@@ -311,6 +312,25 @@ void CachedTable::FinishLookup(std::vector<LookupWaiter> waiters,
   }
 }
 
+void CachedTable::UpdateBucketLayout(const proto::GetLocationsResponse& response) {
+  schema::BucketLayout layout;
+  for (const proto::KeyRange& step : response.bucket_steps()) {
+    layout.AppendRange(step.lower(), step.bucket_count());
+  }
+  if (layout.empty() || layout == bucket_layout_) return;
+  // The bucket count of a range never changes, so a range with another count was dropped.
+  for (const Entry& entry : entries_) {
+    const schema::KeyRange& partition = entry.tablet->partition;
+    const schema::KeyRange range =
+        schema::PartitionSchema::GetRange(partition.lower, partition.upper);
+    if (!layout.HasBucketCount(range, bucket_layout_.GetBucketCount(range.lower))) {
+      MarkDropped(*entry.tablet);
+    }
+  }
+  bucket_layout_ = std::move(layout);
+  ++generation_;
+}
+
 LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
                                            const schema::KeyRange& range_keys,
                                            const proto::GetLocationsResponse& response) {
@@ -326,6 +346,7 @@ LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
   }
   if (start_key.empty()) fits_one_page_ = !response.has_more();
   location_version_ = response.table_version();
+  UpdateBucketLayout(response);
   context_.ObserveTimestamp(response.table_timestamp());
   for (const proto::ServerAddress& server : response.servers()) {
     servers_.AddServer(server, /*is_from_master=*/true);

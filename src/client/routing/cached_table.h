@@ -54,6 +54,10 @@ class CachedTable {
   // Whether a lookup has shown the version of description().
   bool HasCurrentLocations() const { return location_version_ >= description_->version; }
 
+  // That of the cached tablets, which may be newer or older than description(). It changes only
+  // with generation().
+  const schema::BucketLayout& bucket_layout() const { return bucket_layout_; }
+
   // Null if the tablet is not cached, or is dropped. Valid until the cache changes.
   const TabletRef* FindTablet(std::string_view partition_key) const;
 
@@ -104,6 +108,7 @@ class CachedTable {
   schema::KeyRange ChooseRangeKeys(std::string_view partition_key) const;
   void PrefetchTabletsFrom(std::string partition_key, Task on_done);
   std::vector<Entry> MergeEntries(std::vector<Entry> retained, std::vector<Entry> page);
+  void UpdateBucketLayout(const proto::GetLocationsResponse& response);
   void StartRefresh();
   void RefreshLocationsFrom(const std::string& partition_key);
   void FinishLocationRefresh();
@@ -122,6 +127,7 @@ class CachedTable {
 
   std::vector<Entry> entries_;     // Disjoint, in partition key order.
   uint64_t location_version_ = 0;  // The highest table version in any lookup.
+  schema::BucketLayout bucket_layout_;
   uint64_t generation_ = 0;
   bool fits_one_page_ = true;  // The ranges of one lookup, unless a lookup has shown otherwise.
 

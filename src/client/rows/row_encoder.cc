@@ -36,7 +36,7 @@ std::shared_ptr<const EncodedRows> EncodedRows::Encode(TableDescriptionRef table
   const size_t value_bytes = operation == Operation::kDelete ? 0 : schema.fixed_bytes();
   rows->bytes_.reserve(row_count * (EstimateKeyBytes(schema) + value_bytes) +
                        source.EstimateStringBytes());
-  rows->partition_keys_.reserve(row_count * (schema::kBucketBytes + sizeof(int64_t)));
+  rows->hashed_keys_.reserve(row_count * (schema::kBucketBytes + sizeof(int64_t)));
   rows->offsets_.reserve(row_count + 1);
   rows->offsets_.emplace_back();
   source.EmitRows(encoder);
@@ -93,14 +93,14 @@ void RowEncoder::AddRow() {
   const absl::StatusOr<std::string_view> key =
       schema::AppendWriteRow(schema_, operation_, cells_, output_.bytes_);
   if (!key.ok()) return AddInvalidRow(key.status());
-  output_.table_->partition_schema.ComputePartitionKey(schema_, *key, partition_key_);
-  output_.partition_keys_.append(partition_key_);
-  output_.offsets_.push_back({output_.bytes_.size(), output_.partition_keys_.size()});
+  output_.table_->partition_schema.ComputeHashedKey(schema_, *key, hashed_key_);
+  output_.hashed_keys_.append(hashed_key_);
+  output_.offsets_.push_back({output_.bytes_.size(), output_.hashed_keys_.size()});
 }
 
 void RowEncoder::AddInvalidRow(const absl::Status& problem) {
   output_.problems_.emplace_back(output_.offsets_.size() - 1, problem.message());
-  output_.offsets_.push_back({output_.bytes_.size(), output_.partition_keys_.size()});
+  output_.offsets_.push_back({output_.bytes_.size(), output_.hashed_keys_.size()});
 }
 
 }  // namespace nyala::client

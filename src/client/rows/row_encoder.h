@@ -48,10 +48,10 @@ class EncodedRows {
     return {bytes_.data() + offsets_[row_index].row, bytes_.data() + offsets_[row_index + 1].row};
   }
 
-  // For a valid row.
-  std::string_view GetPartitionKey(size_t row_index) const {
-    return {partition_keys_.data() + offsets_[row_index].partition_key,
-            partition_keys_.data() + offsets_[row_index + 1].partition_key};
+  // For a valid row. See PartitionSchema::ComputeHashedKey().
+  std::string_view GetHashedKey(size_t row_index) const {
+    return {hashed_keys_.data() + offsets_[row_index].hashed_key,
+            hashed_keys_.data() + offsets_[row_index + 1].hashed_key};
   }
   std::string FormatPrimaryKey(size_t row_index) const;
 
@@ -63,13 +63,13 @@ class EncodedRows {
 
   struct Offsets {
     size_t row = 0;
-    size_t partition_key = 0;
+    size_t hashed_key = 0;
   };
 
   TableDescriptionRef table_;
   absl::Status status_;
   std::string bytes_;
-  std::string partition_keys_;
+  std::string hashed_keys_;
   std::vector<Offsets> offsets_;                          // Of each row, and of the end.
   std::vector<std::pair<size_t, std::string>> problems_;  // By row index.
 };
@@ -99,7 +99,7 @@ class RowEncoder {
   EncodedRows& output_;
   std::vector<schema::Cell> cells_;
   std::vector<Binding> bindings_;
-  std::string partition_key_;
+  std::string hashed_key_;
 };
 
 }  // namespace nyala::client

@@ -85,7 +85,7 @@ void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_inde
   const EncodedRows& rows = *operation->encoded_rows();
   const size_t row_size = rows.GetRow(row_index).size();
   if (row_size == 0) return operation->RecordInvalid(row_index);
-  const std::string_view partition_key = rows.GetPartitionKey(row_index);
+  const std::string_view partition_key = ComputePartitionKey(rows, row_index);
   const TabletRef* tablet = table_.FindTablet(partition_key);
   if (tablet == nullptr || IsBlocked(partition_key)) {
     if (unrouted_runs_.empty() || unrouted_runs_.back().operation != operation) {
@@ -102,19 +102,28 @@ void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_inde
   OnQueueReady(*queue);
 }
 
+std::string_view TableWriter::ComputePartitionKey(const EncodedRows& rows, uint32_t row_index) {
+  partition_key_ = rows.GetHashedKey(row_index);
+  table_.bucket_layout().AssignBucket(partition_key_);
+  return partition_key_;
+}
+
+// A range is blocked in all buckets, because it may be added again with another bucket count.
 bool TableWriter::IsBlocked(std::string_view partition_key) const {
-  if (blocked_partitions_.empty()) return false;
-  return std::ranges::any_of(blocked_partitions_, [&](const schema::KeyRange& partition) {
-    return partition.Contains(partition_key);
+  if (blocked_ranges_.empty()) return false;
+  return std::ranges::any_of(blocked_ranges_, [&](const schema::KeyRange& range) {
+    return range.Contains(partition_key.substr(schema::kBucketBytes));
   });
 }
 
 void TableWriter::RouteUnroutedRuns() {
   routing_generation_ = table_.generation();
-  blocked_partitions_.clear();
+  blocked_ranges_.clear();
   for (const auto& [tablet_id, queue] : queues_) {
     if (queue->tablet().is_dropped && !queue->IsIdle()) {
-      blocked_partitions_.push_back(queue->tablet().partition);
+      const schema::KeyRange& partition = queue->tablet().partition;
+      blocked_ranges_.push_back(
+          schema::PartitionSchema::GetRange(partition.lower, partition.upper));
     }
   }
   for (const RowRun& run : std::exchange(unrouted_runs_, {})) {
@@ -129,15 +138,15 @@ void TableWriter::StartLookup() {
   for (const RowRun& run : unrouted_runs_) {
     if (run.operation->is_finished()) continue;
     const EncodedRows& rows = *run.operation->encoded_rows();
-    std::optional<std::string_view> lowest_key;
+    std::optional<std::string> lowest_key;
     for (const uint32_t row_index : run.row_indexes) {
       if (rows.GetRow(row_index).empty()) continue;
-      const std::string_view key = rows.GetPartitionKey(row_index);
+      const std::string_view key = ComputePartitionKey(rows, row_index);
       if ((!lowest_key || key < *lowest_key) && !IsBlocked(key)) lowest_key = key;
     }
     if (!lowest_key) continue;
     is_looking_up_ = true;
-    table_.LookUpTablets(std::string(*lowest_key),
+    table_.LookUpTablets(*std::move(lowest_key),
                          [this, last_order = services_.tracker.last_order()](const auto& coverage) {
                            HandleLookup(last_order, coverage);
                          });
@@ -159,7 +168,7 @@ void TableWriter::HandleLookup(uint64_t last_order,
         operation.RecordFailed(row_index, coverage.status());
         return true;
       }
-      if (!table_.IsAbsent(rows.GetPartitionKey(row_index), *coverage)) return false;
+      if (!table_.IsAbsent(ComputePartitionKey(rows, row_index), *coverage)) return false;
       operation.RecordRejected(row_index, RowError::Code::kNoRange,
                                absl::StrCat("no range of the table holds the primary key ",
                                             rows.FormatPrimaryKey(row_index)));

@@ -36,6 +36,8 @@ class TableWriter : private TabletWriteQueue::Owner {
   void RouteOperation(const WriteOperationRef& operation);
   void RouteRow(const WriteOperationRef& operation, uint32_t row_index);
   void RouteUnroutedRuns();
+  // The result is valid until the next call.
+  std::string_view ComputePartitionKey(const EncodedRows& rows, uint32_t row_index);
   bool IsBlocked(std::string_view partition_key) const;
   void StartLookup();
   void HandleLookup(uint64_t last_order, const absl::StatusOr<LookupCoverage>& coverage);
@@ -46,6 +48,7 @@ class TableWriter : private TabletWriteQueue::Owner {
 
   const WriteServices& services_;
   CachedTable& table_;
+  std::string partition_key_;
 
   std::deque<WriteOperationRef> unbound_operations_;
   bool is_checking_schema_ = false;
@@ -53,7 +56,7 @@ class TableWriter : private TabletWriteQueue::Owner {
   std::vector<RowRun> unrouted_runs_;
   bool is_looking_up_ = false;
   // Both are valid for `routing_generation_` of the table's cache.
-  std::vector<schema::KeyRange> blocked_partitions_;
+  std::vector<schema::KeyRange> blocked_ranges_;
   std::optional<uint64_t> routing_generation_;
 
   absl::flat_hash_map<TabletId, std::unique_ptr<TabletWriteQueue>> queues_;  // None stays idle.

@@ -36,13 +36,14 @@ void MergeExpiredDroppedRanges(proto::TableInfo& info) {
 // The indexes of the ranges of `table.info` whose tablets the operation does not keep.
 std::vector<int> ListDroppedRanges(const Table& table) {
   absl::flat_hash_set<uint64_t> kept_first_ids;
-  for (int slot = 0; slot < table.operation->tablet_ids_size();
-       slot += static_cast<int>(table.bucket_count)) {
+  int slot = 0;
+  for (const proto::KeyRange& range : table.operation->target().ranges()) {
     kept_first_ids.insert(table.operation->tablet_ids(slot));
+    slot += static_cast<int>(range.bucket_count());
   }
   std::vector<int> range_indexes;
   for (int index = 0; index < table.info.ranges_size(); ++index) {
-    const TabletId first_id = table.tablet_ids[static_cast<size_t>(index) * table.bucket_count];
+    const TabletId first_id = table.GetRangeTablets(index).front();
     if (!kept_first_ids.contains(first_id.value())) range_indexes.push_back(index);
   }
   return range_indexes;
@@ -64,11 +65,16 @@ bool Table::IsCreatingTablet(TabletId tablet_id) const {
          tablet_id.value() >= operation->first_new_tablet_id();
 }
 
+std::span<const TabletId> Table::GetRangeTablets(int range_index) const {
+  return std::span(tablet_ids)
+      .subspan(slots.GetSlot({static_cast<size_t>(range_index)}),
+               info.ranges().at(range_index).bucket_count());
+}
+
 std::vector<TabletId> Table::ListDroppedTablets() const {
   std::vector<TabletId> dropped_ids;
   for (const int range_index : ListDroppedRanges(*this)) {
-    const auto first = tablet_ids.begin() + int64_t{range_index} * bucket_count;
-    dropped_ids.insert(dropped_ids.end(), first, first + bucket_count);
+    std::ranges::copy(GetRangeTablets(range_index), std::back_inserter(dropped_ids));
   }
   return dropped_ids;
 }
@@ -145,7 +151,7 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   TableId table_id(command.target().table_id());
   if (!table_id) {
     table_id = TableId(next_table_id_++);
-    tables_[table_id].bucket_count = command.bucket_count();
+    tables_[table_id].initial_bucket_count = command.bucket_count();
   }
   const auto entry = tables_.find(table_id);
   if (entry == tables_.end()) return;
@@ -160,18 +166,19 @@ void Catalog::BeginOperation(const proto::CatalogCommand::BeginOperation& comman
   operation.set_request_id(command.request_id());
   *operation.mutable_target() = command.target();
   operation.mutable_target()->set_table_id(table_id.value());
+  SetMissingBucketCounts(table.initial_bucket_count, *operation.mutable_target());
   operation.set_is_drop(command.is_drop());
   operation.set_has_new_schema(table.IsVisible() &&
                                table.info.schema() != command.target().schema());
   operation.set_first_new_tablet_id(next_tablet_id_);
   auto& slots = *operation.mutable_tablet_ids();
-  slots.Resize(command.source_range_indexes_size() * static_cast<int>(table.bucket_count), 0);
+  slots.Resize(static_cast<int>(SlotLayout(operation.target()).slot_count()), 0);
   auto first_slot = slots.begin();
-  for (const int64_t source_index : command.source_range_indexes()) {
-    for (uint32_t bucket = 0; source_index >= 0 && bucket < table.bucket_count; ++bucket) {
-      first_slot[bucket] = table.tablet_ids.at(source_index * table.bucket_count + bucket).value();
+  for (int index = 0; index < command.source_range_indexes_size(); ++index) {
+    if (const int source_index = command.source_range_indexes(index); source_index >= 0) {
+      std::ranges::transform(table.GetRangeTablets(source_index), first_slot, &TabletId::value);
     }
-    first_slot += table.bucket_count;
+    first_slot += operation.target().ranges(index).bucket_count();
   }
   changing_table_ids_.insert(table_id);
 }
@@ -264,6 +271,7 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
     for (const int range_index : ListDroppedRanges(table)) {
       proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();
       *record.mutable_range() = table.info.ranges(range_index);
+      record.mutable_range()->clear_bucket_count();
       record.set_timestamp(timestamp);
     }
     MergeExpiredDroppedRanges(info);
@@ -276,6 +284,7 @@ void Catalog::PublishTarget(Table& table, Timestamp timestamp) {
   if (!table.operation->is_drop()) table_ids_by_name_[info.name()] = TableId(info.table_id());
   table.operation->set_stage(Operation::REMOVING);
   table.info = std::move(info);
+  table.slots = SlotLayout(table.info);
   table.tablet_ids = std::vector<TabletId>(table.operation->tablet_ids().begin(),
                                            table.operation->tablet_ids().end());
 }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,7 @@
 #include "absl/status/status.h"
 #include "master/catalog/configuration.h"
 #include "master/catalog/replica_load.h"
+#include "master/catalog/slot_layout.h"
 #include "master/catalog/tablet_map.h"
 #include "proto/catalog.pb.h"
 
@@ -41,13 +43,16 @@ struct Table {
   // Whether CreateReplicas may still be sent for the tablet. Until then it is never repaired.
   bool IsCreatingTablet(TabletId tablet_id) const;
 
+  std::span<const TabletId> GetRangeTablets(int range_index) const;
+
   // The tablets that `operation` drops, and those that it keeps.
   std::vector<TabletId> ListDroppedTablets() const;
   std::vector<TabletId> ListKeptTablets() const;
 
-  proto::TableInfo info;  // Empty until the table's creation has finished.
-  uint32_t bucket_count = 1;
-  std::vector<TabletId> tablet_ids;  // For each range of `info`, one per bucket.
+  proto::TableInfo info;              // Empty until the table's creation has finished.
+  uint32_t initial_bucket_count = 1;  // For the ranges in the commands of earlier releases.
+  SlotLayout slots;                   // Of `info`.
+  std::vector<TabletId> tablet_ids;   // By slot.
   std::optional<proto::TableOperation> operation;
 };
 

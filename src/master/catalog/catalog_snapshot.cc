@@ -7,22 +7,21 @@
 namespace nyala::master {
 namespace {
 
-bool HasOneTabletPerPartition(const proto::TableInfo& info, uint32_t bucket_count,
-                              size_t tablet_count) {
-  return bucket_count != 0 &&
-         static_cast<size_t>(info.ranges_size()) * bucket_count == tablet_count;
+bool HasOneTabletPerPartition(const proto::TableInfo& info, size_t tablet_count) {
+  const SlotLayout slots(info);
+  return slots.slot_count() == tablet_count &&
+         std::ranges::count(slots.runs(), 0U, &SlotLayout::Run::bucket_count) == 0;
 }
 
 // Whether the table's lists of tablets agree with its ranges and with `tablets`.
 bool IsTableConsistent(const Table& table, const TabletMap<Tablet>& tablets) {
   const auto is_present = [&](TabletId tablet_id) { return tablets.Find(tablet_id) != nullptr; };
-  if (!HasOneTabletPerPartition(table.info, table.bucket_count, table.tablet_ids.size()) ||
+  if (!HasOneTabletPerPartition(table.info, table.tablet_ids.size()) ||
       !std::ranges::all_of(table.tablet_ids, is_present)) {
     return false;
   }
   if (!table.operation) return table.IsVisible();
-  return HasOneTabletPerPartition(table.operation->target(), table.bucket_count,
-                                  table.operation->tablet_ids_size()) &&
+  return HasOneTabletPerPartition(table.operation->target(), table.operation->tablet_ids_size()) &&
          std::ranges::all_of(table.operation->tablet_ids(),
                              [&](uint64_t tablet_id) {
                                return tablet_id == 0 || is_present(TabletId(tablet_id));
@@ -57,7 +56,7 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
   for (const auto& [table_id, table] : tables_) {
     proto::CatalogSnapshot::Table& output = *snapshot.add_tables();
     *output.mutable_info() = table.info;
-    output.set_bucket_count(table.bucket_count);
+    output.set_bucket_count(table.initial_bucket_count);
     const auto tablet_count = static_cast<int>(table.tablet_ids.size());
     output.mutable_tablet_ids()->Reserve(tablet_count);
     std::ranges::transform(table.tablet_ids,
@@ -118,10 +117,13 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
                                                  : input.info().table_id());
     Table& table = restored.tables_[table_id];
     table.info = std::move(*input.mutable_info());
-    table.bucket_count = input.bucket_count();
+    table.initial_bucket_count = input.bucket_count();
+    SetMissingBucketCounts(input.bucket_count(), table.info);
+    table.slots = SlotLayout(table.info);
     table.tablet_ids = std::vector<TabletId>(input.tablet_ids().begin(), input.tablet_ids().end());
     if (input.has_operation()) {
       table.operation = std::move(*input.mutable_operation());
+      SetMissingBucketCounts(input.bucket_count(), *table.operation->mutable_target());
       restored.changing_table_ids_.insert(table_id);
     }
     if (table.IsVisible()) restored.table_ids_by_name_[table.info.name()] = table_id;

@@ -61,6 +61,21 @@ void DdlService::RunStep() {
     }
     return false;
   });
+  if (decision_index_ <= context_.applied_index) RollRanges();
+}
+
+DdlEnvironment DdlService::GetEnvironment() const {
+  return {context_.catalog, context_.view, context_.options,
+          context_.FindCatalogReplica()->CheckDiskSpace(),
+          context_.runtime.clock.GetWallTimeNanos()};
+}
+
+void DdlService::RollRanges() {
+  auto operation = range_roller_.PlanNextOperation(GetEnvironment());
+  if (!operation) return;
+  proto::CatalogCommand command;
+  *command.mutable_begin_operation() = *std::move(operation);
+  decision_index_ = context_.ProposeCommand(std::move(command));
 }
 
 void DdlService::RedirectCalls() {
@@ -72,8 +87,7 @@ void DdlService::RedirectCalls() {
 }
 
 void DdlService::DecideRequest(const WaitingCall& waiting) {
-  const DdlEnvironment environment{context_.catalog, context_.view, context_.options,
-                                   context_.FindCatalogReplica()->CheckDiskSpace()};
+  const DdlEnvironment environment = GetEnvironment();
   OperationPlan plan = std::visit(
       [&](const auto& request) { return PlanOperation(environment, request); }, waiting.request);
   if (absl::IsUnavailable(plan.status())) return;

@@ -4,6 +4,7 @@
 #include <list>
 #include <variant>
 
+#include "master/ddl/range_roller.h"
 #include "master/master_context.h"
 #include "rpc/rpc_server.h"
 
@@ -18,10 +19,12 @@ using DdlRequest =
 // previous.
 class DdlService {
  public:
-  explicit DdlService(MasterContext& context) : context_(context) {}
+  explicit DdlService(MasterContext& context) : context_(context), range_roller_(context.runtime) {}
 
   void AddCall(DdlRequest request, rpc::ServerCallPtr call);
   void RunStep();
+
+  const RangeRoller& range_roller() const { return range_roller_; }
 
   // Answers every waiting call with NOT_LEADER.
   void RedirectCalls();
@@ -33,10 +36,13 @@ class DdlService {
     rpc::ServerCallPtr call;
   };
 
+  DdlEnvironment GetEnvironment() const;
+  void RollRanges();
   void DecideRequest(const WaitingCall& waiting);
   void RespondWithOutcome(const WaitingCall& waiting, const proto::RequestRecord& record) const;
 
   MasterContext& context_;
+  RangeRoller range_roller_;
   std::list<WaitingCall> waiting_calls_;
   LogIndex decision_index_ = 0;
 };

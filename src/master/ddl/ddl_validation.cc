@@ -15,7 +15,6 @@ namespace nyala::master {
 namespace {
 
 using BeginOperation = proto::CatalogCommand::BeginOperation;
-using Ranges = google::protobuf::RepeatedPtrField<proto::KeyRange>;
 
 constexpr uint32_t kDefaultReplicationFactor = 3;
 constexpr uint64_t kDefaultHistoryRetentionMs = uint64_t{24} * 60 * 60 * 1000;
@@ -86,6 +85,9 @@ absl::Status ValidateRanges(const schema::Schema& schema,
                             const schema::PartitionSchema& partition_schema, const Ranges& ranges) {
   for (const proto::KeyRange& range : ranges) {
     NYALA_RETURN_IF_ERROR(partition_schema.ValidateRange(schema, {range.lower(), range.upper()}));
+    if (range.bucket_count() != 0) {
+      NYALA_RETURN_IF_ERROR(partition_schema.WithBucketCount(range.bucket_count()).status());
+    }
   }
   return absl::OkStatus();
 }
@@ -131,6 +133,7 @@ absl::Status SetTargetRanges(std::vector<PlannedRange> planned, const Ranges& ne
     return left.range->lower() < right.range->lower();
   });
   command.mutable_target()->clear_ranges();
+  command.clear_source_range_indexes();
   for (size_t index = 0; index < planned.size(); ++index) {
     if (index > 0 && !IsBelow(*planned[index - 1].range, *planned[index].range)) {
       return absl::InvalidArgumentError(
@@ -142,6 +145,40 @@ absl::Status SetTargetRanges(std::vector<PlannedRange> planned, const Ranges& ne
     command.add_source_range_indexes(planned[index].source_index);
   }
   return absl::OkStatus();
+}
+
+// Sets and checks the target's ranges. A request that sets a rolling policy also adds the ranges
+// that are due, so that the table takes current rows as soon as the request returns.
+absl::Status PlanRanges(const DdlEnvironment& environment, uint32_t default_bucket_count,
+                        const std::vector<PlannedRange>& kept, Ranges new_ranges,
+                        bool sets_rolling_policy, BeginOperation& command) {
+  proto::TableInfo& target = *command.mutable_target();
+  NYALA_RETURN_IF_ERROR(SetTargetRanges(kept, new_ranges, command));
+  if (sets_rolling_policy) {
+    NYALA_ASSIGN_OR_RETURN(const RollingRanges policy, RollingRanges::Create(target));
+    new_ranges.MergeFrom(policy.ListMissingRanges(target, environment.ComputeTime()));
+    NYALA_RETURN_IF_ERROR(SetTargetRanges(kept, new_ranges, command));
+  }
+  if (target.has_rolling_ranges() && !target.ranges().empty() &&
+      target.ranges().rbegin()->upper().empty()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "table '%s' cannot have both rolling ranges and a range without an upper bound",
+        target.name()));
+  }
+  SetMissingBucketCounts(default_bucket_count, target);
+  uint64_t new_tablet_count = 0;
+  for (int index = 0; index < target.ranges_size(); ++index) {
+    if (command.source_range_indexes(index) < 0)
+      new_tablet_count += target.ranges(index).bucket_count();
+  }
+  NYALA_RETURN_IF_ERROR(CheckCapacity(environment, target, new_tablet_count));
+  return CheckTableSize(environment.catalog, environment.view, target);
+}
+
+absl::Status CheckHistoryRetention(uint64_t retention_ms) {
+  if (retention_ms <= kMaxHistoryRetentionMs) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "history_retention_ms is %d, but must be at most %d", retention_ms, kMaxHistoryRetentionMs));
 }
 
 // The request is planned again once a reassignment has finished.
@@ -165,11 +202,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
         absl::StrFormat("replication_factor is %d, but must be odd and at most %d",
                         replication_factor, kMaxReplicationFactor));
   }
-  if (request.history_retention_ms() > kMaxHistoryRetentionMs) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("history_retention_ms is %d, but must be at most %d",
-                        request.history_retention_ms(), kMaxHistoryRetentionMs));
-  }
+  NYALA_RETURN_IF_ERROR(CheckHistoryRetention(request.history_retention_ms()));
 
   BeginOperation command;
   command.set_request_id(request.request_id());
@@ -182,15 +215,16 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   target.set_history_retention_ms(request.history_retention_ms() == 0
                                       ? kDefaultHistoryRetentionMs
                                       : request.history_retention_ms());
-  Ranges unbounded;
-  unbounded.Add();
-  const Ranges& ranges = request.ranges().empty() ? unbounded : request.ranges();
-  NYALA_RETURN_IF_ERROR(
-      CheckCapacity(environment, target, uint64_t{command.bucket_count()} * ranges.size()));
+  Ranges ranges = request.ranges();
+  if (ranges.empty()) ranges.Add();
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, ranges));
-  NYALA_RETURN_IF_ERROR(SetTargetRanges({}, ranges, command));
-  NYALA_RETURN_IF_ERROR(
-      CheckTableSize(environment.catalog, environment.view, target, command.bucket_count()));
+  if (request.has_rolling_ranges()) {
+    *target.mutable_rolling_ranges() = request.rolling_ranges();
+    NYALA_ASSIGN_OR_RETURN(const RollingRanges policy, RollingRanges::Create(target));
+    NYALA_RETURN_IF_ERROR(policy.DivideUnboundedRange(environment.ComputeTime(), ranges));
+  }
+  NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), {},
+                                   std::move(ranges), request.has_rolling_ranges(), command));
   return ReassignAliasFirst(environment.catalog, std::move(command));
 }
 
@@ -201,8 +235,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   if (table->operation) return MakeBusyError();
   const bool is_renamed = !request.new_name().empty() && request.new_name() != table->info.name();
   if (is_renamed) NYALA_RETURN_IF_ERROR(CheckNewName(environment.catalog, request.new_name()));
-  NYALA_RETURN_IF_ERROR(CheckCapacity(environment, table->info,
-                                      uint64_t{table->bucket_count} * request.add_ranges_size()));
+  NYALA_RETURN_IF_ERROR(CheckHistoryRetention(request.history_retention_ms()));
 
   BeginOperation command;
   command.set_request_id(request.request_id());
@@ -212,21 +245,30 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(target.schema()));
   NYALA_ASSIGN_OR_RETURN(const schema::SchemaAlteration alteration,
                          schema::SchemaAlteration::Decode(request.schema_alteration()));
-  if (!alteration.empty()) {
+  if (request.history_retention_ms() != 0)
+    target.set_history_retention_ms(request.history_retention_ms());
+  // The tablets get a new retention with a new schema version.
+  if (!alteration.empty() || target.history_retention_ms() != table->info.history_retention_ms()) {
     NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef new_schema, alteration.ApplyTo(*schema));
     target.set_schema(new_schema->encoded());
     RecordFormerColumnNames(*schema, *new_schema, target);
   }
 
-  NYALA_ASSIGN_OR_RETURN(const schema::PartitionSchema partition_schema,
+  NYALA_ASSIGN_OR_RETURN(schema::PartitionSchema partition_schema,
                          schema::PartitionSchema::Decode(*schema, target.partition_schema()));
+  if (request.bucket_count() != 0) {
+    NYALA_ASSIGN_OR_RETURN(partition_schema,
+                           partition_schema.WithBucketCount(request.bucket_count()));
+    target.set_partition_schema(partition_schema.Encode());
+  }
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, request.drop_ranges()));
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, request.add_ranges()));
-  NYALA_ASSIGN_OR_RETURN(std::vector<PlannedRange> kept,
+  NYALA_ASSIGN_OR_RETURN(const std::vector<PlannedRange> kept,
                          ListKeptRanges(table->info, request.drop_ranges()));
-  NYALA_RETURN_IF_ERROR(SetTargetRanges(std::move(kept), request.add_ranges(), command));
-  NYALA_RETURN_IF_ERROR(
-      CheckTableSize(environment.catalog, environment.view, target, table->bucket_count));
+  if (request.stops_rolling()) target.clear_rolling_ranges();
+  if (request.has_rolling_ranges()) *target.mutable_rolling_ranges() = request.rolling_ranges();
+  NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), kept,
+                                   request.add_ranges(), request.has_rolling_ranges(), command));
   if (!is_renamed) return command;
   RenameTable(environment.catalog, request.new_name(), target);
   return ReassignAliasFirst(environment.catalog, std::move(command));

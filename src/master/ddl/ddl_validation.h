@@ -4,15 +4,19 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "master/ddl/rolling_ranges.h"
 #include "master/view/cluster_view.h"
 
 namespace nyala::master {
 
 struct DdlEnvironment {
+  ClusterTime ComputeTime() const { return ComputeClusterTime(view, wall_time_nanos); }
+
   const Catalog& catalog;
   const ClusterView& view;
   const MasterOptions& options;
   absl::Status disk_status;  // Replica::CheckDiskSpace() of the catalog.
+  uint64_t wall_time_nanos = 0;
 };
 
 // Unavailable means that the request cannot be decided yet: another operation holds the table or

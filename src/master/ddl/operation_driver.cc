@@ -79,6 +79,7 @@ std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
     return std::make_unique<TabletAlterer>(context_, table.ListDroppedTablets(), std::move(change));
   }
   change.set_schema(table.info.schema());
+  change.set_history_retention_ms(table.info.history_retention_ms());
   return std::make_unique<TabletAlterer>(context_, table.ListKeptTablets(), std::move(change));
 }
 

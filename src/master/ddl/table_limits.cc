@@ -26,16 +26,20 @@ uint64_t CountRangeBoundBytes(const proto::TableInfo& info) {
 }
 
 // Each replica holds its bounds, and each server a few forms of the schema.
-uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& info,
-                             uint64_t bucket_count) {
-  const uint64_t replicas_per_range = bucket_count * info.replication_factor();
-  const uint64_t replica_count = replicas_per_range * info.ranges_size();
-  return replica_count * kReplicaMemoryBytes + 2 * replicas_per_range * CountRangeBoundBytes(info) +
+uint64_t EstimateMemoryBytes(const ClusterView& view, const proto::TableInfo& info) {
+  uint64_t replica_count = 0;
+  uint64_t bound_bytes = 0;
+  for (const proto::KeyRange& range : info.ranges()) {
+    const uint64_t range_replica_count = uint64_t{range.bucket_count()} * info.replication_factor();
+    replica_count += range_replica_count;
+    bound_bytes += range_replica_count * (range.lower().size() + range.upper().size());
+  }
+  return replica_count * kReplicaMemoryBytes + 2 * bound_bytes +
          4 * info.schema().size() * std::min<uint64_t>(replica_count, view.servers().size());
 }
 
 absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
-                         const proto::TableInfo& target, uint64_t bucket_count) {
+                         const proto::TableInfo& target) {
   uint64_t available_bytes = 0;
   for (const auto& [server_id, server] : view.servers()) {
     if (server.state == ServerState::kDead || server.state == ServerState::kLost) continue;
@@ -48,23 +52,22 @@ absl::Status CheckMemory(const Catalog& catalog, const ClusterView& view,
   if (available_bytes == 0) return absl::UnavailableError("no tablet server has reported");
   for (const auto& [table_id, table] : catalog.tables()) {
     if (table_id.value() == target.table_id()) continue;
-    available_bytes -= std::min(
-        available_bytes, EstimateMemoryBytes(view, table.GetLatestInfo(), table.bucket_count));
+    available_bytes -= std::min(available_bytes, EstimateMemoryBytes(view, table.GetLatestInfo()));
   }
-  const uint64_t needed_bytes = EstimateMemoryBytes(view, target, bucket_count);
+  const uint64_t needed_bytes = EstimateMemoryBytes(view, target);
   if (needed_bytes <= available_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the %d tablets of table '%s' need %d MiB of memory on the tablet servers, which have %d MiB "
       "left for replicas; use fewer hash buckets or ranges, add tablet servers, or raise "
       "--memory-limit",
-      bucket_count * target.ranges_size(), target.name(), needed_bytes / kMiB + 1,
+      SlotLayout(target).slot_count(), target.name(), needed_bytes / kMiB + 1,
       available_bytes / kMiB));
 }
 
 }  // namespace
 
 absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
-                            const proto::TableInfo& target, uint32_t bucket_count) {
+                            const proto::TableInfo& target) {
   const Table* table = catalog.FindVisibleTable(TableId(target.table_id()));
   const proto::TableInfo& current =
       table != nullptr ? table->info : proto::TableInfo::default_instance();
@@ -77,15 +80,15 @@ absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
                         target.name(), target.schema().size(), kMaxSchemaBytes));
   }
   const uint64_t bound_bytes = CountRangeBoundBytes(target);
-  const bool has_larger_ranges =
-      bound_bytes > CountRangeBoundBytes(current) || target.ranges_size() > current.ranges_size();
+  const bool has_larger_ranges = bound_bytes > CountRangeBoundBytes(current) ||
+                                 SlotLayout(target).slot_count() > SlotLayout(current).slot_count();
   if (has_larger_ranges && bound_bytes > kMaxRangeBoundBytes) {
     return absl::InvalidArgumentError(
         absl::StrFormat("the range bounds of table '%s' take %d bytes, but the limit is %d; use "
                         "fewer ranges or shorter bounds",
                         target.name(), bound_bytes, kMaxRangeBoundBytes));
   }
-  return has_larger_schema || has_larger_ranges ? CheckMemory(catalog, view, target, bucket_count)
+  return has_larger_schema || has_larger_ranges ? CheckMemory(catalog, view, target)
                                                 : absl::OkStatus();
 }
 

@@ -12,7 +12,7 @@ inline constexpr uint64_t kMaxRangeBoundBytes = 8 * kMiB;  // Of all ranges of a
 // Refuses a table, or the growth of one, that exceeds the limits above, or whose replicas do not
 // fit in the memory of the live servers.
 absl::Status CheckTableSize(const Catalog& catalog, const ClusterView& view,
-                            const proto::TableInfo& target, uint32_t bucket_count);
+                            const proto::TableInfo& target);
 
 // The number of tablets of `info` that one operation may have in progress. It bounds the time and
 // the bytes that the operation takes from each server's loop and log at once.

@@ -23,7 +23,8 @@ TabletId GetSlotTablet(const Table& table, uint32_t slot) {
 TabletCreator::TabletCreator(MasterContext& context, const Table& table)
     : context_(context),
       table_id_(table.operation->target().table_id()),
-      request_id_(table.operation->request_id()) {
+      request_id_(table.operation->request_id()),
+      slot_layout_(table.operation->target()) {
   for (Slot slot = 0; std::cmp_less(slot, table.operation->tablet_ids_size()); ++slot) {
     const TabletId tablet_id = GetSlotTablet(table, slot);
     if (!tablet_id) {
@@ -187,8 +188,11 @@ void TabletCreator::EncodeNextSlot(const Table& table, Batch& batch) const {
   proto::CreateReplicasRequest::Tablet tablet;
   tablet.set_tablet_id(tablet_id.value());
   *tablet.mutable_configuration() = ToProto(configuration);
-  GetSlotPartition(table.operation->target(), table.bucket_count, slot,
-                   *tablet.mutable_partition_start(), *tablet.mutable_partition_end());
+  const proto::TableInfo& target = table.operation->target();
+  const SlotLayout::Partition partition = slot_layout_.GetPartition(slot);
+  tablet.set_bucket_count(target.ranges(static_cast<int>(partition.range_index)).bucket_count());
+  GetPartitionBounds(target, partition, *tablet.mutable_partition_start(),
+                     *tablet.mutable_partition_end());
   std::string encoded_tablet;
   AppendEncodedField(encoded_tablet, proto::CreateReplicasRequest::kTabletsFieldNumber, tablet);
   for (const Member& member : configuration.members) {

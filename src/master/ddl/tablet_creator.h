@@ -59,6 +59,7 @@ class TabletCreator final : public StageTask {
   MasterContext& context_;
   TableId table_id_;
   uint64_t request_id_;
+  SlotLayout slot_layout_;          // Of the operation's target.
   size_t window_tablet_count_ = 0;  // Bounds the tablets that are placed but not complete.
   size_t batch_tablet_count_ = 0;
   std::deque<Slot> unplaced_slots_;

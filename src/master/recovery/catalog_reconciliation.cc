@@ -68,7 +68,7 @@ class Reconciler {
     RangeMap ranges;
     auto first = table.tablet_ids.begin();
     for (const proto::KeyRange& range : table.info.ranges()) {
-      const auto last = first + table.bucket_count;
+      const auto last = first + range.bucket_count();
       if (std::none_of(first, last, [&](TabletId id) { return IsDropped(id, state); })) {
         ranges[{range.lower(), range.upper()}].assign(first, last);
       }
@@ -78,18 +78,17 @@ class Reconciler {
   }
 
   // Adds each range whose tablets all exist, and are unknown to `table`.
-  static void AddNewRanges(const Table& table, const TableState& state, uint32_t bucket_count,
-                           RangeMap& ranges) {
+  static void AddNewRanges(const Table& table, const TableState& state, RangeMap& ranges) {
     const std::set<TabletId> known_ids(table.tablet_ids.begin(), table.tablet_ids.end());
     RangeMap candidates;
     // A tablet with a higher ID has replaced one whose creation was abandoned.
     for (const auto& [tablet_id, tablet] : state.tablets) {
       const uint32_t bucket = schema::PartitionSchema::GetBucket(tablet.partition_start());
-      if (known_ids.contains(tablet_id) || bucket >= bucket_count) continue;
+      if (known_ids.contains(tablet_id) || bucket >= tablet.bucket_count()) continue;
       const schema::KeyRange range =
           schema::PartitionSchema::GetRange(tablet.partition_start(), tablet.partition_end());
       std::vector<TabletId>& tablet_ids = candidates[{range.lower, range.upper}];
-      tablet_ids.resize(bucket_count);
+      if (tablet_ids.size() != tablet.bucket_count()) tablet_ids.assign(tablet.bucket_count(), {});
       tablet_ids[bucket] = tablet.is_sealed() ? TabletId() : tablet_id;
     }
     for (auto& [bounds, tablet_ids] : candidates) {
@@ -108,13 +107,13 @@ class Reconciler {
         is_new && table.operation ? table.operation->target() : table.info;
     info.set_table_id(table_id.value());
     if (info.name().empty()) info.set_name(ChooseName(table_id));
-    output.set_bucket_count(table.bucket_count);
+    output.set_bucket_count(table.initial_bucket_count);
     NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(state, output));
 
     RangeMap ranges = ListSurvivingRanges(table, state);
     const size_t kept_count = ranges.size();
     const size_t dropped_count = table.info.ranges_size() - kept_count;
-    AddNewRanges(table, state, output.bucket_count(), ranges);
+    AddNewRanges(table, state, ranges);
     const auto add_finding = [&](std::string_view text) {
       result_.findings.push_back(absl::StrFormat("table '%s' %s", info.name(), text));
     };
@@ -153,17 +152,16 @@ class Reconciler {
     proto::TableInfo& info = *output.mutable_info();
     if (state.schema == nullptr) return false;
     if (info.schema().empty()) {
-      NYALA_ASSIGN_OR_RETURN(
-          const auto partition_schema,
-          schema::PartitionSchema::Decode(*state.schema, state.description.partition_schema()));
-      output.set_bucket_count(partition_schema.bucket_count());
+      NYALA_RETURN_IF_ERROR(
+          schema::PartitionSchema::Decode(*state.schema, state.description.partition_schema())
+              .status());
       info.set_partition_schema(state.description.partition_schema());
-      info.set_history_retention_ms(state.description.history_retention_ms());
     } else {
       NYALA_ASSIGN_OR_RETURN(const auto known_schema, schema::Schema::Decode(info.schema()));
       if (state.schema->version() <= known_schema->version()) return false;
     }
     info.set_schema(state.description.schema());
+    info.set_history_retention_ms(state.description.history_retention_ms());
     return true;
   }
 
@@ -176,6 +174,7 @@ class Reconciler {
       proto::KeyRange& range = *info.add_ranges();
       range.set_lower(bounds.first);
       range.set_upper(bounds.second);
+      range.set_bucket_count(static_cast<uint32_t>(tablet_ids.size()));
       for (const TabletId tablet_id : tablet_ids) {
         output.add_tablet_ids(tablet_id.value());
         const Tablet* known = copy_.tablets().Find(tablet_id);

@@ -266,10 +266,11 @@ void AppendTables(const Catalog& catalog, std::string& page) {
                       " more</td></tr>");
       break;
     }
-    absl::StrAppend(&page, "<tr><td>", EscapeHtml(GetTableName(table)), "</td><td>",
-                    DescribeOperation(table), "</td>", MakeNumberCell(table.tablet_ids.size()),
-                    MakeNumberCell(table.info.ranges_size()), MakeNumberCell(table.bucket_count),
-                    MakeNumberCell(table.GetReplicationFactor()), "</tr>");
+    absl::StrAppend(
+        &page, "<tr><td>", EscapeHtml(GetTableName(table)), "</td><td>", DescribeOperation(table),
+        "</td>", MakeNumberCell(table.tablet_ids.size()), MakeNumberCell(table.info.ranges_size()),
+        MakeNumberCell(table.info.ranges().empty() ? 0 : table.slots.runs().back().bucket_count),
+        MakeNumberCell(table.GetReplicationFactor()), "</tr>");
   }
   page += "</table>";
 }

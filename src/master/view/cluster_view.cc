@@ -88,6 +88,7 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
   server.http_address = request.http_address();
   server.version = request.version();
   server.memory_limit_bytes = request.memory_limit_bytes();
+  server.wall_time_ms = request.wall_time_ms();
   address_holders_[address] = server.id;
 }
 

@@ -44,6 +44,7 @@ struct ServerView {
   std::string http_address;
   std::string version;
   uint64_t memory_limit_bytes = 0;
+  int64_t wall_time_ms = 0;  // In its last heartbeat.
   proto::ServerMode mode = proto::SERVER_MODE_NORMAL;
 
   ServerState state = ServerState::kUnknown;

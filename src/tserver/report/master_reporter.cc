@@ -108,6 +108,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.mutable_server()->set_address(options_.host.advertised_address);
   *request.mutable_boot_history() = host_.GetBootHistory();
   request.set_timestamp(host_.GetHybridClock().GetLatestTimestamp());
+  request.set_wall_time_ms(static_cast<int64_t>(runtime_.clock.GetWallTimeNanos() / 1'000'000));
   request.set_location(options_.location);
   *request.mutable_degradation() = host_.GetDegradation(host_.GetServerId());
   request.set_http_address(options_.http_address);

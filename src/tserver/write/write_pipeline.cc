@@ -49,8 +49,9 @@ void WritePipeline::SubmitWrite(WriteAttempt attempt) {
   ProcessQueue();
 }
 
-void WritePipeline::SubmitAlteration(schema::SchemaRef schema, AlterationCallback on_done) {
-  alterations_.push_back({std::move(schema), std::move(on_done)});
+void WritePipeline::SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
+                                     AlterationCallback on_done) {
+  alterations_.push_back({std::move(schema), history_retention_ms, std::move(on_done)});
   ProcessQueue();
 }
 
@@ -87,9 +88,9 @@ void WritePipeline::ProcessAlteration() {
     const absl::StatusOr<std::string_view> patch =
         schema ? tablet_.table().EncodePatch(schema) : std::string_view();
     if (patch.ok()) {
-      TabletCommand command{schema ? TabletCommand::Kind::kPatchSchema
-                                   : TabletCommand::Kind::kSeal};
+      TabletCommand command{schema ? TabletCommand::Kind::kPatchTable : TabletCommand::Kind::kSeal};
       command.body = *patch;
+      command.history_retention_ms = alteration.history_retention_ms;
       if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {
         alteration.index = proposal->index;
         return;

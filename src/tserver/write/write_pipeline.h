@@ -68,7 +68,8 @@ class WritePipeline {
 
   // Seals the tablet if `schema` is null. `on_done` succeeds once the change, or a later one, is
   // applied.
-  void SubmitAlteration(schema::SchemaRef schema, AlterationCallback on_done);
+  void SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
+                        AlterationCallback on_done);
 
   // Called after the tablet has applied the command at `index`.
   void OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors);
@@ -92,6 +93,7 @@ class WritePipeline {
 
   struct Alteration {
     schema::SchemaRef schema;
+    uint64_t history_retention_ms = 0;
     AlterationCallback on_done;
     LogIndex index = 0;  // Once it is proposed.
   };

@@ -8,23 +8,28 @@
 namespace nyala::master {
 namespace {
 
-TEST(LocationsTest, PagesAgreeWithThePartitionSchemaForAnyInterval) {
+// The parameter is the bucket count of each range.
+using LocationsTest = testing::TestWithParam<std::array<uint32_t, 3>>;
+INSTANTIATE_TEST_SUITE_P(BucketCounts, LocationsTest,
+                         testing::Values(std::array{3U, 3U, 3U}, std::array{4U, 1U, 2U}));
+
+TEST_P(LocationsTest, PagesAgreeWithThePartitionSchemaForAnyInterval) {
   ClusterModel model;
   model.AddServers(3);
   proto::CreateTableRequest create = MakeCreateRequest("events", 3, 4);
   create.mutable_ranges(0)->clear_lower();
   create.mutable_ranges(3)->clear_upper();
   create.mutable_ranges()->DeleteSubrange(1, 1);
+  for (int index = 0; index < 3; ++index)
+    create.mutable_ranges(index)->set_bucket_count(GetParam()[index]);
   const TableId table_id = *model.BeginOperation(create);
   model.FinishOperation(table_id);
 
-  const schema::SchemaRef schema = *schema::Schema::Decode(create.schema());
-  const auto partition_schema =
-      *schema::PartitionSchema::Decode(*schema, create.partition_schema());
   std::vector<schema::KeyRange> partitions;
   std::vector<std::string> keys = {"", std::string(2, '\0'), "\xff"};
   for (const proto::KeyRange& range : create.ranges()) {
-    for (schema::KeyRange& part : partition_schema.ListPartitions({range.lower(), range.upper()})) {
+    for (schema::KeyRange& part : schema::PartitionSchema::ListPartitions(
+             {range.lower(), range.upper()}, range.bucket_count())) {
       keys.insert(keys.end(), {part.lower, part.lower + "x", part.upper});
       partitions.push_back(std::move(part));
     }

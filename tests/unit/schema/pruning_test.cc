@@ -126,11 +126,14 @@ RC_GTEST_PROP(PartitionSchemaTest, RowIsInExactlyOnePartitionWhichIsNotPruned, (
   int partition_count = 0;
   for (const KeyRange& range : GenerateRanges(*schema, partitioning)) {
     RC_ASSERT(partitioning.ValidateRange(*schema, range).ok());
-    for (const KeyRange& partition : partitioning.ListPartitions(range)) {
+    for (const KeyRange& partition :
+         PartitionSchema::ListPartitions(range, partitioning.bucket_count())) {
       RC_ASSERT(PartitionSchema::GetRange(partition.lower, partition.upper) == range);
       if (!contains_row(partition)) continue;
       ++partition_count;
-      RC_ASSERT(pruner.MayMatchPartition(partition.lower, partition.upper));
+      RC_ASSERT(pruner.MayMatchRange(range));
+      RC_ASSERT(pruner.MayMatchBucket(PartitionSchema::GetBucket(partition.lower),
+                                      partitioning.bucket_count()));
     }
   }
   RC_ASSERT(partition_count == 1);
@@ -146,9 +149,11 @@ class SensorTableTest : public testing::Test {
   }
   int64_t CountMatchingPartitions() const {
     const PartitionPruner pruner(*schema_, partitioning_, predicates_);
-    return std::ranges::count_if(partitioning_.ListPartitions({}), [&](const KeyRange& partition) {
-      return pruner.MayMatchPartition(partition.lower, partition.upper);
-    });
+    return std::ranges::count_if(
+        PartitionSchema::ListPartitions({}, 8), [&](const KeyRange& partition) {
+          return pruner.MayMatchRange({}) &&
+                 pruner.MayMatchBucket(PartitionSchema::GetBucket(partition.lower), 8);
+        });
   }
 
   SchemaRef schema_ = *Schema::Create({{"sensor"}, {"time"}}, {"sensor", "time"});

@@ -103,6 +103,34 @@ TEST_F(SnapshotTest, FutureScanDoesNotShortenTheRetention) {
   EXPECT_EQ(ScanRows(timestamp).counts, (CountsById{{1, 1}}));
 }
 
+TEST_F(AlterationTest, AlteredRetentionTakesEffectAndSurvivesARestart) {
+  history_retention_ms_ = 5000;
+  options_.storage.compaction_fan_in = 2;
+  options_.storage.maintenance_interval = 1s;
+  options_.storage.scan_pin_duration = 1s;
+  StartCluster();
+  const Timestamp timestamp = WriteRows(EncodeRow(Operation::kInsert, 1, 1)).timestamp();
+  const auto alter_retention = [&](uint64_t retention_ms) {
+    history_retention_ms_ = retention_ms;
+    schema_ = *schema::SchemaAlteration().ApplyTo(*schema_);
+    EXPECT_FALSE(WaitForResult(StartAlteration(schema_)).has_error());
+  };
+  const auto scan_after_overwrites = [&] {
+    for (int count = 2; count < 5; ++count) {
+      world_.RunFor(10s);
+      WriteRows(EncodeRow(Operation::kUpdate, 1, count));
+      CheckpointAllReplicas();
+    }
+    return ScanRows(timestamp);
+  };
+  alter_retention(3'600'000);
+  EXPECT_EQ(scan_after_overwrites().counts, (CountsById{{1, 1}}));
+  RestartAllServers();
+  EXPECT_EQ(scan_after_overwrites().counts, (CountsById{{1, 1}}));
+  alter_retention(5000);
+  EXPECT_EQ(scan_after_overwrites().error, TabletError::SNAPSHOT_EXPIRED);
+}
+
 TEST_F(AlterationTest, WritesAroundAnAlterationSurviveReplayInTheirOwnSchema) {
   StartCluster();
   const int leader = WaitForLeader();

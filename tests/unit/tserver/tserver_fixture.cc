@@ -75,7 +75,7 @@ proto::CreateReplicasRequest TserverFixture::MakeCreateRequest(int server, Table
   auto& tablet = *request.add_tablets();
   tablet.set_tablet_id(tablet_id.value());
   const std::string lower = *partition_schema_.EncodeRangeBound(*schema_, {{Value(int64_t{0})}});
-  tablet.set_partition_start(partition_schema_.ListPartitions({lower})[0].lower);
+  tablet.set_partition_start(schema::PartitionSchema::ListPartitions({lower}, 1)[0].lower);
   for (int member = 0; member < kServerCount; ++member) {
     const uint64_t server_id = GetHost(member).GetServerId().value();
     tablet.mutable_configuration()->add_members()->set_server_id(server_id);
@@ -231,6 +231,7 @@ CallRef<proto::AlterTabletsResponse> TserverFixture::StartAlteration(
   proto::AlterTabletsRequest request;
   request.add_tablet_ids(kTabletId.value());
   new_schema ? request.set_schema(new_schema->encoded()) : request.set_seal(true);
+  request.set_history_retention_ms(history_retention_ms_);
   return StartCall<proto::AlterTabletsResponse>(WaitForLeader(), proto::METHOD_ALTER_TABLETS,
                                                 request);
 }

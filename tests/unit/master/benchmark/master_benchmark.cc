@@ -131,8 +131,9 @@ void MeasureLookups(ClusterModel& model, const Table& table) {
   for (int count = 0; count < 200; ++count) {
     proto::GetLocationsRequest request;
     std::string end;
-    GetSlotPartition(table.info, table.bucket_count, model.random.GenerateBelow(kBucketCount / 2),
-                     *request.mutable_partition_start(), end);
+    GetPartitionBounds(table.info,
+                       table.slots.GetPartition(model.random.GenerateBelow(kBucketCount / 2)),
+                       *request.mutable_partition_start(), end);
     timer.RunStep([&] {
       ListLocations(model.catalog, model.view, table, request, model.options.batch_tablet_count,
                     /*is_confirmed=*/true)

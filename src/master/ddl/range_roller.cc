@@ -1,0 +1,66 @@
+#include "master/ddl/range_roller.h"
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::master {
+namespace {
+
+constexpr Duration kCheckInterval = 500ms;
+
+}  // namespace
+
+std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanNextOperation(
+    const DdlEnvironment& environment) {
+  if (environment.view.running_time() < next_check_time_) return std::nullopt;
+  std::erase_if(problems_, [&](const auto& entry) {
+    const Table* table = environment.catalog.FindVisibleTable(entry.first);
+    return table == nullptr || !table->info.has_rolling_ranges();
+  });
+  std::optional<ClusterTime> time;
+  for (const auto& [table_id, table] : environment.catalog.tables()) {
+    if (table.operation || !table.info.has_rolling_ranges()) continue;
+    if (!time) time = environment.ComputeTime();
+    if (auto operation = PlanTable(environment, table.info, *time)) return operation;
+  }
+  next_check_time_ = environment.view.running_time() + kCheckInterval;
+  return std::nullopt;
+}
+
+// Additions and drops are separate operations, so that a full cluster still drops expired ranges.
+std::optional<proto::CatalogCommand::BeginOperation> RangeRoller::PlanTable(
+    const DdlEnvironment& environment, const proto::TableInfo& info, ClusterTime time) {
+  const absl::StatusOr<RollingRanges> policy = RollingRanges::Create(info);
+  if (!policy.ok()) return std::nullopt;
+  proto::AlterTableRequest request;
+  request.set_table_id(info.table_id());
+  *request.mutable_add_ranges() = policy->ListMissingRanges(info, time);
+  if (request.add_ranges().empty()) {
+    problems_.erase(TableId(info.table_id()));
+  } else if (OperationPlan plan = PlanOperation(environment, request); plan.ok()) {
+    runtime_.logger.LogInfo("Adding %d ranges to table '%s'", request.add_ranges_size(),
+                            info.name());
+    return *std::move(plan);
+  } else if (!absl::IsUnavailable(plan.status())) {
+    RecordProblem(info, plan.status());
+  }
+
+  const std::optional<proto::KeyRange> expired = policy->FindExpiredRanges(info, time);
+  if (!expired) return std::nullopt;
+  request.clear_add_ranges();
+  *request.add_drop_ranges() = *expired;
+  OperationPlan plan = PlanOperation(environment, request);
+  if (!plan.ok()) return std::nullopt;
+  runtime_.logger.LogInfo("Dropping %d expired ranges of table '%s'",
+                          info.ranges_size() - plan->target().ranges_size(), info.name());
+  return *std::move(plan);
+}
+
+void RangeRoller::RecordProblem(const proto::TableInfo& info, const absl::Status& status) {
+  const std::string problem = absl::StrCat("the next rolling ranges of table '", info.name(),
+                                           "' cannot be added: ", status.message());
+  if (problems_.insert_or_assign(TableId(info.table_id()), problem).second) {
+    runtime_.logger.LogWarning("%s", problem);
+  }
+}
+
+}  // namespace nyala::master

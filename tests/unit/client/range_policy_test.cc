@@ -1,0 +1,124 @@
+// Rolling ranges, bucket counts per range, and an altered history retention.
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using testing::SizeIs;
+
+constexpr Duration kInterval = 10s;
+constexpr Duration kRetention = 30s;
+
+class RollingRangesTest : public SimulatedClusterFixture {
+ protected:
+  RollingRangesTest() : SimulatedClusterFixture(/*tserver_count=*/3) {}
+
+  void CreateRollingTable() {
+    TableDefinition definition = DefineHashTable(2);
+    definition.columns[0].type.kind = TypeKind::kTimestamp;
+    definition.range_columns = {"id"};
+    definition.rolling_ranges = {kInterval, kRetention, /*ahead_count=*/2};
+    CreateTable(definition);
+  }
+
+  int64_t GetTrueTime() {
+    return (simulation::SimulatedClock::kInitialWallTime + world().now()) / 1us;
+  }
+
+  // Asserts that the ranges have no gap, and returns their outer bounds.
+  Pair ReadBounds() {
+    EXPECT_THAT(client().OpenTable(), IsOk());
+    const TableDescriptionRef table = client().table().GetDescription();
+    for (size_t index = 1; index < table->ranges.size(); ++index) {
+      EXPECT_EQ(table->ranges[index - 1].upper, table->ranges[index].lower);
+    }
+    const auto decode = [&](const std::string& bound) {
+      return std::get<int64_t>(
+          table->partition_schema.DecodeRangeBound(*table->schema, bound)->at(0));
+    };
+    return {decode(table->ranges.at(0).lower), decode(table->ranges.back().upper)};
+  }
+
+  void ExpectCurrentRanges() {
+    const auto [lower, upper] = ReadBounds();
+    EXPECT_LE(lower, GetTrueTime() - kRetention / 1us);
+    EXPECT_GT(lower, GetTrueTime() - (kRetention + kInterval + 3s) / 1us);
+    EXPECT_GT(upper, GetTrueTime() + (2 * kInterval - 3s) / 1us);
+    EXPECT_LE(upper, GetTrueTime() + 3 * kInterval / 1us);
+  }
+};
+
+TEST_F(RollingRangesTest, RangesFollowTheTimeThroughMasterFailovers) {
+  CreateRollingTable();
+  for (const std::string& address : master_addresses()) {
+    ExpectCurrentRanges();
+    EXPECT_THAT(client().Write(Operation::kInsert, {{GetTrueTime(), 1}}), IsOk());
+    GetNode(address).Crash(simulation::CrashKind::kKill);
+    world().RunFor(20s);
+    GetNode(address).Start();
+    world().RunFor(5s);
+  }
+  ExpectCurrentRanges();
+  EXPECT_THAT(*client().ScanSorted(), SizeIs(1));
+}
+
+TEST_F(RollingRangesTest, FastClocksOnAllMastersAndOneTabletServerDropNothingEarly) {
+  CreateRollingTable();
+  GetNode(client().ListTablets().at(0).leader_address).clock().SetWallSkew(24h);
+  for (const std::string& address : master_addresses()) GetNode(address).clock().SetWallSkew(24h);
+  world().RunFor(25s);
+  ExpectCurrentRanges();
+}
+
+TEST_F(RollingRangesTest, SlowMasterClocksDelayOnlyTheDrops) {
+  CreateRollingTable();
+  for (const std::string& address : master_addresses()) GetNode(address).clock().SetWallSkew(-24h);
+  const Pair initial_bounds = ReadBounds();
+  world().RunFor(45s);
+  EXPECT_EQ(ReadBounds().first, initial_bounds.first);
+  EXPECT_GT(ReadBounds().second, GetTrueTime() + kInterval / 1us);
+}
+
+using BucketCountTest = SimulatedClusterFixture;
+
+TEST_F(BucketCountTest, StaleClientsFindARangeWithAnotherCount) {
+  CreateTable(DefineRangeTable(), MakePairs(0, 200));
+  TestClient& writer = OpenOtherClient();
+  TestClient& reader = OpenOtherClient({.lookup_tablet_count = 2});
+  TestClient& scanner = OpenOtherClient({.lookup_tablet_count = 3});
+  Range last_range{.lower = {300}, .hash_bucket_count = 1};
+  ASSERT_THAT(client().AlterTable(
+                  {.add_ranges = {MakeRange(200, 300), last_range}, .hash_bucket_count = 7}),
+              IsOk());
+  EXPECT_THAT(client().ListTablets(), SizeIs(2 + 2 + 7 + 1));
+
+  EXPECT_THAT(writer.Write(Operation::kInsert, MakePairs(200, 400)), IsOk());
+  for (int64_t id = 399; id >= 0; id -= 7) {
+    EXPECT_EQ(reader.GetAmount(id), 0);
+    EXPECT_EQ(*scanner.ScanSorted({.filters = {{"id", PredicateKind::kEqual, {id}}}}),
+              MakePairs(id, id + 1));
+  }
+  EXPECT_EQ(*scanner.ScanSorted(), MakePairs(0, 400));
+}
+
+TEST_F(BucketCountTest, WritesKeepTheirOrderWhenARangeReturnsWithAnotherCount) {
+  CreateTable(DefineRangeTable());
+  TestClient& writer = OpenOtherClient({.lookup_tablet_count = 2});
+  for (const uint32_t bucket_count : {5, 1, 3}) {
+    ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)},
+                                     .add_ranges = {MakeRange(0, 100)},
+                                     .hash_bucket_count = bucket_count}),
+                IsOk());
+    std::vector<Pending<WriteResult>> writes;
+    for (int64_t amount = 0; amount <= 40; ++amount) {
+      writes.push_back(writer.StartWrite(amount == 0 ? Operation::kInsert : Operation::kUpdate,
+                                         MakeRows(MakePairs(0, 100, amount))));
+      world().RunFor(100us);
+    }
+    for (const Pending<WriteResult>& write : writes) EXPECT_THAT(write.Await(world()), IsOk());
+    EXPECT_EQ(*writer.ScanSorted(), MakePairs(0, 100, 40));
+  }
+}
+
+}  // namespace
+}  // namespace nyala::client
