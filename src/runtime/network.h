@@ -68,6 +68,12 @@ class Stream {
 
   // Known once bytes have been read. Without TLS, every peer has the highest role.
   virtual PeerRole GetPeerRole() const { return PeerRole::kNode; }
+
+  // For operators: the remote address, and the name and role in the peer's certificate.
+  virtual std::string DescribePeer() const { return "an unknown address"; }
+
+  // True while the connection waits for the addresses of its host name.
+  virtual bool IsResolving() const { return false; }
 };
 
 // The destructor stops listening.
@@ -91,6 +97,10 @@ class Network {
   // Returns at once. A failure to resolve or connect to `address` (HOST:PORT) arrives through
   // StreamHandler::OnClosed(). There is no connect timeout.
   virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+
+  // When this process's certificate or its authority expires, in seconds since the Unix epoch.
+  // Zero without TLS.
+  virtual int64_t GetCertificateExpiryTime() const { return 0; }
 };
 
 }  // namespace nyala

@@ -1,12 +1,10 @@
 #include "runtime/posix/address.h"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "runtime/posix/host_resolver.h"
 
 namespace nyala::posix {
 
@@ -30,16 +28,10 @@ absl::StatusOr<HostAndPort> ParseAddress(const std::string& address) {
 
 absl::StatusOr<AddressScope> GetAddressScope(const std::string& address) {
   NYALA_ASSIGN_OR_RETURN(const HostAndPort parsed, ParseAddress(address));
-  boost::asio::io_context io_context;
-  boost::system::error_code error;
-  const auto entries = boost::asio::ip::tcp::resolver(io_context).resolve(parsed.host, "", error);
-  if (error) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("cannot resolve %s: %s", address, error.message()));
-  }
-  for (const auto& entry : entries) {
-    if (entry.endpoint().address().is_unspecified()) return AddressScope::kAllInterfaces;
-    if (!entry.endpoint().address().is_loopback()) return AddressScope::kExternal;
+  NYALA_ASSIGN_OR_RETURN(const IpAddresses ip_addresses, ResolveAddress(parsed));
+  for (const IpAddress& ip_address : ip_addresses) {
+    if (ip_address.is_unspecified()) return AddressScope::kAllInterfaces;
+    if (!ip_address.is_loopback()) return AddressScope::kExternal;
   }
   return AddressScope::kLoopback;
 }

@@ -16,6 +16,7 @@
 #include "base/check.h"
 #include "runtime/posix/address.h"
 #include "runtime/posix/socket_sender.h"
+#include "runtime/posix/tcp_connector.h"
 
 namespace nyala::posix {
 namespace {
@@ -59,29 +60,22 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   TcpSocket(EventLoop& loop, SocketSenders& senders, tcp::socket socket)
       : loop_(loop), senders_(senders), socket_(std::move(socket)) {}
 
-  void Connect(const std::string& address) {
+  void Connect(const std::string& address, HostResolver& resolver) {
     absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
     if (!parsed.ok()) {
       Fail(parsed.status());
       return;
     }
-    error_code error;
-    const auto ip_address = boost::asio::ip::make_address(parsed->host, error);
-    if (!error) {
-      ConnectToFirst({tcp::endpoint(ip_address, parsed->port)});
-      return;
-    }
-    // Asio resolves names on a thread of its own, which it starts at the first use.
-    auto resolver = std::make_shared<tcp::resolver>(loop_.io_context());
-    resolver->async_resolve(
-        parsed->host, std::to_string(parsed->port),
-        BindHandler([this, resolver](error_code error, const tcp::resolver::results_type& entries) {
-          if (error) {
-            Fail(absl::UnavailableError("cannot resolve the host name: " + error.message()));
-          } else {
-            ConnectToFirst({entries.begin(), entries.end()});
-          }
-        }));
+    const auto connector = std::make_shared<TcpConnector>(
+        loop_, resolver, *std::move(parsed), [this](absl::StatusOr<tcp::socket> socket) {
+          const std::shared_ptr<TcpSocket> self = shared_from_this();
+          connector_.reset();
+          if (!socket.ok()) return Fail(socket.status());
+          socket_ = *std::move(socket);
+          HandleConnected();
+        });
+    connector_ = connector;
+    connector->Start();
   }
 
   void HandleConnected() {
@@ -123,6 +117,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
 
   void Close() {
     is_closed_ = true;
+    connector_.reset();
     handler_ = nullptr;
     if (send_operation_) FinishOffloadedSend();
     ClearWriteQueue();
@@ -132,34 +127,16 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
 
   size_t queued_bytes() const { return queued_bytes_; }
   bool has_connected() const { return has_connected_; }
+  bool IsResolving() const { return connector_ && connector_->is_resolving(); }
 
- private:
-  void ConnectToFirst(std::vector<tcp::endpoint> endpoints) {
-    const tcp::endpoint endpoint = endpoints.front();
-    endpoints.erase(endpoints.begin());
-    socket_ = tcp::socket(loop_.io_context());
-    socket_.async_connect(
-        endpoint, BindHandler([this, endpoint, endpoints = std::move(endpoints)](error_code error) {
-          error_code ignored_error;
-          if (!error && socket_.local_endpoint(ignored_error) == endpoint) {
-            // Without a listener, TCP connects a socket to itself if it draws the same port. The
-            // reset frees that port at once for the server that owns it.
-            socket_.set_option(tcp::socket::linger(true, 0), ignored_error);
-            error = boost::asio::error::connection_refused;
-          }
-          if (!error) {
-            HandleConnected();
-          } else if (!endpoints.empty()) {
-            ConnectToFirst(endpoints);
-          } else if (error == boost::asio::error::connection_refused) {
-            Fail(absl::NotFoundError("connection refused"));
-          } else {
-            Fail(absl::UnavailableError("cannot connect: " + error.message()));
-          }
-        }));
-    if (socket_.is_open()) SetCloseOnExec(socket_.native_handle());
+  std::string GetRemoteAddress() const {
+    error_code error;
+    const tcp::endpoint endpoint = socket_.remote_endpoint(error);
+    if (error) return "a closed connection";
+    return HostAndPort{endpoint.address().to_string(), endpoint.port()}.ToString();
   }
 
+ private:
   void WaitUntilReadable() {
     socket_.async_wait(tcp::socket::wait_read, BindHandler([this](error_code) { ReadBytes(); }));
   }
@@ -305,6 +282,7 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   EventLoop& loop_;
   SocketSenders& senders_;
   tcp::socket socket_;
+  std::shared_ptr<TcpConnector> connector_;  // Until an outgoing connection is established.
   StreamHandler* handler_ = nullptr;
   std::deque<SharedBuffer> write_queue_;
   size_t queued_bytes_ = 0;
@@ -326,6 +304,8 @@ class TcpStream final : public Stream {
   void Write(std::vector<SharedBuffer> buffers) override { socket_->Write(std::move(buffers)); }
   size_t GetQueuedWriteBytes() const override { return socket_->queued_bytes(); }
   bool HasConnected() const override { return socket_->has_connected(); }
+  bool IsResolving() const override { return socket_->IsResolving(); }
+  std::string DescribePeer() const override { return socket_->GetRemoteAddress(); }
 
  private:
   const std::shared_ptr<TcpSocket> socket_;
@@ -341,12 +321,9 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
         on_accept_(std::move(on_accept)) {}
 
   // Replaces a zero `address.port` with the actual one.
-  error_code Listen(HostAndPort& address) {
+  error_code Listen(const IpAddress& ip_address, HostAndPort& address) {
     error_code error;
-    const auto entries = tcp::resolver(loop_.io_context())
-                             .resolve(address.host, std::to_string(address.port), error);
-    if (error) return error;
-    const tcp::endpoint endpoint = *entries.begin();
+    const tcp::endpoint endpoint(ip_address, address.port);
     if (acceptor_.open(endpoint.protocol(), error) ||
         acceptor_.set_option(tcp::acceptor::reuse_address(true), error) ||
         acceptor_.non_blocking(true, error) || acceptor_.bind(endpoint, error) ||
@@ -417,8 +394,9 @@ class TcpNetwork final : public Network {
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
     NYALA_ASSIGN_OR_RETURN(HostAndPort parsed, ParseAddress(address));
+    NYALA_ASSIGN_OR_RETURN(const IpAddresses ip_addresses, ResolveAddress(parsed));
     auto acceptor = std::make_shared<TcpAcceptor>(loop_, senders_, std::move(on_accept));
-    if (const error_code error = acceptor->Listen(parsed)) {
+    if (const error_code error = acceptor->Listen(ip_addresses.front(), parsed)) {
       return absl::UnavailableError(
           absl::StrFormat("cannot listen on %s: %s", address, error.message()));
     }
@@ -427,13 +405,14 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
     auto socket = std::make_shared<TcpSocket>(loop_, senders_, tcp::socket(loop_.io_context()));
-    socket->Connect(address);
+    socket->Connect(address, resolver_);
     return std::make_unique<TcpStream>(std::move(socket));
   }
 
  private:
   EventLoop& loop_;
   SocketSenders senders_{loop_};
+  HostResolver resolver_{loop_};
 };
 
 }  // namespace

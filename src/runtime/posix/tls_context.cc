@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <ctime>
 #include <string_view>
 #include <system_error>
@@ -14,6 +15,32 @@ namespace {
 absl::Status MakeLoadError(const std::string& path) {
   return absl::InvalidArgumentError(absl::StrFormat(
       "cannot load %s: %s; `nyala cert issue` creates it", path, TakeOpenSslError()));
+}
+
+using VerifierPtr = OpenSslPtr<X509_STORE_CTX, X509_STORE_CTX_free>;
+
+VerifierPtr CreateOwnCertificateVerifier(SSL_CTX& context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(&context, &chain);
+  VerifierPtr verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context),
+                      SSL_CTX_get0_certificate(&context), chain);
+  return verifier;
+}
+
+int64_t GetNotAfterTime(const X509& certificate) {
+  std::tm time{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
+}
+
+// Empty unless the subject has exactly one such attribute.
+std::string GetSubjectAttribute(const X509& certificate, int attribute_id) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, attribute_id, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, attribute_id, index) >= 0) return "";
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
 }
 
 }  // namespace
@@ -51,10 +78,7 @@ absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_dire
 
 absl::Status ValidateNodeCertificate(SSL_CTX& context) {
   X509* certificate = SSL_CTX_get0_certificate(&context);
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(&context, &chain);
-  const OpenSslPtr<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(&context), certificate, chain);
+  const VerifierPtr verifier = CreateOwnCertificateVerifier(context);
   if (X509_verify_cert(verifier.get()) != 1) {
     return absl::FailedPreconditionError(
         absl::StrFormat("tls.crt is not valid under ca.crt: %s",
@@ -67,20 +91,23 @@ absl::Status ValidateNodeCertificate(SSL_CTX& context) {
   return absl::OkStatus();
 }
 
-int64_t GetExpiryTime(const X509& certificate) {
-  std::tm time{};
-  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
+int64_t GetExpiryTime(SSL_CTX& context) {
+  int64_t expiry_time = GetNotAfterTime(*SSL_CTX_get0_certificate(&context));
+  const VerifierPtr verifier = CreateOwnCertificateVerifier(context);
+  if (X509_verify_cert(verifier.get()) != 1) ERR_clear_error();
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    expiry_time = std::min(expiry_time, GetNotAfterTime(*sk_X509_value(chain, index)));
+  }
+  return expiry_time;
+}
+
+std::string GetCertificateName(const X509& certificate) {
+  return GetSubjectAttribute(certificate, NID_commonName);
 }
 
 PeerRole GetCertificateRole(const X509& certificate) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index) >= 0) {
-    return PeerRole::kNone;
-  }
-  const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  const std::string_view name(reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)),
-                              ASN1_STRING_length(unit));
+  const std::string name = GetSubjectAttribute(certificate, NID_organizationalUnitName);
   for (const PeerRole role :
        {PeerRole::kReader, PeerRole::kWriter, PeerRole::kAdmin, PeerRole::kNode}) {
     if (name == GetRoleName(role)) return role;

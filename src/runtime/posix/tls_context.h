@@ -29,8 +29,11 @@ absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_dire
 // Checks that peers will accept this process as a server.
 absl::Status ValidateNodeCertificate(SSL_CTX& context);
 
-// Seconds since the Unix epoch.
-int64_t GetExpiryTime(const X509& certificate);
+// The earliest in the chain of this process's certificate, in seconds since the Unix epoch.
+int64_t GetExpiryTime(SSL_CTX& context);
+
+// The common name of the certificate's subject.
+std::string GetCertificateName(const X509& certificate);
 
 // The role is the organizational unit of the certificate's subject.
 PeerRole GetCertificateRole(const X509& certificate);

@@ -25,6 +25,8 @@ class TlsStream : public Stream {
   size_t GetQueuedWriteBytes() const override { return session_->GetQueuedWriteBytes(); }
   bool HasConnected() const override { return session_->is_established(); }
   PeerRole GetPeerRole() const override { return session_->peer_role(); }
+  std::string DescribePeer() const override { return session_->DescribePeer(); }
+  bool IsResolving() const override { return session_->IsResolving(); }
 
  protected:
   std::shared_ptr<TlsSession>& session() { return session_; }
@@ -41,7 +43,12 @@ class TlsNetwork final : public Network {
   TlsNetwork(std::unique_ptr<Network> transport, TlsContextPtr context, Executor& executor,
              Logger& logger, Metrics& metrics)
       : transport_(std::move(transport)),
-        environment_(std::move(context), executor, logger, metrics) {}
+        certificate_expiry_time_(GetExpiryTime(*context)),
+        environment_(std::move(context), executor, logger, metrics) {
+    metrics.GetMetric("tls_certificate_expiry_time_seconds").Set(certificate_expiry_time_);
+  }
+
+  int64_t GetCertificateExpiryTime() const override { return certificate_expiry_time_; }
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -108,6 +115,7 @@ class TlsNetwork final : public Network {
   }
 
   const std::unique_ptr<Network> transport_;
+  const int64_t certificate_expiry_time_;
   TlsEnvironment environment_;
   std::multimap<std::string, Handshake> abandoned_handshakes_;  // By address.
   Timer expiry_timer_{environment_.executor()};
@@ -120,8 +128,6 @@ absl::StatusOr<std::unique_ptr<Network>> CreateTlsNetwork(std::unique_ptr<Networ
                                                           Executor& executor, Logger& logger,
                                                           Metrics& metrics) {
   NYALA_ASSIGN_OR_RETURN(TlsContextPtr context, LoadTlsContext(certificate_directory));
-  metrics.GetMetric("tls_certificate_expiry_time_seconds")
-      .Set(GetExpiryTime(*SSL_CTX_get0_certificate(context.get())));
   return std::make_unique<TlsNetwork>(std::move(transport), std::move(context), executor, logger,
                                       metrics);
 }

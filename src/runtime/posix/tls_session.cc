@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 
@@ -125,6 +126,14 @@ void TlsSession::Write(std::vector<SharedBuffer> buffers) {
 
 size_t TlsSession::GetQueuedWriteBytes() const {
   return is_closed() ? 0 : plaintext_bytes_ + transport_->GetQueuedWriteBytes();
+}
+
+std::string TlsSession::DescribePeer() const {
+  std::string address = is_closed() ? "a closed connection" : transport_->DescribePeer();
+  if (!is_established_) return address;
+  const std::string name = GetCertificateName(*SSL_get0_peer_certificate(ssl_.get()));
+  return absl::StrCat(address, " (", GetRoleName(peer_role_), " \"", absl::Utf8SafeCEscape(name),
+                      "\")");
 }
 
 void TlsSession::Detach() {

@@ -84,6 +84,8 @@ class TlsSession final : public std::enable_shared_from_this<TlsSession>, privat
   bool is_closed() const { return transport_ == nullptr; }
   bool is_established() const { return is_established_; }
   PeerRole peer_role() const { return peer_role_; }
+  bool IsResolving() const { return transport_ && transport_->IsResolving(); }
+  std::string DescribePeer() const;
 
  private:
   std::span<char> GetReadBuffer() override { return environment_.read_buffer(); }
