@@ -5,7 +5,8 @@ include(GNUInstallDirs)
 install(TARGETS nyalad COMPONENT server)
 
 add_library(nyala_installed_client STATIC)
-foreach(library IN ITEMS base runtime posix_runtime schema query proto rpc client_core client)
+foreach(library IN ITEMS base runtime posix_runtime schema query proto rpc diagnosis client_core
+        client)
   target_sources(nyala_installed_client PRIVATE $<TARGET_OBJECTS:nyala_${library}>)
 endforeach()
 set_target_properties(nyala_installed_client PROPERTIES

@@ -1,4 +1,4 @@
-// Named counters and gauges of one server or client.
+// Named counters, gauges and histograms of one server or client.
 #pragma once
 
 #include <atomic>
@@ -7,11 +7,19 @@
 #include <mutex>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/histogram.h"
 
 namespace nyala {
 
 // By name. A name may end in Prometheus labels: table_replicas{table_id="7"}.
 using MetricValues = std::map<std::string, int64_t>;
+
+// Pairs of a name and a value, which may be any text.
+using MetricLabels = std::vector<std::pair<std::string, std::string>>;
+std::string FormatLabels(const MetricLabels& labels);
 
 class Metric {
  public:
@@ -32,11 +40,16 @@ class Metrics {
 
   void CountEvent(std::string_view name) { GetMetric(name).Add(); }
 
+  // Like GetMetric(). The name ends in "_seconds", before any labels.
+  Histogram& GetHistogram(const std::string& name);
+
   MetricValues GetValues() const;
+  std::map<std::string, const Histogram*> ListHistograms() const;
 
  private:
   mutable std::mutex mutex_;
   std::map<std::string, Metric, std::less<>> metrics_;
+  std::map<std::string, Histogram> histograms_;
 };
 
 }  // namespace nyala

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/release.h"
 #include "proto/common.pb.h"
 #include "proto/health.pb.h"
 #include "replication/host_options.h"
@@ -43,6 +44,12 @@ class Host {
   virtual HybridClock& GetHybridClock() = 0;
   virtual storage::ExtentStore& GetExtentStore() = 0;
   virtual const space::SpaceStatus& GetSpaceStatus() const = 0;
+  virtual proto::ServerInfo GetServerInfo() = 0;
+
+  // The cluster's feature level, as far as this server knows. It is durable and never falls, and a
+  // program that does not support it refuses to open the data directory.
+  virtual FeatureLevel GetFeatureLevel() const = 0;
+  virtual void RaiseFeatureLevel(FeatureLevel level) = 0;
 
   // Records the cluster ID, which never changes. The host accepts no peer before this.
   virtual void JoinCluster(ClusterId cluster_id) = 0;

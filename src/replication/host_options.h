@@ -39,8 +39,9 @@ struct HostOptions {
 
   std::string data_directory;
   std::string advertised_address;
-  bool is_master = false;  // A data directory opens only in the role that created it.
-  std::string location;    // The failure domain, if it is known.
+  std::string http_address;  // Only reported to the masters.
+  bool is_master = false;    // A data directory opens only in the role that created it.
+  std::string location;      // The failure domain, if it is known.
   // Witnesses that an operator has declared lost for good. See Host::DeclareServerLost().
   std::vector<ServerId> lost_witness_ids;
 

@@ -43,6 +43,10 @@ class StateMachine {
 
   virtual ~StateMachine() = default;
 
+  // Whether this program knows the command's kind and format. If not, the replica applies nothing
+  // more, and is restored from a peer as if it were corrupt.
+  virtual bool IsKnownCommand(std::string_view /*payload*/) const { return true; }
+
   // Applies the next command, deterministically and without blocking. After a restart, the commands
   // since the last snapshot are applied again.
   virtual void Apply(const CommittedCommand& command) = 0;

@@ -12,6 +12,7 @@ PeerRole GetRequiredRole(proto::Method method) {
     case proto::METHOD_GET_LOCATIONS:
     case proto::METHOD_GET_CLUSTER_STATUS:
     case proto::METHOD_GET_SERVER_STATUS:
+    case proto::METHOD_GET_ACTIVITY:
       return PeerRole::kReader;
     case proto::METHOD_WRITE:
       return PeerRole::kWriter;
@@ -24,6 +25,8 @@ PeerRole GetRequiredRole(proto::Method method) {
     case proto::METHOD_CHANGE_MASTERS:
     case proto::METHOD_RECOVER_TABLETS:
     case proto::METHOD_RECOVER_CATALOG:
+    case proto::METHOD_CANCEL_SCAN:
+    case proto::METHOD_FINALIZE_UPGRADE:
       return PeerRole::kAdmin;
     default:  // Copies, reports, replica commands, and any method that is not listed above.
       return PeerRole::kNode;

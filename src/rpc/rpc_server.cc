@@ -4,7 +4,10 @@
 #include <optional>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/inlined_vector.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/strip.h"
 #include "base/check.h"
 #include "rpc/authorization.h"
 #include "rpc/envelope.h"
@@ -15,6 +18,16 @@ namespace {
 
 // A connection that waits with a large request holds about this much of it.
 constexpr size_t kMaxClientReadBytes = 32 * kKiB;
+
+// Such as "create_table".
+std::string GetMethodName(proto::Method method) {
+  return absl::AsciiStrToLower(absl::StripPrefix(proto::Method_Name(method), "METHOD_"));
+}
+
+struct RegisteredMethod {
+  RpcServer::RawHandler handler;
+  Histogram* durations = nullptr;  // Only for the methods that clients call.
+};
 
 class FrameRpcServer;
 
@@ -28,6 +41,7 @@ struct Connection final : LargeRequestGate::Waiter {
   FrameRpcServer& server;
   uint64_t id;
   std::unique_ptr<FrameConnection> frames;  // Null once closed or handed to the peer handler.
+  const Stream* stream = nullptr;           // Owned by `frames`.
   uint64_t frame_count = 0;
   size_t accounted_bytes = 0;  // Its share of the server's `buffered_bytes_`.
   // When the first bytes arrived after the last frame was sent.
@@ -85,7 +99,10 @@ class FrameRpcServer final : public RpcServer {
   static constexpr int kSweepsPerStallTimeout = 4;
 
   void RegisterRawMethod(proto::Method method, RawHandler handler) override {
-    handlers_[method] = std::move(handler);
+    handlers_[method].handler = std::move(handler);
+    if (GetRequiredRole(method) == PeerRole::kNode) return;
+    handlers_[method].durations = &runtime_.metrics.GetHistogram(
+        "request_duration_seconds" + FormatLabels({{"method", GetMethodName(method)}}));
   }
 
   void AcceptConnection(std::unique_ptr<Stream> stream);
@@ -113,7 +130,7 @@ class FrameRpcServer final : public RpcServer {
   LargeRequestGate gate_;
   ClusterId cluster_id_;
   ServerId server_id_;
-  absl::btree_map<uint64_t, RawHandler> handlers_;
+  absl::btree_map<uint64_t, RegisteredMethod> handlers_;
   PeerHandler peer_handler_;
   RelayHandler relay_handler_;
   RequestObserver request_observer_;
@@ -128,18 +145,38 @@ class FrameRpcServer final : public RpcServer {
 
 class FrameServerCall final : public ServerCall {
  public:
-  FrameServerCall(std::weak_ptr<Connection> connection, uint64_t call_id, MonotonicTime deadline,
-                  SharedBuffer attachment, LargeRequestGate::ReservationRef reservation)
-      : connection_(std::move(connection)),
-        call_id_(call_id),
-        deadline_(deadline),
+  FrameServerCall(const Clock& clock, std::weak_ptr<Connection> connection,
+                  const RequestHeader& header, SharedBuffer attachment,
+                  LargeRequestGate::ReservationRef reservation)
+      : clock_(clock),
+        connection_(std::move(connection)),
+        call_id_(header.call_id),
+        caller_id_(header.caller_id),
+        is_relayed_(header.route == Route::kFromRelay),
+        start_time_(clock.GetMonotonicTime()),
+        deadline_(start_time_ + header.timeout),
         attachment_(std::move(attachment)),
-        reservation_(std::move(reservation)) {}
-
-  ~FrameServerCall() override {
-    if (!connection_.expired()) SendError(absl::UnavailableError("the server dropped the call"));
+        reservation_(std::move(reservation)) {
+    if (reservation_) LargeRequestGate::MarkReceived(*reservation_, deadline_);
   }
 
+  ~FrameServerCall() override {
+    if (!is_complete_) SendError(absl::UnavailableError("the server dropped the call"));
+  }
+
+  void set_duration_histogram(Histogram* histogram) { duration_histogram_ = histogram; }
+
+  void AddCompletionCallback(CompletionCallback callback) override {
+    completion_callbacks_.push_back(std::move(callback));
+  }
+
+  std::string DescribeCaller() const override {
+    const std::shared_ptr<Connection> connection = connection_.lock();
+    if (!connection || !connection->frames) return "a closed connection";
+    return (is_relayed_ ? "the relay " : "") + connection->stream->DescribePeer();
+  }
+
+  uint32_t caller_id() const override { return caller_id_; }
   const SharedBuffer& attachment() const override { return attachment_; }
   MonotonicTime deadline() const override { return deadline_; }
 
@@ -163,18 +200,28 @@ class FrameServerCall final : public ServerCall {
   }
 
   void SendResponse(EncodedResponse response, bool is_last) override {
-    if (connection_.expired()) return;
     if (const absl::Status status = CheckBodySize(response.prefix, response.attachment);
         !status.ok()) {
       // Not InvalidArgument, since the request was executed.
       SendError(absl::InternalError(status.message()));
       return;
     }
+    for (const SharedBuffer& piece : response.attachment) response_bytes_ += piece.size();
+    if (is_last) ReportCompletion(absl::OkStatus());
     SendFrame(is_last ? FrameType::kResponse : FrameType::kPartialResponse, std::move(response));
   }
 
  private:
+  void ReportCompletion(const absl::Status& status) {
+    if (std::exchange(is_complete_, true)) return;
+    const CallOutcome outcome{*this, status, clock_.GetMonotonicTime() - start_time_,
+                              attachment_.size() + response_bytes_};
+    if (duration_histogram_ != nullptr) duration_histogram_->RecordDuration(outcome.duration);
+    for (CompletionCallback& callback : completion_callbacks_) callback(outcome);
+  }
+
   void SendError(const absl::Status& status) {
+    ReportCompletion(status);
     SendFrame(FrameType::kResponse, {EncodeErrorResponse(call_id_, status)});
   }
 
@@ -187,11 +234,19 @@ class FrameServerCall final : public ServerCall {
     }
   }
 
+  const Clock& clock_;
   std::weak_ptr<Connection> connection_;  // Reset by the final response.
   const uint64_t call_id_;
+  const uint32_t caller_id_;
+  const bool is_relayed_;
+  bool is_complete_ = false;
+  const MonotonicTime start_time_;
   const MonotonicTime deadline_;
   const SharedBuffer attachment_;
   const LargeRequestGate::ReservationRef reservation_;
+  uint64_t response_bytes_ = 0;
+  Histogram* duration_histogram_ = nullptr;
+  absl::InlinedVector<CompletionCallback, 1> completion_callbacks_;
 };
 
 void Connection::SendKeepalive() {
@@ -207,8 +262,10 @@ void FrameRpcServer::AcceptConnection(std::unique_ptr<Stream> stream) {
     runtime_.metrics.CountEvent("rpc_refused_connections_total");
     return;
   }
+  const Stream* accepted_stream = stream.get();
   const auto connection = std::make_shared<Connection>(
       *this, next_connection_id_++, FrameConnection::Create(runtime_, std::move(stream)));
+  connection->stream = accepted_stream;
   connection->frames->SetMaxReadBytes(kMaxClientReadBytes);
   connections_.emplace(connection->id, connection);
   connection_count_.Add(1);
@@ -274,10 +331,8 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
   }
   request_count_.Add();
   const RequestHeader& header = request->header;
-  const MonotonicTime deadline = runtime_.clock.GetMonotonicTime() + header.timeout;
-  if (connection->reservation) LargeRequestGate::MarkReceived(*connection->reservation, deadline);
   auto call = std::make_unique<FrameServerCall>(
-      connection, header.call_id, deadline,
+      runtime_.clock, connection, header,
       request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment),
       std::move(connection->reservation));
   if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {
@@ -287,9 +342,16 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
   if (request_observer_) request_observer_(header);
   if (ShouldRelay(header)) {
     runtime_.metrics.CountEvent("rpc_relayed_requests_total");
+    if (const auto method = static_cast<proto::Method>(header.method);
+        GetRequiredRole(method) == PeerRole::kAdmin) {
+      runtime_.logger.LogInfo("Audit: client %08x at %s: relaying %s", header.caller_id,
+                              call->DescribeCaller(), GetMethodName(method));
+    }
     return relay_handler_(header, request->message, std::move(call));
   }
-  handlers_.at(header.method)(request->message, std::move(call));
+  RegisteredMethod& method = handlers_.at(header.method);
+  call->set_duration_histogram(method.durations);
+  method.handler(request->message, std::move(call));
 }
 
 absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,

@@ -24,17 +24,35 @@ struct EncodedResponse {
   std::optional<uint64_t> checksum;
 };
 
+class ServerCall;
+
+struct CallOutcome {
+  const ServerCall& call;
+  const absl::Status& status;
+  Duration duration{};
+  uint64_t attachment_bytes = 0;  // Of the request and all responses.
+};
+
 // One incoming call, used on the loop. Responses are dropped if the connection has closed. The
 // responses of one loop iteration to one connection share a write. Destroying a call before its
 // final response answers Unavailable.
 class ServerCall {
  public:
+  using CompletionCallback = absl::AnyInvocable<void(const CallOutcome&)>;
+
   virtual ~ServerCall() = default;
 
   virtual const SharedBuffer& attachment() const = 0;
 
   // When the caller stops waiting, by this server's clock.
   virtual MonotonicTime deadline() const = 0;
+
+  virtual uint32_t caller_id() const = 0;
+  // See Stream::DescribePeer(). For a relayed call, names the relay.
+  virtual std::string DescribeCaller() const = 0;
+
+  // `callback` runs just before the final response, or when the call is destroyed without one.
+  virtual void AddCompletionCallback(CompletionCallback callback) = 0;
 
   virtual void RespondPartially(const google::protobuf::MessageLite& response,
                                 std::vector<SharedBuffer> attachment = {}) = 0;

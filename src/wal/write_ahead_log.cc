@@ -35,6 +35,7 @@ class FileLog final : public WriteAheadLog {
         sync_count_(runtime.metrics.GetMetric("wal_syncs_total")),
         synced_byte_count_(runtime.metrics.GetMetric("wal_synced_bytes_total")),
         sync_microseconds_(runtime.metrics.GetMetric("wal_sync_microseconds_total")),
+        sync_durations_(runtime.metrics.GetHistogram("wal_sync_duration_seconds")),
         retained_bytes_(runtime.metrics.GetMetric("wal_retained_bytes")) {}
 
   absl::Status Recover(RecordVisitor visit_record);
@@ -113,6 +114,7 @@ class FileLog final : public WriteAheadLog {
   Metric& sync_count_;
   Metric& synced_byte_count_;
   Metric& sync_microseconds_;
+  Histogram& sync_durations_;
   Metric& retained_bytes_;
 };
 
@@ -211,6 +213,7 @@ void FileLog::FinishSync(Batch last_batch) {
   runtime_.scheduler.RecordLogSync(GetSyncDuration());
   synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
   sync_microseconds_.Add(GetSyncDuration() / 1us);
+  sync_durations_.RecordDuration(GetSyncDuration());
   retained_bytes_.Set(static_cast<int64_t>(end_offset - std::min(end_offset, GetStartOffset())));
   synced_offset_ = end_offset;
   sync_start_time_.reset();

@@ -40,6 +40,7 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerSta
   response.set_is_active(replicas.dependencies().liveness.is_serving());
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   response.set_has_quarantined_data(host.HasQuarantinedData());
+  *response.mutable_info() = host.GetServerInfo();
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : replicas.replicas()) {
       proto::ReplicaStatus& status = *response.add_replicas() = GetDetailedStatus(*replica);

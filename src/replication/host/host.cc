@@ -17,6 +17,7 @@
 #include "replication/host/quarantine_store.h"
 #include "replication/host/recovery_service.h"
 #include "replication/host/scrubber.h"
+#include "replication/host/server_info.h"
 #include "replication/host/space_controller.h"
 #include "replication/liveness/liveness.h"
 #include "replication/log/server_state.h"
@@ -78,6 +79,15 @@ class AssembledHost final : public Host {
   HybridClock& GetHybridClock() override { return environment_.hybrid_clock; }
   storage::ExtentStore& GetExtentStore() override { return *data_.extent_store; }
   const space::SpaceStatus& GetSpaceStatus() const override { return environment_.space->status(); }
+
+  proto::ServerInfo GetServerInfo() override {
+    proto::ServerInfo info = info_collector_.CollectInfo();
+    info.set_has_quarantined_data(HasQuarantinedData());
+    return info;
+  }
+
+  FeatureLevel GetFeatureLevel() const override { return server_state_.GetFeatureLevel(); }
+  void RaiseFeatureLevel(FeatureLevel level) override { server_state_.RaiseFeatureLevel(level); }
 
   void JoinCluster(ClusterId cluster_id) override {
     if (GetClusterId() == cluster_id) return;
@@ -346,6 +356,7 @@ class AssembledHost final : public Host {
       environment_, server_state_, transport_, liveness_,
       [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); }};
   Scrubber scrubber_{environment_, replicas_};
+  ServerInfoCollector info_collector_{replicas_};
   bool is_rejoining_ = false;
 };
 

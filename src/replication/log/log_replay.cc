@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "base/release.h"
 #include "replication/entry_coding.h"
 #include "replication/log/log_record.h"
 
@@ -81,6 +82,7 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
           absl::StrFormat("the data has format version %d, but this program reads version %d",
                           record.identity().format_version(), kFormatVersion));
     }
+    NYALA_RETURN_IF_ERROR(CheckFeatureLevel(record.identity().feature_level(), GetRelease()));
     server_.identity = record.identity();
   }
   server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());

@@ -43,6 +43,17 @@ void ServerState::SetClusterId(ClusterId cluster_id) {
   AppendFullRecord();
 }
 
+FeatureLevel ServerState::GetFeatureLevel() const {
+  return std::max(identity_.feature_level(), GetRelease().feature_levels.min);
+}
+
+void ServerState::RaiseFeatureLevel(FeatureLevel level) {
+  if (level <= GetFeatureLevel() || level > GetRelease().feature_levels.max) return;
+  environment_.runtime.logger.LogInfo("The cluster has reached feature level %d", level);
+  identity_.set_feature_level(level);
+  AppendFullRecord();
+}
+
 void ServerState::ConfirmBoot() {
   identity_.set_confirmed_boot_count(identity_.earlier_boots_size() + 1);
   AppendFullRecord();

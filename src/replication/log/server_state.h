@@ -8,6 +8,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
+#include "base/release.h"
 #include "proto/replica_storage.pb.h"
 #include "replication/host_environment.h"
 #include "replication/log/common_state_store.h"
@@ -27,6 +28,9 @@ class ServerState {
   bool is_master() const { return identity_.is_master(); }
 
   void SetClusterId(ClusterId cluster_id);
+
+  FeatureLevel GetFeatureLevel() const;
+  void RaiseFeatureLevel(FeatureLevel level);  // Ignores a level that this program lacks.
 
   // From then on, a server that contradicts this boot is itself out of date. The first boot of an
   // identity is confirmed from its start.

@@ -1,11 +1,19 @@
 #include "replication/transport/handshake.h"
 
 namespace nyala::replication {
+namespace {
+
+FeatureLevelRange GetUsableLevels(const ServerState& state) {
+  return {state.GetFeatureLevel(), GetRelease().feature_levels.max};
+}
+
+}  // namespace
 
 void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
                proto::PeerHello::Verdict verdict) {
   proto::PeerHello hello;
-  hello.set_protocol_version(kPeerProtocolVersion);
+  hello.set_min_feature_level(GetUsableLevels(state).min);
+  hello.set_max_feature_level(GetUsableLevels(state).max);
   hello.set_cluster_id(state.cluster_id().value());
   *hello.mutable_sender() = state.EncodeAddress(state.server_id());
   hello.set_recipient_id(recipient_id.value());
@@ -19,8 +27,8 @@ bool CheckHello(const ServerState& state, TransportCallbacks& callbacks,
                 const proto::PeerHello& hello, rpc::FrameConnection& connection) {
   const ServerId sender_id(hello.sender().server_id());
   if (hello.verdict() == proto::PeerHello::WRONG_RECIPIENT) return false;
-  if (hello.protocol_version() != kPeerProtocolVersion || !state.cluster_id() ||
-      hello.cluster_id() != state.cluster_id().value() || !sender_id ||
+  if (!GetUsableLevels(state).Overlaps({hello.min_feature_level(), hello.max_feature_level()}) ||
+      !state.cluster_id() || hello.cluster_id() != state.cluster_id().value() || !sender_id ||
       hello.recipient_id() != state.server_id().value() || sender_id == state.server_id() ||
       hello.boot_history().positions().empty()) {
     SendHello(state, connection, sender_id, proto::PeerHello::WRONG_RECIPIENT);

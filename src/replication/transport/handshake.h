@@ -8,8 +8,6 @@
 
 namespace nyala::replication {
 
-inline constexpr uint32_t kPeerProtocolVersion = 3;
-
 void SendHello(const ServerState& state, rpc::FrameConnection& connection, ServerId recipient_id,
                proto::PeerHello::Verdict verdict = proto::PeerHello::ACCEPTED);
 

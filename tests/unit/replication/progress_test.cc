@@ -137,7 +137,7 @@ TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {
   cluster.CreateTablets(1);
   const Host& dialer = cluster.GetHost(1);
   proto::PeerHello hello;
-  hello.set_protocol_version(kPeerProtocolVersion);
+  hello.set_max_feature_level(kLatestFeatureLevel);
   hello.set_cluster_id(dialer.GetClusterId().value());
   *hello.mutable_sender() = MakeServerAddress(dialer.GetServerId(), "server1:7000");
   hello.set_recipient_id(cluster.GetHost(0).GetServerId().value());

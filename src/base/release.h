@@ -1,0 +1,47 @@
+// What this program can read and send. See docs/upgrades.md.
+#pragma once
+
+#include <cstdint>
+
+#include "absl/status/status.h"
+#include "absl/strings/str_cat.h"
+
+namespace nyala {
+
+// Each level adds stored formats or messages to those of the level before. A server uses them only
+// once its cluster has reached the level, which requires that every server supports it.
+using FeatureLevel = uint32_t;
+
+inline constexpr FeatureLevel kInitialFeatureLevel = 1;
+// Bucket counts per range, rolling ranges, and changes of the history retention.
+inline constexpr FeatureLevel kRangeOptionsFeatureLevel = 2;
+inline constexpr FeatureLevel kLatestFeatureLevel = kRangeOptionsFeatureLevel;
+
+// The levels at which a program can work.
+struct FeatureLevelRange {
+  bool Overlaps(const FeatureLevelRange& other) const {
+    return min <= other.max && other.min <= max;
+  }
+
+  FeatureLevel min = 0;
+  FeatureLevel max = 0;
+};
+
+struct Release {
+  const char* version = "";
+  FeatureLevelRange feature_levels;
+};
+
+// Alone in its object file, so that the upgrade test can link a server with another definition.
+Release GetRelease();
+
+// Fails if `release` is too old for a cluster at `level`.
+inline absl::Status CheckFeatureLevel(FeatureLevel level, const Release& release) {
+  if (level <= release.feature_levels.max) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the cluster has feature level ", level, ", but release ", release.version,
+                   " supports at most level ", release.feature_levels.max,
+                   "; run the release whose upgrade was finalized, or a later one"));
+}
+
+}  // namespace nyala

@@ -1,0 +1,1 @@
+nyala_add_library(diagnosis nyala_rpc)

@@ -1,0 +1,56 @@
+#include "replication/host/server_info.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/release.h"
+#include "replication/log/server_state.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr Duration kSampleInterval = 5s;
+// A problem should not be reported for long after it has ended.
+constexpr Duration kProblemSampleInterval = 1s;
+
+// The master knows of unreachable voters by itself.
+bool HasLaggingVoter(const raft::Group& group, const Liveness& liveness) {
+  return group.is_leader() &&
+         std::ranges::any_of(group.GetActiveConfiguration().members, [&](const auto& member) {
+           return member.can_vote() && !group.IsCaughtUp(member.id.server_id) &&
+                  liveness.IsReachable(member.id.server_id);
+         });
+}
+
+}  // namespace
+
+proto::ServerInfo ServerInfoCollector::CollectInfo() {
+  const HostEnvironment& environment = replicas_.dependencies().environment;
+  if (environment.GetTime() >= next_sample_time_) SampleReplicas();
+  proto::ServerInfo info;
+  info.set_version(GetRelease().version);
+  info.set_min_feature_level(GetRelease().feature_levels.min);
+  info.set_max_feature_level(GetRelease().feature_levels.max);
+  info.set_http_address(environment.options.http_address);
+  info.set_certificate_expiry_time(environment.runtime.network.GetCertificateExpiryTime());
+  info.set_lagging_tablet_count(lagging_count_);
+  info.set_corrupt_replica_count(corrupt_count_);
+  info.set_copied_bytes(environment.runtime.metrics.GetMetric("copy_bytes_received_total").value());
+  return info;
+}
+
+void ServerInfoCollector::SampleReplicas() {
+  const ReplicaDependencies& dependencies = replicas_.dependencies();
+  uint32_t lagging_count = 0;
+  corrupt_count_ = 0;
+  for (const auto& [tablet_id, replica] : replicas_.replicas()) {
+    if (replica->is_corrupt()) ++corrupt_count_;
+    if (HasLaggingVoter(replica->group(), dependencies.liveness)) ++lagging_count;
+  }
+  lagging_count_ = std::min(lagging_count, std::exchange(sampled_lagging_count_, lagging_count));
+  next_sample_time_ =
+      dependencies.environment.GetTime() +
+      (lagging_count + corrupt_count_ == 0 ? kSampleInterval : kProblemSampleInterval);
+}
+
+}  // namespace nyala::replication
