@@ -7,7 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "base/coding.h"
-#include "client/rows/value_format.h"
+#include "schema/value_text.h"
 
 namespace nyala::client {
 namespace {
@@ -86,11 +86,11 @@ std::string FormatValue(const SourceValue& value) {
     case Kind::kBool:
       return value.number != 0 ? "true" : "false";
     case Kind::kExact:
-      return FormatDecimal(value.number, value.scale);
+      return schema::FormatDecimal(value.number, value.scale);
     case Kind::kFloat:
       return absl::StrFormat("%.17g", value.floating_point);
     case Kind::kInstant:
-      return FormatInstant(value.number);
+      return schema::FormatInstant(value.number);
     case Kind::kWideDecimal:
       return "a decimal of more than 38 digits";
     case Kind::kBytes:

@@ -8,11 +8,6 @@
 
 namespace nyala::client {
 
-std::string FormatDecimal(schema::Int128 unscaled, int scale);
-
-// In ISO 8601, in UTC.
-std::string FormatInstant(schema::Int128 unix_nanos);
-
 // Such as `(id=7, name="a")`. Long strings are shortened.
 std::string FormatKey(const schema::Schema& schema, std::string_view encoded_key);
 
