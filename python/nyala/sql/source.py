@@ -68,8 +68,8 @@ class Source:
             raise Untranslatable from None
 
 
-def _combine_small_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    """Each batch wakes one of DuckDB's threads, which costs more than copying a small one."""
+def combine_small_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """A consumer's fixed cost for a batch exceeds that of copying a small one."""
     pending: list[pa.RecordBatch] = []
     byte_count = 0
     for batch in batches:
@@ -141,7 +141,7 @@ class SourceDataset(Dataset):
 
         def read_batches() -> Iterator[pa.RecordBatch]:
             try:
-                for batch in _combine_small_batches(self._context.read_scan(key, rows, open_scan)):
+                for batch in combine_small_batches(self._context.read_scan(key, rows, open_scan)):
                     # A group key is nullable even if its column is not.
                     yield pa.record_batch(batch.columns, schema) if names else batch
             except Error as error:

@@ -19,6 +19,7 @@ from nyala.sql.pushdown import rewrite_statement
 from nyala.sql.registration import register_tables
 from nyala.sql.serial_attempt import SerialLimitExceeded
 from nyala.sql.session import Session
+from nyala.sql.source import combine_small_batches
 from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node
 
@@ -157,7 +158,7 @@ def _bypass_duckdb(session: Session, root: Node) -> Result | None:
         (each.name, pa.timestamp("us", "UTC") if getattr(each.type, "tz", None) else each.type)
         for each in scan.schema
     )
-    return schema, (batch.cast(schema) for batch in scan.to_batches())
+    return schema, (batch.cast(schema) for batch in combine_small_batches(scan.to_batches()))
 
 
 def _parse_statement(session: Session, statement: str) -> tuple[str, str, Node | None]:
