@@ -19,10 +19,10 @@ MonotonicTime TaskScheduler::ComputeDeadline(Duration timeout) const {
 }
 
 Task TaskScheduler::MakeQueueRunner(std::vector<Task>& queue) {
-  return [&queue, token = std::weak_ptr(lifetime_token_)] {
-    if (token.expired()) return;
+  return [&queue, token = guard_.GetToken()] {
+    if (token.IsCancelled()) return;
     for (Task& task : std::exchange(queue, {})) {
-      if (!token.expired()) task();
+      if (!token.IsCancelled()) task();
     }
   };
 }

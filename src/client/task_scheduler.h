@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "base/callback_guard.h"
 #include "client/core_options.h"
 #include "runtime/runtime.h"
 
@@ -56,7 +57,7 @@ class TaskScheduler {
   Executor& executor_;
   const CoreOptions& options_;
   const uint64_t retry_phase_;
-  const std::shared_ptr<const bool> lifetime_token_ = std::make_shared<const bool>();
+  CallbackGuard guard_;
   std::vector<Task> posted_tasks_;
   std::vector<Task> after_io_tasks_;
   absl::btree_map<TimerKey, Task> timers_;

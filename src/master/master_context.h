@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/callback_guard.h"
 #include "master/catalog/catalog.h"
 #include "master/master_options.h"
 #include "master/view/cluster_view.h"
@@ -77,21 +78,5 @@ struct MasterContext {
 };
 
 absl::Status MakeUnknownAddressError(const std::string& address);
-
-// Lets a component that is destroyed with the loss of leadership pass `this` to callbacks.
-class CallbackGuard {
- public:
-  // Returns a callback that does nothing once this guard has been destroyed.
-  template <typename Callback>
-  auto Wrap(Callback callback) const {
-    return [token = std::weak_ptr(token_),
-            callback = std::move(callback)](const auto& result) mutable {
-      if (!token.expired()) callback(result);
-    };
-  }
-
- private:
-  std::shared_ptr<bool> token_ = std::make_shared<bool>();
-};
 
 }  // namespace nyala::master

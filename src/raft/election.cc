@@ -203,7 +203,7 @@ void Group::Handle(const ReplicaId& sender, const ElectionPrompt& prompt) {
   }
 }
 
-void Group::Handle(const ReplicaId& sender, const CampaignOrder& /*order*/) {
+void Group::Handle(const ReplicaId& sender, const TimeoutNow& /*request*/) {
   if (sender.server_id != leader_id_) return;
   if (CanCampaign()) {
     StartElection();

@@ -252,7 +252,7 @@ class Group {
   void Handle(const ReplicaId& sender, const VoteRequest& request);
   void Handle(const ReplicaId& sender, const VoteGrant& grant);
   void Handle(const ReplicaId& sender, const ElectionPrompt& prompt);
-  void Handle(const ReplicaId& sender, const CampaignOrder& order);
+  void Handle(const ReplicaId& sender, const TimeoutNow& order);
 
   // follower.cc
   void FollowLeader(ServerId leader_id);

@@ -169,7 +169,7 @@ bool Group::TransferLeadership(ServerId server_id) {
     return false;
   }
   environment_.CountEvent("leadership_transfers_total");
-  environment_.Send(progress->id, CampaignOrder{});
+  environment_.Send(progress->id, TimeoutNow{});
   ClearLeadership();
   ScheduleElectionRetry();
   return true;

@@ -74,7 +74,7 @@ struct ConfirmAck {
 };
 
 // The sender has stepped down in favor of the recipient, which skips the pre-vote.
-struct CampaignOrder {};
+struct TimeoutNow {};
 
 // The sender does not lead in its term.
 struct StepDownNotice {};
@@ -126,7 +126,7 @@ struct WitnessAck {
 // The position of a type in this list is its wire tag.
 using Message =
     std::variant<VoteRequest, VoteGrant, ElectionPrompt, AppendRequest, AppendAck, AppendRejection,
-                 ConfirmRequest, ConfirmAck, CampaignOrder, StepDownNotice, LeaderCheck, TermNotice,
+                 ConfirmRequest, ConfirmAck, TimeoutNow, StepDownNotice, LeaderCheck, TermNotice,
                  RemovalNotice, MissingReplicaNotice, CopyOrder, CopyFailureNotice, CopyStartNotice,
                  WitnessRequest, WitnessAck>;
 

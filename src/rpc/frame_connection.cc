@@ -18,7 +18,7 @@ FrameConnection::FrameConnection(const Runtime& runtime, std::unique_ptr<Stream>
       metrics_(runtime.metrics),
       stream_(std::move(stream)) {}
 
-FrameConnection::~FrameConnection() { *self_ = nullptr; }
+FrameConnection::~FrameConnection() { guard_.Cancel(); }
 
 void FrameConnection::SetCallbacks(Callbacks callbacks) {
   const bool is_first_call = callbacks_ == nullptr;
@@ -79,12 +79,10 @@ absl::Status FrameConnection::HandleReceipt(std::string_view body) {
 
 void FrameConnection::FlushAfterIo() {
   if (std::exchange(is_flush_scheduled_, true)) return;
-  executor_.RunAfterIo([self = self_] {
-    if (FrameConnection* connection = *self) {
-      connection->is_flush_scheduled_ = false;
-      connection->Flush();
-    }
-  });
+  executor_.RunAfterIo(guard_.Wrap([this] {
+    is_flush_scheduled_ = false;
+    Flush();
+  }));
 }
 
 size_t FrameConnection::GetQueuedWriteBytes() const {
@@ -107,8 +105,8 @@ void FrameConnection::OnBytesRead(size_t byte_count) {
     QueueReceipt();
     Flush();
   }
-  const std::shared_ptr<FrameConnection*> self = self_;
-  while (*self != nullptr) {
+  const CancellationToken token = guard_.GetToken();
+  while (!token.IsCancelled()) {
     executor_.ReportProgress();
     absl::StatusOr<std::optional<Frame>> frame = decoder_.TakeFrame();
     if (frame.ok() && frame->has_value() && (*frame)->type == FrameType::kReceipt) {

@@ -10,6 +10,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/status.h"
+#include "base/callback_guard.h"
 #include "base/shared_buffer.h"
 #include "rpc/frame_codec.h"
 #include "runtime/runtime.h"
@@ -89,8 +90,7 @@ class FrameConnection final : private StreamHandler {
   std::unique_ptr<Stream> stream_;  // Null once closed.
   // Shared, so that a running callback outlives its replacement and the connection.
   std::shared_ptr<Callbacks> callbacks_;
-  // Points to this connection, and to null after its destruction.
-  std::shared_ptr<FrameConnection*> self_ = std::make_shared<FrameConnection*>(this);
+  CallbackGuard guard_;
   FrameEncoder encoder_;
   FrameDecoder decoder_;
   uint64_t received_byte_count_ = 0;

@@ -6,20 +6,21 @@ namespace nyala::rpc {
 
 class LargeRequestGate::Reservation {
  public:
-  Reservation(std::shared_ptr<LargeRequestGate*> gate, uint64_t byte_count, MonotonicTime deadline)
-      : deadline(deadline), gate_(std::move(gate)), byte_count_(byte_count) {}
+  Reservation(LargeRequestGate& gate, uint64_t byte_count, MonotonicTime deadline)
+      : deadline(deadline), gate_(gate), token_(gate.guard_.GetToken()), byte_count_(byte_count) {}
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { ReleaseBytes(); }
 
   void ReleaseBytes() {
-    if (*gate_ != nullptr) (*gate_)->ReleaseBytes(std::exchange(byte_count_, 0));
+    if (!token_.IsCancelled()) gate_.ReleaseBytes(std::exchange(byte_count_, 0));
   }
 
   MonotonicTime deadline;  // For receiving the request, and then that of its call.
 
  private:
-  const std::shared_ptr<LargeRequestGate*> gate_;
+  LargeRequestGate& gate_;
+  const CancellationToken token_;
   uint64_t byte_count_;
 };
 
@@ -29,13 +30,13 @@ LargeRequestGate::LargeRequestGate(const Runtime& runtime, Options options)
       resume_timer_(runtime.executor),
       check_timer_(runtime.executor) {}
 
-LargeRequestGate::~LargeRequestGate() { *self_ = nullptr; }
+LargeRequestGate::~LargeRequestGate() { guard_.Cancel(); }
 
 LargeRequestGate::ReservationRef LargeRequestGate::Reserve(uint64_t byte_count) {
   std::erase_if(reservations_, [](const auto& entry) { return entry.expired(); });
   reserved_bytes_ += byte_count;
   auto reservation = std::make_shared<Reservation>(
-      self_, byte_count, runtime_.clock.GetMonotonicTime() + options_.receive_timeout);
+      *this, byte_count, runtime_.clock.GetMonotonicTime() + options_.receive_timeout);
   reservations_.push_back(reservation);
   return reservation;
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/callback_guard.h"
 #include "runtime/runtime.h"
 
 namespace nyala::rpc {
@@ -59,8 +60,7 @@ class LargeRequestGate {
 
   const Runtime runtime_;
   const Options options_;
-  // Points to this gate, and to null after its destruction.
-  const std::shared_ptr<LargeRequestGate*> self_ = std::make_shared<LargeRequestGate*>(this);
+  CallbackGuard guard_;  // Reservations may outlive the gate.
   uint64_t reserved_bytes_ = 0;
   std::deque<std::weak_ptr<Waiter>> waiters_;
   std::vector<std::weak_ptr<Reservation>> reservations_;

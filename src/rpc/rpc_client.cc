@@ -8,6 +8,7 @@
 #include "absl/container/btree_set.h"
 #include "absl/strings/cord.h"
 #include "absl/strings/str_format.h"
+#include "base/callback_guard.h"
 #include "rpc/envelope.h"
 #include "rpc/frame_connection.h"
 
@@ -22,7 +23,7 @@ class FrameRpcClient final : public RpcClient {
       : runtime_(runtime), options_(options) {}
 
   ~FrameRpcClient() override {
-    *is_alive_ = false;
+    guard_.Cancel();
     for (auto& lane_connections : connections_) {
       for (auto& [address, connection] : lane_connections) {
         connection->frames.reset();
@@ -71,7 +72,7 @@ class FrameRpcClient final : public RpcClient {
   const RpcClientOptions options_;
   const uint32_t caller_id_ = static_cast<uint32_t>(runtime_.random.GenerateUint64());
   // A callback may destroy the client; whoever runs one checks this afterwards.
-  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  CallbackGuard guard_;
   // By lane, then by address. The only owners, apart from running callbacks.
   std::array<absl::btree_map<std::string, std::shared_ptr<Connection>>, 3> connections_;
   uint64_t next_call_id_ = 1;
@@ -89,8 +90,8 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
   if (absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
     status.SetPayload(kNeverSentPayloadKey, absl::Cord());
     runtime_.executor.Post(
-        [is_alive = is_alive_, on_reply = std::move(on_reply), status]() mutable {
-          if (*is_alive) on_reply(status);
+        [token = guard_.GetToken(), on_reply = std::move(on_reply), status]() mutable {
+          if (!token.IsCancelled()) on_reply(status);
         });
     return;
   }
@@ -176,9 +177,9 @@ void FrameRpcClient::CloseConnection(Connection& connection, absl::StatusCode co
   connection.frames.reset();
   connection.timer.Cancel();
   connections_.at(static_cast<size_t>(connection.lane)).erase(connection.address);
-  const std::shared_ptr<bool> is_alive = is_alive_;
+  const CancellationToken token = guard_.GetToken();
   for (auto& [call_id, call] : connection.calls) {
-    if (*is_alive) call.on_reply(status);
+    if (!token.IsCancelled()) call.on_reply(status);
   }
 }
 

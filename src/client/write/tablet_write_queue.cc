@@ -86,7 +86,7 @@ void TabletWriteQueue::DropFinishedRuns() {
 void TabletWriteQueue::Advance() {
   if (batch_) return;
   if (std::all_of(runs_.rbegin(), runs_.rend(), IsRunFinished)) return runs_.clear();
-  if (clock_call_ || refresh_token_) return;
+  if (clock_call_ || refresh_guard_) return;
   if (tablet_->is_dropped) {
     owner_.OnTabletDropped(*this, std::exchange(runs_, {}));
   } else if (table_.description()->schema->version() <= outdated_version_) {
@@ -102,15 +102,12 @@ void TabletWriteQueue::Advance() {
 }
 
 void TabletWriteQueue::RefreshSchema() {
-  refresh_token_ = std::make_shared<TabletWriteQueue*>(this);
-  table_.RefreshDescription([token = std::weak_ptr(refresh_token_)](const absl::Status& status) {
-    const auto alive_token = token.lock();
-    if (!alive_token) return;
-    TabletWriteQueue& queue = **alive_token;
-    queue.refresh_token_.reset();
-    if (status.ok() || IsTransient(status)) return queue.owner_.OnQueueReady(queue);
-    queue.HandleRefusal(std::exchange(queue.runs_, {}), {.status = status});
-  });
+  refresh_guard_ = std::make_unique<CallbackGuard>();
+  table_.RefreshDescription(refresh_guard_->Wrap([this](const absl::Status& status) {
+    refresh_guard_.reset();
+    if (status.ok() || IsTransient(status)) return owner_.OnQueueReady(*this);
+    HandleRefusal(std::exchange(runs_, {}), {.status = status});
+  }));
 }
 
 // Fixes the encoding of `run`, and rejects the rows that it cannot hold. Returns whether any

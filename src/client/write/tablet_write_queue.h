@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "absl/functional/function_ref.h"
+#include "base/callback_guard.h"
 #include "client/routing/timestamp_dispatcher.h"
 #include "client/write/write_dispatcher.h"
 #include "client/write/write_tracker.h"
@@ -94,8 +95,8 @@ class TabletWriteQueue {
   std::shared_ptr<ClockCall> clock_call_;
   bool needs_timestamp_ = false;
   bool has_new_timestamp_ = false;
-  schema::SchemaVersion outdated_version_ = 0;        // The tablet has refused it.
-  std::shared_ptr<TabletWriteQueue*> refresh_token_;  // Set during a refresh of the schema.
+  schema::SchemaVersion outdated_version_ = 0;    // The tablet has refused it.
+  std::unique_ptr<CallbackGuard> refresh_guard_;  // Set during a refresh of the schema.
 };
 
 }  // namespace nyala::client

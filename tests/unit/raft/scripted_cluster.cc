@@ -24,7 +24,7 @@ constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats 
     "AppendRejection previous hint",
     "Confirm round fence",
     "ConfirmAck round",
-    "CampaignOrder",
+    "TimeoutNow",
     "StepDownNotice",
     "LeaderCheck",
     "TermNotice",
