@@ -7,7 +7,7 @@ namespace nyala::raft {
 
 // A voter whose removal is not committed may hold the only log that can win (4.2.2).
 bool Group::CanCampaign() const {
-  return !is_removed_ &&
+  return !is_removed_ && !HasLostEntries() &&
          (GetActiveConfiguration().IsVoter(self_) || applied_configuration_.IsVoter(self_));
 }
 
@@ -129,7 +129,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
   if (request.is_pre_vote && AwaitsWitnessedVotes()) return;
 
   const auto comparison = std::pair(request.last_term, request.last_index) <=>
-                          std::pair(log_.last_term(), log_.last_index());
+                          std::max(std::pair(log_.last_term(), log_.last_index()), lost_log_end_);
   // Two pre-votes that cross would split the vote. Only the first attempt insists on its rank,
   // because a replica that cannot win must not block the others.
   const bool outranks_sender = request.is_pre_vote && election_.is_pre_candidate &&

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -86,6 +87,16 @@ class Group {
 
   // Such a replica (damaged, or about to stop) votes and logs, but leads only if no other can.
   void SetAvoidsLeadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
+
+  // Damage has destroyed records of this replica, whose log ended at `last_index`. Until its log is
+  // as up to date again, it votes as if it had those entries, and does not campaign.
+  void RestoreVotingState(HardState hard_state, Term last_term, LogIndex last_index) {
+    if (hard_state.term >= term()) hard_state_ = {hard_state.term, true};
+    lost_log_end_ = {last_term, last_index};
+  }
+  bool HasLostEntries() const {
+    return std::pair(log_.last_term(), log_.last_index()) < lost_log_end_;
+  }
 
   // Starts an election although the leader is live, as its TimeoutNow would (3.10).
   void Campaign();
@@ -314,6 +325,7 @@ class Group {
   HardState hard_state_;
   ServerId leader_id_;  // Non-zero only while that leader is believed to be live.
   Log log_;
+  std::pair<Term, LogIndex> lost_log_end_;
   LogIndex commit_index_;
   LogIndex applied_index_;
   Timestamp applied_timestamp_;
