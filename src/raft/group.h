@@ -188,6 +188,10 @@ class Group {
   struct Progress {
     enum class State : uint8_t { kProbeDue, kProbeSent, kStreaming };
 
+    bool HasSynced(Milestone milestone) const {
+      return Milestone{match_index, confirmed_round}.Covers(milestone);
+    }
+
     ReplicaId id;
     LogIndex match_index = 0;
     LogIndex next_index = 0;
@@ -215,11 +219,10 @@ class Group {
     Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
     uint64_t last_fence_round = 0;  // The last round that was requested with a fence.
     uint64_t fenced_round = 0;
-    uint64_t wait_id =
-        0;  // Non-zero while a majority has `awaited_milestone`, and no large quorum.
+    // Non-zero while a majority has `awaited_milestone`, and no large quorum.
+    uint64_t wait_id = 0;
     Milestone awaited_milestone;
     uint32_t witness_tick_count = 0;
-    bool is_witnessing = false;
     bool is_round_requested = false;
     absl::InlinedVector<Progress, 3> progress;  // Parallel to the active members.
   };
@@ -293,13 +296,12 @@ class Group {
   // witnessing.cc
   Milestone GetDurableMilestone() const;
   bool AwaitsDurableQuorum() const;
+  bool IsOnLargeQuorum(Milestone milestone) const;
   void UpdateWitnessing();
   void BeginStragglerWait();
-  void MarkOverdueVoters(Milestone milestone);
   void SendWitnessRequests();
   void Handle(const ReplicaId& sender, const WitnessRequest& request);
   void Handle(const ReplicaId& sender, const WitnessAck& ack);
-  void RecordAnswer(ServerId server_id, Milestone answer);
   void TickWitnessing();
 
   // membership.cc

@@ -209,7 +209,6 @@ bool Group::IsCaughtUp(ServerId server_id) const {
 void Group::Handle(const ReplicaId& sender, const AppendAck& ack) {
   Progress* progress = FindProgress(sender);
   if (progress == nullptr || ack.match_index > log_.last_index()) return;
-  RecordAnswer(sender.server_id, {.index = ack.match_index});
   progress->match_index = std::max(progress->match_index, ack.match_index);
   progress->stalled_tick_count = 0;
   progress->avoids_leadership = ack.avoids_leadership;
@@ -292,7 +291,6 @@ void Group::StartConfirmationRound() {
 void Group::Handle(const ReplicaId& sender, const ConfirmAck& ack) {
   Progress* acknowledger = FindProgress(sender);
   if (acknowledger == nullptr || ack.round > leader_->started_round) return;
-  RecordAnswer(sender.server_id, {.round = std::min(ack.round, leader_->last_fence_round)});
   acknowledger->confirmed_round = std::max(acknowledger->confirmed_round, ack.round);
   const Configuration& configuration = GetActiveConfiguration();
   const auto get_round = [&](size_t position) {

@@ -1,5 +1,5 @@
-// Decides, for all groups of a server, when waiting for the voter beyond a majority has become
-// slower than asking witnesses. It affects only latency. See docs/witnesses.md.
+// Decides, for all groups of a server, when to stop waiting for the voter beyond a majority and to
+// ask witnesses instead. It affects only latency. See docs/witnesses.md.
 #pragma once
 
 #include <cstdint>
@@ -19,43 +19,52 @@ class StragglerTracker {
     uint64_t wait_id = 0;
   };
 
+  // Applies to the open waits too. It is clamped to fixed bounds.
+  void SetTimeout(Duration timeout);
+
   // Groups do not wait for an overdue server, which may be this one.
   bool IsOverdue(ServerId server_id) const {
     return !overdue_servers_.empty() && overdue_servers_.contains(server_id);
   }
-  void MarkOverdue(ServerId server_id) { overdue_servers_[server_id] = {}; }
+  void MarkOverdue(ServerId server_id, MonotonicTime now) {
+    overdue_servers_[server_id].mark_time = now;
+  }
 
-  // The server has answered before the witnesses. Several such answers in a row end IsOverdue().
+  // A degraded server is overdue whatever it answers.
+  void SetDegraded(ServerId server_id, bool is_degraded) {
+    overdue_servers_[server_id].is_degraded = is_degraded;
+  }
+
+  // The server has answered within the timeout. That ends IsOverdue() if it has missed none for
+  // several timeouts.
   void RecordTimelyAnswer(ServerId server_id, MonotonicTime now);
 
-  // A group has a majority, and waits for one more voter. Returns a wait ID, which is never zero.
+  // A group has a majority, and expects one more voter. Returns a wait ID, which is never zero.
   uint64_t BeginWait(TabletId tablet_id, MonotonicTime now);
-  void EndWait(uint64_t wait_id, MonotonicTime now);
+  void EndWait(uint64_t wait_id);
 
   // When the oldest wait expires, if there is one.
   std::optional<MonotonicTime> GetDeadline() const;
   std::optional<ExpiredWait> TakeExpiredWait(MonotonicTime now);
 
-  // A multiple of the recent waits' mean duration, within fixed bounds.
-  Duration GetTimeout() const;
-
  private:
+  static constexpr Duration kMinTimeout = 5ms;
+
   struct Wait {
     MonotonicTime start_time;
     TabletId tablet_id;
     bool has_ended = false;
   };
 
-  struct TimelyAnswers {
-    uint32_t count = 0;
-    MonotonicTime next_sample_time;
+  struct OverdueServer {
+    MonotonicTime mark_time;
+    bool is_degraded = false;
   };
 
   std::deque<Wait> waits_;  // The first one has not ended.
   uint64_t first_wait_id_ = 1;
-  Duration mean_duration_{};
-  MonotonicTime next_sample_time_;
-  absl::flat_hash_map<ServerId, TimelyAnswers> overdue_servers_;
+  Duration timeout_ = kMinTimeout;
+  absl::flat_hash_map<ServerId, OverdueServer> overdue_servers_;
 };
 
 }  // namespace nyala::raft

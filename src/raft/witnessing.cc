@@ -16,13 +16,26 @@ bool Group::AwaitsDurableQuorum() const {
   return !GetDurableMilestone().Covers({log_.last_index(), leader_->last_fence_round});
 }
 
+bool Group::IsOnLargeQuorum(Milestone milestone) const {
+  return GetActiveConfiguration().HasLargeQuorum(
+      [&](size_t member_index) { return leader_->progress[member_index].HasSynced(milestone); });
+}
+
+// A wait also runs while witnesses are asked, and then shows whether the server is still late.
 void Group::UpdateWitnessing() {
   StragglerTracker& stragglers = environment_.GetStragglerTracker();
-  if (leader_->wait_id != 0 && GetDurableMilestone().Covers(leader_->awaited_milestone)) {
-    stragglers.EndWait(std::exchange(leader_->wait_id, 0), environment_.GetTime());
+  if (leader_->wait_id != 0 && IsOnLargeQuorum(leader_->awaited_milestone)) {
+    stragglers.EndWait(std::exchange(leader_->wait_id, 0));
+    for (const Progress& progress : leader_->progress) {
+      const ServerId server_id = progress.id.server_id;
+      if (stragglers.IsOverdue(server_id) && progress.HasSynced(leader_->awaited_milestone)) {
+        stragglers.RecordTimelyAnswer(server_id, environment_.GetTime());
+      }
+    }
   }
-  leader_->is_witnessing =
-      AwaitsDurableQuorum() && !GetActiveConfiguration().HasLargeQuorum([&](size_t member_index) {
+  if (!AwaitsDurableQuorum()) return;
+  const bool is_large_quorum_expected =
+      GetActiveConfiguration().HasLargeQuorum([&](size_t member_index) {
         const Progress& progress = leader_->progress[member_index];
         const ServerId server_id = progress.id.server_id;
         return !stragglers.IsOverdue(server_id) &&
@@ -30,11 +43,8 @@ void Group::UpdateWitnessing() {
                 (progress.state == Progress::State::kStreaming &&
                  progress.next_index > log_.last_index() && environment_.IsReachable(server_id)));
       });
-  if (leader_->is_witnessing) {
-    SendWitnessRequests();
-  } else if (leader_->wait_id == 0 && AwaitsDurableQuorum()) {
-    BeginStragglerWait();
-  }
+  if (!is_large_quorum_expected) SendWitnessRequests();
+  if (leader_->wait_id == 0) BeginStragglerWait();
 }
 
 void Group::BeginStragglerWait() {
@@ -50,20 +60,19 @@ void Group::BeginStragglerWait() {
 void Group::OnStragglerWaitExpired(uint64_t wait_id) {
   if (!is_leader() || leader_->wait_id != wait_id) return;
   leader_->wait_id = 0;
-  if (GetDurableMilestone().Covers(leader_->awaited_milestone)) return;
-  environment_.CountEvent("straggler_timeouts_total");
-  MarkOverdueVoters(leader_->awaited_milestone);
-}
-
-// A voter that was not sent the entries, such as one that awaits a copy, says nothing about its
-// server.
-void Group::MarkOverdueVoters(Milestone milestone) {
+  const Milestone milestone = leader_->awaited_milestone;
+  if (IsOnLargeQuorum(milestone)) return;
+  StragglerTracker& stragglers = environment_.GetStragglerTracker();
   for (const Progress& progress : leader_->progress) {
-    if (!Milestone{progress.match_index, progress.confirmed_round}.Covers(milestone) &&
-        progress.state == Progress::State::kStreaming && progress.next_index > milestone.index &&
-        GetActiveConfiguration().IsVoter(progress.id)) {
-      environment_.GetStragglerTracker().MarkOverdue(progress.id.server_id);
+    // A voter that was not sent the entries, such as one that awaits a copy, says nothing about its
+    // server.
+    if (progress.HasSynced(milestone) || progress.state != Progress::State::kStreaming ||
+        progress.next_index <= milestone.index || !GetActiveConfiguration().IsVoter(progress.id)) {
+      continue;
     }
+    const ServerId server_id = progress.id.server_id;
+    if (!stragglers.IsOverdue(server_id)) environment_.CountEvent("straggler_timeouts_total");
+    stragglers.MarkOverdue(server_id, environment_.GetTime());
   }
 }
 
@@ -97,23 +106,9 @@ void Group::Handle(const ReplicaId& sender, const WitnessRequest& request) {
 void Group::Handle(const ReplicaId& sender, const WitnessAck& ack) {
   Progress* progress = FindProgress(sender);
   if (progress == nullptr || ack.match_index > log_.last_index()) return;
-  const Milestone previous = GetDurableMilestone();
   progress->witnessed.Include({ack.match_index, std::min(ack.round, leader_->started_round)});
   AdvanceCommitIndex();
-  if (ack.round > previous.round) Handle(sender, ConfirmAck{ack.round});
-
-  // The witnesses were quicker than the voters that lack what has just become durable.
-  const Milestone durable = GetDurableMilestone();
-  if (durable.index > previous.index) MarkOverdueVoters({.index = durable.index});
-  if (std::min(durable.round, leader_->last_fence_round) > previous.round) {
-    MarkOverdueVoters({.round = durable.round});
-  }
-}
-
-void Group::RecordAnswer(ServerId server_id, Milestone answer) {
-  if (leader_->is_witnessing && !GetDurableMilestone().Covers(answer)) {
-    environment_.GetStragglerTracker().RecordTimelyAnswer(server_id, environment_.GetTime());
-  }
+  if (ack.round > leader_->fenced_round) Handle(sender, ConfirmAck{ack.round});
 }
 
 // The backstop for answers that a host has dropped while its witnesses were unreachable.

@@ -82,11 +82,17 @@ void HealthMonitor::OnSessionStarted(ServerId server_id, bool is_new_boot) {
 
 void HealthMonitor::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   Peer& peer = peers_[server_id];
-  if (const std::optional<Duration> round_trip = frame.round_trip_time) {
-    std::optional<Duration>& base = peer.base_round_trip;
-    base = std::min(base.value_or(*round_trip), *round_trip);
+  std::optional<Duration>& base = peer.base_round_trip;
+  if (frame.round_trip_time)
+    base = std::min(base.value_or(Duration::max()), *frame.round_trip_time);
+  if (base) {
     // Jitter and the recovery of a lost packet grow with the distance.
-    round_trips_.RecordDelay(server_id, *round_trip - 2 * *base);
+    const Duration delay = frame.round_trip_time.value_or(frame.unechoed_duration) - 2 * *base;
+    // The leader master's work would follow its leadership.
+    const bool is_caused_by_work = environment_.options.is_master && frame.is_sender_busy;
+    if (frame.round_trip_time || delay > 0s) {
+      round_trips_.RecordDelay(server_id, is_caused_by_work ? 0s : delay);
+    }
   }
   if (std::exchange(peer.sync_latency, frame.sync_latency) != frame.sync_latency) {
     peer.sync_sample_time = frame.arrival_time;

@@ -13,6 +13,13 @@ constexpr int kSlowDelayPerMedianPeak = 3;
 // A sample below this multiple of the threshold counts in proportion.
 constexpr double kFullWeightFactor = 2;
 constexpr std::chrono::duration<double> kPeakDecayTime = 1s;
+// In units of Options::max_slow_time.
+constexpr int kBurstGapFactor = 3;      // A longer time without a slow sample ends a burst.
+constexpr int kPersistenceFactor = 10;  // An outlier that is still slow after this is no burst.
+constexpr int kMaxEvidenceFactor = 8;
+// A batch waits for the slowest of all servers, so each may be demoted less often if there are
+// many.
+constexpr Duration kBurstDecayTimePerPeer = 2s;
 
 }  // namespace
 
@@ -24,10 +31,13 @@ void OutlierDetector::RecordDelay(ServerId server_id, Duration delay) {
 void OutlierDetector::RecordOutage(ServerId server_id, Duration duration) {
   Peer& peer = peers_[server_id];
   peer.is_in_outage = true;
-  AddSlowTime(peer, duration);
+  AddSlowTime(server_id, peer, duration);
 }
 
 void OutlierDetector::Evaluate(MonotonicTime now) {
+  if (peers_.empty()) return;
+  burst_peak_.ApplyDecay(now - std::exchange(evaluation_time_, now),
+                         kBurstDecayTimePerPeer * peers_.size());
   absl::InlinedVector<Duration, 64> peaks;
   for (auto& [server_id, peer] : peers_) {
     if (peer.pending_delay) {
@@ -47,17 +57,36 @@ void OutlierDetector::Evaluate(MonotonicTime now) {
     if (!delay) continue;
     const Duration elapsed = now - std::exchange(peer.evaluation_time, now).value_or(now);
     if (*delay <= slow_delay) {
-      AddSlowTime(peer, -elapsed / options_.leak_divisor);
+      ChangeBucketLevel(peer, -elapsed / options_.leak_divisor);
       continue;
     }
     const double weight = std::min(1.0, *delay / (kFullWeightFactor * slow_delay));
-    AddSlowTime(peer, std::chrono::duration_cast<Duration>(weight * std::min(elapsed, *delay)));
+    AddSlowTime(server_id, peer,
+                std::chrono::duration_cast<Duration>(weight * std::min(elapsed, *delay)));
   }
 }
 
-void OutlierDetector::AddSlowTime(Peer& peer, Duration duration) const {
+void OutlierDetector::AddSlowTime(ServerId server_id, Peer& peer, Duration duration) {
   const Duration limit = options_.max_slow_time;
-  peer.slow_time = std::clamp<Duration>(peer.slow_time + duration, 0s, limit * 3 / 2);
+  const MonotonicTime now = evaluation_time_;
+  if (now > std::exchange(peer.last_slow_time, now) + kBurstGapFactor * limit) {
+    peer.burst_slow_time = {};
+  }
+  peer.burst_slow_time += duration;
+  if (!peer.is_outlier) peer.last_normal_time = now;
+  if (now > peer.last_normal_time + kPersistenceFactor * limit) {
+    burst_peak_.RemovePeer(server_id);
+  } else {
+    burst_peak_.RecordDelay(server_id, peer.burst_slow_time);
+  }
+  const std::chrono::duration<double> required_slow_time =
+      std::clamp(2 * burst_peak_.GetDelay(), limit, kMaxEvidenceFactor * limit);
+  ChangeBucketLevel(peer, std::chrono::round<Duration>(duration * (limit / required_slow_time)));
+}
+
+void OutlierDetector::ChangeBucketLevel(Peer& peer, Duration change) const {
+  const Duration limit = options_.max_slow_time;
+  peer.slow_time = std::clamp<Duration>(peer.slow_time + change, 0s, limit * 3 / 2);
   peer.is_outlier = peer.slow_time >= (peer.is_outlier ? limit / 2 : limit);
 }
 

@@ -6,13 +6,15 @@
 #include "absl/container/btree_map.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "replication/liveness/common_peak.h"
 
 namespace nyala::replication {
 
 // A sample is slow if it exceeds `min_slow_delay` and several times the median of all peers' recent
 // peaks. So a delay that most peers share, such as an overload or this server's own, marks nobody.
 // Each peer has a leaky bucket of slow time, which one long stall fills as well as many short ones.
-// See journal/server-health.md.
+// Where several peers have had bursts of slowness that ended by themselves, it takes twice such a
+// burst to fill a bucket. See journal/server-health.md and journal/stability-at-scale.md.
 class OutlierDetector {
  public:
   struct Options {
@@ -40,14 +42,20 @@ class OutlierDetector {
     std::optional<MonotonicTime> evaluation_time;
     Duration peak_delay{};  // Decays exponentially.
     Duration slow_time{};
+    Duration burst_slow_time{};  // Since the last gap between slow samples.
+    MonotonicTime last_slow_time;
+    MonotonicTime last_normal_time;  // When it last was no outlier.
     bool is_outlier = false;
     bool is_in_outage = false;  // Its peak is then stale.
   };
 
-  void AddSlowTime(Peer& peer, Duration duration) const;
+  void AddSlowTime(ServerId server_id, Peer& peer, Duration duration);
+  void ChangeBucketLevel(Peer& peer, Duration change) const;
 
   const Options options_;
   absl::btree_map<ServerId, Peer> peers_;
+  CommonPeak burst_peak_;
+  MonotonicTime evaluation_time_;
 };
 
 }  // namespace nyala::replication

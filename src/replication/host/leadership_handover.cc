@@ -90,13 +90,19 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
   const auto verdict = verdicts.find(server_id);
   const ReplicaDependencies& dependencies = replicas.dependencies();
   if (server_id == dependencies.server_state.server_id()) {
-    replicas.SetDegraded(verdict != verdicts.end());
-  } else if (verdict == verdicts.end()) {
+    return replicas.SetDegraded(verdict != verdicts.end());
+  }
+  using proto::Degradation;
+  const Degradation::Reason reason =
+      verdict != verdicts.end() ? verdict->second.degradation.reason() : Degradation::NONE;
+  const bool are_messages_late =
+      reason == Degradation::SLOW_RESPONSES || reason == Degradation::UNREACHABLE_FOR_PEERS;
+  replicas.stragglers().SetDegraded(server_id,
+                                    are_messages_late || reason == Degradation::SLOW_DISK);
+  if (verdict == verdicts.end()) {
     // The leaders probe it, and so learn that it accepts leaderships again.
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
-  } else if (const auto reason = verdict->second.degradation.reason();
-             verdict->second.has_quorum && (reason == proto::Degradation::SLOW_RESPONSES ||
-                                            reason == proto::Degradation::UNREACHABLE_FOR_PEERS)) {
+  } else if (verdict->second.has_quorum && are_messages_late) {
     TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
     ScheduleTakeover(replicas, verdicts, server_id, kTakeoverTimeout);
   }

@@ -27,13 +27,14 @@ void Liveness::Tick() {
   DiscountLocalPause(now);
   loop_detector_.OnMessageReceived(now);
   last_poll_time_ = std::max(last_poll_time_, tick_timer_.deadline());
+  UpdateCommonDelays(now);
   if (now + tick_interval_ / 2 >= next_periodic_check_time_) RunPeriodicChecks(now);
 
   tick_interval_ = options.heartbeat_interval;
   if (HasTraffic()) {
-    // A loop with long delays has a long timeout, for which fewer heartbeats suffice.
-    const int64_t factor =
-        std::max<int64_t>(loop_detector_.GetTimeout() / options.suspicion_timeout / 2, 1);
+    // Long delays cause a long timeout, for which fewer heartbeats suffice.
+    const Duration timeout = std::max(loop_detector_.GetTimeout(), common_timeout_);
+    const int64_t factor = std::max<int64_t>(timeout / options.suspicion_timeout / 2, 1);
     tick_interval_ =
         std::min(tick_interval_, options.suspicion_timeout / kTicksPerTimeout * factor);
   }
@@ -110,7 +111,9 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   ChooseMonitors();
   UpdateClockBound(now);
   environment_.runtime.metrics.GetMetric("suspicion_timeout_milliseconds")
-      .Set(loop_detector_.GetTimeout() / 1ms);
+      .Set(std::max(loop_detector_.GetTimeout(), common_timeout_) / 1ms);
+  environment_.runtime.metrics.GetMetric("peer_response_microseconds")
+      .Set(typical_response_time_ / 1us);
 }
 
 // Masters answer most requests without a Raft message, so their traffic does not show here.

@@ -4,9 +4,29 @@
 #include <functional>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/strings/str_format.h"
 
 namespace nyala::replication {
+namespace {
+
+// A failover waits in the same queues about this many times, so an earlier one would gain little.
+constexpr int kTimeoutPerQueueingDelay = 5;
+// A batch waits for the slowest of all servers, so each may be suspected less often if there are
+// many.
+constexpr Duration kFalseSuspicionDecayTimePerServer = 500ms;
+
+using DurationList = absl::InlinedVector<Duration, 64>;
+
+// The lower one, because half of the peers may be in one slow location. Zero if there is no value.
+Duration ComputeMedian(DurationList& values) {
+  if (values.empty()) return {};
+  auto* median = values.begin() + (values.size() - 1) / 2;
+  std::nth_element(values.begin(), median, values.end());
+  return *median;
+}
+
+}  // namespace
 
 Liveness::Liveness(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
                    PeerTransport& transport, Callbacks callbacks)
@@ -124,8 +144,9 @@ void Liveness::OnControlMessage(ServerId sender_id, const proto::LivenessMessage
 }
 
 void Liveness::OnPeerAdded(ServerId server_id) {
-  peers_.emplace(server_id, Peer{server_id, *transport_.FindConnection(server_id),
-                                 PeerMonitor(environment_.options, environment_.GetTime())});
+  peers_.emplace(server_id,
+                 Peer{server_id, *transport_.FindConnection(server_id),
+                      PeerMonitor(environment_.options, common_timeout_, environment_.GetTime())});
 }
 
 void Liveness::OnSessionStarted(ServerId server_id, bool is_new_boot) {
@@ -144,10 +165,13 @@ void Liveness::OnConnectionRefused(ServerId server_id) {
 
 void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   Peer& peer = peers_.at(server_id);
-  peer.monitor.OnFrameReceived(frame, last_poll_time_);
   if (std::exchange(peer.state, PeerState::kLive) == PeerState::kSuspect) {
     environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
+    false_suspicion_peak_.RecordDelay(
+        server_id, 2 * std::max(common_timeout_, environment_.options.suspicion_timeout));
   }
+  peer.monitor.OnFrameReceived(frame, last_poll_time_);
+  peer.sync_latency = frame.sync_latency;
   peer.is_serving = frame.announcement.is_serving;
   UpdateReachability(peer);
   ScheduleDeadlineCheck(peer);
@@ -172,6 +196,24 @@ void Liveness::UpdateReachability(Peer& peer) {
   (is_reachable ? callbacks_.on_server_up : callbacks_.on_server_down)(peer.server_id);
 }
 
+void Liveness::UpdateCommonDelays(MonotonicTime now) {
+  DurationList round_trip_times;
+  DurationList queueing_delays;
+  DurationList sync_latencies;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.state != PeerState::kLive) continue;
+    round_trip_times.push_back(peer.monitor.mean_round_trip_time());
+    queueing_delays.push_back(peer.monitor.GetQueueingDelay());
+    sync_latencies.push_back(peer.sync_latency);
+  }
+  typical_response_time_ = ComputeMedian(round_trip_times) + ComputeMedian(sync_latencies);
+  false_suspicion_peak_.ApplyDecay(now - std::exchange(common_delay_update_time_, now),
+                                   kFalseSuspicionDecayTimePerServer * (peers_.size() + 1));
+  common_timeout_ = std::min(std::max(kTimeoutPerQueueingDelay * ComputeMedian(queueing_delays),
+                                      false_suspicion_peak_.GetDelay()),
+                             environment_.options.down_timeout);
+}
+
 // What stops this server, such as a pause of the whole machine, may stop its peers too. A loop that
 // is merely busy still sends its heartbeats, and discounts nothing.
 void Liveness::DiscountLocalPause(MonotonicTime now) {
@@ -188,8 +230,11 @@ void Liveness::DiscountLocalPause(MonotonicTime now) {
 // Later deadlines are left to the next tick.
 void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
   if (peer.state == PeerState::kDown) return;
-  const MonotonicTime deadline = peer.monitor.GetDeadline(
-      peer.state == PeerState::kLive && peer.is_reachable ? PeerState::kSuspect : PeerState::kDown);
+  MonotonicTime deadline = peer.monitor.GetDeadline(PeerState::kDown);
+  if (peer.state == PeerState::kLive && peer.is_reachable) {
+    deadline = std::min(
+        deadline, std::max(peer.monitor.GetDeadline(PeerState::kSuspect), min_suspicion_time_));
+  }
   if (deadline >= tick_timer_.deadline() ||
       (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline)) {
     return;
@@ -201,15 +246,32 @@ void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
   });
 }
 
+// If several peers owe a frame and none of any peer arrives, this server's own link has stalled.
+bool Liveness::AreAllPeersSilent(MonotonicTime poll_time) const {
+  int overdue_count = 0;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.state != PeerState::kLive) continue;
+    const Duration silence = poll_time - peer.connection.last_received_time();
+    if (silence < environment_.options.suspicion_timeout / 2) return false;
+    if (peer.monitor.IsFrameOverdue(poll_time)) ++overdue_count;
+  }
+  return overdue_count >= 2;
+}
+
 // Whatever had arrived by `poll_time` has been read.
 void Liveness::CheckDeadlines(MonotonicTime poll_time) {
   last_poll_time_ = std::max(last_poll_time_, poll_time);
+  // The delayed frames of the peers do not all arrive at the same moment.
+  if (AreAllPeersSilent(poll_time)) {
+    min_suspicion_time_ = poll_time + environment_.options.suspicion_timeout / 2;
+  }
   proto::LivenessMessage report;
   for (auto& [server_id, peer] : peers_) {
     PeerMonitor& monitor = peer.monitor;
     monitor.OnBytesReceived(peer.connection.last_received_time());
     const bool is_down = poll_time >= monitor.GetDeadline(PeerState::kDown);
     const bool is_new_suspect = peer.state == PeerState::kLive && peer.is_reachable &&
+                                poll_time >= min_suspicion_time_ &&
                                 poll_time >= monitor.GetDeadline(PeerState::kSuspect);
     // A report is not passed on. The election messages that it causes reach those who missed it.
     if (is_new_suspect && !monitor.ReliesOnReport()) report.add_suspect_ids(server_id.value());

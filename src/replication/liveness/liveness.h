@@ -12,6 +12,7 @@
 
 #include "base/failure_detector.h"
 #include "replication/host_environment.h"
+#include "replication/liveness/common_peak.h"
 #include "replication/liveness/peer_monitor.h"
 #include "replication/transport/peer_transport.h"
 
@@ -53,6 +54,9 @@ class Liveness {
   // The recent mean, with the waits for both loops. Zero unless `server_id` is a live peer.
   Duration GetRoundTripTime(ServerId server_id) const;
 
+  // A round trip and a sync, each of the median peer.
+  Duration typical_response_time() const { return typical_response_time_; }
+
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
 
@@ -71,6 +75,7 @@ class Liveness {
     PeerConnection& connection;
     PeerMonitor monitor;
     PeerState state = PeerState::kLive;
+    Duration sync_latency{};
     bool is_monitor = true;  // Of this server, while reachable.
     bool is_serving = false;
     bool is_reachable = false;
@@ -85,8 +90,10 @@ class Liveness {
   void OnControlMessage(ServerId sender_id, const proto::LivenessMessage& message);
   void SendProbe(Peer& peer);
   void Suspect(Peer& peer, PeerState state, std::string_view reason);
+  void UpdateCommonDelays(MonotonicTime now);
   void DiscountLocalPause(MonotonicTime now);
   void ScheduleDeadlineCheck(const Peer& peer);
+  bool AreAllPeersSilent(MonotonicTime poll_time) const;
   void CheckDeadlines(MonotonicTime poll_time);
 
   // heartbeats.cc
@@ -113,6 +120,11 @@ class Liveness {
   MonotonicTime last_poll_time_;   // What had arrived by then has been read.
   FailureDetector loop_detector_;  // Measures how late this server's own heartbeats are.
   std::optional<MonotonicTime> overdue_heartbeat_time_;  // Only with traffic.
+  CommonPeak false_suspicion_peak_;  // Twice the common timeouts that proved too short.
+  MonotonicTime common_delay_update_time_;
+  Duration common_timeout_{};  // No peer's timeout is lower.
+  Duration typical_response_time_{};
+  MonotonicTime min_suspicion_time_;
   uint64_t traffic_byte_count_ = 0;
   std::bitset<kTrafficPeriodCount>
       traffic_periods_;  // The recent heartbeat intervals with traffic.

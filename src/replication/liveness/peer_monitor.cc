@@ -11,8 +11,10 @@ constexpr int kReportedTimeoutDivisor = 3;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(const HostOptions& options, MonotonicTime now)
+PeerMonitor::PeerMonitor(const HostOptions& options, const Duration& common_timeout,
+                         MonotonicTime now)
     : options_(options),
+      common_timeout_(common_timeout),
       detector_({options.suspicion_timeout, options.max_suspicion_timeout}),
       announcement_{.heartbeat_interval = options.heartbeat_interval} {
   EndSilence(now);
@@ -55,8 +57,8 @@ void PeerMonitor::RecordReport(ServerId reporter_id, MonotonicTime now) {
 }
 
 Duration PeerMonitor::GetTimeout() const {
-  return std::max(detector_.GetTimeout(),
-                  std::min(announcement_.min_timeout, options_.max_suspicion_timeout));
+  return std::max({detector_.GetTimeout(), common_timeout_,
+                   std::min(announcement_.min_timeout, options_.max_suspicion_timeout)});
 }
 
 MonotonicTime PeerMonitor::GetDeadline(PeerState state) const {

@@ -18,7 +18,8 @@ enum class PeerState : uint8_t {
 
 class PeerMonitor {
  public:
-  PeerMonitor(const HostOptions& options, MonotonicTime now);
+  // `common_timeout` is the owner's current lower bound for the timeouts of all peers.
+  PeerMonitor(const HostOptions& options, const Duration& common_timeout, MonotonicTime now);
 
   // The frame had not arrived at `poll_time`. Its wait since then may be this server's fault.
   void OnFrameReceived(const ReceivedFrame& frame, MonotonicTime poll_time);
@@ -34,6 +35,15 @@ class PeerMonitor {
   // `reporter_id` is zero unless that server has found the peer silent. Two such servers suffice.
   void RecordReport(ServerId reporter_id, MonotonicTime now);
 
+  bool HasFrequentHeartbeats() const {
+    return announcement_.heartbeat_interval < 2 * options_.heartbeat_interval &&
+           announcement_.has_traffic;
+  }
+
+  bool IsFrameOverdue(MonotonicTime now) const {
+    return HasFrequentHeartbeats() && now > last_received_time_ + announcement_.heartbeat_interval;
+  }
+
   // Whether a suspicion would rest on a report, and not on this server's own monitoring.
   bool ReliesOnReport() const { return report_ && !HasFrequentHeartbeats(); }
 
@@ -46,6 +56,9 @@ class PeerMonitor {
 
   MonotonicTime last_received_time() const { return last_received_time_; }
   Duration mean_round_trip_time() const { return detector_.mean_round_trip_time(); }
+  Duration GetQueueingDelay() const {
+    return detector_.mean_round_trip_time() - detector_.min_round_trip_time();
+  }
   Duration GetTimeout() const;
 
  private:
@@ -54,13 +67,10 @@ class PeerMonitor {
     MonotonicTime deadline;
   };
 
-  bool HasFrequentHeartbeats() const {
-    return announcement_.heartbeat_interval < 2 * options_.heartbeat_interval &&
-           announcement_.has_traffic;
-  }
   void EndSilence(MonotonicTime time);
 
   const HostOptions& options_;
+  const Duration& common_timeout_;
   FailureDetector detector_;
   LivenessAnnouncement announcement_;
   MonotonicTime last_received_time_;

@@ -419,6 +419,7 @@ void HostedReplica::SendAfterSync(const raft::ReplicaId& recipient, const raft::
 
 void HostedReplica::SendAfterWitnessing(const raft::ReplicaId& recipient,
                                         const raft::Message& message) {
+  dependencies_.transport.ExpediteSync();
   replicas_.outbox().SendAfterWitnessing(recipient.server_id, MakeHeader(recipient), message);
 }
 

@@ -10,6 +10,9 @@ namespace nyala::replication {
 namespace {
 
 constexpr Duration kLeaderCheckInterval = 30s;
+// The time by which a voter may follow the majority, in units of what is normal among the peers.
+constexpr int kStragglerResponseTimeCount = 4;
+constexpr int kStragglerFrameIntervalCount = 2;
 constexpr size_t kReadAheadMessageCount = 16;
 constexpr size_t kPrefetchedReplicaCount = 16;
 
@@ -186,7 +189,7 @@ void ReplicaSet::OnServerDown(ServerId server_id) {
 
 void ReplicaSet::OnServerSuspected(ServerId server_id) {
   std::vector<TabletId> tablet_ids;
-  stragglers_.MarkOverdue(server_id);
+  stragglers_.MarkOverdue(server_id, environment_.GetTime());
   for (const auto& [tablet_id, replica] : replicas_) {
     if (replica->GetLeaderId() != server_id) continue;
     replica->GetGroupForInput().OnServerDown(server_id);
@@ -240,8 +243,7 @@ void ReplicaSet::Flush() {
     dependencies_.log.RunDueTasks();
     outbox_.ReleaseDueMessages();
   } while (!scheduled_tablet_ids_.empty());
-  dependencies_.log.StartSync();
-  dependencies_.transport.Flush();
+  dependencies_.transport.SyncAndFlush();
   ScheduleDeadlineTimer();
   UpdateStragglerTimer();
   is_flush_scheduled_ = was_flush_scheduled;
@@ -327,6 +329,9 @@ void ReplicaSet::ScheduleDeadlineTimer() {
 }
 
 void ReplicaSet::UpdateStragglerTimer() {
+  stragglers_.SetTimeout(
+      kStragglerResponseTimeCount * dependencies_.liveness.typical_response_time() +
+      kStragglerFrameIntervalCount * dependencies_.transport.frame_pacer().GetInterval());
   const std::optional<MonotonicTime> deadline = stragglers_.GetDeadline();
   if (!deadline) return straggler_timer_.Cancel();
   if (straggler_timer_.is_pending()) return;

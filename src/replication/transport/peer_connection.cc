@@ -12,12 +12,14 @@ constexpr size_t kTargetFrameBytes = 1 * kMiB;
 constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
+constexpr double kMinBusyPercent = 15;
 
 // Precedes the body of every frame. A heartbeat is a frame of Channel::kRaft without messages.
 struct FrameHeader {
   static constexpr uint32_t kIsServing = 1;
   static constexpr uint32_t kHasDroppedMessages = 2;
   static constexpr uint32_t kNeedsConnection = 4;
+  static constexpr uint32_t kIsBusy = 8;
   static constexpr uint32_t kIsDiskFull = 16;
   static constexpr uint32_t kHasTraffic = 32;
 
@@ -44,7 +46,8 @@ ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
                        .has_traffic = (header.flags & FrameHeader::kHasTraffic) != 0,
                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms,
                        .min_timeout = header.min_timeout_millis * 1ms},
-      .sync_latency = header.sync_latency_micros * 1us};
+      .sync_latency = header.sync_latency_micros * 1us,
+      .is_sender_busy = (header.flags & FrameHeader::kIsBusy) != 0};
   if (header.echo_time_nanos != 0) {
     frame.round_trip_time = Duration(ToNanos(now) - std::min(header.echo_time_nanos, ToNanos(now)));
   }
@@ -193,6 +196,8 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   const bool were_raft_messages_enabled = are_raft_messages_enabled_;
   ReceivedFrame frame = DecodeFrame(header, now);
   frame.boot_id = boot_id_;
+  if (frame.round_trip_time) session_->first_unechoed_time.reset();
+  frame.unechoed_duration = now - session_->first_unechoed_time.value_or(now);
   callbacks.on_frame_received(server_id_, frame);
   if (!session_) return;
   if (were_raft_messages_enabled && are_raft_messages_enabled_ &&
@@ -275,6 +280,9 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   if (announcement_.is_serving) header.flags |= FrameHeader::kIsServing;
   if (announcement_.has_traffic) header.flags |= FrameHeader::kHasTraffic;
   if (std::exchange(has_dropped_messages_, false)) header.flags |= FrameHeader::kHasDroppedMessages;
+  if (environment_.runtime.executor.GetBusyPercent() >= kMinBusyPercent) {
+    header.flags |= FrameHeader::kIsBusy;
+  }
   if (transport_.is_disk_full_) header.flags |= FrameHeader::kIsDiskFull;
   if (is_referenced()) header.flags |= FrameHeader::kNeedsConnection;
   std::string prefix;
@@ -285,8 +293,8 @@ void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> piece
   has_unflushed_frames_ = true;
 }
 
-bool PeerConnection::Flush() {
-  if (!session_) return false;
+void PeerConnection::Flush() {
+  if (!session_) return;
   auto& receipts = session_->unsynced_receipts;
   if (!receipts.empty() && !environment_.delegate->IsOverMemoryLimit()) {
     for (; !receipts.empty() && transport_.log_.IsSynced(receipts.front().first);
@@ -299,10 +307,11 @@ bool PeerConnection::Flush() {
       unreported_bytes > environment_.options.peer_window_bytes / 4 + sizeof(FrameHeader)) {
     QueueRaftFrame();
   }
-  if (!std::exchange(has_unflushed_frames_, false)) return false;
+  if (!std::exchange(has_unflushed_frames_, false)) return;
   last_sent_time_ = environment_.GetTime();
+  if (!session_->first_unechoed_time) session_->first_unechoed_time = last_sent_time_;
+  transport_.sent_frame_counter_.Add(1);
   connection_->Flush();
-  return true;
 }
 
 MonotonicTime PeerConnection::GetHeartbeatDeadline() const {

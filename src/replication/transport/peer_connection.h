@@ -58,8 +58,7 @@ class PeerConnection {
   uint64_t GetSendWindow() const;
 
   // Writes the queued messages, and returns credit for received bytes that are now synced.
-  // Returns whether it wrote a frame.
-  bool Flush();
+  void Flush();
 
   // Applies to the frames from now on.
   void SetAnnouncement(const LivenessAnnouncement& announcement) { announcement_ = announcement; }
@@ -94,6 +93,7 @@ class PeerConnection {
     std::deque<std::pair<wal::LogOffset, uint64_t>> unsynced_receipts;
     // The least `send time - arrival time` of the frames received since the last one was sent.
     std::optional<Duration> echo_offset;
+    std::optional<MonotonicTime> first_unechoed_time;  // Of the frames sent since the last echo.
   };
 
   void Dial();

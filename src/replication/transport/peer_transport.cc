@@ -5,10 +5,17 @@
 namespace nyala::replication {
 namespace {
 
-bool IsElectionMessage(const raft::Message& message) {
+// The frames of a round wait for its sync for at most this fraction of the interval.
+constexpr int kSyncWaitDivisor = 3;
+
+// An election and a witnessed commit each have several serial steps, which pacing would all delay.
+bool IsUrgent(const raft::Message& message) {
   return std::holds_alternative<raft::VoteRequest>(message) ||
          std::holds_alternative<raft::VoteGrant>(message) ||
-         std::holds_alternative<raft::ElectionPrompt>(message);
+         std::holds_alternative<raft::ElectionPrompt>(message) ||
+         std::holds_alternative<raft::TimeoutNow>(message) ||
+         std::holds_alternative<raft::WitnessRequest>(message) ||
+         std::holds_alternative<raft::WitnessAck>(message);
 }
 
 }  // namespace
@@ -78,9 +85,10 @@ uint64_t PeerTransport::GetSendWindow(ServerId server_id) const {
 
 void PeerTransport::Send(ServerId server_id, const MessageHeader& header,
                          const raft::Message& message) {
-  if (PeerConnection* connection = FindConnection(server_id)) connection->Send(header, message);
-  // Writes wait for each step of an election, so those are not paced.
-  if (IsElectionMessage(message)) next_flush_time_ = {};
+  PeerConnection* connection = FindConnection(server_id);
+  if (connection == nullptr) return;
+  connection->Send(header, message);
+  if (IsUrgent(message)) urgent_server_ids_.insert(server_id);
 }
 
 bool PeerTransport::SendControlMessage(ServerId server_id, Channel channel,
@@ -88,15 +96,17 @@ bool PeerTransport::SendControlMessage(ServerId server_id, Channel channel,
   PeerConnection* connection = FindConnection(server_id);
   if (connection == nullptr || !connection->has_session()) return false;
   connection->SendControlMessage(channel, message);
-  if (unflushed_control_ids_.empty()) {
-    environment_.runtime.executor.RunAfterIo([this] {
-      for (const ServerId unflushed_id : std::exchange(unflushed_control_ids_, {})) {
-        if (PeerConnection* unflushed = FindConnection(unflushed_id)) unflushed->Flush();
-      }
-    });
+  if (urgent_server_ids_.empty()) {
+    environment_.runtime.executor.RunAfterIo([this] { FlushUrgentConnections(); });
   }
-  unflushed_control_ids_.push_back(server_id);
+  urgent_server_ids_.insert(server_id);
   return true;
+}
+
+void PeerTransport::FlushUrgentConnections() {
+  for (const ServerId server_id : std::exchange(urgent_server_ids_, {})) {
+    if (PeerConnection* connection = FindConnection(server_id)) connection->Flush();
+  }
 }
 
 bool PeerTransport::DeliverControlMessage(ServerId sender_id, Channel channel,
@@ -116,16 +126,31 @@ bool PeerTransport::IsDiskFull(ServerId server_id) const {
   return connection != nullptr && connection->is_disk_full();
 }
 
-void PeerTransport::Flush() {
+// A paced round is one sync and then one frame for each peer, which carries the acknowledgements of
+// that sync. An earlier sync would release none of them sooner.
+void PeerTransport::SyncAndFlush() {
   const MonotonicTime now = environment_.GetTime();
-  if (now < next_flush_time_) {
-    if (flush_timer_.is_pending()) return;
-    environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
-    return flush_timer_.Start(next_flush_time_, [this] { Flush(); });
+  const Duration interval = frame_pacer_.GetInterval();
+  if (!round_ticket_ && now >= round_start_time_ + interval) {
+    is_sync_due_ = true;
+    round_start_time_ = now;
+    round_ticket_ = log_.GetSyncTicket();
   }
-  bool has_written = false;
-  for (const auto& [server_id, connection] : connections_) has_written |= connection->Flush();
-  if (has_written) next_flush_time_ = now + frame_pacer_.GetInterval();
+  if (std::exchange(is_sync_due_, false)) log_.StartSync();
+  const MonotonicTime sync_deadline = round_start_time_ + interval / kSyncWaitDivisor;
+  if (round_ticket_ && (now >= sync_deadline || log_.IsSynced(*round_ticket_))) {
+    round_ticket_.reset();
+    flush_timer_.Cancel();
+    urgent_server_ids_.clear();
+    for (const auto& [server_id, connection] : connections_) connection->Flush();
+    if (interval == 0s) log_.StartSync();
+    if (interval == 0s || log_.IsSynced(log_.GetSyncTicket())) return;
+  }
+  FlushUrgentConnections();
+  const MonotonicTime deadline = round_ticket_ ? sync_deadline : round_start_time_ + interval;
+  if (flush_timer_.is_pending()) return;
+  if (!round_ticket_) environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
+  flush_timer_.Start(deadline, [this] { SyncAndFlush(); });
 }
 
 }  // namespace nyala::replication

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "replication/host_environment.h"
 #include "replication/log/server_state.h"
 #include "replication/log/shared_log.h"
@@ -42,7 +43,7 @@ class PeerTransport {
   // For an address of unknown age, which must not replace one that is known.
   void SetAddressIfUnknown(const proto::ServerAddress& address);
 
-  // Queues the message until Flush(), which the caller must schedule, or drops it.
+  // Queues the message until SyncAndFlush(), which the caller must schedule, or drops it.
   void Send(ServerId server_id, const MessageHeader& header, const raft::Message& message);
   uint64_t GetSendWindow(ServerId server_id) const;
 
@@ -67,8 +68,10 @@ class PeerTransport {
   void SetDiskFull(bool is_full);
   bool IsDiskFull(ServerId server_id) const;
 
-  // Writes the queued messages, at once or at the end of the pacer's interval.
-  void Flush();
+  // Starts the log's sync and writes the queued messages, at once or with the pacer's next round.
+  void SyncAndFlush();
+  // The next SyncAndFlush() starts the sync at once.
+  void ExpediteSync() { is_sync_due_ = true; }
   const FramePacer& frame_pacer() const { return frame_pacer_; }
 
  private:
@@ -78,6 +81,7 @@ class PeerTransport {
   PeerConnection& GetOrAddConnection(ServerId server_id);
   void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const SharedBuffer& hello_bytes);
+  void FlushUrgentConnections();
   // Returns false if the message is malformed.
   bool DeliverControlMessage(ServerId sender_id, Channel channel, std::string_view bytes);
 
@@ -87,10 +91,13 @@ class PeerTransport {
   TransportCallbacks callbacks_;
   std::array<ControlHandler, static_cast<size_t>(Channel::kCount)> control_handlers_;
   ConnectionMap connections_;
-  std::vector<ServerId> unflushed_control_ids_;  // The servers with queued control messages.
+  absl::btree_set<ServerId> urgent_server_ids_;  // Their queued messages are not paced.
   FramePacer frame_pacer_;
+  Metric& sent_frame_counter_ = environment_.runtime.metrics.GetMetric("peer_frames_sent_total");
   Timer flush_timer_;
-  MonotonicTime next_flush_time_;
+  MonotonicTime round_start_time_;
+  std::optional<wal::LogOffset> round_ticket_;  // Set while the round's frames wait for its sync.
+  bool is_sync_due_ = false;
   bool is_disk_full_ = false;
 };
 

@@ -29,10 +29,13 @@ struct ReceivedFrame {
   BootId boot_id;
   uint64_t witnessed_offset = 0;  // The sender's ServerState::witnessed_offset().
   LivenessAnnouncement announcement;
-  Duration sync_latency{};  // The sender's SharedLog::GetSyncLatency().
+  Duration sync_latency{};      // The sender's SharedLog::GetSyncLatency().
+  bool is_sender_busy = false;  // Its loop has recently spent a notable share of its time on work.
   // This frame's delay, plus that of the slowest frame that its sender had received since its
   // previous one, if there was any. Both include the wait for the receiver's loop.
   std::optional<Duration> round_trip_time;
+  // Otherwise, the age of a frame to the sender that it had not received. Zero if there is none.
+  Duration unechoed_duration{};
 };
 
 struct TransportCallbacks {

@@ -137,30 +137,40 @@ TEST(WitnessSelectionTest, KeepsASilentWitnessOnlyWhereTooFewOthersRemain) {
   EXPECT_THAT(SelectAddresses(candidates, {"b:2"}), ElementsAre("b:1", "c:1"));
 }
 
-TEST(StragglerTrackerTest, ExpiresOnlyOpenWaitsAndFollowsTheirDuration) {
+TEST(StragglerTrackerTest, ExpiresOnlyOpenWaitsAfterTheBoundedTimeout) {
   raft::StragglerTracker tracker;
-  MonotonicTime now;
+  const MonotonicTime now;
   tracker.BeginWait(TabletId(1), now);
-  tracker.EndWait(tracker.BeginWait(TabletId(2), now), now);
-  EXPECT_FALSE(tracker.TakeExpiredWait(now + 1ms).has_value());
-  EXPECT_EQ(tracker.TakeExpiredWait(now + 2ms).value().tablet_id, TabletId(1));
+  tracker.EndWait(tracker.BeginWait(TabletId(2), now));
+  tracker.SetTimeout(0s);
+  EXPECT_EQ(tracker.GetDeadline(), now + 5ms);
+  tracker.SetTimeout(1h);
+  EXPECT_EQ(tracker.GetDeadline(), now + 100ms);
+  tracker.SetTimeout(8ms);
+  EXPECT_FALSE(tracker.TakeExpiredWait(now + 7ms).has_value());
+  EXPECT_EQ(tracker.TakeExpiredWait(now + 8ms).value().tablet_id, TabletId(1));
   EXPECT_FALSE(tracker.GetDeadline().has_value());
-  for (int count = 0; count < 100; ++count) {
-    now += 10ms;
-    tracker.EndWait(tracker.BeginWait(TabletId(1), now), now + 2ms);
-  }
-  EXPECT_GT(tracker.GetTimeout(), 7ms);
-  EXPECT_LE(tracker.GetTimeout(), 8ms);
 }
 
 TEST(StragglerTrackerTest, OneFrameOfTimelyAnswersLeavesAServerOverdue) {
   raft::StragglerTracker tracker;
   const ServerId server_id(1);
-  MonotonicTime now;
-  tracker.MarkOverdue(server_id);
-  for (int count = 0; count < 100; ++count) tracker.RecordTimelyAnswer(server_id, now);
+  const MonotonicTime now;
+  tracker.MarkOverdue(server_id, now);
+  for (int count = 0; count < 100; ++count) tracker.RecordTimelyAnswer(server_id, now + 9ms);
   EXPECT_TRUE(tracker.IsOverdue(server_id));
-  for (int count = 0; count < 3; ++count) tracker.RecordTimelyAnswer(server_id, now += 1ms);
+  tracker.RecordTimelyAnswer(server_id, now + 10ms);
+  EXPECT_FALSE(tracker.IsOverdue(server_id));
+}
+
+TEST(StragglerTrackerTest, DegradedServerStaysOverdue) {
+  raft::StragglerTracker tracker;
+  const ServerId server_id(1);
+  tracker.SetDegraded(server_id, true);
+  tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
+  EXPECT_TRUE(tracker.IsOverdue(server_id));
+  tracker.SetDegraded(server_id, false);
+  tracker.RecordTimelyAnswer(server_id, MonotonicTime(1h));
   EXPECT_FALSE(tracker.IsOverdue(server_id));
 }
 

@@ -1,0 +1,46 @@
+// The highest recent delay that at least two peers have shown. Has no I/O.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace nyala::replication {
+
+// The delays of one peer describe that peer. Those of two describe the machines or the network, and
+// so predict the delays of the others. See journal/stability-at-scale.md.
+class CommonPeak {
+ public:
+  void RecordDelay(ServerId server_id, Duration delay) {
+    auto peak = std::ranges::find(peaks_, server_id, &Peak::server_id);
+    if (peak == peaks_.end()) peak = std::ranges::min_element(peaks_, {}, &Peak::delay);
+    if (delay > peak->delay) *peak = {server_id, delay};
+  }
+
+  void RemovePeer(ServerId server_id) {
+    const auto peak = std::ranges::find(peaks_, server_id, &Peak::server_id);
+    if (peak != peaks_.end()) *peak = {};
+  }
+
+  // Lowers the recorded delays exponentially.
+  void ApplyDecay(Duration elapsed, std::chrono::duration<double> time_constant) {
+    const double factor = std::exp(-elapsed / time_constant);
+    for (Peak& peak : peaks_)
+      peak.delay = std::chrono::duration_cast<Duration>(peak.delay * factor);
+  }
+
+  Duration GetDelay() const { return std::min(peaks_[0].delay, peaks_[1].delay); }
+
+ private:
+  struct Peak {
+    ServerId server_id;
+    Duration delay{};
+  };
+
+  std::array<Peak, 2> peaks_;  // Of two different peers.
+};
+
+}  // namespace nyala::replication
