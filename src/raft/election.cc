@@ -41,6 +41,13 @@ void Group::ScheduleRankedElection(Duration stagger, ServerId lost_leader_id) {
   deadline_ = environment_.GetTime() + static_cast<int>(rank) * stagger;
 }
 
+void Group::ScheduleFirstElection(Duration delay) {
+  constexpr Duration kStagger = 1s;
+  if (term()) return;
+  const auto rank = static_cast<int>(GetPosition(self_.server_id));
+  deadline_ = environment_.GetTime() + delay + rank * kStagger;
+}
+
 void Group::ScheduleElectionRetry() {
   if (!CanCampaign()) return;
   const GroupOptions& options = environment_.GetOptions();

@@ -101,6 +101,10 @@ class Group {
   // Starts an election although the leader is live, as its TimeoutNow would (3.10).
   void Campaign();
 
+  // Before the first term, moves this replica's first pre-vote to `delay` from now, plus a stagger
+  // that lets the first member win on a busy machine too.
+  void ScheduleFirstElection(Duration delay);
+
   // Sends what the inputs have made due.
   void Flush();
 

@@ -46,6 +46,9 @@ class Replica {
   virtual ServerId GetLeaderId() const = 0;
   virtual Term GetTerm() const = 0;
 
+  // See raft::Group::ScheduleFirstElection(). Lets many new tablets elect their leaders together.
+  virtual void ScheduleFirstElection(Duration delay) = 0;
+
   // While true, new writes should be refused for a moment, so that a learner can catch up.
   virtual bool IsThrottled() const = 0;
 

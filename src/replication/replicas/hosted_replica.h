@@ -103,6 +103,9 @@ class HostedReplica final : public Replica, private raft::Environment {
       const proto::ReplaceReplicaRequest::Replacement& replacement) override;
   proto::ReplicaStatus GetStatus() const override;
   void ProbeLeader() override;
+  void ScheduleFirstElection(Duration delay) override {
+    GetGroupForInput().ScheduleFirstElection(delay);
+  }
   absl::Status CheckDiskSpace() override;
   proto::TabletError MakeNotLeaderError() const override;
 
