@@ -44,7 +44,7 @@ void ReportLayout(benchmark::State& state, StorageServer& server, size_t tablet_
 // Apply, flush and compaction. The arguments are the tablet count and the memtable budget in MiB.
 void Ingest(benchmark::State& state, FreightTable table, bool merges_on_write) {
   storage::StorageOptions options = MakeOptions(state.range(1));
-  options.computes_marks_at_flush = merges_on_write;
+  if (!merges_on_write) options.min_prepared_row_count = UINT64_MAX;
   Fixture fixture(table, state.range(0), kIngestRowCount, options);
   StorageServer& server = fixture.server;
   for ([[maybe_unused]] const auto iteration : state) {
@@ -134,7 +134,7 @@ void RegisterBenchmarks(const std::string& table_name, FreightTable table) {
         ->Unit(benchmark::kMillisecond);
   };
   for (const bool merges_on_write : {false, true}) {
-    add(merges_on_write ? "IngestWithMergeOnWrite" : "Ingest", Ingest, table, merges_on_write)
+    add(merges_on_write ? "Ingest" : "IngestWithoutMergeOnWrite", Ingest, table, merges_on_write)
         ->Args({24, 1024})
         ->Args({24, 128})
         ->Args({2000, 1024})

@@ -4,10 +4,8 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
-#include "runtime/scheduler.h"
 #include "schema/row.h"
 #include "storage/maintenance/store_scheduler.h"
-#include "storage/scan/compiled_scan.h"
 
 namespace nyala::storage {
 namespace {
@@ -29,11 +27,6 @@ RowPresence ReadVersion(const Version& version, const schema::Schema& source,
 MemtablePrefix CaptureMemtable(const std::shared_ptr<Memtable>& memtable) {
   return {memtable, memtable->version_count(), memtable->memory_bytes(),
           memtable->last_timestamp()};
-}
-
-void ComputeMarks(const TabletView& view) {
-  schema::ColumnBatchBuilder row_counter(std::span<const schema::TypeKind>{});
-  view.ScanPage({{*view.schema(), {}}, "", kMiB}, row_counter).status().IgnoreError();
 }
 
 }  // namespace
@@ -65,7 +58,10 @@ void SegmentedStore::StageRow(Timestamp timestamp, std::string_view key,
               " is below the minimum of ", min_next_timestamp_);
   min_next_timestamp_ = last_timestamp_ = timestamp;
   idle_scan_count_ = 0;
-  if (!memtable_) memtable_ = std::make_shared<Memtable>(schema_);
+  ++staged_row_count_;
+  if (!memtable_) {
+    memtable_ = std::make_shared<Memtable>(schema_, scheduler_.options().segment.block_row_count);
+  }
   const uint64_t previous_bytes = memtable_->memory_bytes();
   memtable_->Append(timestamp, key, value);
   staged_bytes_ += memtable_->memory_bytes() - previous_bytes;
@@ -75,6 +71,9 @@ void SegmentedStore::AccountStagedRows() {
   if (staged_bytes_ == 0) return;
   unflushed_bytes_ += staged_bytes_;
   scheduler_.AddUnflushedBytes(std::exchange(staged_bytes_, 0));
+  unprepared_row_count_ += staged_row_count_;
+  scheduler_.scan_preparer().CountWrittenRows(std::exchange(staged_row_count_, 0));
+  UpdatePreparationUrgency();
 
   const StorageOptions& options = scheduler_.options();
   if (!is_memtable_full_ && (unflushed_bytes_ >= options.max_memtable_bytes ||
@@ -84,12 +83,36 @@ void SegmentedStore::AccountStagedRows() {
   }
 }
 
+void SegmentedStore::UpdatePreparationUrgency() {
+  const PreparationUrgency urgency = GetPreparationUrgency(unprepared_row_count_, due_row_count_);
+  if (urgency <= preparation_urgency_) return;
+  preparation_urgency_ = urgency;
+  scheduler_.scan_preparer().QueueStore(id_, urgency);
+}
+
+// A new segment has no marks, and the marks of older ones may be incomplete for it. Its rows were
+// counted when they were written, so they are not added.
+void SegmentedStore::CountUnpreparedSegments(std::span<const SegmentRef> segments) {
+  for (const SegmentRef& segment : segments) {
+    if (segment->summary.kind != SegmentKind::kLive) continue;
+    unprepared_row_count_ = std::max<uint64_t>(
+        unprepared_row_count_, std::min<uint64_t>(segment->summary.row_count, INT32_MAX));
+  }
+  UpdatePreparationUrgency();
+}
+
+PreparationTask SegmentedStore::StartScanPreparation() {
+  preparation_urgency_ = PreparationUrgency::kNone;
+  return {CaptureContents(), std::exchange(unprepared_row_count_, 0)};
+}
+
 void SegmentedStore::SetSegments(std::shared_ptr<const SegmentSet> segments) {
   segments_ = std::move(segments);
   stored_bytes_ = 0;
   for (const auto* list : {&segments_->live, &segments_->history}) {
     for (const SegmentRef& segment : *list) stored_bytes_ += segment->GetSize();
   }
+  due_row_count_ = ComputeDueRowCount(*segments_, scheduler_.options());
 }
 
 void SegmentedStore::PrefetchForStaging(int depth) const {
@@ -132,6 +155,15 @@ std::shared_ptr<TabletContents> SegmentedStore::CaptureSegments() const {
       TabletContents{scheduler_.resources(), id_, schema_, segments_, {}, last_timestamp_});
 }
 
+std::shared_ptr<TabletContents> SegmentedStore::CaptureContents() {
+  min_next_timestamp_ = last_timestamp_ + 1;
+  std::shared_ptr<TabletContents> contents = CaptureSegments();
+  for (const auto& memtable : frozen_memtables_)
+    contents->memtables.push_back(CaptureMemtable(memtable));
+  if (memtable_) contents->memtables.push_back(CaptureMemtable(memtable_));
+  return contents;
+}
+
 TabletView SegmentedStore::CreateLookupView() { return {CaptureSegments(), last_timestamp_}; }
 
 absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
@@ -142,14 +174,9 @@ absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
                      " s; scan at timestamp ", history_floor_, " or later"));
   }
   scheduler_.history_pins().PinTimestamp(options_.table_id, timestamp);
-  min_next_timestamp_ = last_timestamp_ + 1;
   CountScan();
-  std::shared_ptr<TabletContents> contents = CaptureSegments();
-  for (const auto& memtable : frozen_memtables_)
-    contents->memtables.push_back(CaptureMemtable(memtable));
-  if (memtable_) contents->memtables.push_back(CaptureMemtable(memtable_));
   // A sorted index or cached marks may know of versions that are newer than the view.
-  return TabletView(std::move(contents), std::min(timestamp, last_timestamp_));
+  return TabletView(CaptureContents(), std::min(timestamp, last_timestamp_));
 }
 
 void SegmentedStore::CountScan() {
@@ -211,14 +238,7 @@ void SegmentedStore::CompleteFlush(std::span<const SegmentRef> outputs) {
   SetSegments(std::move(segments));
   frozen_memtables_.erase(frozen_memtables_.begin(), frozen_memtables_.begin() + flushing_count_);
   if (is_memtable_full_) scheduler_.RequestCheckpointSoon(id_);
-  if (scheduler_.options().computes_marks_at_flush && segments_->live.size() > 1) {
-    std::shared_ptr<TabletContents> contents = CaptureSegments();
-    contents->last_timestamp = snapshot_timestamp_;  // Later versions are in no segment.
-    scheduler_.runtime().scheduler.RunOnWorker(
-        SchedulingGroup::kCompaction,
-        [view = TabletView(std::move(contents), snapshot_timestamp_)] { ComputeMarks(view); },
-        [] {});
-  }
+  CountUnpreparedSegments(outputs);
   DeliverSnapshot(std::exchange(on_snapshot_, nullptr));
 }
 
@@ -258,6 +278,7 @@ void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,
   for (const SegmentRef& input : plan.merged)
     std::erase(segments->GetSegments(input->summary.kind), input);
   SetSegments(std::move(segments));
+  CountUnpreparedSegments(merge_outputs);
   is_compacting_ = false;
   has_unrecorded_changes_ = true;
   // Otherwise a checkpoint would flush a small segment, and the next flush may come soon anyway.

@@ -7,6 +7,7 @@
 
 #include "storage/maintenance/compaction_job.h"
 #include "storage/maintenance/flush_job.h"
+#include "storage/maintenance/scan_preparer.h"
 #include "storage/memtable/memtable.h"
 #include "storage/segment/segment.h"
 #include "storage/tablet_store.h"
@@ -59,6 +60,8 @@ class SegmentedStore final : public TabletStore {
   void CompleteCompaction(const CompactionPlan& plan, std::span<const SegmentRef> merge_outputs,
                           std::span<const SegmentRef> copies);
 
+  PreparationTask StartScanPreparation();
+
   // Drops expired history, and asks for a checkpoint if the last one holds obsolete data.
   void PerformMaintenance();
 
@@ -66,10 +69,13 @@ class SegmentedStore final : public TabletStore {
   void FreezeMemtable();
   void SetSegments(std::shared_ptr<const SegmentSet> segments);
   void CountScan();
+  void CountUnpreparedSegments(std::span<const SegmentRef> segments);
+  void UpdatePreparationUrgency();
   void RaiseHistoryFloor();
   void DropExpiredHistory();
   void DeliverSnapshot(SnapshotCallback on_done);
   std::shared_ptr<TabletContents> CaptureSegments() const;
+  std::shared_ptr<TabletContents> CaptureContents();
   const CancellationFlag& GetCancellationFlag();
 
   StoreScheduler& scheduler_;
@@ -98,10 +104,14 @@ class SegmentedStore final : public TabletStore {
   uint64_t extra_visit_count_ = 0;  // See IsMergeAmortized(). Since the last merge of all segments.
   uint32_t idle_scan_count_ = 0;    // Since the last write.
   uint32_t flushing_count_ = 0;
-  bool is_compacting_ = false;
-  bool is_corrupt_ = false;
-  bool is_memtable_full_ = false;
-  bool has_unrecorded_changes_ = false;  // Other than writes, since the latest snapshot.
+  uint32_t staged_row_count_ = 0;
+  uint32_t unprepared_row_count_ = 0;  // See ScanPreparer.
+  uint32_t due_row_count_ = 0;
+  PreparationUrgency preparation_urgency_ = PreparationUrgency::kNone;
+  bool is_compacting_ : 1 = false;
+  bool is_corrupt_ : 1 = false;
+  bool is_memtable_full_ : 1 = false;
+  bool has_unrecorded_changes_ : 1 = false;  // Other than writes, since the latest snapshot.
 };
 
 }  // namespace nyala::storage

@@ -31,11 +31,12 @@ struct StorageOptions {
   // Bounds chunks, decoded pages, indexes, key filters and marks together. A server lowers it to a
   // share of its memory limit.
   uint64_t cache_bytes = 256 * kGiB;
-  // Merge on write: computes a tablet's marks after each flush instead of in its first scan. It is
-  // off because it reads the fingerprints of the whole tablet on every replica, and gains little.
-  // Turn it on only for small, overwritten tablets that are scanned after most flushes. See
-  // journal/first-scans.md.
-  bool computes_marks_at_flush = false;
+  // Merge on write: a tablet is prepared for scans once it has this many new rows, and at least one
+  // for each `probed_rows_per_new_row` in its live segments.
+  uint64_t min_prepared_row_count = 256;
+  uint64_t probed_rows_per_new_row = 16;
+  // While the server applies fewer rows per second than this, a sixteenth of that is enough.
+  uint64_t low_write_rate = 10'000;
 
   SegmentOptions segment;
   // A flush or compaction packs tablets into one file until their input has this size.

@@ -30,6 +30,8 @@ struct SharedResources {
 
 // The first `version_count` versions of a memtable.
 struct MemtablePrefix {
+  Memtable::LockedScanIndex LockScanIndex() const { return memtable->LockScanIndex(version_count); }
+
   std::shared_ptr<const Memtable> memtable;
   uint32_t version_count = 0;
   uint64_t memory_bytes = 0;

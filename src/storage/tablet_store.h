@@ -65,9 +65,9 @@ class TabletStore {
 
   // Copies its arguments. `key` is a valid encoded key, and `value` a valid row value in
   // GetSchema(), or nullopt for a delete. Timestamps never decrease, and among a key's versions
-  // with one timestamp the last wins. All versions of one timestamp are applied together: no scan
-  // view or snapshot is created between them. StageRow() has no effects outside this store, so it
-  // may be called in Executor::RunInParallel(). No other method is called before
+  // with one timestamp the last wins. All versions of one timestamp are applied together: in one
+  // task of the loop, with no scan view or snapshot between them. StageRow() has no effects outside
+  // this store, so it may be called in Executor::RunInParallel(). No other method is called before
   // AccountStagedRows().
   virtual void StageRow(Timestamp timestamp, std::string_view key,
                         std::optional<std::string_view> value) = 0;

@@ -76,7 +76,10 @@ struct ColumnVector {
   }
 
   int64_t GetInteger(size_t row) const {
-    const uint64_t sum = VisitCodes([&](auto* typed) { return base + typed[row]; });
+    return DecodeInteger(VisitCodes([&](auto* typed) -> uint64_t { return typed[row]; }));
+  }
+  int64_t DecodeInteger(uint64_t code) const {
+    const uint64_t sum = base + code;
     return divisor == 0 ? static_cast<int64_t>(sum)
                         : ConvertFractionToInteger(static_cast<int32_t>(sum), divisor);
   }

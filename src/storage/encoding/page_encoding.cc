@@ -17,6 +17,8 @@ enum PageKind : uint8_t { kIntegers = 0, kStrings = 1, kDictionaryStrings = 2, k
 constexpr uint8_t kHasNulls = 0x80;
 
 constexpr size_t kMinCompressedBytes = 128;
+// Decompression costs about as much per short string as the rest of its scan.
+constexpr size_t kMinSavedBytesPerString = 12;
 constexpr size_t kMaxLz4Ratio = 255;
 // Compresses 30% to 60% faster than the default, into 1% to 7% more. See journal/segment-format.md.
 constexpr int kLz4Acceleration = 4;
@@ -39,8 +41,9 @@ void EncodeHeader(const ColumnVector& column, RowRange rows, PageKind kind,
   EncodeIntegers(nulls, output);
 }
 
-// Stores the LZ4 size and the compressed bytes, or zero and the bytes if LZ4 saves under an eighth.
-void EncodeBytes(std::string_view bytes, PodBuffer<char>& output) {
+// Stores the LZ4 size and the compressed bytes, or zero and the bytes if LZ4 saves less than an
+// eighth or than `min_saved_bytes`.
+void EncodeBytes(std::string_view bytes, size_t min_saved_bytes, PodBuffer<char>& output) {
   const size_t start = output.size();
   if (bytes.size() >= kMinCompressedBytes) {
     const int size = static_cast<int>(bytes.size());
@@ -48,7 +51,8 @@ void EncodeBytes(std::string_view bytes, PodBuffer<char>& output) {
     char* target = output.Extend(sizeof(uint32_t) + capacity);
     const int compressed_size = LZ4_compress_fast(bytes.data(), target + sizeof(uint32_t), size,
                                                   capacity, kLz4Acceleration);
-    if (compressed_size > 0 && compressed_size <= size - size / 8) {
+    if (compressed_size > 0 &&
+        compressed_size + std::max(bytes.size() / 8, min_saved_bytes) <= bytes.size()) {
       StoreFixed<uint32_t>(target, compressed_size);
       output.Resize(start + sizeof(uint32_t) + compressed_size);
       return;
@@ -77,7 +81,9 @@ void EncodeEntries(const ColumnVector& column, RowRange entries, PodBuffer<char>
     sizes[index] = offsets[index + 1] - offsets[index];
   }
   EncodeIntegers(sizes, output);
-  EncodeBytes({column.bytes.data() + offsets[0], offsets[sizes.size()] - offsets[0]}, output);
+  const size_t byte_count = offsets[sizes.size()] - offsets[0];
+  EncodeBytes({column.bytes.data() + offsets[0], byte_count},
+              std::min(sizes.size() * kMinSavedBytesPerString, byte_count * 2 / 3), output);
 }
 
 // Returns the sum of `sizes`, or fails `reader` if it exceeds kMaxColumnBytes.
@@ -114,36 +120,13 @@ void DecodeEntries(ByteReader& reader, size_t entry_count, ColumnVector& column)
 }
 
 bool TryEncodeDictionary(const ColumnVector& column, size_t max_bytes, PodBuffer<char>& output) {
-  const auto hash_row = [&](uint32_t row) {
-    const std::string_view string = column.GetEntry(row);
-    if (string.size() > sizeof(Ordinal)) return ComputeChecksum(string);
-    const Ordinal prefix = GetPaddedStringOrdinal(string);
-    return MixHashBits(MixHashBits(static_cast<uint64_t>(prefix >> 64)) +
-                       static_cast<uint64_t>(prefix));
-  };
-  const auto are_rows_equal = [&](uint32_t left_row, uint32_t right_row) {
-    const std::string_view left = column.GetEntry(left_row);
-    const std::string_view right = column.GetEntry(right_row);
-    if (left.size() > sizeof(Ordinal)) return left == right;
-    return left.size() == right.size() &&
-           GetPaddedStringOrdinal(left) == GetPaddedStringOrdinal(right);
-  };
-  size_t entry_bytes = 0;
-  const auto accept_entry = [&](uint32_t row) {
-    return (entry_bytes += column.GetEntry(row).size()) <= max_bytes;
-  };
-  Dictionary dictionary;
-  if (!BuildDictionary(column.row_count, hash_row, are_rows_equal, accept_entry, dictionary)) {
-    return false;
-  }
-  ColumnVector entries(false);
-  entries.AppendPaddedStrings(dictionary.first_rows.size(), [&](size_t entry) {
-    return column.GetEntry(dictionary.first_rows[entry]);
-  });
+  const std::optional<ColumnVector> dictionary = BuildStringDictionary(column, max_bytes);
+  if (!dictionary) return false;
+  const auto entry_count = static_cast<uint32_t>(dictionary->GetEntryCount());
   EncodeHeader(column, {0, column.row_count}, kDictionaryStrings, output);
-  AppendVarintTo(output, entries.row_count);
-  EncodeEntries(entries, {0, entries.row_count}, output);
-  EncodeIntegers(dictionary.codes, output);
+  AppendVarintTo(output, entry_count);
+  EncodeEntries(*dictionary, {0, entry_count}, output);
+  EncodeIntegers(dictionary->GetPlainIntegers(), output);
   return true;
 }
 
@@ -222,6 +205,39 @@ void FillNullIntegers(ColumnVector& column) {
 
 }  // namespace
 
+std::optional<ColumnVector> BuildStringDictionary(const ColumnVector& column, size_t max_bytes) {
+  const auto hash_row = [&](uint32_t row) {
+    const std::string_view string = column.GetEntry(row);
+    if (string.size() > sizeof(Ordinal)) return ComputeChecksum(string);
+    const Ordinal prefix = GetPaddedStringOrdinal(string);
+    return MixHashBits(MixHashBits(static_cast<uint64_t>(prefix >> 64)) +
+                       static_cast<uint64_t>(prefix));
+  };
+  const auto are_rows_equal = [&](uint32_t left_row, uint32_t right_row) {
+    const std::string_view left = column.GetEntry(left_row);
+    const std::string_view right = column.GetEntry(right_row);
+    if (left.size() > sizeof(Ordinal)) return left == right;
+    return left.size() == right.size() &&
+           GetPaddedStringOrdinal(left) == GetPaddedStringOrdinal(right);
+  };
+  size_t entry_bytes = 0;
+  const auto accept_entry = [&](uint32_t row) {
+    return (entry_bytes += column.GetEntry(row).size()) <= max_bytes;
+  };
+  Dictionary dictionary;
+  if (!BuildDictionary(column.row_count, hash_row, are_rows_equal, accept_entry, dictionary)) {
+    return std::nullopt;
+  }
+  ColumnVector entries(false);
+  entries.AppendPaddedStrings(dictionary.first_rows.size(), [&](size_t entry) {
+    return column.GetEntry(dictionary.first_rows[entry]);
+  });
+  entries.has_dictionary = true;
+  entries.row_count = 0;
+  std::ranges::copy(dictionary.codes, entries.ExtendIntegers(column.row_count));
+  return entries;
+}
+
 void EncodeColumnPages(ColumnVector& column, size_t string_page_bytes, PodBuffer<char>& output,
                        std::vector<EncodedPage>& pages) {
   size_t page_start = output.size();
@@ -265,7 +281,7 @@ void EncodeKeyPage(const ColumnVector& keys, PodBuffer<char>& output,
   EncodeHeader(keys, {0, keys.row_count}, kSortedStrings, output);
   EncodeIntegers(sizes, output);
   EncodeIntegers(shared_sizes, output);
-  EncodeBytes({suffixes.data(), suffix}, output);
+  EncodeBytes({suffixes.data(), suffix}, 0, output);
   pages.push_back({keys.row_count, static_cast<uint32_t>(output.size() - page_start)});
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -17,6 +18,10 @@ struct EncodedPage {
   uint32_t row_count = 0;
   uint32_t size = 0;
 };
+
+// Returns the plain strings of `column` as a vector with a dictionary and without null flags, or
+// nullopt if that would save little or its entries would exceed `max_bytes`.
+std::optional<ColumnVector> BuildStringDictionary(const ColumnVector& column, size_t max_bytes);
 
 // Appends the pages of `column`, which is plain and not empty, to `output`, and lists them in
 // `pages`. Only strings without a dictionary take several pages, of about `string_page_bytes`. The

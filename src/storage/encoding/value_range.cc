@@ -12,17 +12,17 @@ constexpr uint8_t kHasValue = 1;
 constexpr uint8_t kHasNull = 2;
 constexpr uint8_t kIsWide = 4;  // The bounds take 16 bytes each, instead of being varints.
 
-NYALA_VECTORIZED ValueRange ComputeIntegerRange(const ColumnVector& vector) {
+NYALA_VECTORIZED ValueRange ComputeIntegerRange(const ColumnVector& vector, uint32_t first_row) {
   const std::span<const int64_t> values = vector.GetPlainIntegers();
   int64_t minimum = std::numeric_limits<int64_t>::max();
   int64_t maximum = std::numeric_limits<int64_t>::min();
   if (vector.nulls.empty()) {
-    for (const int64_t value : values) {
+    for (const int64_t value : values.subspan(first_row)) {
       minimum = std::min(minimum, value);
       maximum = std::max(maximum, value);
     }
   } else {
-    for (size_t row = 0; row < values.size(); ++row) {
+    for (size_t row = first_row; row < values.size(); ++row) {
       const bool is_null = vector.nulls[row] != 0;
       minimum = std::min(minimum, is_null ? std::numeric_limits<int64_t>::max() : values[row]);
       maximum = std::max(maximum, is_null ? std::numeric_limits<int64_t>::min() : values[row]);
@@ -32,8 +32,7 @@ NYALA_VECTORIZED ValueRange ComputeIntegerRange(const ColumnVector& vector) {
 }
 
 template <typename GetOrdinal>
-ValueRange ComputeStringRange(const ColumnVector& vector, GetOrdinal get_ordinal) {
-  uint32_t row = 0;
+ValueRange ComputeStringRange(const ColumnVector& vector, uint32_t row, GetOrdinal get_ordinal) {
   while (row < vector.row_count && vector.IsNull(row)) ++row;
   if (row == vector.row_count) return {};
   Ordinal minimum = get_ordinal(vector.GetString(row));
@@ -61,14 +60,17 @@ Ordinal GetCellOrdinal(schema::TypeKind kind, std::string_view cell_bytes) {
   return GetPaddedStringOrdinal({padded, sizeof(padded)});
 }
 
-ValueRange ValueRange::Compute(const ColumnVector& vector, schema::TypeKind kind) {
+ValueRange ValueRange::Compute(const ColumnVector& vector, schema::TypeKind kind,
+                               uint32_t first_row) {
   ValueRange range;
   if (vector.is_integer) {
-    range = ComputeIntegerRange(vector);
+    range = ComputeIntegerRange(vector, first_row);
   } else if (kind == schema::TypeKind::kDecimal128) {
-    range = ComputeStringRange(vector, [&](auto cell) { return GetCellOrdinal(kind, cell); });
+    range = ComputeStringRange(vector, first_row,
+                               [&](auto cell) { return GetCellOrdinal(kind, cell); });
   } else {
-    range = ComputeStringRange(vector, [](auto cell) { return GetPaddedStringOrdinal(cell); });
+    range = ComputeStringRange(vector, first_row,
+                               [](auto cell) { return GetPaddedStringOrdinal(cell); });
   }
   range.has_null = !vector.nulls.empty();
   return range;

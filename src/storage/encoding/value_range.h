@@ -28,8 +28,9 @@ inline Ordinal GetPaddedStringOrdinal(std::string_view string) {
 Ordinal GetCellOrdinal(schema::TypeKind kind, std::string_view cell_bytes);
 
 struct ValueRange {
-  // `vector` has type `kind`, and has not been narrowed.
-  static ValueRange Compute(const ColumnVector& vector, schema::TypeKind kind);
+  // `vector` has type `kind`, and has not been narrowed. Its values before `first_row` are ignored.
+  static ValueRange Compute(const ColumnVector& vector, schema::TypeKind kind,
+                            uint32_t first_row = 0);
   static ValueRange Read(ByteReader& reader);
 
   void AppendTo(std::string& output) const;

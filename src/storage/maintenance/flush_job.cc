@@ -20,9 +20,7 @@ class RowAppender {
   void AppendRow(const SortedVersion& row, Timestamp span) {
     const Version& version = *row.version;
     PrefetchBytes(version.value, version.value_size);
-    // A tombstone keeps its cells, if it has any.
-    versions_[row_count_] = {&version, version.GetFixedCells(), row.begin, row.end};
-    rows_[row_count_] = &versions_[row_count_];
+    rows_[row_count_] = &version;
     spans_[row_count_++] = static_cast<int64_t>(span);
     const bool is_block_full = writer_.ReserveRow(version.key_size + version.value_size);
     if (is_block_full || row_count_ == kBatchRowCount) TransposeBatch();
@@ -36,15 +34,15 @@ class RowAppender {
 
  private:
   void TransposeBatch() {
-    const std::span<const SortedVersion* const> rows(rows_.data(), std::exchange(row_count_, 0));
+    const VersionSpan rows(rows_.data(), std::exchange(row_count_, 0));
     const std::span<ColumnVector> columns = writer_.columns();
     TransposeKeys(rows, columns[kKeyColumn]);
     std::copy_n(spans_.data(), rows.size(), columns[kSpanColumn].ExtendIntegers(rows.size()));
     int64_t* begins = columns[kBeginColumn].ExtendIntegers(rows.size());
     int64_t* tombstones = columns[kTombstoneColumn].ExtendIntegers(rows.size());
     for (size_t index = 0; index < rows.size(); ++index) {
-      begins[index] = static_cast<int64_t>(rows[index]->begin);
-      tombstones[index] = rows[index]->version->is_tombstone;
+      begins[index] = static_cast<int64_t>(rows[index]->timestamp);
+      tombstones[index] = rows[index]->is_tombstone;
     }
     for (size_t column_index = 0; column_index < schema_.column_count(); ++column_index) {
       TransposeColumn(schema_, column_index, rows, columns[kSystemColumnCount + column_index]);
@@ -53,8 +51,7 @@ class RowAppender {
 
   SegmentWriter& writer_;
   const schema::Schema& schema_;
-  std::array<SortedVersion, kBatchRowCount> versions_{};
-  std::array<const SortedVersion*, kBatchRowCount> rows_{};
+  std::array<const Version*, kBatchRowCount> rows_{};
   std::array<int64_t, kBatchRowCount> spans_{};
   size_t row_count_ = 0;
 };
@@ -74,7 +71,7 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
                    SegmentWriter& writer) {
   const auto index = memtable.GetSortedVersions(memtable.version_count());
   const auto is_history = [&](const SortedVersion& row) {
-    return row.end != kNeverSuperseded && row.fixed_cells != nullptr &&
+    return row.end != kNeverSuperseded && row.version->is_tombstone == 0 &&
            row.end > std::max(row.begin, task.history_floor);
   };
   keeps_tombstones |= memtable.schema()->version_column_index().has_value();
@@ -85,7 +82,7 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
     first_timestamp = std::min(first_timestamp, row.begin);
     has_history |= is_history(row);
     if (row.end != kNeverSuperseded) return;
-    if (row.fixed_cells != nullptr || keeps_tombstones)
+    if (row.version->is_tombstone == 0 || keeps_tombstones)
       live.AppendRow(row, row.begin - first_timestamp);
     first_timestamp = kNeverSuperseded;
   });

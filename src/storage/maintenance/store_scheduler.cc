@@ -42,6 +42,12 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
       history_pins_(options.scan_pin_duration, runtime.clock.GetMonotonicTime()),
       flush_queue_(runtime, resources_, extent_store,
                    [this](FlushJob& job) { CompleteFlush(job); }),
+      scan_preparer_(runtime, resources_->options,
+                     [this](uint64_t store_id) {
+                       SegmentedStore* store = FindStore(store_id);
+                       return store == nullptr ? std::nullopt
+                                               : std::optional(store->StartScanPreparation());
+                     }),
       pressure_timer_(runtime.executor),
       compaction_timer_(runtime.executor),
       maintenance_timer_(runtime.executor) {

@@ -10,6 +10,7 @@
 #include "storage/history_pins.h"
 #include "storage/maintenance/compaction_job.h"
 #include "storage/maintenance/flush_queue.h"
+#include "storage/maintenance/scan_preparer.h"
 #include "storage/storage_engine.h"
 #include "storage/tablet_contents.h"
 
@@ -45,6 +46,7 @@ class StoreScheduler final : public StorageEngine {
   const StorageOptions& options() const { return resources_->options; }
   const std::shared_ptr<SharedResources>& resources() const { return resources_; }
   const ExtentStore& extent_store() const { return extent_store_; }
+  ScanPreparer& scan_preparer() { return scan_preparer_; }
   HistoryPins& history_pins() { return history_pins_; }
   Timestamp GetServerTimestamp() { return get_server_timestamp_(); }
 
@@ -95,6 +97,7 @@ class StoreScheduler final : public StorageEngine {
   std::vector<uint64_t> checkpoint_requests_;
 
   FlushQueue flush_queue_;
+  ScanPreparer scan_preparer_;
 
   std::deque<uint64_t> compaction_queue_;
   absl::btree_set<uint64_t> queued_store_ids_;

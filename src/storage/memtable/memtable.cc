@@ -1,6 +1,7 @@
 #include "storage/memtable/memtable.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <new>
 
@@ -15,8 +16,7 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 1024;
-constexpr size_t kMaxCopiedBytes = 128;
-constexpr size_t kMinValueBytesPerCopiedByte = 4;
+
 constexpr size_t kIndexBytesPerVersion =
     sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + VersionIndex::kTypicalBytesPerVersion;
 
@@ -93,14 +93,10 @@ void Memtable::AddChunk(size_t version_bytes) {
 void Memtable::Append(Timestamp timestamp, std::string_view key,
                       std::optional<std::string_view> value) {
   const size_t value_size = value ? value->size() : 0;
-  Version version{
-      timestamp, nullptr, static_cast<uint32_t>(value_size), static_cast<uint32_t>(key.size()),
-      0,         0};
-  version.is_tombstone =
-      !value || (has_version_column_ && schema::IsDeletedValue(*schema_, *value)) ? 1 : 0;
-  if (fixed_bytes_ <= std::min(kMaxCopiedBytes, value_size / kMinValueBytesPerCopiedByte)) {
-    version.copied_size = fixed_bytes_;
-  }
+  const bool is_tombstone =
+      !value || (has_version_column_ && schema::IsDeletedValue(*schema_, *value));
+  Version version{timestamp, nullptr, static_cast<uint32_t>(value_size),
+                  static_cast<uint32_t>(key.size()), is_tombstone ? 1U : 0U};
   const size_t record_size = version.GetRecordSize();
   if (record_size + value_size > static_cast<size_t>(free_end_ - free_begin_)) {
     AddChunk(record_size + value_size);
@@ -110,7 +106,6 @@ void Memtable::Append(Timestamp timestamp, std::string_view key,
   PrefetchBytes(free_end_, value_size, -2 * static_cast<ptrdiff_t>(value_size));
   if (value) {
     value->copy(free_end_, value_size);
-    value->copy(free_begin_ + record_size - version.copied_size, version.copied_size);
     version.value = free_end_;
   }
   new (free_begin_) Version(version);
@@ -120,7 +115,8 @@ void Memtable::Append(Timestamp timestamp, std::string_view key,
                                   std::memory_order_relaxed);
   ++version_count_;
   last_timestamp_ = timestamp;
-  memory_bytes_ += kIndexBytesPerVersion;
+  memory_bytes_ += kIndexBytesPerVersion + copy_size_bound_.fixed_bytes +
+                   std::min<size_t>(copy_size_bound_.string_bytes, key.size() + value_size);
 }
 
 const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
@@ -164,20 +160,30 @@ std::shared_ptr<const Memtable::SortedIndex> Memtable::GetSortedVersions(
   return sorted_index_ = std::move(index);
 }
 
-Memtable::LockedVersionIndex Memtable::LockVersionIndex(uint32_t version_count) const {
-  std::call_once(scan_state_flag_, [this] { scan_state_ = std::make_unique<ScanState>(); });
+// Adds one batch, which stays in the processor's cache while its columns are transposed.
+void Memtable::ExtendScanState(uint32_t version_count) const {
   ScanState& state = *scan_state_;
-  if (std::shared_lock lock(state.mutex); state.cursor.count >= version_count) {
-    return {std::move(lock), state.index};
+  const std::lock_guard lock(state.mutex);
+  if (state.cursor.count >= version_count) return;
+  std::array<const Version*, VersionIndex::kMaxAddedVersionCount> buffer;
+  const std::span versions = std::span(buffer).first(std::min<size_t>(
+      {buffer.size(), version_count - state.cursor.count, state.columns.GetFreeRowCount()}));
+  for (const Version*& version : versions) {
+    version = ReadNextVersion(state.cursor);
+    __builtin_prefetch(version->value);
   }
-  {
-    const std::lock_guard lock(state.mutex);
-    state.index.Reserve(version_count);
-    while (state.cursor.count < version_count) {
-      state.index.AddVersion(ReadNextVersion(state.cursor));
-    }
+  state.keys.Reserve(version_count);
+  state.keys.AddVersions(versions);
+  state.columns.AddVersions(versions);
+}
+
+Memtable::LockedScanIndex Memtable::LockScanIndex(uint32_t version_count) const {
+  std::call_once(scan_state_flag_,
+                 [this] { scan_state_ = std::make_unique<ScanState>(*schema_, block_row_count_); });
+  for (ScanState& state = *scan_state_;; ExtendScanState(version_count)) {
+    std::shared_lock lock(state.mutex);
+    if (state.cursor.count >= version_count) return {std::move(lock), state.keys, state.columns};
   }
-  return {std::shared_lock(state.mutex), state.index};
 }
 
 void Memtable::ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter) {

@@ -13,6 +13,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "base/ids.h"
 #include "schema/schema.h"
+#include "storage/memtable/column_copies.h"
 #include "storage/memtable/version.h"
 #include "storage/memtable/version_index.h"
 #include "storage/pod_buffer.h"
@@ -20,11 +21,11 @@
 namespace nyala::storage {
 
 // An append-only list of versions in one schema, so a write is a copy. The hash index for lookups,
-// the version index for scans, and the sorted index for flushes and scans of key ranges are brought
-// up to date by those who need them; a follower only sorts, once.
+// the scan index, and the sorted index for flushes and ordered scans are brought up to date by
+// those who need them.
 //
-// GetSortedVersions(), LockVersionIndex() and schema() are thread-safe. The other methods are
-// called on the loop, or on any thread after the last Append().
+// GetSortedVersions(), LockScanIndex() and schema() are thread-safe. The other methods are called
+// on the loop, or on any thread after the last Append().
 class Memtable {
   struct Chunk;
 
@@ -46,15 +47,18 @@ class Memtable {
     Cursor cursor;
   };
 
-  struct LockedVersionIndex {
+  struct LockedScanIndex {
     std::shared_lock<std::shared_mutex> lock;
-    const VersionIndex& index;
+    const VersionIndex& keys;
+    const ColumnCopies& columns;
   };
 
-  explicit Memtable(schema::SchemaRef schema)
+  // `block_row_count` is that of the ColumnCopies.
+  Memtable(schema::SchemaRef schema, uint16_t block_row_count)
       : schema_(std::move(schema)),
-        fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())),
-        has_version_column_(schema_->version_column_index().has_value()) {}
+        copy_size_bound_(ColumnCopies::ComputeSizeBound(*schema_)),
+        has_version_column_(schema_->version_column_index().has_value()),
+        block_row_count_(block_row_count) {}
   Memtable(const Memtable&) = delete;
   Memtable& operator=(const Memtable&) = delete;
   ~Memtable();
@@ -78,8 +82,9 @@ class Memtable {
   // caller's task was submitted.
   std::shared_ptr<const SortedIndex> GetSortedVersions(uint32_t version_count) const;
 
-  // Like GetSortedVersions(). The caller holds one such lock at a time, and briefly.
-  LockedVersionIndex LockVersionIndex(uint32_t version_count) const;
+  // Like GetSortedVersions(). The caller holds the lock briefly, and meanwhile takes only those of
+  // newer memtables.
+  LockedScanIndex LockScanIndex(uint32_t version_count) const;
 
   // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
   void ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter);
@@ -102,13 +107,18 @@ class Memtable {
   };
 
   struct ScanState {
+    ScanState(const schema::Schema& schema, uint32_t block_row_count)
+        : columns(schema, block_row_count) {}
+
     std::shared_mutex mutex;
-    VersionIndex index;
     Cursor cursor;
+    ColumnCopies columns;
+    VersionIndex keys;
   };
 
   void AddChunk(size_t version_bytes);
   const Version* ReadNextVersion(Cursor& cursor) const;
+  void ExtendScanState(uint32_t version_count) const;
 
   const schema::SchemaRef schema_;
   Chunk* first_chunk_ = nullptr;
@@ -118,8 +128,10 @@ class Memtable {
   char* free_begin_ = nullptr;
   char* free_end_ = nullptr;
   uint32_t version_count_ = 0;
-  const uint16_t fixed_bytes_;  // Of a value, aligned.
+  const ColumnCopies::SizeBound copy_size_bound_;
   const bool has_version_column_;
+  const uint16_t block_row_count_;
+  mutable std::once_flag scan_state_flag_;
   Timestamp last_timestamp_ = 0;
   uint64_t memory_bytes_ = 0;
   std::shared_ptr<std::atomic<uint64_t>> memory_counter_;
@@ -130,7 +142,6 @@ class Memtable {
   mutable std::mutex sorted_index_mutex_;
   mutable std::shared_ptr<const SortedIndex> sorted_index_;
 
-  mutable std::once_flag scan_state_flag_;
   mutable std::unique_ptr<ScanState> scan_state_;
 };
 

@@ -8,15 +8,13 @@
 namespace nyala::storage {
 namespace {
 
-using Rows = std::span<const SortedVersion* const>;
-
 constexpr size_t kPrefetchDistance = 32;
 constexpr size_t kStringPrefetchDistance = 8;
 constexpr char kPaddedEmptyString[kPaddingBytes] = {};
 
 // Calls visit(index) for each row, after it has prefetched get_address(row) of a later one.
 template <typename GetAddress, typename Visit>
-void VisitWithPrefetch(Rows rows, GetAddress get_address, Visit visit) {
+void VisitWithPrefetch(VersionSpan rows, GetAddress get_address, Visit visit) {
   for (size_t index = 0; index < std::min(kPrefetchDistance, rows.size()); ++index) {
     __builtin_prefetch(get_address(*rows[index]));
   }
@@ -46,33 +44,28 @@ int64_t LoadStoredInteger(const char* cell) {
   }
 }
 
-void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Rows rows,
+void TransposeValueColumn(const schema::Schema& schema, size_t column_index, VersionSpan rows,
                           ColumnVector& output) {
   const schema::ColumnSlot slot = schema.slot(column_index);
   const bool is_nullable = schema.column(column_index).is_nullable;
   const size_t first_row = output.row_count;
-  const auto get_address = [&](const SortedVersion& row) {
-    return AddOffset(row.fixed_cells, slot.offset);
-  };
+  const auto get_address = [&](const Version& row) { return AddOffset(row.value, slot.offset); };
   if (output.is_integer) {
     int64_t* values = output.ExtendIntegers(rows.size());
     schema::VisitPhysicalType(schema.column(column_index).type.kind, [&]<typename T>(T) {
       VisitWithPrefetch(rows, get_address, [&](size_t index) {
-        const char* value = rows[index]->fixed_cells;
+        const char* value = rows[index]->value;
         values[index] = value == nullptr ? 0 : LoadStoredInteger<T>(value + slot.offset);
       });
     });
   } else {
     PodBuffer<std::string_view> strings(rows.size());
-    const auto get_value_address = [&](const SortedVersion& row) {
-      return AddOffset(row.version->value, slot.offset);
-    };
-    VisitWithPrefetch(rows, get_value_address, [&](size_t index) {
-      const SortedVersion& row = *rows[index];
+    VisitWithPrefetch(rows, get_address, [&](size_t index) {
+      const Version& row = *rows[index];
       strings[index] =
-          row.fixed_cells == nullptr
+          row.value == nullptr
               ? std::string_view(kPaddedEmptyString)
-              : schema::RowView(schema, {row.version->value, schema.fixed_bytes()}).GetBytes(slot);
+              : schema::RowView(schema, {row.value, schema.fixed_bytes()}).GetBytes(slot);
     });
     output.AppendPaddedStrings(rows.size(), [&](size_t index) {
       const std::string_view later =
@@ -82,7 +75,7 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Row
     });
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    const char* value = rows[index]->fixed_cells;
+    const char* value = rows[index]->value;
     if (value == nullptr || (is_nullable && schema::TestBit(value, slot.position))) {
       output.MarkNull(first_row + index);
     }
@@ -114,18 +107,18 @@ int64_t DecodeIntegerPart(const char* part, size_t width) {
   return static_cast<int64_t>(__builtin_bswap64(bits) ^ kSignBit) >> (64 - 8 * width);
 }
 
-void TransposeKeyColumn(const schema::Schema& schema, size_t column_index, Rows rows,
+void TransposeKeyColumn(const schema::Schema& schema, size_t column_index, VersionSpan rows,
                         ColumnVector& output) {
   const schema::ColumnSlot slot = schema.slot(column_index);
   const schema::TypeKind kind = schema.column(column_index).type.kind;
   const std::optional<size_t> offset = GetFixedKeyOffset(schema, slot.position);
-  const auto get_address = [&](const SortedVersion& row) {
-    return AddOffset(row.version + 1, offset.value_or(0));
+  const auto get_address = [&](const Version& row) {
+    return AddOffset(&row + 1, offset.value_or(0));
   };
   if (offset && slot.width != 0 && slot.width <= sizeof(int64_t)) {
     int64_t* values = output.ExtendIntegers(rows.size());
     VisitWithPrefetch(rows, get_address, [&](size_t index) {
-      values[index] = DecodeIntegerPart(rows[index]->version->key().data() + *offset, slot.width);
+      values[index] = DecodeIntegerPart(rows[index]->key().data() + *offset, slot.width);
     });
     return;
   }
@@ -133,7 +126,7 @@ void TransposeKeyColumn(const schema::Schema& schema, size_t column_index, Rows 
   schema::KeyParts parts;
   std::string scratch;
   VisitWithPrefetch(rows, get_address, [&](size_t index) {
-    const std::string_view key = rows[index]->version->key();
+    const std::string_view key = rows[index]->key();
     if (offset && is_last) {
       parts[slot.position] = key.substr(*offset);
     } else {
@@ -150,7 +143,7 @@ void TransposeKeyColumn(const schema::Schema& schema, size_t column_index, Rows 
 
 }  // namespace
 
-void TransposeColumn(const schema::Schema& schema, size_t column_index, Rows rows,
+void TransposeColumn(const schema::Schema& schema, size_t column_index, VersionSpan rows,
                      ColumnVector& output) {
   if (schema.slot(column_index).is_key) {
     TransposeKeyColumn(schema, column_index, rows, output);
@@ -159,10 +152,27 @@ void TransposeColumn(const schema::Schema& schema, size_t column_index, Rows row
   }
 }
 
-void TransposeKeys(Rows rows, ColumnVector& output) {
+size_t MeasureStringBytes(const schema::Schema& schema, size_t column_index, VersionSpan rows) {
+  const schema::ColumnSlot slot = schema.slot(column_index);
+  size_t byte_count = 0;
+  for (const Version* row : rows) {
+    if (slot.is_key) {
+      byte_count += row->key_size;
+    } else if (row->value != nullptr) {
+      byte_count += schema::RowView(schema, {row->value, row->value_size}).GetBytes(slot).size();
+    }
+  }
+  if (!slot.is_key) return byte_count;
+  for (const uint32_t other_index : schema.key_column_indexes()) {
+    if (other_index != column_index) byte_count -= rows.size() * schema.slot(other_index).width;
+  }
+  return byte_count;
+}
+
+void TransposeKeys(VersionSpan rows, ColumnVector& output) {
   VisitWithPrefetch(
-      rows, [](const SortedVersion& row) { return row.version; },
-      [&](size_t index) { output.AppendString(rows[index]->version->key()); });
+      rows, [](const Version& row) { return &row; },
+      [&](size_t index) { output.AppendString(rows[index]->key()); });
 }
 
 }  // namespace nyala::storage

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string_view>
 
 #include "storage/memtable/version.h"
@@ -14,37 +13,39 @@ namespace nyala::storage {
 // Its rows are the versions in the order of their application.
 class VersionIndex {
  public:
-  static constexpr size_t kTypicalBytesPerVersion = 24;
+  static constexpr size_t kTypicalBytesPerVersion = 32;
+  static constexpr size_t kMaxAddedVersionCount = 256;
 
-  // Makes space for `version_count` versions in all. Precedes their AddVersion().
+  // Makes space for `version_count` versions in all. Precedes their AddVersions().
   void Reserve(size_t version_count);
-  void AddVersion(const Version* version);
+  void AddVersions(VersionSpan versions);
 
-  // Appends the rows [begin, end).
-  void AppendVersions(size_t begin, size_t end, PodBuffer<SortedVersion>& output) const;
-
+  VersionSpan versions() const { return versions_; }
   size_t CountVersionsThrough(Timestamp timestamp) const;
+
+  // Sets `mask`, which starts at `first_row`, to 1 for each row that is no tombstone and that is
+  // the last of its key among the first `visible_count` rows, and to 0 for the others.
+  void MaskVisibleRows(size_t first_row, uint32_t visible_count, std::span<uint8_t> mask) const;
 
   // Returns kNeverSuperseded if there is no version of `key`.
   Timestamp FindFirstTimestamp(std::string_view key, Fingerprint fingerprint) const;
 
-  // Of the first version of each key.
+  // Finds the first version of each key.
   const FingerprintIndex& fingerprints() const { return fingerprints_; }
 
  private:
-  struct Succession {
-    Timestamp end;
-    uint32_t last_row;  // Of the key. Set in its first version only.
-  };
-
   std::optional<uint32_t> FindFirstRow(std::string_view key, Fingerprint fingerprint) const {
     return fingerprints_.FindRow(fingerprint,
                                  [&](uint32_t row) { return versions_[row]->key() == key; });
   }
+  void PrefetchFirstVersions(std::span<const Fingerprint> fingerprints) const;
+  void AddVersion(const Version* version, Fingerprint fingerprint);
 
   PodBuffer<const Version*> versions_;
   FingerprintIndex fingerprints_;
-  PodBuffer<Succession> successions_;  // Of the rows before the last repetition of a key.
+  // These two end with the last row that is a tombstone or repeats a key.
+  PodBuffer<uint32_t> next_rows_;  // The next version of the row's key. Zero for a tombstone.
+  PodBuffer<uint32_t> last_rows_;  // The last version of the key, in its first version only.
 };
 
 }  // namespace nyala::storage

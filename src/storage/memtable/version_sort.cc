@@ -114,7 +114,7 @@ PodBuffer<SortedVersion> SortVersions(std::span<const Version* const> versions) 
     if (index + kPrefetchDistance < count)
       __builtin_prefetch(items[index + kPrefetchDistance].version);
     const Version* version = items[index].version;
-    sorted[index] = {version, version->GetVisibleCells(), version->timestamp,
+    sorted[index] = {version, version->timestamp,
                      has_successor[index] ? items[index + 1].version->timestamp : kNeverSuperseded};
   }
   return sorted;

@@ -35,6 +35,21 @@ int64_t FindNumeratorAbove(Ordinal ordinal, double divisor) {
   return begin;
 }
 
+// Returns the lowest and the highest integer, those of null rows included.
+NYALA_VECTORIZED std::pair<int64_t, int64_t> FindIntegerBounds(const ColumnVector& vector) {
+  return vector.VisitCodes([&]<typename Code>(const Code* codes) {
+    // Narrowed codes are distances from the base, and the others are signed.
+    using Number = std::conditional_t<sizeof(Code) == sizeof(int64_t), int64_t, Code>;
+    Number minimum = std::numeric_limits<Number>::max();
+    Number maximum = std::numeric_limits<Number>::min();
+    for (const Code code : std::span(codes, vector.row_count)) {
+      minimum = std::min(minimum, static_cast<Number>(code));
+      maximum = std::max(maximum, static_cast<Number>(code));
+    }
+    return std::pair(vector.DecodeInteger(minimum), vector.DecodeInteger(maximum));
+  });
+}
+
 // Keeps the rows whose integer is in [lower, upper], or outside it if `is_negated`.
 NYALA_VECTORIZED void FilterIntegerRange(const ColumnVector& vector, Ordinal lower, Ordinal upper,
                                          bool is_negated, std::span<uint8_t> mask) {
@@ -193,13 +208,17 @@ void ColumnFilter::FilterRows(const ColumnVector& vector, std::span<uint8_t> mas
 }
 
 void ColumnFilter::FilterIntegers(const ColumnVector& vector, std::span<uint8_t> mask) const {
-  constexpr size_t kMaxVectorizedListSize = 16;
-  FilterIntegerRange(vector, lower_, upper_, is_negated_, mask);
-  if (is_exact_) return;
-  if (list_.size() <= kMaxVectorizedListSize) {
-    for (size_t index = 1; index < list_.size(); ++index) {
-      if (list_[index - 1] == list_[index]) continue;
-      FilterIntegerRange(vector, list_[index - 1] + 1, list_[index] - 1, true, mask);
+  constexpr size_t kMaxComparedBytesPerRow = 128;
+  if (is_exact_) return FilterIntegerRange(vector, lower_, upper_, is_negated_, mask);
+  // The range of a sorted column's page holds few of the listed values.
+  const auto [minimum, maximum] = FindIntegerBounds(vector);
+  const std::span listed(std::ranges::lower_bound(list_, Ordinal{minimum}),
+                         std::ranges::upper_bound(list_, Ordinal{maximum}));
+  if (listed.empty()) return static_cast<void>(std::ranges::fill(mask, 0));
+  if (listed.size() * vector.code_width <= kMaxComparedBytesPerRow) {
+    FilterIntegerRange(vector, listed.front(), listed.back(), false, mask);
+    for (size_t index = 1; index < listed.size(); ++index) {
+      FilterIntegerRange(vector, listed[index - 1] + 1, listed[index] - 1, true, mask);
     }
     return;
   }

@@ -25,14 +25,17 @@ class MemtableScanSource final : public ScanSource {
 
  private:
   size_t GetBlockEnd() const {
-    return std::min(position_ + block_row_count_, index_->versions.size());
+    return std::min(position_ + reader_.batch_row_count(), index_->versions.size());
   }
+  // Sets `versions_` to those of `rows` that the scan's timestamps select.
+  void CollectVersions(std::span<const SortedVersion> rows);
 
   ScanContext& context_;
   VersionReader reader_;
-  const size_t block_row_count_;
   const std::shared_ptr<const Memtable::SortedIndex> index_;
   size_t position_;
+  PodBuffer<const Version*> versions_;
+  PodBuffer<uint32_t> matches_;
 };
 
 }  // namespace nyala::storage

@@ -18,12 +18,13 @@ using Sources = std::vector<std::unique_ptr<ScanSource>>;
 constexpr uint64_t kMaxScanPageBytes = 256 * kMiB;
 constexpr uint64_t kMinSampleBytes = 32 * kKiB;
 constexpr uint64_t kMaxReservedBytes = 8 * kMiB;
+// This many memtable rows stay in the processor's cache while their columns are transposed.
+constexpr uint64_t kMaxTransposedRowCount = 512;
 
 size_t ChooseBlockRowCount(const MemtablePrefix& prefix, const SegmentOptions& options) {
   const uint64_t row_bytes = prefix.memory_bytes / prefix.version_count;
-  return std::clamp<uint64_t>(
-      options.block_bytes / row_bytes, 1,
-      std::min<uint64_t>(VersionReader::kMaxBatchRowCount, options.block_row_count));
+  return std::clamp<uint64_t>(options.block_bytes / row_bytes, 1,
+                              std::min<uint64_t>(kMaxTransposedRowCount, options.block_row_count));
 }
 
 bool HasBlockBelow(const ScanSource& source, std::string_view end_key) {
@@ -132,16 +133,19 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     NYALA_RETURN_IF_ERROR(source->Open(end_key));
     sources.push_back(std::move(source));
   }
-  const bool needs_key_order = !context.start_key.empty() || !end_key.empty() ||
+  // Without a filter, every row of a memtable would be compared with the bounds of a key range.
+  const bool has_key_range = !context.start_key.empty() || !end_key.empty();
+  const bool needs_key_order = (has_key_range && context.filters.empty()) ||
                                (context.sink.NeedsKeys() && context.change_start == 0);
+  const uint64_t max_unsorted_bytes =
+      context.sink.RetainsCells() || has_key_range ? max_bytes : UINT64_MAX;
   std::vector<UnsortedMemtableScan> unsorted_scans;
   for (std::span memtables(contents.memtables); !memtables.empty();
        memtables = memtables.subspan(1)) {
     if (memtables[0].last_timestamp <= context.change_start) continue;
     const size_t block_row_count = ChooseBlockRowCount(memtables[0], resources.options.segment);
-    if (UnsortedMemtableScan scan(context, memtables);
-        !needs_key_order &&
-        (!context.sink.RetainsCells() || scan.CheckOutputFits(max_bytes, block_row_count))) {
+    if (UnsortedMemtableScan scan(context, memtables, block_row_count);
+        !needs_key_order && scan.FindMatchingRows(max_unsorted_bytes)) {
       unsorted_scans.push_back(std::move(scan));
       continue;
     }
@@ -151,7 +155,7 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
   NYALA_ASSIGN_OR_RETURN(std::optional<std::string> resume_key,
                          ScanSources(sources, context, limits));
   for (UnsortedMemtableScan& scan : unsorted_scans) {
-    scan.ScanRows(resume_key ? *resume_key : end_key);
+    scan.ProjectRows(resume_key ? *resume_key : end_key);
     NYALA_RETURN_IF_ERROR(CheckOverflow(context));
   }
   return resume_key;

@@ -32,13 +32,39 @@ SharedBuffer CopyWithPadding(std::string_view bytes) {
   return {copy, AsStringView(*copy)};
 }
 
-// A few lines of each memory page start its address translation and the hardware's own prefetching.
-void PrefetchPage(const BlockDirectory& directory, uint32_t column) {
+// Caching a decoded page costs several times as much as decoding it from a cached chunk. Pages wait
+// for different numbers of scans in this range, so that no scan pays for all of them.
+constexpr uint8_t kMinScansBeforeCaching = 3;
+constexpr uint8_t kMaxScansBeforeCaching = 18;
+
+uint8_t GetScanCount(const BlockDirectory::Column& column) {
+  return std::atomic_ref(column.scan_count).load(std::memory_order_relaxed);
+}
+
+// Counts a scan of the column, and starts to load it. The hardware prefetches the lines in between.
+void PrepareColumn(const BlockDirectory::Column& column) {
   constexpr size_t kMaxBytes = 16 * kKiB;
-  constexpr size_t kStride = 512;
-  const CacheHint& hint = directory.columns[column].page_hint;
-  hint.PrefetchObject();
-  hint.PrefetchArray(kMaxBytes, kStride);
+  constexpr size_t kStride = 2 * kCacheLineBytes;
+  column.page_hint.PrefetchObject();
+  column.page_hint.PrefetchArray(kMaxBytes, kStride);
+  if (const uint8_t count = GetScanCount(column); count <= kMaxScansBeforeCaching) {
+    std::atomic_ref(column.scan_count).store(count + 1, std::memory_order_relaxed);
+  }
+}
+
+bool IsDecodedPageWorthCaching(const BlockDirectory::Column& column, const PageEntry& page) {
+  return GetScanCount(column) >
+         kMinScansBeforeCaching +
+             page.bytes.checksum % (kMaxScansBeforeCaching - kMinScansBeforeCaching + 1);
+}
+
+void PrefetchBlockMetadata(const BlockEntry& block) {
+  for (const CacheHint* hint : {&block.directory_hint, &block.marks_hint}) {
+    hint->PrefetchObject();
+    hint->PrefetchArray(1 * kKiB);
+  }
+  __builtin_prefetch(block.first_key.data());
+  __builtin_prefetch(block.last_key.data());
 }
 
 }  // namespace
@@ -66,49 +92,88 @@ absl::Status SegmentScanSource::Open(std::string_view end_key) {
     NYALA_ASSIGN_OR_RETURN(projected_columns_.emplace_back(), reader_.FindColumn(*column));
   }
   blocks_ = std::span(index.blocks).subspan(first_block);
-  PrefetchNextBlock();
+  if (!blocks_.empty()) PrefetchBlockMetadata(blocks_.front());
+  PrefetchNextBlocks();
   return absl::OkStatus();
 }
 
-void SegmentScanSource::PrefetchNextBlock() const {
-  if (blocks_.empty()) return;
-  const BlockEntry& block = blocks_.front();
-  block.directory_hint.PrefetchObject();
-  block.directory_hint.PrefetchArray(1 * kKiB);
-  __builtin_prefetch(block.first_key.data());
-  __builtin_prefetch(block.last_key.data());
-  if (blocks_.size() > 1) PrefetchBytes(&blocks_[1], sizeof(BlockEntry));
+bool SegmentScanSource::IsCountOnly() const {
+  return filters_.empty() && projected_columns_.empty() && context_.change_start == 0 &&
+         !is_history() && !context_.sink.NeedsKeys();
+}
+
+bool SegmentScanSource::MaySelectRows(const BlockEntry& block) const {
+  return context_.MaySelectRows(block.min_timestamp, block.max_timestamp) &&
+         (!is_history() || context_.selects_every_change ||
+          block.max_timestamp > context_.timestamp);
+}
+
+SegmentScanSource::BlockPlan SegmentScanSource::PlanBlock(
+    SegmentReader::DirectoryRef directory) const {
+  BlockPlan plan{std::move(directory)};
+  const std::span<const BlockDirectory::Column> columns = plan.directory->columns;
+  for (const BoundFilter& bound : filters_) {
+    const RangeMatch match = bound.filter->MatchRange(columns[bound.column].range);
+    plan.may_match = match != RangeMatch::kNoRows;
+    if (!plan.may_match) return plan;
+    if (match == RangeMatch::kSomeRows) plan.undecided_filters.push_back(&bound);
+  }
+  for (const BoundFilter* bound : plan.undecided_filters) PrepareColumn(columns[bound->column]);
+  for (const std::optional<uint32_t>& column : projected_columns_) {
+    if (column && std::ranges::count(plan.undecided_filters, *column, &BoundFilter::column) == 0) {
+      PrepareColumn(columns[*column]);
+    }
+  }
+  return plan;
+}
+
+// Each step reads what the previous call started to load for that block.
+void SegmentScanSource::PrefetchNextBlocks() {
+  if (blocks_.empty() || IsCountOnly()) return;
+  if (blocks_.size() > 2) PrefetchBytes(&blocks_[2], sizeof(BlockEntry));
+  if (blocks_.size() > 1) PrefetchBlockMetadata(blocks_[1]);
+  if (!MaySelectRows(blocks_[0])) return;
+  if (auto directory = reader_.FindCachedDirectory(blocks_[0])) {
+    next_plan_ = PlanBlock(std::move(directory));
+  }
+}
+
+absl::StatusOr<bool> SegmentScanSource::TryCountRows(const BlockEntry& block,
+                                                     std::string_view end_key) {
+  if (block.has_tombstones || block.max_timestamp > context_.timestamp ||
+      block.first_key < context_.start_key || (!end_key.empty() && block.last_key >= end_key)) {
+    return false;
+  }
+  NYALA_ASSIGN_OR_RETURN(const auto marks,
+                         mark_finder_.GetMarks(segment_index_, block, context_.timestamp));
+  const size_t row_count = block.row_count - (marks ? marks->CountRows(context_.timestamp) : 0);
+  context_.examined_row_count += block.row_count;
+  if (row_count != 0) context_.sink.AddRows(row_count);
+  return true;
 }
 
 absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   const BlockEntry& block = blocks_.front();
   blocks_ = blocks_.subspan(1);
-  if (!context_.MaySelectRows(block.min_timestamp, block.max_timestamp) ||
-      (is_history() && !context_.selects_every_change &&
-       block.max_timestamp <= context_.timestamp)) {
-    return absl::OkStatus();
+  BlockPlan plan = std::move(next_plan_);
+  next_plan_.directory = nullptr;
+  if (!MaySelectRows(block)) return absl::OkStatus();
+  if (IsCountOnly()) {
+    NYALA_ASSIGN_OR_RETURN(const bool is_counted, TryCountRows(block, end_key));
+    if (is_counted) return absl::OkStatus();
   }
-  PrefetchNextBlock();
-  NYALA_ASSIGN_OR_RETURN(const auto directory, reader_.GetDirectory(block));
-  absl::InlinedVector<const BoundFilter*, 4> undecided_filters;
-  for (const BoundFilter& bound : filters_) {
-    const RangeMatch match = bound.filter->MatchRange(directory->columns[bound.column].range);
-    if (match == RangeMatch::kNoRows) return absl::OkStatus();
-    if (match == RangeMatch::kAllRows) continue;
-    undecided_filters.push_back(&bound);
-    PrefetchPage(*directory, bound.column);
+  if (!plan.directory) {
+    NYALA_ASSIGN_OR_RETURN(auto directory, reader_.GetDirectory(block));
+    plan = PlanBlock(std::move(directory));
   }
-  for (const std::optional<uint32_t>& column : projected_columns_) {
-    if (column) PrefetchPage(*directory, *column);
-  }
+  if (end_key.empty() || block.last_key < end_key) PrefetchNextBlocks();
+  if (!plan.may_match) return absl::OkStatus();
 
+  const SegmentReader::DirectoryRef& directory = plan.directory;
   context_.examined_row_count += block.row_count;
-  const std::atomic_ref was_scanned(directory->was_scanned);
-  is_repeated_scan_ = was_scanned.load(std::memory_order_relaxed);
-  if (!is_repeated_scan_) was_scanned.store(true, std::memory_order_relaxed);
   scratch_page_ = nullptr;
   NYALA_RETURN_IF_ERROR(MaskKeyRange(block, *directory, end_key));
-  for (const BoundFilter* bound : undecided_filters) {
+  for (const BoundFilter* bound : plan.undecided_filters) {
     NYALA_RETURN_IF_ERROR(MaskByFilter(*directory, *bound));
   }
   if (context_.change_start != 0) NYALA_RETURN_IF_ERROR(MaskUnchangedRows(*directory));
@@ -116,18 +181,22 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
   if (!context_.selects_every_change) NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
 
   ListSelectedRows(context_.mask, 0, context_.selected_rows);
+  return ProjectSelectedRows(*directory);
+}
+
+absl::Status SegmentScanSource::ProjectSelectedRows(const BlockDirectory& directory) {
   PodBuffer<uint32_t>& rows = context_.selected_rows;
   if (rows.empty()) return absl::OkStatus();
   for (size_t output_column = 0; output_column < projected_columns_.size(); ++output_column) {
     if (!context_.ApplySinkFilter(output_column, rows)) return absl::OkStatus();
     if (const std::optional<uint32_t> column = projected_columns_[output_column]) {
-      NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, *column, output_column));
+      NYALA_RETURN_IF_ERROR(ProjectColumn(directory, *column, output_column));
     } else {
       context_.AppendDefaultCells(output_column, rows.size());
     }
   }
   if (context_.sink.NeedsKeys()) {
-    NYALA_RETURN_IF_ERROR(ProjectColumn(*directory, kKeyColumn, projected_columns_.size()));
+    NYALA_RETURN_IF_ERROR(ProjectColumn(directory, kKeyColumn, projected_columns_.size()));
   }
   context_.sink.AddRows(rows.size());
   return absl::OkStatus();
@@ -148,18 +217,23 @@ absl::Status SegmentScanSource::MaskKeyRange(const BlockEntry& block,
   return absl::OkStatus();
 }
 
-// Caching a decoded page costs several times as much as decoding it, so a first scan does not.
 absl::StatusOr<SegmentReader::PageRef> SegmentScanSource::GetPage(const BlockDirectory& directory,
                                                                   uint32_t column,
                                                                   const PageEntry& page,
                                                                   bool may_cache) {
+  const SegmentReader::PageRef scratch(SegmentReader::PageRef(), &context_.vector);
+  if (&page == scratch_page_) return scratch;
   const CacheHint* hint = directory.FindPageHint(column);
-  if (may_cache && is_repeated_scan_) return reader_.GetPage(column, page, hint);
-  if (&page == scratch_page_)
-    return SegmentReader::PageRef(SegmentReader::PageRef(), &context_.vector);
-  auto vector = reader_.GetPageWithoutCaching(column, page, context_.vector, hint);
-  if (vector.ok() && vector->get() == &context_.vector) scratch_page_ = &page;
-  return vector;
+  const BlockDirectory::Column& entry = directory.columns[column];
+  if (may_cache && IsDecodedPageWorthCaching(entry, page))
+    return reader_.GetPage(column, page, hint);
+  if (!reader_.IsInCachedChunk(page.bytes)) {
+    if (may_cache && GetScanCount(entry) > 1) return reader_.GetPage(column, page, hint);
+    if (SegmentReader::PageRef cached = reader_.FindCachedPage(page, hint)) return cached;
+  }
+  NYALA_RETURN_IF_ERROR(reader_.ReadPage(column, page, context_.vector));
+  scratch_page_ = &page;
+  return scratch;
 }
 
 absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,

@@ -36,9 +36,23 @@ class SegmentScanSource final : public ScanSource {
     uint32_t column;
   };
 
+  // What a block's directory tells about the filters.
+  struct BlockPlan {
+    SegmentReader::DirectoryRef directory;
+    bool may_match = true;
+    absl::InlinedVector<const BoundFilter*, 4> undecided_filters;
+  };
+
   bool is_history() const { return reader_.segment().summary.kind == SegmentKind::kHistory; }
 
-  void PrefetchNextBlock() const;
+  bool IsCountOnly() const;
+  bool MaySelectRows(const BlockEntry& block) const;
+  // Also starts to load the pages that the block's scan will read.
+  BlockPlan PlanBlock(SegmentReader::DirectoryRef directory) const;
+  void PrefetchNextBlocks();
+  // Returns false if that needs more than the block's entry and marks.
+  absl::StatusOr<bool> TryCountRows(const BlockEntry& block, std::string_view end_key);
+  absl::Status ProjectSelectedRows(const BlockDirectory& directory);
   // The result is valid until the next call.
   absl::StatusOr<SegmentReader::PageRef> GetPage(const BlockDirectory& directory, uint32_t column,
                                                  const PageEntry& page, bool may_cache = true);
@@ -55,7 +69,7 @@ class SegmentScanSource final : public ScanSource {
   MarkFinder& mark_finder_;
   const size_t segment_index_;
   std::span<const BlockEntry> blocks_;       // Those that remain.
-  bool is_repeated_scan_ = false;            // Of the current block.
+  BlockPlan next_plan_;                      // Of blocks_.front(), if its directory was cached.
   const PageEntry* scratch_page_ = nullptr;  // Of the current block, and in context_.vector.
   absl::InlinedVector<BoundFilter, 4> filters_;
   absl::InlinedVector<std::optional<uint32_t>, 8> projected_columns_;

@@ -3,52 +3,82 @@
 #include <algorithm>
 
 namespace nyala::storage {
+namespace {
 
-bool UnsortedMemtableScan::CheckOutputFits(uint64_t max_bytes, size_t block_row_count) {
-  constexpr size_t kSampleRowCount = 16;
-  if (prefix_.version_count <= block_row_count) return true;
-  while (matches_.size() < kSampleRowCount && FilterNextBatch()) {
-  }
-  if (matches_.empty()) return true;
-  reader_.SelectRows({matches_.data(), std::min(matches_.size(), kSampleRowCount)});
-  const size_t row_bytes = reader_.MeasureProjectedBytes() / reader_.rows().size();
-  const size_t max_row_count =
-      std::max(block_row_count, max_bytes / std::max<size_t>(row_bytes, 1));
-  while (matches_.size() + prefix_.version_count - next_row_ > max_row_count) {
-    if (matches_.size() > max_row_count) return false;
-    FilterNextBatch();
-  }
-  return true;
+constexpr size_t kSampleRowCount = 16;
+
+// The result is valid while `locked` is.
+VersionBlock GetBlock(const Memtable::LockedScanIndex& locked, size_t block_index) {
+  const size_t row_count = locked.columns.block_row_count();
+  const VersionSpan versions = locked.keys.versions().subspan(block_index * row_count);
+  return {versions.first(std::min(versions.size(), row_count)), &locked.columns, block_index};
 }
 
-void UnsortedMemtableScan::ScanRows(std::string_view end_key) {
-  do {
-    for (size_t begin = 0; begin < matches_.size(); begin += VersionReader::kMaxBatchRowCount) {
-      const size_t count = std::min(matches_.size() - begin, VersionReader::kMaxBatchRowCount);
-      reader_.SelectRows({matches_.data() + begin, count}, end_key);
-      reader_.ProjectRows();
-      if (context_.CheckOverflow()) return;
+// Moves the rows whose keys are in [start_key, end_key) to the front, and returns them.
+std::span<uint32_t> KeepKeyRange(VersionSpan versions, std::span<uint32_t> rows,
+                                 std::string_view start_key, std::string_view end_key) {
+  constexpr size_t kPrefetchDistance = 16;
+  size_t count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    __builtin_prefetch(versions[rows[std::min(index + kPrefetchDistance, rows.size() - 1)]] + 1);
+    const std::string_view key = versions[rows[index]]->key();
+    if (key >= start_key && (end_key.empty() || key < end_key)) rows[count++] = rows[index];
+  }
+  return rows.first(count);
+}
+
+}  // namespace
+
+bool UnsortedMemtableScan::FindMatchingRows(uint64_t max_bytes) {
+  const auto count_versions_through = [&](Timestamp timestamp) -> size_t {
+    if (timestamp >= prefix_.last_timestamp) return prefix_.version_count;
+    return timestamp == 0 ? 0 : prefix_.LockScanIndex().keys.CountVersionsThrough(timestamp);
+  };
+  const size_t end_row = count_versions_through(context_.timestamp);
+  size_t max_match_count = reader_.batch_row_count();
+  PodBuffer<uint8_t>& mask = context_.mask;
+  const PodBuffer<uint32_t>& rows = context_.selected_rows;
+
+  for (size_t next_row = count_versions_through(context_.change_start); next_row < end_row;) {
+    const auto locked = prefix_.LockScanIndex();
+    const VersionBlock block = GetBlock(locked, next_row / locked.columns.block_row_count());
+    const size_t first_row = block.block_index * locked.columns.block_row_count();
+    mask.Resize(std::min(block.versions.size(), end_row - first_row));
+    locked.keys.MaskVisibleRows(first_row, context_.selects_every_change ? 0 : end_row, mask);
+    std::fill_n(mask.begin(), next_row - first_row, 0);
+    next_row = first_row + mask.size();
+
+    reader_.SelectMatchingRows(block);
+    if (!context_.selects_every_change) {
+      reader_.RemoveSupersededRows(block, [&](uint32_t row) {
+        return locked.keys.fingerprints().GetRowFingerprint(first_row + row);
+      });
     }
-    matches_.Clear();
-  } while (FilterNextBatch());
+    if (rows.empty()) continue;
+    blocks_.push_back(
+        {static_cast<uint32_t>(block.block_index), static_cast<uint32_t>(rows.size())});
+    matches_.AppendAll(rows);
+    if (matches_.size() <= max_match_count) continue;
+    const std::span<const uint32_t> sample(rows.data(), std::min(rows.size(), kSampleRowCount));
+    max_match_count =
+        max_bytes / (1 + reader_.MeasureProjectedBytes(block, sample) / sample.size());
+    if (matches_.size() > max_match_count) return false;
+  }
+  return true;
 }
 
-bool UnsortedMemtableScan::FilterNextBatch() {
-  const auto lock_index = [&] { return prefix_.memtable->LockVersionIndex(prefix_.version_count); };
-  if (next_row_ == 0 && context_.change_start != 0) {
-    next_row_ = lock_index().index.CountVersionsThrough(context_.change_start);
+void UnsortedMemtableScan::ProjectRows(std::string_view end_key) {
+  uint32_t* next_match = matches_.data();
+  for (const auto [block_index, match_count] : blocks_) {
+    const auto locked = prefix_.LockScanIndex();
+    const VersionBlock block = GetBlock(locked, block_index);
+    std::span<uint32_t> rows(next_match, match_count);
+    next_match += match_count;
+    if (!context_.start_key.empty() || !end_key.empty()) {
+      rows = KeepKeyRange(block.versions, rows, context_.start_key, end_key);
+    }
+    reader_.ProjectRows(block, rows);
   }
-  const size_t end =
-      std::min<size_t>(next_row_ + VersionReader::kMaxBatchRowCount, prefix_.version_count);
-  if (end == next_row_) return false;
-  size_t match_count = matches_.size();
-  lock_index().index.AppendVersions(next_row_, end, matches_);
-  next_row_ = end;
-  reader_.SelectRows({matches_.begin() + match_count, matches_.end()});
-  reader_.FilterRows();
-  for (const SortedVersion* row : reader_.rows()) matches_[match_count++] = *row;
-  matches_.Resize(match_count);
-  return true;
 }
 
 }  // namespace nyala::storage

@@ -1,4 +1,5 @@
-// Filters and projects a memtable's rows for a scan, by transposing one column at a time.
+// Filters and projects a memtable's rows for a scan. It reads the columnar copies where they exist,
+// and otherwise transposes the selected rows.
 #pragma once
 
 #include <span>
@@ -8,37 +9,66 @@
 
 namespace nyala::storage {
 
+struct VersionBlock {
+  const ColumnCopy* FindCopy(size_t column_index) const {
+    return copies != nullptr ? copies->FindCopy(block_index, column_index) : nullptr;
+  }
+
+  VersionSpan versions;
+  // Unless it is null, `versions` are all rows of its block with `block_index`.
+  const ColumnCopies* copies = nullptr;
+  size_t block_index = 0;
+};
+
+// The selected rows are context.selected_rows, which are indexes in a block.
 class VersionReader {
  public:
-  // The rows of one batch stay in the processor's cache while their columns are transposed.
-  static constexpr size_t kMaxBatchRowCount = 512;
+  // Reads memtables[0]. The others are the tablet's newer memtables. At most `batch_row_count` rows
+  // are transposed at a time.
+  VersionReader(ScanContext& context, std::span<const MemtablePrefix> memtables,
+                size_t batch_row_count)
+      : context_(context),
+        newer_memtables_(memtables.subspan(1)),
+        schema_(*memtables[0].memtable->schema()),
+        batch_row_count_(batch_row_count) {}
 
-  // Reads memtables[0]. The others are the tablet's newer memtables.
-  VersionReader(ScanContext& context, std::span<const MemtablePrefix> memtables)
-      : context_(context), memtables_(memtables), schema_(*memtables[0].memtable->schema()) {}
+  // Selects the rows that match the filters, among those whose byte of context.mask is 1.
+  void SelectMatchingRows(const VersionBlock& block);
 
-  // Selects the visible ones of `versions` whose keys are below `end_key`, unless that is empty.
-  void SelectRows(std::span<const SortedVersion> versions, std::string_view end_key = {});
+  // Keeps the selected rows that no newer memtable supersedes. `get_fingerprint` takes a row.
+  template <typename GetRowFingerprint>
+  void RemoveSupersededRows(const VersionBlock& block, GetRowFingerprint get_fingerprint) {
+    for (const MemtablePrefix& newer : newer_memtables_) {
+      const auto locked = newer.LockScanIndex();
+      KeepIf(context_.selected_rows, [&](uint32_t row) {
+        const Fingerprint fingerprint = get_fingerprint(row);
+        return !locked.keys.fingerprints().MayContain(fingerprint) ||
+               locked.keys.FindFirstTimestamp(block.versions[row]->key(), fingerprint) >
+                   context_.timestamp;
+      });
+    }
+  }
 
-  // Keeps the selected rows that match the filters, and that no newer memtable supersedes.
-  void FilterRows();
+  // Gives `rows`, which are not in context.selected_rows, to the sink. Stops at an overflow.
+  void ProjectRows(const VersionBlock& block, std::span<const uint32_t> rows);
 
-  // Gives the selected rows to the sink.
-  void ProjectRows();
+  // Returns the size of the projected cells of `rows`.
+  size_t MeasureProjectedBytes(const VersionBlock& block, std::span<const uint32_t> rows);
 
-  // Returns the size of the projected cells of the selected rows.
-  size_t MeasureProjectedBytes();
-
-  std::span<const SortedVersion* const> rows() const { return rows_; }
+  size_t batch_row_count() const { return batch_row_count_; }
 
  private:
-  void RemoveUnmatchedRows(const ColumnFilter& filter);
-  const ColumnVector& TransposeSelectedRows(size_t column_index);
+  void RemoveUnmatchedRows(const VersionBlock& block, size_t column_index,
+                           const ColumnFilter& filter);
+  void ProjectSelectedRows(const VersionBlock& block);
+  VersionSpan GatherVersions(const VersionBlock& block, std::span<const uint32_t> rows);
+  const ColumnVector& TransposeRows(VersionSpan versions, size_t column_index);
 
   ScanContext& context_;
-  const std::span<const MemtablePrefix> memtables_;
+  const std::span<const MemtablePrefix> newer_memtables_;
   const schema::Schema& schema_;
-  PodBuffer<const SortedVersion*> rows_;
+  const size_t batch_row_count_;
+  PodBuffer<const Version*> gathered_versions_;
 };
 
 }  // namespace nyala::storage

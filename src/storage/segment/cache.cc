@@ -5,8 +5,13 @@
 namespace nyala::storage {
 namespace {
 
-// The map slot, the queue element, the control block and the allocator's headers.
-constexpr uint64_t kEntryOverheadBytes = 160;
+// The map slot, the entry, the control block and the allocator's headers.
+constexpr uint64_t kEntryOverheadBytes = 176;
+
+template <typename T>
+void MoveFrontToBack(std::list<T>& source, std::list<T>& target) {
+  target.splice(target.end(), source, source.begin());
+}
 
 }  // namespace
 
@@ -18,44 +23,53 @@ Cache::Shard& Cache::GetShard(CacheKey key) {
 std::shared_ptr<const void> Cache::FindObject(CacheKey key, const CacheHint* hint) {
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
-  const auto* entry =
-      static_cast<const Entry*>(hint != nullptr ? hint->FindEntry(shard.generation) : nullptr);
-  if (entry == nullptr) {
+  const auto* entry = static_cast<const Entry*>(hint != nullptr ? hint->GetEntry() : nullptr);
+  if (entry == nullptr || entry->key != key || !entry->object) {
     const auto found = shard.entries.find(key);
-    if (found == shard.entries.end()) return nullptr;
-    entry = &found->second;
-    if (hint != nullptr) hint->RecordEntry(shard.generation, entry, entry->object.get());
+    if (found == shard.entries.end()) {
+      if (hint != nullptr) hint->RecordEntry(nullptr, nullptr);
+      return nullptr;
+    }
+    entry = found->second;
   }
+  if (hint != nullptr) hint->RecordEntry(entry, entry->object.get());
   if (entry->was_used == 0) entry->was_used = 1;
   return entry->object;
 }
 
 void Cache::Prefetch(std::span<const CacheKey> keys) {
-  for (const CacheKey& key : keys) {
-    Shard& shard = GetShard(key);
-    const std::lock_guard lock(shard.mutex);
-    shard.entries.prefetch(key);
-  }
-  for (const CacheKey& key : keys) {
-    Shard& shard = GetShard(key);
-    const std::lock_guard lock(shard.mutex);
-    const auto found = shard.entries.find(key);
-    if (found == shard.entries.end()) continue;
-    PrefetchBytes(found->second.object.get(), kCachedObjectBytes, -kControlBlockBytes);
+  for (int depth = 0; depth < 3; ++depth) {
+    for (const CacheKey& key : keys) {
+      Shard& shard = GetShard(key);
+      const std::lock_guard lock(shard.mutex);
+      if (depth == 0) {
+        shard.entries.prefetch(key);
+      } else if (const auto found = shard.entries.find(key); found != shard.entries.end()) {
+        depth == 1
+            ? PrefetchBytes(found->second, sizeof(Entry))
+            : PrefetchBytes(found->second->object.get(), kCachedObjectBytes, -kControlBlockBytes);
+      }
+    }
   }
 }
 
-void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes) {
+void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes,
+                         const CacheHint* hint) {
   const uint64_t bytes = object_bytes + kEntryOverheadBytes;
   if (bytes > shard_capacity_bytes_) return;
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
-  ++shard.generation;
-  const auto [entry, is_new] = shard.entries.try_emplace(key);
-  if (is_new) shard.eviction_queue.push_back(key);
-  shard.used_bytes += bytes - entry->second.bytes;
-  entry->second.object.swap(object);
-  entry->second.bytes = bytes;
+  Entry*& entry = shard.entries[key];
+  if (entry == nullptr) {
+    if (shard.free_entries.empty()) shard.free_entries.emplace_back();
+    entry = &shard.free_entries.front();
+    entry->key = key;
+    MoveFrontToBack(shard.free_entries, shard.eviction_queue);
+  }
+  shard.used_bytes += bytes - entry->bytes;
+  entry->object.swap(object);
+  entry->bytes = bytes;
+  if (hint != nullptr) hint->RecordEntry(entry, entry->object.get());
   EvictExcess(shard);
 }
 
@@ -69,15 +83,15 @@ void Cache::SetCapacityPercent(uint32_t percent) {
 
 void Cache::EvictExcess(Shard& shard) {
   while (shard.used_bytes > shard_capacity_bytes_) {
-    const auto oldest = shard.entries.find(shard.eviction_queue.front());
-    shard.eviction_queue.pop_front();
-    if (oldest->second.was_used != 0) {
-      oldest->second.was_used = 0;
-      shard.eviction_queue.push_back(oldest->first);
+    Entry& oldest = shard.eviction_queue.front();
+    if (oldest.was_used != 0) {
+      oldest.was_used = 0;
+      MoveFrontToBack(shard.eviction_queue, shard.eviction_queue);
     } else {
-      shard.used_bytes -= oldest->second.bytes;
-      shard.entries.erase(oldest);
-      ++shard.generation;
+      shard.used_bytes -= oldest.bytes;
+      shard.entries.erase(oldest.key);
+      oldest = {};
+      MoveFrontToBack(shard.eviction_queue, shard.free_entries);
     }
   }
 }

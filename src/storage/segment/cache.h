@@ -4,7 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -39,13 +39,13 @@ class Cache {
 
   // Replaces the object that has `key`, if there is one.
   template <typename T>
-  std::shared_ptr<const T> Insert(CacheKey key, T object) {
+  std::shared_ptr<const T> Insert(CacheKey key, T object, const CacheHint* hint = nullptr) {
     auto shared = std::make_shared<const T>(std::move(object));
-    InsertObject(key, shared, shared->GetAllocatedBytes());
+    InsertObject(key, shared, shared->GetAllocatedBytes(), hint);
     return shared;
   }
 
-  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for three
+  // Prepares for a Find() of each of `keys`, which have no hints. Each Find() alone waits for four
   // dependent loads from memory; this makes the loads of all keys overlap.
   void Prefetch(std::span<const CacheKey> keys);
 
@@ -54,7 +54,9 @@ class Cache {
  private:
   static constexpr size_t kShardCount = 8;
 
+  // It never moves and is never freed, so a hint may point to it. A free one has no object.
   struct Entry {
+    CacheKey key;
     std::shared_ptr<const void> object;
     uint64_t bytes : 63 = 0;
     mutable uint64_t was_used : 1 = 0;
@@ -62,15 +64,16 @@ class Cache {
 
   struct alignas(64) Shard {
     std::mutex mutex;
-    uint64_t generation = 1;  // See CacheHint.
-    absl::flat_hash_map<CacheKey, Entry> entries;
-    std::deque<CacheKey> eviction_queue;
+    absl::flat_hash_map<CacheKey, Entry*> entries;
+    std::list<Entry> eviction_queue;
+    std::list<Entry> free_entries;
     uint64_t used_bytes = 0;
   };
 
   Shard& GetShard(CacheKey key);
   std::shared_ptr<const void> FindObject(CacheKey key, const CacheHint* hint);
-  void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes);
+  void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes,
+                    const CacheHint* hint);
   void EvictExcess(Shard& shard);  // Requires the shard's lock.
 
   const uint64_t capacity_bytes_;

@@ -3,7 +3,24 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/cpu_dispatch.h"
+
 namespace nyala::storage {
+namespace {
+
+// Returns their number.
+template <typename Accepts>
+NYALA_VECTORIZED size_t WriteAcceptedIndexes(std::span<const Fingerprint> probes, Accepts accepts,
+                                             uint32_t* __restrict indexes) {
+  size_t count = 0;
+  for (size_t index = 0; index < probes.size(); ++index) {
+    indexes[count] = index;
+    count += accepts(probes[index]) ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace
 
 void FingerprintIndex::Reserve(size_t row_count) {
   constexpr size_t kMaxRowsPerBucket = 2;
@@ -27,19 +44,38 @@ void FingerprintIndex::Clear() {
   words_.Clear();
 }
 
-void FingerprintIndex::ListMatches(std::span<const Fingerprint> fingerprints,
-                                   PodBuffer<uint32_t>& indexes) const {
-  indexes.Resize(fingerprints.size());
-  uint32_t* __restrict candidates = indexes.data();
-  size_t count = 0;
-  for (uint32_t index = 0; index < fingerprints.size(); ++index) {
-    candidates[count] = index;
-    count += MayContain(fingerprints[index]) ? 1 : 0;
-  }
-  indexes.Resize(count);
-  KeepIf(indexes, [&](uint32_t index) {
-    return FindRow(fingerprints[index], [](uint32_t /*row*/) { return true; }).has_value();
+void FingerprintIndex::ListCandidates(std::span<const Fingerprint> probes,
+                                      PodBuffer<uint32_t>& probe_rows) const {
+  probe_rows.Resize(probes.size());
+  // The members are copied, because the loop's stores could otherwise change them.
+  const auto may_contain = [words = words_.data(), shift = bucket_shift_](Fingerprint probe) {
+    return (~words[(probe >> shift) / kBucketsPerWord] & SelectBits(probe)) == 0;
+  };
+  probe_rows.Resize(WriteAcceptedIndexes(probes, may_contain, probe_rows.data()));
+}
+
+void FingerprintIndex::ListMatches(std::span<const Fingerprint> probes,
+                                   std::span<const uint32_t> probe_rows,
+                                   PodBuffer<FingerprintMatch>& matches) const {
+  matches.Clear();
+  if (probe_rows.empty()) return;
+  // Each round follows every remaining chain by one entry.
+  PodBuffer<FingerprintMatch> cursors(probe_rows.size());
+  std::ranges::transform(probe_rows, cursors.data(), [&](uint32_t row) {
+    return FingerprintMatch{row, heads_[SelectBucket(probes[row])]};
   });
+  while (true) {
+    KeepIf(cursors, [](FingerprintMatch cursor) { return cursor.indexed_row != kNoRow; });
+    if (cursors.empty()) return;
+    FingerprintMatch* next = matches.Extend(cursors.size());
+    for (FingerprintMatch& cursor : cursors) {
+      const Entry entry = entries_[cursor.indexed_row];
+      *next = cursor;
+      next += entry.fingerprint == probes[cursor.probe_row] ? 1 : 0;
+      cursor.indexed_row = entry.next_row;
+    }
+    matches.Resize(next - matches.data());
+  }
 }
 
 }  // namespace nyala::storage

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "storage/pod_buffer.h"
 
@@ -14,6 +15,12 @@ using Fingerprint = uint32_t;
 
 // `key_hash` is from HashKey().
 inline Fingerprint GetFingerprint(uint64_t key_hash) { return static_cast<Fingerprint>(key_hash); }
+
+// Two rows with one fingerprint.
+struct FingerprintMatch {
+  uint32_t probe_row;
+  uint32_t indexed_row;
+};
 
 // A chained hash table of rows, numbered in the order of their addition, behind a Bloom filter.
 class FingerprintIndex {
@@ -26,9 +33,20 @@ class FingerprintIndex {
     entries_.Append({fingerprint, kNoRow});
     LinkRow(entries_.size() - 1);
   }
+  // Numbers a row that is never found.
+  void SkipRow(Fingerprint fingerprint) { entries_.Append({fingerprint, kSkippedRow}); }
 
-  // Numbers a row that FindRow() never returns.
-  void SkipRow() { entries_.Append({0, kSkippedRow}); }
+  Fingerprint GetRowFingerprint(size_t row) const { return entries_[row].fingerprint; }
+
+  // Prepares for FindRow() or AddRow().
+  void PrefetchBucket(Fingerprint fingerprint) const {
+    __builtin_prefetch(&words_[SelectBucket(fingerprint) / kBucketsPerWord]);
+    __builtin_prefetch(&heads_[SelectBucket(fingerprint)]);
+  }
+
+  bool MayContain(Fingerprint fingerprint) const {
+    return (~words_[SelectBucket(fingerprint) / kBucketsPerWord] & SelectBits(fingerprint)) == 0;
+  }
 
   // Returns a row with `fingerprint` for which is_match(row) is true.
   template <typename IsMatch>
@@ -41,8 +59,12 @@ class FingerprintIndex {
     return std::nullopt;
   }
 
-  // Replaces `indexes` with the indexes of those `fingerprints` that a row has.
-  void ListMatches(std::span<const Fingerprint> fingerprints, PodBuffer<uint32_t>& indexes) const;
+  // A join has two steps, each of which overlaps its cache misses. The first replaces `probe_rows`
+  // with the indexes of the `probes` that pass the Bloom filter. The second replaces `matches` with
+  // every match of `probe_rows`, in any order.
+  void ListCandidates(std::span<const Fingerprint> probes, PodBuffer<uint32_t>& probe_rows) const;
+  void ListMatches(std::span<const Fingerprint> probes, std::span<const uint32_t> probe_rows,
+                   PodBuffer<FingerprintMatch>& matches) const;
 
  private:
   static constexpr uint32_t kNoRow = ~uint32_t{0};
@@ -57,9 +79,6 @@ class FingerprintIndex {
   size_t SelectBucket(Fingerprint fingerprint) const { return fingerprint >> bucket_shift_; }
   static uint64_t SelectBits(Fingerprint fingerprint) {
     return uint64_t{1} << (fingerprint & 63) | uint64_t{1} << (fingerprint >> 6 & 63);
-  }
-  bool MayContain(Fingerprint fingerprint) const {
-    return (~words_[SelectBucket(fingerprint) / kBucketsPerWord] & SelectBits(fingerprint)) == 0;
   }
   void LinkRow(size_t row) {
     Entry& entry = entries_[row];

@@ -26,8 +26,8 @@ absl::Status SegmentFile::Finish() {
 }
 
 SegmentRef SegmentFile::GetSegment(const PendingSegment& pending) const {
-  return std::make_shared<Segment>(
-      Segment{pending.summary, extents_[pending.extent_index], pending.cache_id});
+  return std::make_shared<Segment>(Segment{pending.summary, extents_[pending.extent_index],
+                                           pending.cache_id, pending.index_hint});
 }
 
 }  // namespace nyala::storage

@@ -19,6 +19,7 @@ class SegmentFile {
     SegmentSummary summary;
     size_t extent_index = 0;
     uint64_t cache_id = 0;
+    CacheHint index_hint;
   };
 
   explicit SegmentFile(ExtentStore& store) : writer_(store.CreateFileWriter()) {}

@@ -39,6 +39,7 @@ struct ByteRange {
 struct ChunkEntry {
   ByteRange bytes;
   uint32_t stripe_index = 0;
+  CacheHint hint;
 };
 
 struct BlockEntry {
@@ -53,6 +54,7 @@ struct BlockEntry {
   ByteRange filter;               // Empty in history.
   ByteRange directory;
   CacheHint directory_hint;
+  CacheHint marks_hint;
 };
 
 struct StoredColumn {
@@ -98,8 +100,11 @@ struct BlockDirectory {
   struct Column {
     ValueRange range;  // Not for system columns.
     uint32_t first_page = 0;
-    uint32_t page_count = 0;
-    CacheHint page_hint;  // Of the codes of its page, if it has only one.
+    uint16_t page_count = 0;
+    mutable uint8_t scan_count = 0;  // Accessed atomically. It stops at a small number.
+    // Of its decoded page and that page's codes, if it has only one. While that is not cached, the
+    // array is the column's part of a cached chunk.
+    CacheHint page_hint;
   };
 
   // Returns nullopt if `bytes` is malformed.
@@ -113,6 +118,11 @@ struct BlockDirectory {
     return {pages.data() + columns[column].first_page, columns[column].page_count};
   }
 
+  // Of all its pages, without a checksum.
+  ByteRange GetColumnRange(uint32_t column) const {
+    const uint64_t offset = GetPages(column).front().bytes.offset;
+    return {offset, static_cast<uint32_t>(GetPages(column).back().bytes.GetEnd() - offset)};
+  }
   const CacheHint* FindPageHint(uint32_t column) const {
     return columns[column].page_count == 1 ? &columns[column].page_hint : nullptr;
   }
@@ -124,7 +134,6 @@ struct BlockDirectory {
 
   std::vector<Column> columns;
   std::vector<PageEntry> pages;
-  mutable bool was_scanned = false;  // Accessed atomically.
 };
 
 }  // namespace nyala::storage

@@ -1,6 +1,7 @@
 #include "storage/segment/segment_marks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -9,60 +10,71 @@ namespace {
 
 // A newer block that spans more older blocks than this is divided among them by its keys.
 constexpr size_t kMaxJoinedBlockRatio = 8;
+// Bounds the memory of a join with an older block that spans many newer ones.
+constexpr size_t kMaxJoinedRowCount = 16'384;
 
-// Two segments share no key if the ranges of any key column are disjoint, as those of an event time
-// often are.
-bool MayShareKeys(const schema::Schema& schema, const SegmentIndex& left,
-                  const SegmentIndex& right) {
+const ValueRange* FindValueRange(const SegmentIndex& index, const schema::Column& column) {
+  const std::optional<uint32_t> position = index.FindColumn(column.id);
+  return position ? &index.columns[*position].range : nullptr;
+}
+
+// Two sets of rows share no key if the ranges of any key column are disjoint, as those of an event
+// time often are. find_newer_range(column_index) returns null if the range is not known.
+template <typename FindNewerRange>
+bool MayShareKeys(const schema::Schema& schema, const SegmentIndex& older,
+                  FindNewerRange find_newer_range) {
   return std::ranges::all_of(schema.key_column_indexes(), [&](uint32_t column_index) {
-    const schema::ColumnId id = schema.column(column_index).id;
-    const std::optional<uint32_t> left_position = left.FindColumn(id);
-    const std::optional<uint32_t> right_position = right.FindColumn(id);
-    return !left_position || !right_position ||
-           left.columns[*left_position].range.OverlapsValues(right.columns[*right_position].range);
+    const ValueRange* older_range = FindValueRange(older, schema.column(column_index));
+    const ValueRange* newer_range = find_newer_range(column_index);
+    return older_range == nullptr || newer_range == nullptr ||
+           older_range->OverlapsValues(*newer_range);
   });
+}
+
+// The loads of all matches overlap, which those between the comparisons of their keys would not.
+void PrefetchKeys(const ColumnVector& keys, std::span<const FingerprintMatch> matches) {
+  for (const FingerprintMatch match : matches) {
+    __builtin_prefetch(keys.GetEntry(match.probe_row).data());
+  }
 }
 
 }  // namespace
 
-// Collects the ends of the rows of one block.
+// Collects the new marks of one block. It reads nothing of the block until that is needed.
 struct MarkFinder::BlockProbe {
+  // Sets `fingerprints` and `is_marked`.
+  absl::Status LoadFingerprints() {
+    if (std::exchange(has_fingerprints, true)) return absl::OkStatus();
+    is_marked.Resize(block.row_count);
+    std::ranges::fill(is_marked, 0);
+    for (const uint16_t row : known_rows) is_marked[row] = 1;
+    fingerprints.Clear();
+    return reader.AppendFingerprints(block, 0, block.row_count, fingerprints);
+  }
+
   absl::Status LoadKeys() {
     if (keys) return absl::OkStatus();
     NYALA_ASSIGN_OR_RETURN(keys, reader.GetSystemPage(block, kKeyColumn));
     return absl::OkStatus();
   }
 
-  bool IsMarked(uint32_t row) const { return !ends.empty() && ends[row] != kNeverSuperseded; }
-
   // Newer data is probed oldest first, so a row's first mark is final.
-  void MarkRow(uint32_t row, Timestamp end) {
-    if (end == kNeverSuperseded || IsMarked(row)) return;
-    if (ends.empty()) std::fill_n(ends.Extend(block.row_count), block.row_count, kNeverSuperseded);
-    ends[row] = end;
-    ++mark_count;
-  }
-
-  BlockMarks CollectMarks(Timestamp complete_through) const {
-    BlockMarks marks{.complete_through = complete_through};
-    if (mark_count == 0) return marks;
-    marks.rows.Resize(mark_count);
-    marks.ends.Resize(mark_count);
-    for (size_t row = 0, index = 0; index < mark_count; ++row) {
-      marks.rows[index] = row;
-      marks.ends[index] = ends[row];
-      index += ends[row] != kNeverSuperseded ? 1 : 0;
-    }
-    marks.max_end = std::ranges::max(marks.ends);
-    return marks;
+  void MarkRowIfKeyEquals(uint32_t row, std::string_view key, Timestamp end) {
+    if (is_marked[row] != 0 || keys->GetEntry(row) != key) return;
+    is_marked[row] = 1;
+    added.rows.Append(row);
+    added.ends.Append(end);
+    added.max_end = std::max(added.max_end, end);
   }
 
   SegmentReader& reader;
   const BlockEntry& block;
-  bool is_indexed = false;  // In MarkFinder::fingerprint_index_.
+  std::span<const uint16_t> known_rows;
+  PodBuffer<Fingerprint>& fingerprints;
+  PodBuffer<uint8_t>& is_marked;
+  bool has_fingerprints = false;
   SegmentReader::PageRef keys;
-  size_t mark_count = 0;
-  PodBuffer<Timestamp> ends;  // Of every row, once one is marked.
+  BlockMarks added;
 };
 
 void BlockMarks::MaskRows(Timestamp timestamp, uint8_t* mask) const {
@@ -77,6 +89,11 @@ void BlockMarks::MaskRows(Timestamp timestamp, uint8_t* mask) const {
   }
 }
 
+size_t BlockMarks::CountRows(Timestamp timestamp) const {
+  if (timestamp >= max_end) return rows.size();
+  return std::ranges::count_if(ends, [=](Timestamp end) { return end <= timestamp; });
+}
+
 absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t segment_index,
                                                                        const BlockEntry& block,
                                                                        Timestamp timestamp) {
@@ -87,97 +104,161 @@ absl::StatusOr<std::shared_ptr<const BlockMarks>> MarkFinder::GetMarks(size_t se
 
   Cache& cache = contents_.resources->caches.metadata;
   const CacheKey key = reader.cache_keys().GetMarksKey(block);
-  std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key);
+  std::shared_ptr<const BlockMarks> known = cache.Find<BlockMarks>(key, &block.marks_hint);
   const Timestamp complete_through = known ? known->GetCompleteThrough() : segment_timestamp;
   if (complete_through >= timestamp) return known;
 
-  BlockProbe probe{reader, block};
-  const size_t known_count = known ? known->rows.size() : 0;
-  for (size_t index = 0; index < known_count; ++index) {
-    probe.MarkRow(known->rows[index], known->ends[index]);
+  BlockProbe probe{reader, block, {}, fingerprints_, is_marked_};
+  if (known) probe.known_rows = known->rows;
+  NYALA_RETURN_IF_ERROR(ProbeSegments(segment_index, complete_through, probe));
+  for (size_t index = 0; index < contents_.memtables.size(); ++index) {
+    if (contents_.memtables[index].last_timestamp <= complete_through) continue;
+    NYALA_RETURN_IF_ERROR(ProbeMemtable(index, probe));
   }
-  NYALA_RETURN_IF_ERROR(reader.ReadFingerprints(block, fingerprints_));
-  for (size_t newer_index = segment_index + 1; newer_index < live_readers_.size(); ++newer_index) {
-    if (live_readers_[newer_index].segment().summary.max_timestamp <= complete_through) continue;
-    NYALA_RETURN_IF_ERROR(ProbeSegment(newer_index, probe));
-  }
-  for (const MemtablePrefix& prefix : contents_.memtables) {
-    if (prefix.last_timestamp <= complete_through) continue;
-    NYALA_RETURN_IF_ERROR(ProbeMemtable(prefix, probe));
-  }
-  if (known && probe.mark_count == known_count) {
+  if (known && probe.added.rows.empty()) {
     std::atomic_ref(known->complete_through).store(contents_.last_timestamp);
     return known;
   }
-  return cache.Insert(key, probe.CollectMarks(contents_.last_timestamp));
+
+  BlockMarks marks{.complete_through = contents_.last_timestamp};
+  marks.rows.Reserve(probe.known_rows.size() + probe.added.rows.size());
+  marks.ends.Reserve(probe.known_rows.size() + probe.added.rows.size());
+  for (const BlockMarks* part : {known.get(), &std::as_const(probe.added)}) {
+    if (part == nullptr || part->rows.empty()) continue;
+    marks.rows.AppendAll(part->rows);
+    marks.ends.AppendAll(part->ends);
+    marks.max_end = std::max(marks.max_end, part->max_end);
+  }
+  block.marks_hint.RecordArray(marks.rows);
+  return cache.Insert(key, std::move(marks), &block.marks_hint);
 }
 
-absl::Status MarkFinder::ProbeSegment(size_t newer_index, BlockProbe& probe) {
-  SegmentReader& newer = live_readers_[newer_index];
-  NYALA_RETURN_IF_ERROR(newer.LoadIndex());
-  if (!MayShareKeys(*contents_.schema, probe.reader.index(), newer.index()))
-    return absl::OkStatus();
-  const std::span<const BlockEntry> blocks = newer.index().blocks;
-  for (const BlockEntry& block : blocks.subspan(newer.index().FindBlock(probe.block.first_key))) {
-    if (block.first_key > probe.block.last_key) break;
-    NYALA_RETURN_IF_ERROR(ProbeBlock(newer_index, block, probe));
+absl::Status MarkFinder::ProbeSegments(size_t segment_index, Timestamp complete_through,
+                                       BlockProbe& probe) {
+  const schema::Schema& schema = *contents_.schema;
+  newer_rows_.clear();
+  newer_fingerprints_.Clear();
+  for (SegmentReader& newer : live_readers_.subspan(segment_index + 1)) {
+    if (newer.segment().summary.max_timestamp <= complete_through) continue;
+    NYALA_RETURN_IF_ERROR(newer.LoadIndex());
+    const auto find_range = [&](uint32_t column_index) {
+      return FindValueRange(newer.index(), schema.column(column_index));
+    };
+    if (!MayShareKeys(schema, probe.reader.index(), find_range)) continue;
+    const std::span<const BlockEntry> blocks = newer.index().blocks;
+    for (const BlockEntry& block : blocks.subspan(newer.index().FindBlock(probe.block.first_key))) {
+      if (block.first_key > probe.block.last_key) break;
+      NYALA_RETURN_IF_ERROR(AddNewerRows(newer, block, probe));
+      if (newer_fingerprints_.size() >= kMaxJoinedRowCount) {
+        NYALA_RETURN_IF_ERROR(JoinNewerRows(probe));
+      }
+    }
   }
-  return absl::OkStatus();
+  return JoinNewerRows(probe);
 }
 
-absl::Status MarkFinder::ProbeBlock(size_t newer_index, const BlockEntry& newer_block,
-                                    BlockProbe& probe) {
-  SegmentReader& newer = live_readers_[newer_index];
-  NewerBlock& loaded = newer_blocks_[newer_index];
-  if (std::exchange(loaded.entry, &newer_block) != &newer_block) {
-    NYALA_RETURN_IF_ERROR(newer.ReadFingerprints(newer_block, loaded.fingerprints));
-  }
-  std::span<const Fingerprint> fingerprints = loaded.fingerprints;
+absl::Status MarkFinder::AddNewerRows(SegmentReader& newer, const BlockEntry& newer_block,
+                                      BlockProbe& probe) {
   uint32_t first_row = 0;
+  uint32_t end_row = newer_block.row_count;
   if (probe.reader.index().blocks.size() > kMaxJoinedBlockRatio * newer.index().blocks.size()) {
     NYALA_ASSIGN_OR_RETURN(const auto keys, newer.GetSystemPage(newer_block, kKeyColumn));
     first_row = keys->FindLowerBound(probe.block.first_key);
-    const uint32_t end_row = keys->FindLowerBound(probe.block.last_key + '\0', first_row);
-    fingerprints = fingerprints.subspan(first_row, end_row - first_row);
-    if (fingerprints.empty()) return absl::OkStatus();
+    end_row = keys->FindLowerBound(probe.block.last_key, first_row);
+    if (end_row < keys->row_count && keys->GetEntry(end_row) == probe.block.last_key) ++end_row;
+    if (first_row == end_row) return absl::OkStatus();
   }
-  if (!std::exchange(probe.is_indexed, true)) {
-    fingerprint_index_.Clear();
-    fingerprint_index_.Reserve(fingerprints_.size());
-    for (const Fingerprint fingerprint : fingerprints_) fingerprint_index_.AddRow(fingerprint);
-  }
-  fingerprint_index_.ListMatches(fingerprints, matches_);
-  if (matches_.empty()) return absl::OkStatus();
+  newer_rows_.push_back(
+      {&newer, &newer_block, first_row, static_cast<uint32_t>(newer_fingerprints_.size())});
+  return newer.AppendFingerprints(newer_block, first_row, end_row, newer_fingerprints_);
+}
 
-  NYALA_RETURN_IF_ERROR(probe.LoadKeys());
-  NYALA_ASSIGN_OR_RETURN(const auto directory, newer.GetDirectory(newer_block));
-  NYALA_ASSIGN_OR_RETURN(const auto keys, newer.GetSystemPage(*directory, kKeyColumn));
-  NYALA_ASSIGN_OR_RETURN(const auto begins, newer.GetSystemPage(*directory, kBeginColumn));
-  NYALA_ASSIGN_OR_RETURN(const auto spans, newer.GetSystemPage(*directory, kSpanColumn));
-  for (const uint32_t index : matches_) {
-    const uint32_t newer_row = first_row + index;
-    const auto has_key = [&](uint32_t row) {
-      return probe.keys->GetEntry(row) == keys->GetEntry(newer_row);
-    };
-    if (const auto row = fingerprint_index_.FindRow(fingerprints[index], has_key)) {
-      probe.MarkRow(*row, static_cast<Timestamp>(begins->GetInteger(newer_row)) -
-                              spans->GetInteger(newer_row));
+absl::Status MarkFinder::JoinNewerRows(BlockProbe& probe) {
+  if (newer_rows_.empty()) return absl::OkStatus();
+  NYALA_RETURN_IF_ERROR(probe.LoadFingerprints());
+
+  // Indexing a row costs several times as much as probing for it.
+  const bool indexes_older_rows = fingerprints_.size() < newer_fingerprints_.size();
+  const auto& indexed = indexes_older_rows ? fingerprints_ : newer_fingerprints_;
+  const auto& probes = indexes_older_rows ? newer_fingerprints_ : fingerprints_;
+  fingerprint_index_.Clear();
+  fingerprint_index_.Reserve(indexed.size());
+  for (const Fingerprint fingerprint : indexed) fingerprint_index_.AddRow(fingerprint);
+  fingerprint_index_.ListCandidates(probes, candidates_);
+  fingerprint_index_.ListMatches(probes, candidates_, matches_);
+  if (indexes_older_rows) {
+    for (FingerprintMatch& match : matches_) std::swap(match.probe_row, match.indexed_row);
+  }
+  KeepIf(matches_, [&](FingerprintMatch match) { return is_marked_[match.probe_row] == 0; });
+
+  std::span<FingerprintMatch> remaining = matches_;
+  for (size_t index = 0; !remaining.empty(); ++index) {
+    const auto& [newer, block, first_row, offset] = newer_rows_[index];
+    const uint32_t end_offset =
+        index + 1 < newer_rows_.size() ? newer_rows_[index + 1].offset : newer_fingerprints_.size();
+    const auto end =
+        std::partition(remaining.begin(), remaining.end(),
+                       [=](FingerprintMatch match) { return match.indexed_row < end_offset; });
+    const std::span matches(remaining.begin(), end);
+    remaining = remaining.subspan(matches.size());
+    if (matches.empty()) continue;
+
+    NYALA_RETURN_IF_ERROR(probe.LoadKeys());
+    PrefetchKeys(*probe.keys, matches);
+    NYALA_ASSIGN_OR_RETURN(const auto directory, newer->GetDirectory(*block));
+    NYALA_ASSIGN_OR_RETURN(const auto keys, newer->GetSystemPage(*directory, kKeyColumn));
+    NYALA_ASSIGN_OR_RETURN(const auto begins, newer->GetSystemPage(*directory, kBeginColumn));
+    NYALA_ASSIGN_OR_RETURN(const auto spans, newer->GetSystemPage(*directory, kSpanColumn));
+    for (const FingerprintMatch match : matches) {
+      const uint32_t row = match.indexed_row - offset + first_row;
+      probe.MarkRowIfKeyEquals(
+          match.probe_row, keys->GetEntry(row),
+          static_cast<Timestamp>(begins->GetInteger(row)) - spans->GetInteger(row));
     }
   }
+  newer_rows_.clear();
+  newer_fingerprints_.Clear();
   return absl::OkStatus();
 }
 
-absl::Status MarkFinder::ProbeMemtable(const MemtablePrefix& prefix, BlockProbe& probe) {
-  const auto lock_index = [&] { return prefix.memtable->LockVersionIndex(prefix.version_count); };
-  lock_index().index.fingerprints().ListMatches(fingerprints_, matches_);
-  KeepIf(matches_, [&](uint32_t row) { return !probe.IsMarked(row); });
-  if (matches_.empty()) return absl::OkStatus();
+absl::Status MarkFinder::ProbeMemtable(size_t memtable_index, BlockProbe& probe) {
+  const MemtablePrefix& prefix = contents_.memtables[memtable_index];
+  const schema::Schema& schema = *prefix.memtable->schema();
+  memtable_key_ranges_.resize(contents_.memtables.size());
+  std::vector<std::optional<ValueRange>>& key_ranges = memtable_key_ranges_[memtable_index];
+  if (key_ranges.empty()) {
+    const auto locked = prefix.LockScanIndex();
+    key_ranges.reserve(schema.key_column_indexes().size());
+    for (const uint32_t column_index : schema.key_column_indexes()) {
+      key_ranges.push_back(locked.columns.FindValueRange(column_index));
+    }
+  }
+  const auto find_range = [&](uint32_t column_index) {
+    const std::optional<ValueRange>& range = key_ranges[schema.slot(column_index).position];
+    return range ? &*range : nullptr;
+  };
+  if (!MayShareKeys(schema, probe.reader.index(), find_range)) return absl::OkStatus();
 
-  NYALA_RETURN_IF_ERROR(probe.LoadKeys());  // May block, so the lock is not held.
-  const auto locked = lock_index();
-  for (const uint32_t row : matches_) {
-    probe.MarkRow(row,
-                  locked.index.FindFirstTimestamp(probe.keys->GetEntry(row), fingerprints_[row]));
+  // Reading the block may wait for the disk, so the memtable is not locked meanwhile.
+  NYALA_RETURN_IF_ERROR(probe.LoadFingerprints());
+  PodBuffer<const Version*> versions;
+  {
+    const auto locked = prefix.LockScanIndex();
+    locked.keys.fingerprints().ListCandidates(fingerprints_, candidates_);
+    KeepIf(candidates_, [&](uint32_t row) { return is_marked_[row] == 0; });
+    locked.keys.fingerprints().ListMatches(fingerprints_, candidates_, matches_);
+    if (matches_.empty()) return absl::OkStatus();
+    versions.Resize(matches_.size());
+    for (size_t index = 0; index < matches_.size(); ++index) {
+      versions[index] = locked.keys.versions()[matches_[index].indexed_row];
+      PrefetchBytes(versions[index], 2 * sizeof(Version));
+    }
+  }
+  NYALA_RETURN_IF_ERROR(probe.LoadKeys());
+  PrefetchKeys(*probe.keys, matches_);
+  for (size_t index = 0; index < matches_.size(); ++index) {
+    probe.MarkRowIfKeyEquals(matches_[index].probe_row, versions[index]->key(),
+                             versions[index]->timestamp);
   }
   return absl::OkStatus();
 }

@@ -2,14 +2,14 @@
 // With them a scan reads each segment by itself, without comparing keys.
 //
 // A mark is a fact about the tablet's history, not about its files, so it stays true through the
-// flushes and compactions of newer data. The first scan that needs a block's marks computes them,
-// later ones add only what was written since, and they live in the cache. Followers, and tables
-// that nobody scans, never compute any. Keys are joined by their fingerprints, and decoded only
-// where those match. See journal/first-scans.md.
+// flushes and compactions of newer data. Marks live in the cache. The ScanPreparer extends them as
+// rows are written, and a scan adds only what is newer than that. Keys are joined by their
+// fingerprints, and decoded only where those match. See journal/merge-on-write.md.
 #pragma once
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,6 +24,7 @@ struct BlockMarks {
   // Clears the byte of `mask` of each row that is superseded at `timestamp`.
   void MaskRows(Timestamp timestamp, uint8_t* mask) const;
 
+  size_t CountRows(Timestamp timestamp) const;
   size_t GetAllocatedBytes() const {
     return sizeof(*this) + rows.allocated_bytes() + ends.allocated_bytes();
   }
@@ -34,7 +35,7 @@ struct BlockMarks {
   // cached object; any of the values that concurrent scans store is true.
   mutable Timestamp complete_through = 0;
   Timestamp max_end = 0;
-  PodBuffer<uint16_t> rows;
+  PodBuffer<uint16_t> rows;   // Distinct, and in any order.
   PodBuffer<Timestamp> ends;  // Of each of `rows`.
 };
 
@@ -42,7 +43,7 @@ struct BlockMarks {
 class MarkFinder {
  public:
   MarkFinder(const TabletContents& contents, std::span<SegmentReader> live_readers)
-      : contents_(contents), live_readers_(live_readers), newer_blocks_(live_readers.size()) {}
+      : contents_(contents), live_readers_(live_readers) {}
 
   // Returns marks that are complete through `timestamp`, which is at most
   // contents.last_timestamp, or null if nothing is newer than the segment.
@@ -53,24 +54,32 @@ class MarkFinder {
  private:
   struct BlockProbe;
 
-  // The last block of a newer segment that was probed for.
-  struct NewerBlock {
-    const BlockEntry* entry = nullptr;
-    PodBuffer<Fingerprint> fingerprints;
+  // Consecutive rows of a newer block, whose fingerprints start at `offset` in newer_fingerprints_.
+  struct NewerRows {
+    SegmentReader* reader;
+    const BlockEntry* block;
+    uint32_t first_row;
+    uint32_t offset;
   };
 
-  absl::Status ProbeSegment(size_t newer_index, BlockProbe& probe);
-  absl::Status ProbeBlock(size_t newer_index, const BlockEntry& newer_block, BlockProbe& probe);
-  absl::Status ProbeMemtable(const MemtablePrefix& prefix, BlockProbe& probe);
+  absl::Status ProbeSegments(size_t segment_index, Timestamp complete_through, BlockProbe& probe);
+  absl::Status AddNewerRows(SegmentReader& newer, const BlockEntry& newer_block, BlockProbe& probe);
+  absl::Status JoinNewerRows(BlockProbe& probe);
+  absl::Status ProbeMemtable(size_t memtable_index, BlockProbe& probe);
 
   const TabletContents& contents_;
   const std::span<SegmentReader> live_readers_;
-  std::vector<NewerBlock> newer_blocks_;  // By segment.
+  // For each memtable, once it is probed: the range of each key column, if that is known.
+  std::vector<std::vector<std::optional<ValueRange>>> memtable_key_ranges_;
 
-  // Of the block whose marks are being computed.
+  // Scratch space for the block whose marks are being computed.
   PodBuffer<Fingerprint> fingerprints_;
+  PodBuffer<uint8_t> is_marked_;
+  std::vector<NewerRows> newer_rows_;  // Oldest first.
+  PodBuffer<Fingerprint> newer_fingerprints_;
   FingerprintIndex fingerprint_index_;
-  PodBuffer<uint32_t> matches_;
+  PodBuffer<uint32_t> candidates_;
+  PodBuffer<FingerprintMatch> matches_;
 };
 
 }  // namespace nyala::storage

@@ -10,11 +10,17 @@ namespace {
 
 // Reading this much costs about as much as a second system call, so such a segment is read whole.
 constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
+// A device request costs about as much CPU time as reading and verifying this much more.
+constexpr uint64_t kRequestCostBytes = 64 * kKiB;
 // Bounds the error of an estimate from a page that holds one long string.
 constexpr size_t kMaxReservedBytes = 2 * kMiB;
 // The kernel's read-ahead caches a file in large units, which are twice as fast to copy. Near the
 // end of a segment it would load other tablets' extents. See journal/scan-copies.md.
 constexpr uint64_t kMinSequentialBytes = 2 * kMiB;
+
+const PodBuffer<char>& GetLargestArray(const ColumnVector& vector) {
+  return vector.codes.empty() ? vector.bytes : vector.codes;
+}
 
 }  // namespace
 
@@ -32,6 +38,15 @@ SegmentReader SegmentReader::CreateForSinglePass(const Segment& segment, Segment
   return reader;
 }
 
+absl::Status SegmentReader::ReadExtent(uint64_t offset, std::span<char> target, CacheMode mode) {
+  if (read_budget_bytes_ != nullptr) {
+    const uint64_t cost_bytes = target.size() + kRequestCostBytes;
+    if (cost_bytes > *read_budget_bytes_) return absl::ResourceExhaustedError("read budget spent");
+    *read_budget_bytes_ -= cost_bytes;
+  }
+  return segment_->extent->Read(offset, target, mode);
+}
+
 absl::Status SegmentReader::VerifyBytes(const ByteRange& range, std::string_view bytes) const {
   if (ComputeChecksum(bytes) == range.checksum) return absl::OkStatus();
   return MakeDataLossError("segment checksum mismatch", range.offset);
@@ -47,13 +62,13 @@ absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry) {
     return absl::OkStatus();
   }
   const CacheKey key = cache_keys().GetChunkKey(entry);
-  last_chunk_ = uses_caches_ ? caches_->pages.Find<Chunk>(key) : nullptr;
+  last_chunk_ = uses_caches_ ? caches_->pages.Find<Chunk>(key, &entry.hint) : nullptr;
   if (!last_chunk_) {
     if (!reads_chunks_) return absl::OkStatus();
     Chunk chunk{PodBuffer<char>(entry.bytes.size)};
-    NYALA_RETURN_IF_ERROR(segment_->extent->Read(entry.bytes.offset, chunk.bytes, cache_mode_));
+    NYALA_RETURN_IF_ERROR(ReadExtent(entry.bytes.offset, chunk.bytes, cache_mode_));
     NYALA_RETURN_IF_ERROR(VerifyBytes(entry.bytes, AsStringView(chunk.bytes)));
-    last_chunk_ = uses_caches_ ? caches_->pages.Insert(key, std::move(chunk))
+    last_chunk_ = uses_caches_ ? caches_->pages.Insert(key, std::move(chunk), &entry.hint)
                                : std::make_shared<const Chunk>(std::move(chunk));
   }
   held_chunks_.push_back({&entry, last_chunk_});
@@ -92,7 +107,7 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
         // Linux reads ahead only for a read that continues the previous one.
         cache_mode = CacheMode::kSequential;
         char first_byte = 0;
-        NYALA_RETURN_IF_ERROR(segment_->extent->Read(range.offset, {&first_byte, 1}, cache_mode));
+        NYALA_RETURN_IF_ERROR(ReadExtent(range.offset, {&first_byte, 1}, cache_mode));
       }
     }
     if (!buffer_ || std::exchange(is_buffer_shared_, false))
@@ -100,8 +115,7 @@ absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& ra
     buffer_offset_ = begin;
     buffer_->Clear();
     buffer_->Resize(end - buffer_offset_);
-    if (absl::Status status = segment_->extent->Read(buffer_offset_, *buffer_, cache_mode);
-        !status.ok()) {
+    if (absl::Status status = ReadExtent(buffer_offset_, *buffer_, cache_mode); !status.ok()) {
       buffer_->Clear();
       return status;
     }
@@ -120,6 +134,7 @@ absl::Status SegmentReader::LoadIndex() {
     segment_->index_hint.RecordArray(index_->blocks);
     PrefetchBytes(index_->columns.data(), index_->columns.size() * sizeof(StoredColumn));
     PrefetchBytes(index_->blocks.data(), sizeof(BlockEntry));
+    PrefetchBytes(index_->chunks.data(), index_->chunks.size() * sizeof(ChunkEntry));
     return absl::OkStatus();
   }
   const ByteRange range{segment_->GetSize() - summary.index_size, summary.index_size,
@@ -147,16 +162,27 @@ absl::StatusOr<BlockDirectory> SegmentReader::ReadDirectory(const BlockEntry& bl
   return *std::move(directory);
 }
 
+SegmentReader::DirectoryRef SegmentReader::FindCachedDirectory(const BlockEntry& block) const {
+  DirectoryRef directory = caches_->metadata.Find<BlockDirectory>(
+      cache_keys().GetRangeKey(block.directory), &block.directory_hint);
+  if (!directory) return nullptr;
+  const size_t column_count = directory->columns.size();
+  block.directory_hint.RecordArray(directory->columns);
+  PrefetchBytes(directory->columns.data(), column_count * sizeof(BlockDirectory::Column));
+  PrefetchBytes(directory->pages.data(), column_count * sizeof(PageEntry));
+  return directory;
+}
+
 absl::StatusOr<SegmentReader::DirectoryRef> SegmentReader::GetDirectory(const BlockEntry& block) {
-  const CacheKey key = cache_keys().GetRangeKey(block.directory);
-  if (auto cached = caches_->metadata.Find<BlockDirectory>(key, &block.directory_hint)) {
-    block.directory_hint.RecordArray(cached->columns);
-    PrefetchBytes(cached->columns.data(), cached->columns.size() * sizeof(BlockDirectory::Column));
-    PrefetchBytes(cached->pages.data(), cached->columns.size() * sizeof(PageEntry));
-    return cached;
-  }
+  if (DirectoryRef cached = FindCachedDirectory(block)) return cached;
   NYALA_ASSIGN_OR_RETURN(BlockDirectory directory, ReadDirectory(block));
-  return caches_->metadata.Insert(key, std::move(directory));
+  return caches_->metadata.Insert(cache_keys().GetRangeKey(block.directory), std::move(directory),
+                                  &block.directory_hint);
+}
+
+bool SegmentReader::IsInCachedChunk(const ByteRange& range) const {
+  const ChunkEntry* entry = index_->FindChunk(range);
+  return entry != nullptr && entry->hint.GetEntry() != nullptr;
 }
 
 absl::StatusOr<std::shared_ptr<const KeyFilter>> SegmentReader::GetKeyFilter(
@@ -183,13 +209,14 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
                                                               const CacheHint* hint) {
   const CacheKey key = cache_keys().GetRangeKey(page.bytes);
   if (auto cached = caches_->pages.Find<ColumnVector>(key, hint)) {
-    if (hint != nullptr) hint->RecordArray(cached->codes);
+    if (hint != nullptr) hint->RecordArray(GetLargestArray(*cached));
     return cached;
   }
   ColumnVector vector(index_->columns[column].is_integer);
   NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector));
   column < kSystemColumnCount ? vector.NarrowCodes() : vector.NarrowCodesOrFractions();
-  return caches_->pages.Insert(key, std::move(vector));
+  if (hint != nullptr) hint->RecordArray(GetLargestArray(vector));
+  return caches_->pages.Insert(key, std::move(vector), hint);
 }
 
 absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockEntry& block,
@@ -198,31 +225,25 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockE
   return GetSystemPage(*directory, column);
 }
 
-absl::Status SegmentReader::ReadFingerprints(const BlockEntry& block,
-                                             PodBuffer<Fingerprint>& output) {
-  output.Resize(block.row_count);
+absl::Status SegmentReader::AppendFingerprints(const BlockEntry& block, uint32_t first_row,
+                                               uint32_t end_row, PodBuffer<Fingerprint>& output) {
   if (block.fingerprints.size != 0) {
     NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.fingerprints));
-    std::memcpy(output.data(), bytes.data(), bytes.size());
+    std::memcpy(output.Extend(end_row - first_row), bytes.data() + first_row * sizeof(Fingerprint),
+                (end_row - first_row) * sizeof(Fingerprint));
     return absl::OkStatus();
   }
   NYALA_ASSIGN_OR_RETURN(const auto keys, GetSystemPage(block, kKeyColumn));
-  for (size_t row = 0; row < block.row_count; ++row) {
-    output[row] = GetFingerprint(HashKey(keys->GetEntry(row)));
+  for (size_t row = first_row; row < end_row; ++row) {
+    output.Append(GetFingerprint(HashKey(keys->GetEntry(row))));
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPageWithoutCaching(uint32_t column,
-                                                                            const PageEntry& page,
-                                                                            ColumnVector& scratch,
-                                                                            const CacheHint* hint) {
-  if (auto cached = caches_->pages.Find<ColumnVector>(cache_keys().GetRangeKey(page.bytes), hint))
-    return cached;
-  scratch.Clear();
-  scratch.is_integer = index_->columns[column].is_integer;
-  NYALA_RETURN_IF_ERROR(AppendPage(column, page, scratch));
-  return PageRef(PageRef(), &scratch);
+absl::Status SegmentReader::ReadPage(uint32_t column, const PageEntry& page, ColumnVector& output) {
+  output.Clear();
+  output.is_integer = index_->columns[column].is_integer;
+  return AppendPage(column, page, output);
 }
 
 absl::Status SegmentReader::ReadColumn(const BlockDirectory& directory, uint32_t column,

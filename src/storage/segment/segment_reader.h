@@ -46,17 +46,20 @@ class SegmentReader {
   }
   absl::StatusOr<PageRef> GetSystemPage(const BlockEntry& block, SystemColumn column);
 
-  // Replaces `output` with the fingerprints of the keys of a live block.
-  absl::Status ReadFingerprints(const BlockEntry& block, PodBuffer<Fingerprint>& output);
+  // Appends the fingerprints of the keys of the rows [first_row, end_row) of a live block.
+  absl::Status AppendFingerprints(const BlockEntry& block, uint32_t first_row, uint32_t end_row,
+                                  PodBuffer<Fingerprint>& output);
+  // These read nothing from the disk.
+  DirectoryRef FindCachedDirectory(const BlockEntry& block) const;
+  PageRef FindCachedPage(const PageEntry& page, const CacheHint* hint) const {
+    return caches_->pages.Find<ColumnVector>(cache_keys().GetRangeKey(page.bytes), hint);
+  }
+  // The answer is as of the chunk's last use.
+  bool IsInCachedChunk(const ByteRange& range) const;
 
-  // Returns the page if it is cached, and otherwise decodes it into `scratch` only. The result does
-  // not own `scratch`.
-  absl::StatusOr<PageRef> GetPageWithoutCaching(uint32_t column, const PageEntry& page,
-                                                ColumnVector& scratch,
-                                                const CacheHint* hint = nullptr);
-
-  // These bypass the caches. `output` is replaced, and is not narrowed.
+  // These cache nothing that they decode. `output` is replaced, and is not narrowed.
   absl::StatusOr<BlockDirectory> ReadDirectory(const BlockEntry& block);
+  absl::Status ReadPage(uint32_t column, const PageEntry& page, ColumnVector& output);
   absl::Status ReadColumn(const BlockDirectory& directory, uint32_t column, ColumnVector& output);
 
   // The caller will need most of [begin, end), so the first read within it reads the rest of it.
@@ -69,6 +72,8 @@ class SegmentReader {
 
   // The caller will read most blocks of a stripe, so a chunk is read whole at its first use.
   void EnableChunkReads() { reads_chunks_ = true; }
+  // Each read from the disk is then subtracted from `remaining_bytes`, or gives ResourceExhausted.
+  void SetReadBudget(uint64_t& remaining_bytes) { read_budget_bytes_ = &remaining_bytes; }
 
   SegmentCacheKeys cache_keys() const { return {segment_->cache_id}; }
   SegmentCaches& caches() const { return *caches_; }
@@ -92,11 +97,13 @@ class SegmentReader {
 
   // Sets `last_chunk_`, to null if the chunk is neither in memory nor to be read.
   absl::Status HoldChunk(const ChunkEntry& entry);
+  absl::Status ReadExtent(uint64_t offset, std::span<char> target, CacheMode mode);
   absl::Status VerifyBytes(const ByteRange& range, std::string_view bytes) const;
   absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output);
 
   const Segment* segment_;
   SegmentCaches* caches_;
+  uint64_t* read_budget_bytes_ = nullptr;
   CacheMode cache_mode_ = CacheMode::kRandom;
   bool reads_chunks_ = false;
   bool uses_caches_ = true;

@@ -109,10 +109,13 @@ std::optional<SegmentFile::PendingSegment> SegmentWriter::EndSegment() {
   summary_.index_size = index_bytes.size();
   summary_.index_checksum = ComputeChecksum(index_bytes);
   file_.Append(index_bytes);
+  SegmentFile::PendingSegment segment = file_.EndSegment(summary_, cache_id_);
   if (summary_.kind == SegmentKind::kLive) {
-    caches_.metadata.Insert(SegmentCacheKeys{cache_id_}.GetIndexKey(), index_);
+    const CacheKey key = SegmentCacheKeys{cache_id_}.GetIndexKey();
+    segment.index_hint.RecordArray(
+        caches_.metadata.Insert(key, index_, &segment.index_hint)->blocks);
   }
-  return file_.EndSegment(summary_, cache_id_);
+  return segment;
 }
 
 }  // namespace nyala::storage

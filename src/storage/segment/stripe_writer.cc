@@ -42,7 +42,7 @@ void StripeWriter::AddColumn(const ValueRange& range, std::span<const EncodedPag
   current_block_.is_column_buffered.push_back(is_buffered);
   directory.columns.reserve(index_->columns.size());
   directory.columns.push_back(
-      {range, static_cast<uint32_t>(directory.pages.size()), static_cast<uint32_t>(pages.size())});
+      {range, static_cast<uint32_t>(directory.pages.size()), static_cast<uint16_t>(pages.size())});
   uint32_t first_row = 0;
   for (const EncodedPage& page : pages) {
     directory.pages.push_back(
@@ -94,12 +94,24 @@ void StripeWriter::WriteStripe() {
   write_block_parts(directory_stream_, &BlockEntry::directory);
   WriteChunk();
   for (size_t index = 0; caches_ != nullptr && index < blocks.size(); ++index) {
-    caches_->metadata.Insert(cache_keys_.GetRangeKey(blocks[index].directory),
-                             std::move(pending_blocks_[index].directory));
+    CacheDirectory(blocks[index], std::move(pending_blocks_[index].directory));
   }
   pending_blocks_.clear();
   buffered_bytes_ = 0;
   ++stripe_index_;
+}
+
+void StripeWriter::CacheDirectory(const BlockEntry& block, BlockDirectory directory) {
+  for (uint32_t column = 0; column < directory.columns.size(); ++column) {
+    const ByteRange range = directory.GetColumnRange(column);
+    if (const ChunkEntry* chunk = index_->FindChunk(range)) {
+      directory.columns[column].page_hint.RecordSubarray(
+          chunk->hint, range.offset - chunk->bytes.offset, range.size);
+    }
+  }
+  block.directory_hint.RecordArray(directory.columns);
+  caches_->metadata.Insert(cache_keys_.GetRangeKey(block.directory), std::move(directory),
+                           &block.directory_hint);
 }
 
 uint64_t StripeWriter::WriteStream(PodBuffer<char>& stream) {
@@ -118,7 +130,9 @@ void StripeWriter::WriteChunk() {
   if (caches_ != nullptr) {
     Chunk chunk;
     chunk.bytes.AppendAll(bytes);
-    caches_->pages.Insert(cache_keys_.GetChunkKey(index_->chunks.back()), std::move(chunk));
+    const ChunkEntry& entry = index_->chunks.back();
+    entry.hint.RecordArray(chunk.bytes);
+    caches_->pages.Insert(cache_keys_.GetChunkKey(entry), std::move(chunk), &entry.hint);
   }
   chunk_bytes_.Clear();
 }

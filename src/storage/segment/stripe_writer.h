@@ -41,6 +41,7 @@ class StripeWriter {
   ByteRange BufferBytes(PodBuffer<char>& stream, std::string_view bytes);
   uint64_t WriteStream(PodBuffer<char>& stream);
   void WriteChunk();
+  void CacheDirectory(const BlockEntry& block, BlockDirectory directory);
 
   const SegmentOptions options_;
   SegmentFile& file_;

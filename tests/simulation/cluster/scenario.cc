@@ -51,6 +51,8 @@ void ShrinkLimits(LimitShrinker& shrinker, storage::StorageOptions& options) {
   shrinker.Shrink(options.memtable_budget_bytes, 256 * kKiB, 2 * kMiB);
   shrinker.Shrink(options.max_memtable_bytes, 1 * kKiB, 64 * kKiB);
   shrinker.Shrink(options.max_memtable_version_count, 4, 200);
+  options.min_prepared_row_count =
+      std::min(options.min_prepared_row_count, options.max_memtable_version_count / 4);
   shrinker.Shrink(options.cache_bytes, 1 * kKiB, 256 * kKiB);
   shrinker.Shrink(options.segment.block_row_count, 1, 64);
   shrinker.Shrink(options.segment.block_bytes, 256, 8 * kKiB);

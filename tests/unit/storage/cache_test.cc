@@ -24,7 +24,9 @@ TEST(CacheTest, HintsChangeNoResultAcrossReplacementsEvictionsAndRehashes) {
     const CacheKey key(1, random() % kKeyCount);
     if (step % 5000 == 0) cache.SetCapacityPercent(10 + random() % 90);
     // Phases without insertions let the hints stay valid.
-    if (step % 5000 > 3000 && random() % 4 == 0) cache.Insert(key, CachedNumber{step});
+    if (step % 5000 > 3000 && random() % 4 == 0) {
+      cache.Insert(key, CachedNumber{step}, step % 2 == 0 ? &hints[key.second] : nullptr);
+    }
     const auto found = cache.Find<CachedNumber>(key, &hints[key.second]);
     ASSERT_EQ(found, cache.Find<CachedNumber>(key)) << "step " << step;
     hit_count += found != nullptr ? 1 : 0;

@@ -41,15 +41,20 @@ class ConcurrencyTest : public testing::Test {
     WriteRows();
     const Timestamp timestamp =
         timestamp_ - random_.GenerateBelow(std::min<Timestamp>(timestamp_, 4));
+    const bool is_ordered = random_.GenerateBool();
     ComputeOnWorker(
         runtime_->GetRuntime().executor, WorkQueue::kScan,
-        [this, view = tablet_.store->CreateScanView(timestamp).value()] {
-          return ReadPage(view, {{*schema_, spec_}, "", 1 * kGiB, true}).value().rows;
+        [this, view = tablet_.store->CreateScanView(timestamp).value(), is_ordered] {
+          return ReadPage(view, {{*schema_, spec_}, "", 1 * kGiB, is_ordered}).value().rows;
         },
-        [this, timestamp](const std::vector<ResultRow>& rows) {
+        [this, timestamp, is_ordered](std::vector<ResultRow> rows) {
           std::vector<ResultRow> expected;
           for (auto& [key, row] : tablet_.model.Scan(*schema_, spec_, timestamp))
             expected.push_back(row);
+          if (!is_ordered) {
+            std::ranges::sort(rows);
+            std::ranges::sort(expected);
+          }
           EXPECT_TRUE(rows == expected) << "timestamp " << timestamp;
           RunRound();
         });
@@ -73,6 +78,7 @@ class ConcurrencyTest : public testing::Test {
       StorageEngine::Create(runtime_->GetRuntime(),
                             {.max_memtable_version_count = 300,
                              .cache_bytes = 1 * kMiB,
+                             .min_prepared_row_count = 16,
                              .segment = {.block_row_count = 64},
                              .compaction_fan_in = 3,
                              .compaction_step_bytes = 4 * kKiB,

@@ -38,8 +38,8 @@ void ExpectSorted(const Memtable::SortedIndex& index) {
 // Most useful under ThreadSanitizer.
 TEST(MemtableTest, ReadersSortPrefixesWhileTheWriterAppends) {
   constexpr uint32_t kVersionCount = 50'000;
-  Memtable memtable(
-      schema::Schema::Create({{"key", {schema::TypeKind::kBinary}}}, {"key"}).value());
+  Memtable memtable(schema::Schema::Create({{"key", {schema::TypeKind::kBinary}}}, {"key"}).value(),
+                    512);
   std::atomic<uint32_t> published_count = 0;
   std::vector<std::jthread> readers(3);
   for (std::jthread& reader : readers) {

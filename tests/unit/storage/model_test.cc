@@ -23,7 +23,9 @@ StorageOptions GenerateOptions(SeededRandom& random) {
   options.segment.stripe_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
   options.segment.shared_chunk_bytes = random.GenerateLogUniform(1, 64 * kKiB);
   options.packed_file_bytes = random.GenerateLogUniform(1 * kKiB, 1 * kMiB);
-  options.computes_marks_at_flush = random.GenerateInRange(0, 3) == 0;
+  options.min_prepared_row_count = random.GenerateLogUniform(1, 16'384);
+  options.probed_rows_per_new_row = random.GenerateLogUniform(1, 256);
+  options.low_write_rate = random.GenerateLogUniform(1, 10'000) - 1;
   options.flush_retry_interval = 20ms;
   options.compaction_fan_in = random.GenerateInRange(2, 8);
   options.min_tier_bytes = random.GenerateLogUniform(64, 64 * kKiB);
@@ -177,6 +179,7 @@ class ModelRun {
               timestamp < floor ? absl::StatusCode::kOutOfRange : absl::StatusCode::kOk);
     if (!view.ok()) return;
     schema::ScanSpec spec = GenerateScanSpec(random_, *view->schema());
+    if (random_.GenerateBool(10)) spec.projection.clear();
     auto expected_rows = tablet.model.Scan(*view->schema(), spec, timestamp);
     scans_.push_back({*std::move(view), std::move(spec), std::move(expected_rows), ""});
   }
@@ -288,7 +291,8 @@ TEST(StorageModelTest, RandomOperationsMatchTheModel) {
   if (end_seed - first_seed < 100) return;
   for (const char* name :
        {"storage_merges_total", "storage_relocated_segments_total", "storage_memory_pressure_total",
-        "storage_flush_failures_total", "storage_compaction_failures_total"}) {
+        "storage_flush_failures_total", "storage_compaction_failures_total",
+        "storage_scan_preparations_total", "storage_incomplete_scan_preparations_total"}) {
     EXPECT_GT(totals[name], 0) << name;
   }
 }

@@ -76,7 +76,8 @@ schema::SchemaRef GenerateSchema(SeededRandom& random) {
   std::vector<schema::Column> columns;
   std::vector<std::string> primary_key;
   const size_t key_count = random.GenerateInRange(1, 3);
-  const size_t column_count = key_count + random.GenerateBelow(10);
+  // A memtable has no columnar copies of the last columns of a wide schema.
+  const size_t column_count = key_count + random.GenerateBelow(random.GenerateBool(15) ? 24 : 10);
   for (size_t index = 0; index < column_count; ++index) {
     const std::string name = absl::StrCat("column", index + 1);
     if (index < key_count) primary_key.push_back(name);
