@@ -191,6 +191,12 @@ def _is_running(process: ServerProcess) -> bool:
     return state != "T"
 
 
+def build_adapter() -> None:
+    """Also downloads Kudu's release."""
+    command = ["mvn", "--quiet", "--batch-mode", "--file", str(SOURCE_DIRECTORY), "compile"]
+    subprocess.run(command, stdout=2, check=True)
+
+
 @click.command()
 @bench_command.workload_argument
 @bench_command.override_option
@@ -221,9 +227,8 @@ def run(
     server_flags = [f"--{flag}" for flag in flags] + (["--log_force_fsync_all"] if fsync else [])
     try:
         workload = load_workload(workload_path, overrides)
-        build_command = ["mvn", "--quiet", "--batch-mode", "--file", SOURCE_DIRECTORY, "compile"]
         if not skip_build:
-            subprocess.run(build_command, stdout=2, check=True)
+            build_adapter()
         output_directory = bench_command.create_output_directory(output_directory, workload)
         cluster_directory = output_directory.resolve() / "cluster"
         with KuduCluster(

@@ -178,6 +178,12 @@ final class TableClient {
             .batchSizeBytes(SCAN_BATCH_BYTES)
             .setProjectedColumnIndexes(
                 IntStream.range(0, (int) request.getLong("column_count")).boxed().toList());
+    if (header.has("column_indexes")) {
+      builder.setProjectedColumnIndexes(
+          header.getAsJsonArray("column_indexes").asList().stream()
+              .map(index -> index.getAsInt())
+              .toList());
+    }
     if (header.has("min_event_time")) {
       builder.addPredicate(
           KuduPredicate.newComparisonPredicate(
