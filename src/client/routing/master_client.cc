@@ -148,6 +148,7 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
         } else if (attempt.is_hedge) {
           return;
         } else if (status.is_master()) {
+          attempt.call->has_quarantined_catalog |= status.has_quarantined_data();
           HandleUninitializedMaster(attempt);
         } else {
           FailCall(*attempt.call,
@@ -163,9 +164,11 @@ void MasterClient::HandleUninitializedMaster(const Attempt& attempt) {
   if (call.uninitialized_indexes.size() < masters_.size()) {
     return RetryOnNextMaster(attempt, "it belongs to no cluster");
   }
-  FailCall(call, absl::FailedPreconditionError(
-                     absl::StrCat("the masters ", JoinAddresses(masters_),
-                                  " belong to no cluster; run `nyala cluster init` once")));
+  const char* advice = call.has_quarantined_catalog
+                           ? ", but one holds a quarantined catalog; run `nyala master recover`"
+                           : "; run `nyala cluster init` once";
+  FailCall(call, absl::FailedPreconditionError(absl::StrCat("the masters ", JoinAddresses(masters_),
+                                                            " belong to no cluster", advice)));
 }
 
 bool MasterClient::AcceptReply(const Attempt& attempt, const absl::Status& status) {

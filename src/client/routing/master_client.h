@@ -67,6 +67,7 @@ class MasterClient {
     std::set<size_t> hedged_indexes;         // Of the masters with a hedge in flight.
     std::set<size_t> uninitialized_indexes;  // Of masters without a cluster, since the last error.
     std::set<size_t> denying_indexes;  // Of masters whose cluster or certificate does not match.
+    bool has_quarantined_catalog = false;  // One of the masters without a cluster.
     RetryState retry;
     std::string last_error = "no master was tried";
   };
