@@ -15,7 +15,22 @@ DEFAULT_PARAMETERS = {
     "NEW_SET": "OLD_SET",
     "PAIR": 0,
     "WITNESS_FAULTS": 0,
+    "LOSABLE": 0,
+    "SEPARATES_FAULTS": 0,  # The victim reaches the remaining witnesses before its rollback.
 }
+
+
+def make_cluster_with_losses(witness_count, losable_mask, separates_faults, pair_mask=0):
+    return {
+        "BOOT_COUNT": 2,
+        "WITNESS_COUNT": witness_count,
+        "OLD_SET": 2**witness_count - 1,
+        "PAIR": pair_mask,
+        "LOSABLE": losable_mask,
+        "SEPARATES_FAULTS": int(separates_faults),
+    }
+
+
 CLUSTERS = {
     "three_machines": {"WITNESS_COUNT": 2, "OLD_SET": 0b11, "WITNESS_FAULTS": 1},
     "four_machines": {"WITNESS_FAULTS": 1},
@@ -23,6 +38,11 @@ CLUSTERS = {
     "five_voters": {"BOOT_COUNT": 2, "VOTER_COUNT": 5, "WITNESS_COUNT": 4, "OLD_SET": 0b1111},
     "both_roles": {"BOOT_COUNT": 2, "WITNESS_COUNT": 5, "OLD_SET": 0b11111, "PAIR": 0b11},
     "changing_witnesses": {"BOOT_COUNT": 2, "OLD_SET": 0b011, "NEW_SET": 0b110},
+    "one_of_two_lost": make_cluster_with_losses(2, 0b1, separates_faults=True),
+    "one_of_three_lost": make_cluster_with_losses(3, 0b1, separates_faults=False),
+    "two_of_three_lost": make_cluster_with_losses(3, 0b11, separates_faults=True),
+    "two_of_four_lost": make_cluster_with_losses(4, 0b11, separates_faults=True),
+    "one_of_a_pair_lost": make_cluster_with_losses(5, 0b1, separates_faults=False, pair_mask=0b11),
 }
 DURABILITY, REPAIR = "is_acknowledged", "is_probed"
 
@@ -66,3 +86,15 @@ def test_rule_holds(tmp_path, cluster_name):
 def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_assertion):
     violation = find_violation(tmp_path, cluster_name, **{f"WEAKENED_{weakening}": 1})
     assert violation is not None and expected_assertion in violation
+
+
+@pytest.mark.parametrize(
+    ("cluster_name", "macros"),
+    [
+        ("one_of_two_lost", {"SEPARATES_FAULTS": 0}),
+        ("two_of_four_lost", {"SEPARATES_FAULTS": 0, "LOSABLE": 0b1}),
+        ("one_of_three_lost", {"WEAKENED_LOST_WITNESS_RETURNS": 1}),
+    ],
+)
+def test_documented_limit_of_lost_witnesses_is_real(tmp_path, cluster_name, macros):
+    assert DURABILITY in find_violation(tmp_path, cluster_name, **macros)

@@ -11,22 +11,31 @@
 #define BLOCKING_COUNT (VOTER_COUNT - MAJORITY + 1) /* Intersects every majority. */
 
 #define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1) + ((mask) >> 4 & 1))
+#define MIN(left, right) ((left) < (right) -> (left) : (right))
+#define LOWEST_BIT(mask) ((mask) & ~((mask) - 1))
+
+/* The witnesses in LOSABLE may be lost for good, and each boot may learn that at any time. The
+ * quorums are the smallest of witness_quorum.cc, where a lost witness is both replaced and banned.
+ * They read the masks that collect_answers() sets. */
+#define HAS_ANSWERS(set, count) (COUNT(answer_mask & (set) & ~lost_mask) >= MIN(count, COUNT((set) & ~lost_mask)))
 /* PAIR holds the two witnesses of the victim's own role in a small cluster, or is 0. */
-#define MEETS_PAIR(mask) (PAIR == 0 || ((mask) & PAIR) != 0)
-#define IS_CONFIRMATION_QUORUM(mask, set) \
-  ((2 * COUNT((mask) & (set)) > COUNT(set) && MEETS_PAIR(mask)) || (PAIR != 0 && ((mask) & PAIR) == PAIR))
+#define HAS_PAIR ((PAIR & ~lost_mask) != 0)
+#define MEETS_PAIR (!HAS_PAIR || (answer_mask & PAIR) != 0)
+#define IS_CONFIRMATION_QUORUM(set) \
+  ((HAS_ANSWERS(set, (COUNT(set) - (((set) & lost_mask) != 0)) / 2 + 1) && MEETS_PAIR) || \
+   (HAS_PAIR && (answer_mask & PAIR) == PAIR))
 #ifdef WEAKENED_PAIR_NOT_REQUIRED
-#define IS_POSITION_QUORUM(mask, set) (2 * COUNT((mask) & (set)) >= COUNT(set))
+#define IS_POSITION_QUORUM(set) HAS_ANSWERS(set, (COUNT((set) & ~lost_mask) + 1) / 2)
 #else
-#define IS_POSITION_QUORUM(mask, set) (2 * COUNT((mask) & (set)) >= COUNT(set) && MEETS_PAIR(mask))
+#define IS_POSITION_QUORUM(set) (HAS_ANSWERS(set, (COUNT((set) & ~lost_mask) + 1) / 2) && MEETS_PAIR)
 #endif
 
 /* The witness sets that a disk names. */
 #define OLD 0
 #define JOINT 1
 #define NEW 2
-#define HAS_QUORUM(IS_QUORUM, mask, stage) \
-  ((stage == NEW || IS_QUORUM(mask, OLD_SET)) && (stage == OLD || IS_QUORUM(mask, NEW_SET)))
+#define HAS_QUORUM(IS_QUORUM, stage) \
+  ((stage == NEW || IS_QUORUM(OLD_SET)) && (stage == OLD || IS_QUORUM(NEW_SET)))
 
 typedef Disk {
   byte offsets[BOOT_COUNT]; /* The boot history: the last offset of each boot, or 0. */
@@ -39,6 +48,7 @@ typedef Disk {
 typedef Boot {
   Disk disk; /* As this boot last saw it. */
   byte answered_offsets[WITNESS_COUNT];
+  byte known_lost;
   bool is_confirmed
 }
 
@@ -53,6 +63,8 @@ byte recorded_offsets[WITNESS_COUNT];
 bool has_witness_failed;
 bool is_witness_outdated; /* Witness 0 was rolled back, and has not heard from the victim since. */
 bool is_witness_replaced; /* A new server with an empty disk runs at the address of witness 0. */
+byte lost_witnesses;
+bool is_loss_recent; /* The remaining witnesses have not formed a quorum for the victim's position. */
 
 byte other_holder_count;
 bool has_victim_acknowledged;
@@ -62,6 +74,7 @@ bool is_probed; /* The leader has compared its log with that of the current boot
 
 hidden byte loop_index;
 hidden byte answer_mask;
+hidden byte lost_mask;
 
 inline copy_disk(target, source) {
   for (loop_index : 0 .. BOOT_COUNT - 1) { target.offsets[loop_index] = source.offsets[loop_index] }
@@ -78,6 +91,7 @@ inline sync_record() {
 
 /* Sets `answer_mask` to the witnesses that have answered `boot` for `offset`. */
 inline collect_answers(boot, offset) {
+  lost_mask = boots[boot].known_lost;
   answer_mask = 0;
   for (loop_index : 0 .. WITNESS_COUNT - 1) {
     answer_mask = answer_mask | (boots[boot].answered_offsets[loop_index] >= offset) << loop_index
@@ -87,11 +101,11 @@ inline collect_answers(boot, offset) {
 inline count_answers(boot) {
   collect_answers(boot, 1);
   boots[boot].is_confirmed =
-      boots[boot].is_confirmed || HAS_QUORUM(IS_CONFIRMATION_QUORUM, answer_mask, boots[boot].disk.stage);
+      boots[boot].is_confirmed || HAS_QUORUM(IS_CONFIRMATION_QUORUM, boots[boot].disk.stage);
   collect_answers(boot, boots[boot].disk.record_offset);
   is_victim_witnessed = is_victim_witnessed ||
       (boots[boot].is_confirmed && boots[boot].disk.record_offset != 0 &&
-       HAS_QUORUM(IS_POSITION_QUORUM, answer_mask, boots[boot].disk.stage))
+       HAS_QUORUM(IS_POSITION_QUORUM, boots[boot].disk.stage))
 }
 
 #define CONTAINS_RECORDED_POSITION(boot, witness) \
@@ -103,10 +117,10 @@ inline count_answers(boot) {
 #define OVERRIDES(boot, witness) \
   (boots[boot].is_confirmed && boots[recorded_boots[witness]].disk.offsets[boot] == 0)
 #endif
-#ifdef WEAKENED_REPLACEMENT_ANSWERS
+#if defined(WEAKENED_REPLACEMENT_ANSWERS) || defined(WEAKENED_LOST_WITNESS_RETURNS)
 #define ANSWERS(witness) true
 #else
-#define ANSWERS(witness) (witness != 0 || !is_witness_replaced)
+#define ANSWERS(witness) ((witness != 0 || !is_witness_replaced) && (lost_witnesses >> witness & 1) == 0)
 #endif
 
 inline call_witness(boot, witness) {
@@ -191,7 +205,7 @@ init {
        answer_mask = answer_mask | OLD_SET;
 #endif
        if
-       :: HAS_QUORUM(IS_POSITION_QUORUM, answer_mask, JOINT) -> sync_record(); boots[current].disk.stage = NEW
+       :: HAS_QUORUM(IS_POSITION_QUORUM, JOINT) -> sync_record(); boots[current].disk.stage = NEW
        :: else
        fi
      }
@@ -200,7 +214,7 @@ init {
   :: d_step { snapshot.end_offset == 0; copy_disk(snapshot, boots[current].disk) }
   :: d_step { current + 1 < BOOT_COUNT; start_boot(boots[current].disk) }
   :: d_step {
-       current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && !is_witness_outdated;
+       current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && !is_witness_outdated && !is_loss_recent;
 #if defined(WEAKENED_WITNESS_ON_SAME_MACHINE) || defined(WEAKENED_ANSWER_BEFORE_SYNC)
        /* The witness shares the rollback, or loses power with the position still in memory. */
        erase_witness_record();
@@ -222,6 +236,23 @@ init {
        has_witness_failed = true;
        is_witness_replaced = true;
        erase_witness_record()
+     }
+#endif
+#if LOSABLE
+  :: d_step {
+       lost_witnesses != LOSABLE && !(SEPARATES_FAULTS && has_rolled_back);
+       lost_witnesses = lost_witnesses | LOWEST_BIT(LOSABLE & ~lost_witnesses);
+       is_loss_recent = SEPARATES_FAULTS
+     }
+  :: d_step {
+       boots[current].known_lost != lost_witnesses;
+       boots[current].known_lost = boots[current].known_lost | LOWEST_BIT(lost_witnesses & ~boots[current].known_lost);
+       count_answers(current)
+     }
+  :: d_step {
+       is_loss_recent && boots[current].is_confirmed && boots[current].known_lost == lost_witnesses;
+       collect_answers(current, boots[current].disk.end_offset);
+       is_loss_recent = !HAS_QUORUM(IS_POSITION_QUORUM, boots[current].disk.stage)
      }
 #endif
 
