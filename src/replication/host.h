@@ -145,6 +145,9 @@ class Host {
 
   // Quarantines all of the server's data, and restarts the process as a new server.
   virtual void RejoinAsNewServer(const std::string& reason) = 0;
+
+  // Every tablet has had a leader and all of its replicas for a repair delay.
+  virtual void OnClusterHealthy() {}
 };
 
 }  // namespace nyala::replication

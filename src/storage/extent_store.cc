@@ -363,10 +363,11 @@ class PackedExtentStore final : public ExtentStore {
         location);
   }
 
-  void FinishRecovery() override {
+  std::shared_ptr<void> FinishRecovery() override {
     const std::lock_guard lock(mutex_);
-    listed_files_.clear();
+    std::erase_if(listed_files_, [](const auto& entry) { return entry.second.use_count() > 1; });
     directory_->SetRemovalEnabled(true);
+    return std::make_shared<decltype(listed_files_)>(std::exchange(listed_files_, {}));
   }
 
   bool IsInSparseFile(const Extent& extent) const override {

@@ -91,7 +91,8 @@ class ExtentStore {
   virtual ExtentRef ReferenceLostExtent(const ExtentLocation& location) = 0;
 
   // Removes the files in which no extent is referenced. No file is removed before this call.
-  virtual void FinishRecovery() = 0;
+  // Those that have no extent now stay until the result is destroyed.
+  virtual std::shared_ptr<void> FinishRecovery() = 0;
 
   // Whether so little of the file of `extent` is still referenced that it should be rewritten.
   virtual bool IsInSparseFile(const Extent& extent) const = 0;

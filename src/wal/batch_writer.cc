@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "wal/error_correction.h"
 
 namespace nyala::wal {
@@ -14,6 +15,20 @@ constexpr uint64_t kMinPrewriteBytes = 16 * kKiB;
 constexpr uint64_t kMinBatchesPerPrewrite = 8;
 
 }  // namespace
+
+uint32_t Batch::AppendRecord(std::initializer_list<std::string_view> pieces) {
+  size_t size = 0;
+  for (const std::string_view piece : pieces) size += piece.size();
+  NYALA_CHECK(size > 0 && size <= UINT32_MAX, "log record of ", size, " bytes");
+  AppendFixed<uint64_t>(bytes, size);  // The size, and space for the checksum.
+  for (const std::string_view piece : pieces) bytes.append(piece);
+  return static_cast<uint32_t>(size);
+}
+
+BatchWriter::BatchWriter(const LogDirectory& directory, const LogOptions& options)
+    : directory_(directory),
+      max_prewrite_bytes_(std::min(options.max_prewrite_bytes, options.file_bytes)),
+      parity_(std::min(options.parity_bytes, options.file_bytes / 8), '\0') {}
 
 absl::Status BatchWriter::WriteBatch(Batch& batch) {
   if (batch.file.sequence != file_sequence_) {

@@ -16,14 +16,14 @@ struct Batch {
   LogOffset offset = 0;
   uint64_t retained_sequence = 0;
   std::string bytes;  // See SealBatch().
+
+  // Appends the concatenation of `pieces`, which must not be empty, and returns its size.
+  uint32_t AppendRecord(std::initializer_list<std::string_view> pieces);
 };
 
 class BatchWriter {
  public:
-  BatchWriter(const LogDirectory& directory, uint64_t max_prewrite_bytes, size_t parity_bytes)
-      : directory_(directory),
-        max_prewrite_bytes_(max_prewrite_bytes),
-        parity_(parity_bytes, '\0') {}
+  BatchWriter(const LogDirectory& directory, const LogOptions& options);
 
   // Seals `batch`, and returns when it is durable.
   absl::Status WriteBatch(Batch& batch);

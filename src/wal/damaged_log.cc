@@ -22,10 +22,21 @@ struct SurveyedFile {
   uint64_t file_bytes = 0;
   bool has_valid_header = false;
   bool has_earlier_use = false;  // The header is damaged, and the batches predate the recycling.
-  uint64_t end_position = 0;     // After the last batch, according to the next file. Or zero.
+  bool is_start_unreadable = false;
+  uint64_t end_position = 0;  // After the last batch, according to the next file. Or zero.
 
   bool is_used() const { return identity.start_offset != 0; }
 };
+
+// A file with one batch, whose marker a power loss has dropped, has only one header.
+absl::StatusOr<std::optional<FileScanner::FoundHeader>> FindFirstHeader(FileScanner& scanner,
+                                                                        uint64_t salt) {
+  NYALA_ASSIGN_OR_RETURN(const auto stored, scanner.ReadRange(kFileHeaderBytes, kBatchHeaderBytes));
+  if (std::string bytes(stored); CorrectBatchHeader(bytes, salt, kFileHeaderBytes)) {
+    return FileScanner::FoundHeader{kFileHeaderBytes, LoadFixed<BatchHeader>(bytes.data())};
+  }
+  return scanner.FindHeader(kFileHeaderBytes, salt);
+}
 
 // Every batch header repeats the salt, and implies the file's start offset.
 absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
@@ -34,9 +45,9 @@ absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
   const absl::StatusOr<uint64_t> salt = DecodeFileHeader(header, sequence);
   if (absl::IsFailedPrecondition(salt.status())) return salt.status();
   SurveyedFile file{{sequence}, scanner.file_bytes(), salt.ok()};
-  NYALA_ASSIGN_OR_RETURN(
-      const auto first,
-      scanner.FindHeader(kFileHeaderBytes, salt.ok() ? std::optional(*salt) : std::nullopt));
+  file.is_start_unreadable = scanner.HasUnreadableBlock(0, kFileHeaderBytes + kBatchHeaderBytes);
+  NYALA_ASSIGN_OR_RETURN(const auto first, salt.ok() ? FindFirstHeader(scanner, *salt)
+                                                     : scanner.FindHeader(kFileHeaderBytes, {}));
   if (!first) return file;
   const LogOffset start_offset = first->header.offset - (first->position - kFileHeaderBytes);
   file.has_earlier_use = !salt.ok() && start_offset <= previous_start_offset;
@@ -110,16 +121,11 @@ absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
   return syndrome;
 }
 
-absl::Status CorrectBatches(const Runtime& runtime, const LogDirectory& directory,
-                            const SurveyedFile& file, int64_t& budget_bytes) {
+// Returns the number of corrections.
+absl::StatusOr<int> CorrectBatches(FileScanner& scanner, const SurveyedFile& file,
+                                   int64_t& budget_bytes) {
   const LogFile& identity = file.identity;
-  NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, identity.sequence));
-  const auto store_batches = [&](uint64_t position, std::string_view bytes) {
-    runtime.metrics.CountEvent("wal_corrections_total");
-    runtime.logger.LogWarning("Corrected damage in the %d bytes at position %d of %s", bytes.size(),
-                              position, directory.GetFilePath(identity.sequence));
-    return scanner.OverwriteRange(position, bytes);
-  };
+  int correction_count = 0;
   uint64_t position = kFileHeaderBytes;
   uint64_t damage_begin = UINT64_MAX;
   uint64_t damage_end = 0;
@@ -130,42 +136,120 @@ absl::Status CorrectBatches(const Runtime& runtime, const LogDirectory& director
     if (region->is_valid || !region->is_synced) continue;
     if (std::string batch(region->bytes);
         CorrectBatch(batch, identity.salt, region->position, budget_bytes)) {
-      NYALA_RETURN_IF_ERROR(store_batches(region->position, batch));
+      NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(region->position, batch));
+      ++correction_count;
       position = region->position + batch.size();
     } else {
       damage_begin = std::min(damage_begin, region->position);
       damage_end = position;
     }
   }
-  if (damage_end == 0) return absl::OkStatus();
+  if (damage_end == 0) return correction_count;
   NYALA_ASSIGN_OR_RETURN(const auto syndrome, ComputeSyndrome(scanner, identity.salt, position));
   NYALA_ASSIGN_OR_RETURN(const auto damaged,
                          scanner.ReadRange(damage_begin, damage_end - damage_begin));
   std::string batches(damaged);
-  return CorrectBurst(batches, identity.salt, damage_begin, syndrome)
-             ? store_batches(damage_begin, batches)
-             : absl::OkStatus();
+  if (!CorrectBurst(batches, identity.salt, damage_begin, syndrome)) return correction_count;
+  NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(damage_begin, batches));
+  return correction_count + 1;
 }
 
-absl::Status SalvageRecords(const LogFile& file, const Region& region,
-                            WriteAheadLog::RecordVisitor visit_record) {
-  const LogOffset region_offset = file.start_offset + (region.position - kFileHeaderBytes);
-  uint64_t searched_bytes = 0;
-  for (size_t index = kBatchHeaderBytes; index + kRecordHeaderBytes < region.bytes.size() &&
-                                         searched_bytes < kMaxSearchBytesPerRegion;) {
-    const auto size = LoadFixed<uint32_t>(&region.bytes[index]);
-    const std::string_view record = region.bytes.substr(index, kRecordHeaderBytes + size);
-    if (size != 0 && IsRecordValid(record, file.salt, region_offset + index)) {
-      NYALA_RETURN_IF_ERROR(
-          visit_record({region_offset + index, size}, record.substr(kRecordHeaderBytes)));
-      index += record.size();
-    } else {
-      if (size < record.size()) searched_bytes += size;
-      ++index;
-    }
+absl::Status RepairBatches(const Runtime& runtime, const LogDirectory& directory,
+                           const SurveyedFile& file, int64_t& budget_bytes) {
+  NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, file.identity.sequence));
+  NYALA_ASSIGN_OR_RETURN(const int correction_count, CorrectBatches(scanner, file, budget_bytes));
+  if (correction_count > 0) {
+    runtime.metrics.GetMetric("wal_corrections_total").Add(correction_count);
+    runtime.logger.LogWarning("Corrected damage in %d ranges of %s", correction_count,
+                              directory.GetFilePath(file.identity.sequence));
   }
   return absl::OkStatus();
 }
+
+class LogSalvager {
+ public:
+  LogSalvager(WriteAheadLog::RecordVisitor visit_record, const SalvageOptions& options)
+      : visit_record_(visit_record), options_(options) {}
+
+  absl::StatusOr<SalvageResult> SalvageFiles(const LogDirectory& directory) {
+    constexpr FileScanner::Mode kMode = FileScanner::Mode::kSalvage;
+    NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, kMode));
+    uint64_t first_sequence = UINT64_MAX;
+    uint64_t last_sequence = 0;
+    for (const SurveyedFile& file : files) {
+      if (!file.is_used()) {
+        result_.has_read_errors |= file.is_start_unreadable;
+        result_.is_end_unreadable |=
+            file.is_start_unreadable && file.identity.sequence == last_sequence + 1;
+        continue;
+      }
+      last_sequence = file.identity.sequence;
+      first_sequence = std::min(first_sequence, last_sequence);
+      NYALA_ASSIGN_OR_RETURN(auto scanner, FileScanner::Open(directory, last_sequence, kMode));
+      NYALA_RETURN_IF_ERROR(SalvageFile(scanner, file));
+    }
+    result_.lacks_oldest_file = first_sequence > retained_sequence_;
+    return result_;
+  }
+
+ private:
+  absl::Status SalvageFile(FileScanner& scanner, const SurveyedFile& file) {
+    int64_t bit_search_bytes = 0;
+    NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, bit_search_bytes).status());
+    if (result_.end_offset != 0 && result_.end_offset != file.identity.start_offset) {
+      options_.on_gap();
+    }
+    result_.end_offset = file.identity.start_offset;
+    uint64_t position = kFileHeaderBytes;
+    while (true) {
+      NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
+      if (!region) break;
+      const bool is_torn = !region->is_valid && !region->is_synced;
+      if (!is_torn || options_.includes_torn_batch) {
+        NYALA_RETURN_IF_ERROR(SalvageRecords(file.identity.salt, region->bytes));
+      }
+      if (is_torn) break;
+      if (region->is_valid) {
+        retained_sequence_ = LoadFixed<BatchHeader>(region->bytes.data()).retained_sequence;
+      }
+      position += region->bytes.size();
+      result_.end_offset += region->bytes.size();
+    }
+    NYALA_ASSIGN_OR_RETURN(const auto bytes, scanner.ReadRange(position, kBatchHeaderBytes));
+    const auto header = DecodeBatchHeader(bytes, file.identity.salt, position);
+    const bool has_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
+    result_.is_end_unreadable = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
+    result_.has_read_errors |= scanner.HasUnreadableBlock(0, UINT64_MAX);
+    return absl::OkStatus();
+  }
+
+  // `region` starts at `result_.end_offset`.
+  absl::Status SalvageRecords(uint64_t salt, std::string_view region) {
+    uint64_t searched_bytes = 0;
+    size_t expected_index = kBatchHeaderBytes;
+    for (size_t index = expected_index;
+         index + kRecordHeaderBytes < region.size() && searched_bytes < kMaxSearchBytesPerRegion;) {
+      const auto size = LoadFixed<uint32_t>(&region[index]);
+      const std::string_view record = region.substr(index, kRecordHeaderBytes + size);
+      const LogOffset offset = result_.end_offset + index;
+      if (size != 0 && IsRecordValid(record, salt, offset)) {
+        if (index != expected_index) options_.on_gap();
+        NYALA_RETURN_IF_ERROR(visit_record_({offset, size}, record.substr(kRecordHeaderBytes)));
+        expected_index = index += record.size();
+      } else {
+        if (size < record.size()) searched_bytes += size;
+        ++index;
+      }
+    }
+    if (expected_index != region.size()) options_.on_gap();
+    return absl::OkStatus();
+  }
+
+  const WriteAheadLog::RecordVisitor visit_record_;
+  const SalvageOptions& options_;
+  SalvageResult result_;
+  uint64_t retained_sequence_ = kFirstFileSequence;
+};
 
 }  // namespace
 
@@ -173,7 +257,7 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   const LogDirectory directory(runtime.file_system, directory_path);
   NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, FileScanner::Mode::kStrict));
   const auto make_spare = [&](uint64_t sequence) {
-    return LogFile{sequence, runtime.random.GenerateUint64() | 1};
+    return LogFile{sequence, GenerateSalt(runtime.random)};
   };
   const auto spares_begin = std::find_if(files.rbegin(), files.rend(), [](const auto& file) {
                               return file.is_used();
@@ -182,7 +266,7 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   for (auto file = files.begin(); file != files.end(); ++file) {
     const uint64_t sequence = file->identity.sequence;
     if (file->is_used()) {
-      NYALA_RETURN_IF_ERROR(CorrectBatches(runtime, directory, *file, budget_bytes));
+      NYALA_RETURN_IF_ERROR(RepairBatches(runtime, directory, *file, budget_bytes));
     }
     if (file > spares_begin) {
       for (uint64_t missing = file[-1].identity.sequence + 1; missing < sequence; ++missing) {
@@ -201,23 +285,10 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   return absl::OkStatus();
 }
 
-absl::Status SalvageLog(FileSystem& file_system, const std::string& directory_path,
-                        WriteAheadLog::RecordVisitor visit_record) {
-  constexpr FileScanner::Mode kMode = FileScanner::Mode::kSalvage;
-  const LogDirectory directory(file_system, directory_path);
-  NYALA_ASSIGN_OR_RETURN(const auto files, SurveyFiles(directory, kMode));
-  for (const SurveyedFile& file : files) {
-    if (!file.is_used()) continue;
-    NYALA_ASSIGN_OR_RETURN(FileScanner scanner,
-                           FileScanner::Open(directory, file.identity.sequence, kMode));
-    for (uint64_t position = kFileHeaderBytes;;) {
-      NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
-      if (!region) break;
-      NYALA_RETURN_IF_ERROR(SalvageRecords(file.identity, *region, visit_record));
-      position += region->bytes.size();
-    }
-  }
-  return absl::OkStatus();
+absl::StatusOr<SalvageResult> SalvageLog(FileSystem& file_system, const std::string& directory_path,
+                                         WriteAheadLog::RecordVisitor visit_record,
+                                         const SalvageOptions& options) {
+  return LogSalvager(visit_record, options).SalvageFiles({file_system, directory_path});
 }
 
 }  // namespace nyala::wal

@@ -1,6 +1,7 @@
 // Repairs a damaged log where that loses nothing, and otherwise reads what is left of it.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -14,8 +15,24 @@ namespace nyala::wal {
 // Blocks.
 absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path);
 
-// Visits every record that passes its checksum, in append order, and changes no log file. Blocks.
-absl::Status SalvageLog(FileSystem& file_system, const std::string& directory_path,
-                        WriteAheadLog::RecordVisitor visit_record);
+struct SalvageOptions {
+  // Also visits the intact records of a last batch that may never have been synced.
+  bool includes_torn_batch = true;
+  // Called at each point of the sequence of records where synced ones are missing.
+  std::function<void()> on_gap = [] {};
+};
+
+struct SalvageResult {
+  LogOffset end_offset = 0;  // Of the last batch that is valid, or known to have been synced.
+  bool lacks_oldest_file = false;
+  bool has_read_errors = false;
+  bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
+};
+
+// Visits every record that passes its checksum or that parity restores, in append order, and
+// changes no log file. Blocks.
+absl::StatusOr<SalvageResult> SalvageLog(FileSystem& file_system, const std::string& directory_path,
+                                         WriteAheadLog::RecordVisitor visit_record,
+                                         const SalvageOptions& options = {});
 
 }  // namespace nyala::wal

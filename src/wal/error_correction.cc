@@ -98,12 +98,14 @@ bool CorrectBurst(std::string& bytes, uint64_t salt, uint64_t position, std::str
   return false;
 }
 
+bool CorrectBatchHeader(std::string& bytes, uint64_t salt, uint64_t position) {
+  return bytes.size() >= kBatchHeaderBytes &&
+         CorrectBit(std::span(bytes).first(kBatchHeaderBytes),
+                    [&] { return DecodeBatchHeader(bytes, salt, position).has_value(); });
+}
+
 bool CorrectBatch(std::string& bytes, uint64_t salt, uint64_t position, int64_t& budget_bytes) {
-  if (bytes.size() < kBatchHeaderBytes ||
-      !CorrectBit(std::span(bytes).first(kBatchHeaderBytes),
-                  [&] { return DecodeBatchHeader(bytes, salt, position).has_value(); })) {
-    return false;
-  }
+  if (!CorrectBatchHeader(bytes, salt, position)) return false;
   const auto header = LoadFixed<BatchHeader>(bytes.data());
   if (header.payload_bytes > bytes.size() - kBatchHeaderBytes) return false;
   bytes.resize(kBatchHeaderBytes + header.payload_bytes);

@@ -15,6 +15,10 @@ void AddToParity(std::string& parity, uint64_t position, std::string_view bytes)
 // and actual parity. Corrects one damaged range of up to 8/9 of that size, or changes nothing.
 bool CorrectBurst(std::string& bytes, uint64_t salt, uint64_t position, std::string_view syndrome);
 
+// `bytes` starts at `position` of a file with `salt`. Corrects up to one bit, and returns whether
+// it then starts with a valid batch header.
+bool CorrectBatchHeader(std::string& bytes, uint64_t salt, uint64_t position);
+
 // The search for a flipped bit hashes a record once per bit, which takes up to a few seconds at
 // this size.
 inline constexpr size_t kMaxCorrectedRecordBytes = 64 * kKiB;

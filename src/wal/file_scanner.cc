@@ -16,7 +16,14 @@ absl::StatusOr<FileScanner> FileScanner::Open(const LogDirectory& directory, uin
   const OpenMode open_mode = mode == Mode::kStrict ? OpenMode::kReadWrite : OpenMode::kReadOnly;
   NYALA_ASSIGN_OR_RETURN(scanner.file_, directory.OpenFile(sequence, open_mode));
   NYALA_ASSIGN_OR_RETURN(scanner.file_bytes_, scanner.file_->GetSize());
+  if (mode == Mode::kSalvage) NYALA_RETURN_IF_ERROR(scanner.ReadRange(0, UINT64_MAX).status());
   return scanner;
+}
+
+bool FileScanner::HasUnreadableBlock(uint64_t begin_position, uint64_t end_position) const {
+  return std::ranges::any_of(unreadable_positions_, [&](uint64_t position) {
+    return position < end_position && position + kDeviceBlockBytes > begin_position;
+  });
 }
 
 absl::StatusOr<std::string_view> FileScanner::ReadRange(uint64_t position, uint64_t size) {
@@ -36,6 +43,10 @@ absl::StatusOr<std::string_view> FileScanner::ReadRange(uint64_t position, uint6
 }
 
 absl::Status FileScanner::OverwriteRange(uint64_t position, std::string_view bytes) {
+  if (mode_ == Mode::kSalvage) {
+    bytes.copy(buffer_.get() + position, file_bytes_ - position);
+    return absl::OkStatus();
+  }
   window_end_ = window_begin_;
   NYALA_RETURN_IF_ERROR(file_->Write(position, {&bytes, 1}));
   return file_->Sync();
@@ -48,7 +59,10 @@ absl::Status FileScanner::ReadWindow(uint64_t position, std::span<char> target) 
   while (!target.empty()) {
     const std::span block =
         target.first(std::min(target.size(), kDeviceBlockBytes - position % kDeviceBlockBytes));
-    if (!ReadWithRetries(*file_, position, block).ok()) std::ranges::fill(block, '\0');
+    if (!ReadWithRetries(*file_, position, block).ok()) {
+      std::ranges::fill(block, '\0');
+      unreadable_positions_.push_back(position);
+    }
     position += block.size();
     target = target.subspan(block.size());
   }

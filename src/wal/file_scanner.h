@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "wal/log_directory.h"
@@ -16,8 +17,8 @@ class FileScanner {
   static constexpr uint64_t kReadAheadBytes = 128 * kKiB;
 
   enum class Mode {
-    kStrict,   // The file is writable. A read error gives Unavailable: it proves no damage.
-    kSalvage,  // The file is read-only. Unreadable blocks read as zeros.
+    kStrict,   // A read error gives Unavailable: it proves no damage.
+    kSalvage,  // Reads and writes use a copy in memory, in which unreadable blocks are zeros.
   };
 
   struct FoundHeader {
@@ -29,6 +30,9 @@ class FileScanner {
                                           Mode mode = Mode::kStrict);
 
   uint64_t file_bytes() const { return file_bytes_; }
+
+  // Whether a block that overlaps the range was replaced by zeros.
+  bool HasUnreadableBlock(uint64_t begin_position, uint64_t end_position) const;
 
   // The result is shorter than `size` if the file ends, and is valid until the next call.
   absl::StatusOr<std::string_view> ReadRange(uint64_t position, uint64_t size);
@@ -52,6 +56,7 @@ class FileScanner {
   uint64_t capacity_ = 0;
   uint64_t window_begin_ = 0;  // The buffer holds this range of the file.
   uint64_t window_end_ = 0;
+  std::vector<uint64_t> unreadable_positions_;
 };
 
 }  // namespace nyala::wal

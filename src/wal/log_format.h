@@ -28,6 +28,9 @@ struct LogFile {
   uint64_t GetPosition(LogOffset offset) const { return offset - start_offset + kFileHeaderBytes; }
 };
 
+// The low bit keeps the search for a salt from stopping at every prewritten zero.
+inline uint64_t GenerateSalt(Random& random) { return random.GenerateUint64() | 1; }
+
 std::string EncodeFileHeader(const LogFile& file);
 
 // Returns the salt. Gives DataLoss, or FailedPrecondition for an unknown version.

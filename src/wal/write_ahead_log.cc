@@ -8,7 +8,6 @@
 #include "absl/container/btree_set.h"
 #include "absl/strings/str_format.h"
 #include "base/check.h"
-#include "base/coding.h"
 #include "runtime/scheduler.h"
 #include "wal/batch_writer.h"
 #include "wal/log_directory.h"
@@ -30,8 +29,7 @@ class FileLog final : public WriteAheadLog {
         options_(std::move(options)),
         on_synced_(std::move(on_synced)),
         directory_(runtime.file_system, options_.directory),
-        writer_(directory_, std::min(options_.max_prewrite_bytes, options_.file_bytes),
-                std::min(options_.parity_bytes, options_.file_bytes / 8)),
+        writer_(directory_, options_),
         sync_count_(runtime.metrics.GetMetric("wal_syncs_total")),
         synced_byte_count_(runtime.metrics.GetMetric("wal_synced_bytes_total")),
         sync_microseconds_(runtime.metrics.GetMetric("wal_sync_microseconds_total")),
@@ -73,10 +71,7 @@ class FileLog final : public WriteAheadLog {
     ReadCallback on_done;
   };
 
-  // The low bit keeps the search for a salt from stopping at every prewritten zero.
-  LogFile CreateIdentity(uint64_t sequence) {
-    return {sequence, runtime_.random.GenerateUint64() | 1};
-  }
+  LogFile CreateIdentity(uint64_t sequence) { return {sequence, GenerateSalt(runtime_.random)}; }
 
   Batch& GetOpenBatch();
   void StartSync();
@@ -144,14 +139,8 @@ absl::Status FileLog::Recover(RecordVisitor visit_record) {
 }
 
 RecordLocation FileLog::Append(std::initializer_list<std::string_view> pieces) {
-  size_t size = 0;
-  for (const std::string_view piece : pieces) size += piece.size();
-  NYALA_CHECK(size > 0 && size <= UINT32_MAX, "log record of ", size, " bytes");
-
-  std::string& bytes = GetOpenBatch().bytes;
-  AppendFixed<uint64_t>(bytes, size);  // The size, and space for the checksum.
-  for (const std::string_view piece : pieces) bytes.append(piece);
-  const RecordLocation location{appended_offset_, static_cast<uint32_t>(size)};
+  const uint32_t size = GetOpenBatch().AppendRecord(pieces);
+  const RecordLocation location{appended_offset_, size};
   appended_offset_ += kRecordHeaderBytes + size;
   return location;
 }

@@ -7,14 +7,15 @@ from random import Random
 
 import pytest
 
+import nyala
 from nyala.executables import find_executable
 from support.damage import (
-    destroy_first_batch_header,
     destroy_parity,
     flip_random_bit,
     list_log_files,
     list_quarantined_directories,
     overwrite_bytes,
+    quarantine_data_directory,
 )
 from support.load import wait_until, wait_until_healthy
 from support.pages import read_metrics
@@ -48,6 +49,11 @@ def count_quarantined_directories(processes):
     return [len(list_quarantined_directories(each.data_directory)) for each in processes]
 
 
+def has_synced_summary(process):
+    """The first summary of a boot follows its first sync."""
+    return read_metrics(process.http_address).get("wal_syncs_total", 0) >= 3
+
+
 def test_flipped_bit_in_every_log_file_costs_nothing(start_cluster):
     cluster = start_cluster(tserver_count=3)
     table = create_filled_table(cluster.connect())
@@ -63,8 +69,9 @@ def test_flipped_bit_in_every_log_file_costs_nothing(start_cluster):
     assert count_quarantined_directories(processes) == [0] * 6
 
 
-def test_recovery_takes_each_tablet_from_its_most_recent_quarantined_replica(
-    start_cluster, run_nyala
+@pytest.mark.parametrize("is_quarantined", [False, True])
+def test_each_tablet_recovers_from_its_most_recent_replica(
+    start_cluster, run_nyala, is_quarantined
 ):
     cluster = start_cluster(tserver_count=3, repair_delay="2s")
     table = create_filled_table(cluster.connect())
@@ -76,21 +83,29 @@ def test_recovery_takes_each_tablet_from_its_most_recent_quarantined_replica(
         each.insert([row])
         each.insert(make_rows(101, 100))
     kill_processes(cluster, damaged)
+    restart_processes(cluster, damaged)
+    wait_until(lambda: all(map(has_synced_summary, damaged)))
+    kill_processes(cluster, damaged)
     for process, row in zip(damaged, rows, strict=True):  # Each log loses another entry.
         path = list_log_files(process.data_directory)[0]
         overwrite_bytes(path, path.read_bytes().index(row["name"].encode()), bytes(32))
         destroy_parity(path)
+        if is_quarantined:
+            quarantine_data_directory(process.data_directory)
     restart_processes(cluster, [*damaged, lagging])
-    wait_until(lambda: count_quarantined_directories(damaged) == [1, 1])
-    time.sleep(3)
+    if is_quarantined:
+        time.sleep(3)
+        addresses = [each.address for each in damaged]
+        run_nyala("cluster", "recover", *addresses, "--yes", masters=cluster.masters)
+    else:
+        for process in damaged:
+            assert read_metrics(process.http_address)["replicas_with_lost_records_total"] == 1
 
-    addresses = [each.address for each in damaged]
-    run_nyala("cluster", "recover", *addresses, "--yes", masters=cluster.masters)
     for each, row in zip([table, other_table], rows, strict=True):
         assert list_rows(each) == [*make_rows(0, 100), row, *make_rows(101, 100)]
     wait_until_healthy(cluster.connect())
     time.sleep(6)  # Without a forced recovery, the directories are removed after 4 s.
-    assert count_quarantined_directories(damaged) == [1, 1]
+    assert count_quarantined_directories(damaged) == [int(is_quarantined)] * 2
 
 
 def test_server_that_advertises_a_live_address_is_refused(start_cluster, tmp_path):
@@ -117,12 +132,23 @@ def wipe_two_masters(masters):
         shutil.rmtree(master.data_directory)
 
 
-def damage_all_masters(masters):
+def quarantine_all_masters(masters):
     for master in masters:
-        destroy_first_batch_header(master.data_directory)
+        quarantine_data_directory(master.data_directory)
 
 
-@pytest.mark.parametrize("destroy_majority", [wipe_two_masters, damage_all_masters])
+def test_clients_advise_recovery_if_only_a_quarantined_catalog_is_left(start_cluster):
+    cluster = start_cluster(tserver_count=1)
+    masters = cluster.list_processes("master")
+    kill_processes(cluster, masters)
+    wipe_two_masters(masters)
+    quarantine_data_directory(masters[2].data_directory)
+    restart_processes(cluster, masters)
+    with pytest.raises(nyala.Error, match="nyala master recover"):
+        cluster.connect().list_tables()
+
+
+@pytest.mark.parametrize("destroy_majority", [wipe_two_masters, quarantine_all_masters])
 def test_master_group_is_rebuilt_after_an_outage(start_cluster, run_nyala, destroy_majority):
     cluster = start_cluster(tserver_count=3)
     create_filled_table(cluster.connect())

@@ -1,8 +1,10 @@
 """Damages the log of a stopped server. docs/formats/wal.md describes the files."""
 
 import re
+import subprocess
 from pathlib import Path
 from random import Random
+from uuid import uuid4
 
 FILE_HEADER_BYTES = 512
 BATCH_HEADER_BYTES = 48
@@ -35,8 +37,25 @@ def destroy_parity(path: Path) -> None:
         overwrite_bytes(path, marker.start() + BATCH_HEADER_BYTES, Random(0).randbytes(4096))
 
 
-def destroy_first_batch_header(data_directory: Path) -> None:
-    """The server cannot repair this and quarantines its data, although every record is intact."""
-    path = list_log_files(data_directory)[0]
-    overwrite_bytes(path, FILE_HEADER_BYTES, bytes(BATCH_HEADER_BYTES))
-    destroy_parity(path)
+def list_used_log_files(data_directory: Path) -> list[Path]:
+    """Leaves out the spare files, whose first batch does not repeat the salt of their header."""
+    paths = []
+    for path in list_log_files(data_directory):
+        with path.open("rb") as file:
+            contents = file.read(FILE_HEADER_BYTES + 8)
+        if contents[FILE_HEADER_BYTES:] == contents[24:32]:
+            paths.append(path)
+    return paths
+
+
+def quarantine_data_directory(data_directory: Path) -> Path:
+    return (data_directory / "current").rename(data_directory / f"discarded-{uuid4().hex}")
+
+
+def build_read_error_library(output_directory: Path) -> Path:
+    """Returns the path of read_errors.cc as a library for LD_PRELOAD."""
+    library_path = output_directory / "read_errors.so"
+    source_path = Path(__file__).with_name("read_errors.cc")
+    if not library_path.exists():
+        subprocess.run(["c++", "-shared", "-fPIC", "-o", library_path, source_path], check=True)
+    return library_path

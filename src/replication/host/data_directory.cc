@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "replication/log/log_rebuild.h"
 #include "replication/proto_conversion.h"
 #include "wal/damaged_log.h"
 
@@ -13,15 +14,11 @@ namespace {
 constexpr const char* kQuarantinePrefix = "discarded-";
 constexpr const char* kSupersededPrefix = "superseded-";
 
-// All state is in one subdirectory, so that one rename quarantines it.
-std::string GetStateDirectory(const HostOptions& options) {
-  return options.data_directory + "/current";
-}
-
 absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environment) {
   DataDirectory data{.log = std::make_unique<SharedLog>(environment)};
   const std::string directory = GetStateDirectory(environment.options);
   NYALA_RETURN_IF_ERROR(environment.runtime.file_system.CreateDirectories(directory));
+  NYALA_RETURN_IF_ERROR(RecoverInterruptedRebuild(environment.runtime.file_system, directory));
   const std::string log_directory = directory + "/log";
   NYALA_RETURN_IF_ERROR(data.log->Open(log_directory, data.replay));
   const RecoveredServer& server = data.replay.server();
@@ -64,12 +61,20 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
 
 }  // namespace
 
+std::string GetStateDirectory(const HostOptions& options) {
+  return options.data_directory + "/current";
+}
+
 absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environment) {
   absl::StatusOr<DataDirectory> data = ReadDataDirectory(environment);
   const std::string directory = GetStateDirectory(environment.options);
   if (absl::IsDataLoss(data.status())) {
-    NYALA_RETURN_IF_ERROR(wal::RepairLog(environment.runtime, directory + "/log"));
-    data = ReadDataDirectory(environment);
+    const absl::Status status = wal::RepairLog(environment.runtime, directory + "/log");
+    data = status.ok() ? ReadDataDirectory(environment) : status;
+  }
+  if (absl::IsDataLoss(data.status()) || absl::IsUnavailable(data.status())) {
+    NYALA_ASSIGN_OR_RETURN(const bool is_rebuilt, RebuildLog(environment, directory));
+    if (is_rebuilt) data = ReadDataDirectory(environment);
   }
   if (absl::IsUnavailable(data.status())) {
     return absl::UnavailableError(absl::StrFormat(

@@ -26,6 +26,9 @@ struct DataDirectory {
   std::map<TabletId, absl::Status> extent_errors;  // For missing or truncated files.
 };
 
+// All state is in one subdirectory, so that one rename quarantines it.
+std::string GetStateDirectory(const HostOptions& options);
+
 // See Host::Open(). `environment` must outlive the result.
 absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environment);
 

@@ -12,8 +12,10 @@
 #include "replication/entry_coding.h"
 #include "replication/health/health_monitor.h"
 #include "replication/host/admin_service.h"
+#include "replication/host/damage_cleaner.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/leadership_handover.h"
+#include "replication/host/log_summarizer.h"
 #include "replication/host/quarantine_store.h"
 #include "replication/host/recovery_service.h"
 #include "replication/host/scrubber.h"
@@ -185,6 +187,7 @@ class AssembledHost final : public Host {
   void BanServer(ServerId server_id) override { history_checker_.BanServer(server_id); }
 
   Quarantine& GetQuarantine() override { return quarantine_; }
+  void OnClusterHealthy() override { damage_cleaner_.OnClusterHealthy(); }
 
   proto::QuarantinedReplica SummarizeReplica(TabletId tablet_id) const override {
     return SummarizeLog(*replicas_.FindReplica(tablet_id));
@@ -238,6 +241,11 @@ class AssembledHost final : public Host {
     return absl::OkStatus();
   }
 
+  bool ServesWithout(ServerId server_id) const {
+    const absl::btree_set<ServerId> voter_ids = replicas_.ListVoters();
+    return IsActive() && voter_ids.contains(GetServerId()) && !voter_ids.contains(server_id);
+  }
+
   SharedLog::Callbacks MakeLogCallbacks() {
     return {.schedule_flush = [this] { replicas_.ScheduleFlush(); },
             .on_sync_starting = [this] { history_checker_.AppendNewPositions(); },
@@ -245,6 +253,7 @@ class AssembledHost final : public Host {
                 [this] {
                   witness_service_.OnLogSynced();
                   replicas_.checkpointer().OnLogSynced();
+                  summarizer_.OnLogSynced();
                   replicas_.Flush();
                 }};
   }
@@ -262,6 +271,8 @@ class AssembledHost final : public Host {
         .on_peer_added = [this](ServerId server_id) { liveness_.OnPeerAdded(server_id); },
         .on_session_started =
             [this](ServerId server_id, bool is_new_boot) {
+              // The connections of an old memory image are dead, so it starts new sessions.
+              publisher_.CheckForSuspension();
               if (is_new_boot) replicas_.outbox().DropMessagesTo(server_id);
               liveness_.OnSessionStarted(server_id, is_new_boot);
               health_.OnSessionStarted(server_id, is_new_boot);
@@ -287,8 +298,7 @@ class AssembledHost final : public Host {
   Liveness::Callbacks MakeLivenessCallbacks() {
     return {.on_server_up =
                 [this](ServerId server_id) {
-                  // A log that has lost its end does not reference the newest extent files.
-                  if (server_id == GetServerId()) data_.extent_store->FinishRecovery();
+                  if (server_id == GetServerId()) damage_cleaner_.Start();
                   replicas_.OnServerUp(server_id);
                 },
             .on_server_down =
@@ -336,8 +346,12 @@ class AssembledHost final : public Host {
   Liveness liveness_{environment_, log_, server_state_, transport_, MakeLivenessCallbacks()};
   HistoryChecker history_checker_{environment_, log_, transport_,
                                   std::move(data_.replay.server().announced_positions)};
-  WitnessService witness_service_{environment_, log_, server_state_, history_checker_,
-                                  std::move(data_.replay.server().witness_records)};
+  WitnessService witness_service_{environment_,
+                                  log_,
+                                  server_state_,
+                                  history_checker_,
+                                  std::move(data_.replay.server().witness_records),
+                                  [this](ServerId server_id) { return ServesWithout(server_id); }};
   PositionPublisher publisher_{environment_, log_, server_state_, history_checker_,
                                MakePublisherCallbacks()};
   WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_};
@@ -349,6 +363,8 @@ class AssembledHost final : public Host {
                         witness_service_, publisher_},
                        MakeReplicaCallbacks()};
   QuarantineStore quarantine_{environment_, *data_.extent_store, data_.quarantined_names};
+  LogSummarizer summarizer_{replicas_};
+  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store};
   CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;

@@ -20,8 +20,8 @@ absl::StatusOr<std::unique_ptr<storage::ExtentStore>> OpenExtents(const Runtime&
   return storage::ExtentStore::Open(runtime, path + "/extents");
 }
 
-absl::StatusOr<LogReplay> ReadLog(const Runtime& runtime, const std::string& path) {
-  return SalvageReplicas(runtime.file_system, path + "/log");
+absl::StatusOr<SalvagedLog> ReadLog(const Runtime& runtime, const std::string& path) {
+  return SalvageReplicas(runtime.file_system, path + "/log", SalvageMode::kAllEntries);
 }
 
 absl::StatusOr<RecoveredReplica> TakeReplica(LogReplay& replay, TabletId tablet_id) {
@@ -51,12 +51,12 @@ absl::Status VerifyExtents(storage::ExtentStore& store,
 absl::StatusOr<ImportedDirectory> ImportDirectory(const Runtime& runtime, const std::string& path,
                                                   const std::vector<TabletId>& tablet_ids,
                                                   storage::ExtentStore& target_store) {
-  NYALA_ASSIGN_OR_RETURN(LogReplay replay, ReadLog(runtime, path));
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path));
   NYALA_ASSIGN_OR_RETURN(const auto source_store, OpenExtents(runtime, path));
-  ImportedDirectory imported{std::move(replay.server())};
+  ImportedDirectory imported{std::move(log.replay.server())};
   for (const TabletId tablet_id : tablet_ids) {
     ImportedReplica& replica = imported.replicas[tablet_id];
-    NYALA_ASSIGN_OR_RETURN(replica.recovered, TakeReplica(replay, tablet_id));
+    NYALA_ASSIGN_OR_RETURN(replica.recovered, TakeReplica(log.replay, tablet_id));
     const std::unique_ptr<storage::ExtentFileWriter> writer = target_store.CreateFileWriter();
     NYALA_RETURN_IF_ERROR(
         VerifyExtents(*source_store, ListExtents(replica.recovered), writer.get()));
@@ -107,12 +107,13 @@ void QuarantineStore::Start() {
     ComputeOnWorker(
         runtime.scheduler, SchedulingGroup::kRepair,
         [&runtime, path = GetPath(directory.name())] { return ReadLog(runtime, path); },
-        [this, &directory](absl::StatusOr<LogReplay> replay) {
+        [this, &directory](absl::StatusOr<SalvagedLog> log) {
           --unloaded_count_;
-          if (replay.ok()) AddReplicas(directory, *replay);
+          if (log.ok()) AddReplicas(directory, log->replay);
+          if (log.ok() && log->files.has_read_errors) unreadable_names_.insert(directory.name());
           environment_.runtime.logger.LogWarning(
               "%s holds %d readable quarantined replicas%s", GetPath(directory.name()),
-              directory.replicas_size(), replay.ok() ? "" : ": " + replay.status().ToString());
+              directory.replicas_size(), log.ok() ? "" : ": " + log.status().ToString());
         });
   }
 }
@@ -227,8 +228,8 @@ void QuarantineStore::ReadReplica(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
       [&runtime = environment_.runtime, path = GetPath(directory_name),
        tablet_id]() -> absl::StatusOr<ReplicaContents> {
-        NYALA_ASSIGN_OR_RETURN(LogReplay replay, ReadLog(runtime, path));
-        NYALA_ASSIGN_OR_RETURN(const RecoveredReplica replica, TakeReplica(replay, tablet_id));
+        NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path));
+        NYALA_ASSIGN_OR_RETURN(const RecoveredReplica replica, TakeReplica(log.replay, tablet_id));
         ReplicaContents contents{replica.checkpoint->state()};
         NYALA_ASSIGN_OR_RETURN(contents.commands,
                                DecodeCommands(replica.first_index, replica.entries));
@@ -238,6 +239,8 @@ void QuarantineStore::ReadReplica(
 }
 
 void QuarantineStore::RemoveDirectory(const std::string& directory_name) {
+  // A read error may have hidden replicas from the proof.
+  if (unreadable_names_.contains(directory_name)) return;
   if (!IsLoaded() || std::erase_if(directories_, [&](const auto& directory) {
                        return directory.name() == directory_name;
                      }) == 0) {

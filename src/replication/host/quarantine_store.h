@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,7 @@ class QuarantineStore final : public Quarantine {
   std::vector<proto::QuarantinedDirectory> directories_;
   std::map<TabletId, std::map<std::string, StoredReplica>> replicas_;  // Then by directory name.
   std::vector<Inspection> inspections_;
+  std::set<std::string> unreadable_names_;
   size_t unloaded_count_;
   size_t import_count_ = 0;
 };

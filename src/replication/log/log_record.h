@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/coding.h"
@@ -16,10 +17,12 @@ inline constexpr uint32_t kFormatVersion = 2;
 enum class RecordType : uint8_t {
   kServer = 1,      // proto::HostRecord
   kCheckpoint = 2,  // proto::Checkpoint
-  kHardState = 3,   // Tablet ID, term, has_voted.
+  kHardState = 3,   // Tablet ID, term, has_voted; optionally the last term and the last index.
   kEntry = 4,       // EntryRecord
   kDeletion = 5,    // Tablet ID.
 };
+
+inline std::string EncodeRecordType(RecordType type) { return {static_cast<char>(type)}; }
 
 struct EntryRecord {
   static constexpr size_t kMaxPrefixBytes = 1 + sizeof(Timestamp) + 5 * kMaxVarintBytes;

@@ -60,9 +60,12 @@ absl::Status LogReplay::AddRecord(wal::RecordLocation location, std::string_view
     case RecordType::kEntry:
       AddEntry(location, reader);
       break;
-    case RecordType::kDeletion:
-      replicas_.erase(TabletId(reader.ReadVarint()));
+    case RecordType::kDeletion: {
+      const TabletId tablet_id(reader.ReadVarint());
+      replicas_.erase(tablet_id);
+      server_.damaged_replicas.erase(tablet_id);
       break;
+    }
     default:
       reader.MarkFailed();
   }
@@ -84,7 +87,12 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
     }
     NYALA_RETURN_IF_ERROR(CheckFeatureLevel(record.identity().feature_level(), GetRelease()));
     server_.identity = record.identity();
+    server_.damaged_replicas.clear();
   }
+  for (const proto::VotingState& state : record.damaged_replicas()) {
+    server_.damaged_replicas[TabletId(state.tablet_id())] = state;
+  }
+  if (record.has_summary()) server_.summary = std::move(*record.mutable_summary());
   server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());
   server_.clock = std::max(server_.clock, record.clock_bound());
   for (const proto::ServerAddress& address : record.addresses()) {
@@ -146,8 +154,7 @@ void LogReplay::AddEntry(wal::RecordLocation location, ByteReader& reader) {
 
 absl::Status LogReplay::CheckComplete() const {
   for (const auto& [tablet_id, replica] : replicas_) {
-    if (!server_.identity || !replica.checkpoint ||
-        (!replica.entries.empty() && replica.first_index != replica.checkpoint->index() + 1)) {
+    if (!server_.identity || !replica.IsComplete()) {
       return absl::DataLossError(
           absl::StrFormat("the log lacks earlier records of tablet %d", tablet_id.value()));
     }

@@ -18,6 +18,7 @@
 namespace nyala::replication {
 
 using WitnessRecordMap = absl::btree_map<ServerId, proto::WitnessRecord>;
+using VotingStateMap = absl::btree_map<TabletId, proto::VotingState>;
 
 struct RecoveredServer {
   std::optional<proto::HostRecord::Identity> identity;
@@ -29,6 +30,8 @@ struct RecoveredServer {
   WitnessRecordMap witness_records;
   std::optional<std::string> shared_state;
   absl::btree_map<uint64_t, CommonStateRef> common_states;
+  VotingStateMap damaged_replicas;
+  std::optional<proto::LogSummary> summary;  // The last one.
 };
 
 struct RecoveredReplica {
@@ -38,6 +41,11 @@ struct RecoveredReplica {
   LogIndex commit_index = 0;
   LogIndex first_index = 0;  // Of `entries`.
   std::vector<raft::Entry> entries;
+
+  // Whether it has a checkpoint, and its entries continue that.
+  bool IsComplete() const {
+    return checkpoint && (entries.empty() || first_index == checkpoint->index() + 1);
+  }
 };
 
 // The oldest records may belong to replicas whose earlier records were released. A later checkpoint

@@ -1,45 +1,236 @@
 #include "replication/log/log_salvage.h"
 
-#include <map>
+#include <algorithm>
+#include <set>
+#include <utility>
 
 #include "base/check.h"
 #include "replication/log/log_record.h"
-#include "wal/damaged_log.h"
 
 namespace nyala::replication {
 namespace {
 
-bool IsComplete(const RecoveredReplica& replica) {
-  return replica.checkpoint &&
-         (replica.entries.empty() || replica.first_index == replica.checkpoint->index() + 1);
+// Ordered as logs are in an election.
+struct EntryId {
+  uint64_t term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const EntryId&) const = default;
+};
+
+EntryId GetLastEntryId(const proto::VotingState& state) {
+  return {state.last_term(), state.last_index()};
 }
+
+EntryId GetLastEntryId(const proto::Checkpoint& checkpoint) {
+  return {checkpoint.index_term(), checkpoint.index()};
+}
+
+std::optional<EntryId> GetLastEntryId(const RecoveredReplica& replica) {
+  if (!replica.entries.empty()) {
+    return EntryId{replica.entries.back().term.value(),
+                   replica.first_index + replica.entries.size() - 1};
+  }
+  return replica.checkpoint ? std::optional(GetLastEntryId(*replica.checkpoint)) : std::nullopt;
+}
+
+bool ContainsEntry(const RecoveredReplica& replica, EntryId id) {
+  const uint64_t vector_index = id.index - replica.first_index;
+  return vector_index < replica.entries.size()
+             ? replica.entries[vector_index].term.value() == id.term
+             : replica.checkpoint && GetLastEntryId(*replica.checkpoint) == id;
+}
+
+// After a gap, every replica is unverified: it holds an earlier state of its log, which the lost
+// records may have extended or truncated. Two logs with an equal entry are equal up to it, so a
+// later record that names its last entry can verify it.
+class GapTolerantReplay {
+ public:
+  explicit GapTolerantReplay(SalvageMode mode) : mode_(mode) {}
+
+  void AddGap() {
+    has_gap_ = true;
+    has_summary_after_gap_ = false;
+    contiguous_offset_ = UINT64_MAX;
+    detached_ = {};
+    for (const auto& [tablet_id, replica] : replicas_) unverified_ids_.insert(tablet_id);
+  }
+
+  absl::Status AddRecord(wal::RecordLocation location, std::string_view record) {
+    contiguous_offset_ = std::min(contiguous_offset_, location.offset);
+    ByteReader reader(record);
+    switch (reader.ReadFixed<RecordType>()) {
+      case RecordType::kServer:
+        return AddServerRecord(location, record);
+      case RecordType::kEntry:
+        if (!AttachEntry(EntryRecord::Decode(reader))) return detached_.AddRecord(location, record);
+        break;
+      case RecordType::kCheckpoint:
+        if (proto::Checkpoint checkpoint;
+            checkpoint.ParseFromString(std::string(reader.remaining()))) {
+          AttachCheckpoint(checkpoint);
+        }
+        break;
+      case RecordType::kHardState:
+        VerifyByHardState(reader);
+        break;
+      case RecordType::kDeletion:
+        ForgetReplica(TabletId(reader.ReadVarint()));
+        break;
+    }
+    return log_.replay.AddRecord(location, record);
+  }
+
+  SalvagedLog Finish(const wal::SalvageResult& files) && {
+    for (auto& [tablet_id, state] : voting_states_) {
+      const RecoveredReplica& replica = replicas_[tablet_id];
+      if (IsUsable(replica) && !unverified_ids_.contains(tablet_id)) continue;
+      state.set_tablet_id(tablet_id.value());
+      state.set_term(replica.hard_state.term.value());
+      proto::VotingState& damaged = server_.damaged_replicas[tablet_id];
+      // It may not have caught up since earlier damage.
+      if (damaged.added_index() == state.added_index()) ExtendLog(state, GetLastEntryId(damaged));
+      damaged = state;
+    }
+    std::erase_if(replicas_, [&](const auto& entry) { return !IsUsable(entry.second); });
+    log_.files = files;
+    log_.is_damage_known = has_summary_after_gap_ || !(has_gap_ || files.lacks_oldest_file);
+    return std::move(log_);
+  }
+
+ private:
+  // A truncation is ignored, which only makes the replica refuse more votes.
+  static void ExtendLog(proto::VotingState& state, EntryId id) {
+    if (id <= GetLastEntryId(state)) return;
+    state.set_last_term(id.term);
+    state.set_last_index(id.index);
+  }
+
+  bool IsUsable(const RecoveredReplica& replica) const {
+    if (!replica.IsComplete()) return false;
+    const uint64_t state_id = replica.checkpoint->common_state_id();
+    return state_id == 0 || server_.common_states.contains(state_id);
+  }
+
+  void MarkVerified(TabletId tablet_id) {
+    unverified_ids_.erase(tablet_id);
+    detached_.replicas().erase(tablet_id);
+  }
+
+  void ForgetReplica(TabletId tablet_id) {
+    MarkVerified(tablet_id);
+    replicas_.erase(tablet_id);
+    voting_states_.erase(tablet_id);
+  }
+
+  // The first entry of a term does not prove its predecessor, but such a record precedes it.
+  void VerifyByHardState(ByteReader& reader) {
+    const TabletId tablet_id(reader.ReadVarint());
+    reader.ReadVarint();  // The term.
+    reader.ReadVarint();  // The vote.
+    const EntryId last_id{reader.ReadVarint(), reader.ReadVarint()};
+    if (reader.ok() && GetLastEntryId(replicas_[tablet_id]) == last_id) MarkVerified(tablet_id);
+  }
+
+  // Returns false if the entry may not continue its replica's log.
+  bool AttachEntry(const EntryRecord& entry) {
+    ExtendLog(voting_states_[entry.tablet_id], {entry.term.value(), entry.index});
+    server_.clock = std::max(server_.clock, entry.timestamp);
+    if (!unverified_ids_.contains(entry.tablet_id)) return true;
+    const RecoveredReplica& replica = replicas_[entry.tablet_id];
+    const std::optional<EntryId> last_id = GetLastEntryId(replica);
+    const bool is_attached = mode_ == SalvageMode::kProvenEntries
+                                 ? last_id == EntryId{entry.term.value(), entry.index - 1}
+                                 : last_id && entry.index <= last_id->index + 1;
+    if (is_attached) MarkVerified(entry.tablet_id);
+    return is_attached;
+  }
+
+  // Leaves the replica with entries that may follow `checkpoint`, or with none.
+  void AttachCheckpoint(const proto::Checkpoint& checkpoint) {
+    const TabletId tablet_id(checkpoint.tablet_id());
+    ExtendLog(GetVotingState(tablet_id, checkpoint.added_index()), GetLastEntryId(checkpoint));
+    RecoveredReplica& replica = replicas_[tablet_id];
+    const auto has_all_entries = [&](const RecoveredReplica& source) {
+      return checkpoint.last_index() == checkpoint.index() ||
+             (!source.entries.empty() && source.first_index <= checkpoint.index() + 1);
+    };
+    if (!unverified_ids_.contains(tablet_id) && has_all_entries(replica)) return;
+    if (RecoveredReplica& detached = detached_.replicas()[tablet_id]; has_all_entries(detached)) {
+      replica.first_index = detached.first_index;
+      replica.entries = std::move(detached.entries);
+      return MarkVerified(tablet_id);
+    }
+    unverified_ids_.insert(tablet_id);
+    if (!ContainsEntry(replica, GetLastEntryId(checkpoint))) replica.entries.clear();
+  }
+
+  // Forgets an earlier replica of the tablet, whose deletion record is lost.
+  proto::VotingState& GetVotingState(TabletId tablet_id, LogIndex added_index) {
+    proto::VotingState& state = voting_states_[tablet_id];
+    std::optional<proto::Checkpoint>& checkpoint = replicas_[tablet_id].checkpoint;
+    if (checkpoint && checkpoint->added_index() != added_index) {
+      checkpoint.reset();
+      state.Clear();
+    }
+    state.set_added_index(added_index);
+    return state;
+  }
+
+  absl::Status AddServerRecord(wal::RecordLocation location, std::string_view record) {
+    NYALA_RETURN_IF_ERROR(log_.replay.AddRecord(location, record));
+    if (const std::optional<proto::LogSummary> summary = std::exchange(server_.summary, {})) {
+      AddSummary(*summary);
+    } else {
+      log_.server_records.emplace_back(record);
+    }
+    return absl::OkStatus();
+  }
+
+  void AddSummary(const proto::LogSummary& summary) {
+    has_summary_after_gap_ |= summary.start_offset() >= contiguous_offset_;
+    server_.clock = std::max(server_.clock, summary.clock());
+    std::set<TabletId> deleted_ids;
+    for (const auto& [tablet_id, replica] : replicas_) deleted_ids.insert(tablet_id);
+    for (const proto::VotingState& state : summary.replicas()) {
+      const TabletId tablet_id(state.tablet_id());
+      deleted_ids.erase(tablet_id);
+      GetVotingState(tablet_id, state.added_index()) = state;
+      RecoveredReplica& replica = replicas_[tablet_id];
+      // To assume a vote can only delay an election by one term.
+      replica.hard_state = {.term = Term(state.term()), .has_voted = true};
+      if (GetLastEntryId(replica) == GetLastEntryId(state)) {
+        MarkVerified(tablet_id);
+      } else {
+        unverified_ids_.insert(tablet_id);
+      }
+    }
+    for (const TabletId tablet_id : deleted_ids) ForgetReplica(tablet_id);
+  }
+
+  const SalvageMode mode_;
+  SalvagedLog log_;
+  RecoveredServer& server_ = log_.replay.server();
+  std::map<TabletId, RecoveredReplica>& replicas_ = log_.replay.replicas();
+  std::set<TabletId> unverified_ids_;
+  LogReplay detached_;  // The entries of unverified replicas since the last gap.
+  VotingStateMap voting_states_;
+  wal::LogOffset contiguous_offset_ = UINT64_MAX;  // Of the first record since the last gap.
+  bool has_gap_ = false;
+  bool has_summary_after_gap_ = false;
+};
 
 }  // namespace
 
-absl::StatusOr<LogReplay> SalvageReplicas(FileSystem& file_system,
-                                          const std::string& log_directory) {
-  LogReplay replay;
-  // The replay forgets the entries before a gap, since a later checkpoint normally covers them.
-  std::map<TabletId, RecoveredReplica> replicas_before_gap;
-  const auto add_record = [&](wal::RecordLocation location, std::string_view record) {
-    if (ByteReader reader(record); reader.ReadFixed<RecordType>() == RecordType::kEntry) {
-      const EntryRecord entry = EntryRecord::Decode(reader);
-      const RecoveredReplica& replica = replay.replicas()[entry.tablet_id];
-      if (IsComplete(replica) &&
-          entry.index > replica.checkpoint->index() + replica.entries.size() + 1) {
-        replicas_before_gap[entry.tablet_id] = replica;
-      }
-    }
-    return replay.AddRecord(location, record);
-  };
-  NYALA_RETURN_IF_ERROR(wal::SalvageLog(file_system, log_directory, add_record));
-  std::erase_if(replay.replicas(), [](const auto& entry) { return !IsComplete(entry.second); });
-  replay.replicas().merge(replicas_before_gap);
-  std::erase_if(replay.replicas(), [&](const auto& entry) {
-    const uint64_t state_id = entry.second.checkpoint->common_state_id();
-    return state_id != 0 && !replay.server().common_states.contains(state_id);
-  });
-  return replay;
+absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
+                                            const std::string& log_directory, SalvageMode mode) {
+  GapTolerantReplay replay(mode);
+  NYALA_ASSIGN_OR_RETURN(const wal::SalvageResult files,
+                         wal::SalvageLog(file_system, log_directory,
+                                         std::bind_front(&GapTolerantReplay::AddRecord, &replay),
+                                         {.includes_torn_batch = mode == SalvageMode::kAllEntries,
+                                          .on_gap = [&] { replay.AddGap(); }}));
+  return std::move(replay).Finish(files);
 }
 
 }  // namespace nyala::replication

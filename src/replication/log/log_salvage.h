@@ -1,17 +1,35 @@
-// Reads the replicas of a log that may be damaged.
+// Reads the replicas of a log that may be damaged, and finds out which of them have lost records.
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "replication/log/log_replay.h"
 #include "runtime/file_system.h"
+#include "wal/damaged_log.h"
 
 namespace nyala::replication {
 
-// Each replica of the result has a checkpoint, and the entries up to the first one that is lost.
+enum class SalvageMode : uint8_t {
+  // Each replica is a prefix of its synced log, so that it may rejoin its group.
+  kProvenEntries,
+  // For a forced recovery: also unsynced entries, and those that a lost record may have replaced.
+  kAllEntries,
+};
+
+struct SalvagedLog {
+  // Each replica has a checkpoint, and the entries up to the first one that is lost.
+  LogReplay replay;
+  wal::SalvageResult files;
+  std::vector<std::string> server_records;  // Without the summaries.
+  // A summary follows all gaps. So the server's state is complete, and so is every replica that its
+  // `damaged_replicas` does not list.
+  bool is_damage_known = false;
+};
+
 // Blocks.
-absl::StatusOr<LogReplay> SalvageReplicas(FileSystem& file_system,
-                                          const std::string& log_directory);
+absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
+                                            const std::string& log_directory, SalvageMode mode);
 
 }  // namespace nyala::replication

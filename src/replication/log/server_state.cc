@@ -21,7 +21,8 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
       witness_configuration_(std::move(recovered.witness_configuration)),
       appended_clock_bound_(recovered.clock_bound),
       synced_clock_bound_(recovered.clock_bound),
-      addresses_(std::move(recovered.addresses)) {
+      addresses_(std::move(recovered.addresses)),
+      damaged_replicas_(std::move(recovered.damaged_replicas)) {
   Random& random = environment.runtime.random;
   if (recovered.identity) {
     identity_ = *std::move(recovered.identity);
@@ -83,6 +84,7 @@ void ServerState::AppendFullRecord() {
       *record.add_addresses() = MakeServerAddress(server_id, address);
     }
   }
+  for (const auto& [tablet_id, state] : damaged_replicas_) *record.add_damaged_replicas() = state;
   record.set_shared_state(environment_.delegate->EncodeSharedState());
   log_.AppendServerRecord(record);
   common_states_.AppendAllStates();

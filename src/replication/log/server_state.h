@@ -50,6 +50,9 @@ class ServerState {
   }
   void SetWitnessConfiguration(proto::WitnessConfiguration configuration);
 
+  // The replicas that have lost log records, with their state before that, until they catch up.
+  VotingStateMap& damaged_replicas() { return damaged_replicas_; }
+
   // Logs all of the state, so that earlier records of it can be released.
   void AppendFullRecord();
 
@@ -90,6 +93,7 @@ class ServerState {
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;
+  VotingStateMap damaged_replicas_;
   absl::btree_set<ServerId> peer_ids_;
 };
 

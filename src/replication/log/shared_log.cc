@@ -19,8 +19,6 @@ wal::LogOptions GetLogOptions(const HostOptions& options, const std::string& dir
               options.max_log_bytes / 6 / options.log_file_bytes, 1, kMaxSpareFileCount)};
 }
 
-std::string EncodeType(RecordType type) { return {static_cast<char>(type)}; }
-
 }  // namespace
 
 absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
@@ -48,7 +46,7 @@ wal::RecordLocation SharedLog::Append(std::string_view prefix, std::string_view 
 
 wal::RecordLocation SharedLog::AppendMessage(RecordType type,
                                              const google::protobuf::MessageLite& message) {
-  return Append(EncodeType(type), message.SerializeAsString());
+  return Append(EncodeRecordType(type), message.SerializeAsString());
 }
 
 void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_index,
@@ -61,10 +59,12 @@ void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_
   entry.stored_size = location.size;
 }
 
-void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state) {
+void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state,
+                                const raft::Log& log) {
   std::string body;
-  AppendVarint(body, tablet_id.value(), hard_state.term.value(), hard_state.has_voted);
-  Append(EncodeType(RecordType::kHardState), body);
+  AppendVarint(body, tablet_id.value(), hard_state.term.value(), hard_state.has_voted,
+               log.last_term().value(), log.last_index());
+  Append(EncodeRecordType(RecordType::kHardState), body);
 }
 
 wal::RecordLocation SharedLog::AppendCheckpoint(const proto::Checkpoint& checkpoint) {
@@ -74,7 +74,7 @@ wal::RecordLocation SharedLog::AppendCheckpoint(const proto::Checkpoint& checkpo
 void SharedLog::AppendDeletion(TabletId tablet_id) {
   std::string body;
   AppendVarint(body, tablet_id.value());
-  Append(EncodeType(RecordType::kDeletion), body);
+  Append(EncodeRecordType(RecordType::kDeletion), body);
 }
 
 void SharedLog::AppendServerRecord(const proto::HostRecord& record) {
@@ -82,7 +82,7 @@ void SharedLog::AppendServerRecord(const proto::HostRecord& record) {
 }
 
 void SharedLog::AppendWitnessRecord(const proto::HostRecord& record) {
-  log_->Append({EncodeType(RecordType::kServer), record.SerializeAsString()});
+  log_->Append({EncodeRecordType(RecordType::kServer), record.SerializeAsString()});
 }
 
 void SharedLog::RunAfterSync(Task task) {

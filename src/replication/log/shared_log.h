@@ -33,7 +33,7 @@ class SharedLog {
   absl::Status Open(const std::string& directory, LogReplay& replay);
 
   void AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_index, raft::Entry& entry);
-  void AppendHardState(TabletId tablet_id, raft::HardState hard_state);
+  void AppendHardState(TabletId tablet_id, raft::HardState hard_state, const raft::Log& log);
   wal::RecordLocation AppendCheckpoint(const proto::Checkpoint& checkpoint);
   void AppendDeletion(TabletId tablet_id);
   void AppendServerRecord(const proto::HostRecord& record);

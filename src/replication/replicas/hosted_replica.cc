@@ -390,7 +390,7 @@ bool HostedReplica::IsDiskFull(ServerId server_id) const {
 }
 
 void HostedReplica::StoreHardState(raft::HardState hard_state) {
-  dependencies_.log.AppendHardState(tablet_id_, hard_state);
+  dependencies_.log.AppendHardState(tablet_id_, hard_state, group_.log());
 }
 
 void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {

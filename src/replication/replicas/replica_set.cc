@@ -64,6 +64,13 @@ absl::StatusOr<HostedReplica*> ReplicaSet::AddReplica(std::unique_ptr<HostedRepl
   HostedReplica* added = replica.get();
   NYALA_CHECK(replicas_.emplace(tablet_id, std::move(replica)).second, tablet_id.value());
   replica_index_.emplace(tablet_id, added);
+  const VotingStateMap& damaged = dependencies_.server_state.damaged_replicas();
+  if (const auto found = damaged.find(tablet_id);
+      found != damaged.end() && found->second.added_index() == added->group().self().added_index) {
+    const proto::VotingState& state = found->second;
+    added->GetGroupForInput().RestoreVotingState({Term(state.term())}, Term(state.last_term()),
+                                                 state.last_index());
+  }
   if (dependencies_.liveness.is_serving()) {
     added->GetGroupForInput().OnServerUp(dependencies_.server_state.server_id());
   }

@@ -32,7 +32,7 @@ void Activation::AllowActivation(ActivationRule rule) {
 }
 
 void Activation::OnFrameReceived(ServerId server_id) {
-  if (!liveness_.is_active() && confirming_peer_ids_.insert(server_id).second) UpdateActivation();
+  if (!is_start_complete_ && confirming_peer_ids_.insert(server_id).second) UpdateActivation();
 }
 
 bool Activation::HavePeersChecked() const {
@@ -48,7 +48,7 @@ bool Activation::HavePeersChecked() const {
 // A disk that names no witness, and finds none, serves unconfirmed: any contradiction still counts.
 void Activation::UpdateActivation() {
   if (rule_ == ActivationRule::kNotAllowed) return;
-  if (!liveness_.is_active()) {
+  if (!is_start_complete_) {
     const MonotonicTime now = environment_.GetTime();
     retry_timer_.Start(now + kRetryInterval, [this] { UpdateActivation(); });
     if (now >= warning_time_) {
@@ -60,10 +60,8 @@ void Activation::UpdateActivation() {
   if (!server_state_.is_boot_confirmed() && publisher_.HasConfirmation()) {
     server_state_.ConfirmBoot();
   }
-  if (!liveness_.is_active() &&
-      (server_state_.is_boot_confirmed() || recruiter_.HasFoundNoWitness())) {
-    liveness_.SetActive(true);
-  }
+  is_start_complete_ |= server_state_.is_boot_confirmed() || recruiter_.HasFoundNoWitness();
+  liveness_.SetActive(is_start_complete_ && !publisher_.AwaitsReconfirmation());
 }
 
 // Only the latest configurations count: after a start, an applied one may still name a server that

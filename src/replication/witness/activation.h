@@ -30,7 +30,7 @@ class Activation {
   // A peer that finds this server rolled back sends a hello instead of a first frame.
   void OnFrameReceived(ServerId server_id);
 
-  // Calls Liveness::SetActive() if no further confirmation is needed.
+  // Tells Liveness whether a confirmation is still needed.
   void UpdateActivation();
 
  private:
@@ -48,6 +48,7 @@ class Activation {
   Timer retry_timer_;
   ActivationRule rule_ = ActivationRule::kNotAllowed;
   MonotonicTime warning_time_;
+  bool is_start_complete_ = false;
 };
 
 }  // namespace nyala::replication

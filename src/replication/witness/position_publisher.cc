@@ -67,6 +67,14 @@ void PositionPublisher::ChangeWitnesses(MemberList members) {
   StoreConfiguration(std::move(joint));
 }
 
+bool PositionPublisher::IsMaster(ServerId witness_id) const {
+  const auto is_that_master = [&](const proto::WitnessConfiguration::Member& member) {
+    return member.server_id() == witness_id.value() && member.is_master();
+  };
+  return std::ranges::any_of(configuration().members(), is_that_master) ||
+         std::ranges::any_of(configuration().previous_members(), is_that_master);
+}
+
 bool PositionPublisher::IsBanned(ServerId server_id) const {
   return history_checker_.lost_server_ids().contains(server_id) ||
          history_checker_.IsBanned(server_id);
@@ -95,11 +103,12 @@ absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberLi
     const Link& link = *links_.at(server_id);
     const bool is_decommissioned = std::ranges::count(draining_server_ids_, server_id) != 0 &&
                                    GetFailureDuration(server_id) >= kWitnessReplacementDelay;
-    states.push_back({.answered_offset = link.answered_offset,
-                      .has_same_role = member.is_master() == server_state_.is_master(),
-                      .is_declared_lost = is_decommissioned || IsDeclaredLost(server_id),
-                      .is_banned = IsBanned(server_id),
-                      .is_replaced = link.is_replaced});
+    states.push_back(
+        {.answered_offset = link.answered_offset,
+         .has_same_role = member.is_master() == server_state_.is_master(),
+         .is_declared_lost = is_decommissioned || link.is_removed || IsDeclaredLost(server_id),
+         .is_banned = IsBanned(server_id),
+         .is_replaced = link.is_replaced});
   }
   return states;
 }
@@ -130,7 +139,27 @@ std::string PositionPublisher::DescribeMissingConfirmation() const {
       absl::StrJoin(witnesses, ", "));
 }
 
+void PositionPublisher::CheckForSuspension() {
+  const std::optional<Duration> gap = suspension_detector_.CheckClock(environment_.runtime.clock);
+  if (!gap || links_.empty() || !server_state_.is_boot_confirmed() || GetPosition() == 0) return;
+  environment_.runtime.metrics.CountEvent("boot_reconfirmations_total");
+  environment_.runtime.logger.LogWarning(
+      "Not serving until witnesses confirm this server, after a pause or clock jump of %d ms",
+      *gap / 1ms);
+  resumption_ = Resumption{GetPosition(), environment_.GetTime()};
+  for (auto& [witness_id, link] : links_) link = std::make_shared<Link>();
+  callbacks_.on_progress();
+  PublishPosition();
+}
+
+// A pause must not stop a server that could commit before it, such as the second of three.
+bool PositionPublisher::HasReconfirmation() const {
+  return HasConfirmation() ||
+         (environment_.GetTime() - resumption_->time >= kTickInterval && GetQuorumOffset() != 0);
+}
+
 void PositionPublisher::Tick() {
+  CheckForSuspension();
   const MonotonicTime now = environment_.GetTime();
   tick_timer_.Start(now + kTickInterval, [this] { Tick(); });
   for (const auto& [witness_id, link] : links_) {
@@ -142,7 +171,7 @@ void PositionPublisher::Tick() {
 
 void PositionPublisher::PublishPosition() {
   for (const auto& [witness_id, link] : links_) {
-    if (link->sent_offset < log_.GetPosition() && link->open_call_count < kMaxOpenCallCount &&
+    if (link->sent_offset < GetPosition() && link->open_call_count < kMaxOpenCallCount &&
         (!link->failure_start_time ||
          environment_.GetTime() - link->last_call_time >= kRetryInterval)) {
       CallWitness(witness_id, *link);
@@ -157,7 +186,8 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
   request.set_sender_id(server_state_.server_id().value());
   request.set_witness_id(witness_id.value());
   *request.mutable_boot_history() = server_state_.GetBootHistory();
-  link.sent_offset = log_.GetPosition();
+  link.sent_offset = GetPosition();
+  request.mutable_boot_history()->mutable_positions()->rbegin()->set_offset(link.sent_offset);
   link.last_call_time = environment_.GetTime();
   ++link.open_call_count;
   environment_.rpc_client.Call<proto::WitnessResponse>(
@@ -205,12 +235,15 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
   link.is_replaced = !link.has_diverged && response.verdict() == proto::HISTORY_ACCEPTED &&
                      IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
+  if (link.is_replaced && response.is_witness_outside_master_group() && IsMaster(witness_id)) {
+    link.is_removed = true;
+  }
   for (const uint64_t lost_id : response.lost_server_ids()) {
     history_checker_.DeclareServerLost(ServerId(lost_id));
   }
 
   // Only a process that was resumed from an old memory image finds a position ahead of its own.
-  if (response.recorded_offset() > log_.GetPosition() ||
+  if (response.recorded_offset() > GetPosition() ||
       (response.verdict() == proto::HISTORY_ROLLED_BACK &&
        was_confirmed == server_state_.is_boot_confirmed())) {
     callbacks_.on_rollback_detected(
@@ -221,15 +254,17 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
   return responder_id == witness_id && response.verdict() == proto::HISTORY_ACCEPTED;
 }
 
+uint64_t PositionPublisher::GetQuorumOffset() const {
+  const uint64_t offset = GetWitnessedOffset(GetStates(configuration().members()));
+  if (!IsChangingWitnesses()) return offset;
+  return std::min(offset, GetWitnessedOffset(GetStates(configuration().previous_members())));
+}
+
 void PositionPublisher::UpdateWitnessedOffset() {
+  if (resumption_ && HasReconfirmation()) resumption_.reset();
   callbacks_.on_progress();
-  if (!server_state_.is_boot_confirmed()) return;
-  uint64_t offset =
-      std::min(log_.GetPosition(), GetWitnessedOffset(GetStates(configuration().members())));
-  if (IsChangingWitnesses()) {
-    offset = std::min(offset, GetWitnessedOffset(GetStates(configuration().previous_members())));
-  }
-  server_state_.AdvanceWitnessedOffset(offset);
+  if (!server_state_.is_boot_confirmed() || resumption_) return;
+  server_state_.AdvanceWitnessedOffset(std::min(log_.GetPosition(), GetQuorumOffset()));
   if (IsChangingWitnesses() && IsWitnessed(configuration_ticket_)) {
     proto::WitnessConfiguration completed = configuration();
     completed.clear_previous_members();

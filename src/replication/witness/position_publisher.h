@@ -10,6 +10,7 @@
 #include "absl/container/inlined_vector.h"
 #include "proto/witness.pb.h"
 #include "replication/witness/history_checker.h"
+#include "replication/witness/suspension_detector.h"
 #include "replication/witness/witness_quorum.h"
 
 namespace nyala::replication {
@@ -31,6 +32,11 @@ class PositionPublisher {
   // Whether a confirmation quorum of the witnesses has synced this boot.
   bool HasConfirmation() const;
   std::string DescribeMissingConfirmation() const;
+
+  // After a long pause or a clock jump, this process may have resumed from an old memory image. It
+  // then awaits reconfirmation, until its witnesses have compared its position with theirs.
+  void CheckForSuspension();
+  bool AwaitsReconfirmation() const { return resumption_.has_value(); }
 
   // `ticket` is from SharedLog::GetSyncTicket().
   bool IsWitnessed(wal::LogOffset ticket) const {
@@ -65,13 +71,26 @@ class PositionPublisher {
     MonotonicTime last_call_time;
     std::optional<MonotonicTime> failure_start_time;
     bool is_replaced = false;
+    bool is_removed = false;  // A master, whose successor has replaced it in the master group.
     bool has_diverged = false;
   };
 
+  struct Resumption {
+    wal::LogOffset position = 0;
+    MonotonicTime time;
+  };
+
+  // Later records must not hide that a resumed process is behind its witnesses.
+  wal::LogOffset GetPosition() const {
+    return resumption_ ? resumption_->position : log_.GetPosition();
+  }
+  uint64_t GetQuorumOffset() const;
+  bool HasReconfirmation() const;
   const proto::WitnessConfiguration& configuration() const {
     return server_state_.witness_configuration();
   }
   bool IsChangingWitnesses() const { return !configuration().previous_members().empty(); }
+  bool IsMaster(ServerId witness_id) const;
   bool IsBanned(ServerId server_id) const;
   bool IsDeclaredLost(ServerId server_id) const;
   absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
@@ -92,6 +111,8 @@ class PositionPublisher {
   absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
   std::vector<ServerId> draining_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
+  SuspensionDetector suspension_detector_;
+  std::optional<Resumption> resumption_;
   Timer tick_timer_;
 };
 

@@ -11,8 +11,12 @@ namespace nyala::replication {
 
 class WitnessService {
  public:
+  // Whether this server serves as a voter, and the argument votes in none of its groups.
+  using ExclusionCheck = absl::AnyInvocable<bool(ServerId) const>;
+
   WitnessService(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
-                 HistoryChecker& history_checker, WitnessRecordMap recovered_records);
+                 HistoryChecker& history_checker, WitnessRecordMap recovered_records,
+                 ExclusionCheck is_excluded);
 
   void Start();
 
@@ -37,8 +41,9 @@ class WitnessService {
   SharedLog& log_;
   const ServerState& server_state_;
   HistoryChecker& history_checker_;
-  WitnessRecordMap
-      records_;  // Never removed: a disk of any age may name this server as its witness.
+  const ExclusionCheck is_excluded_;
+  // Never removed: a disk of any age may name this server as its witness.
+  WitnessRecordMap records_;
   wal::LogOffset end_offset_ = 0;  // Of the last change of `records_`.
   std::deque<PendingCall> pending_calls_;
   bool is_sync_scheduled_ = false;

@@ -52,7 +52,7 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name
 
-    def start_server(self, name: str, *flags: str) -> None:
+    def start_server(self, name: str, *flags: str, **environment: str) -> None:
         role, _, index = name.partition("-")
         # With 4 threads, a busy server applies writes in parallel. With 2, it does not.
         thread_count = 2 if int(index) % 2 else 4
@@ -67,7 +67,11 @@ class Cluster:
             command += ["--memory-limit", "64MiB"]
         with (self.directory / f"{name}.log").open("a") as log_file:
             self._processes[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                env=os.environ | environment,
             )
 
     def stop_servers(self, names: list[str], signal_number: int = signal.SIGKILL) -> None:

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import nyala
 from history.faults.cluster import Cluster
@@ -9,14 +10,18 @@ from history.recording import Recorder
 from history.session import CONVERGENCE_TIMEOUT_SECONDS
 from support.damage import (
     FILE_HEADER_BYTES,
-    destroy_first_batch_header,
+    build_read_error_library,
     list_log_files,
     list_quarantined_directories,
+    list_used_log_files,
     overwrite_bytes,
+    quarantine_data_directory,
 )
 
 DAMAGE_PROCEDURE_NAMES = [
     "damage_all_log_headers",
+    "destroy_log_records",
+    "fail_log_reads",
     "delete_extent_files",
     "quarantine_majority",
     "duplicate_address",
@@ -38,6 +43,27 @@ class DamageProcedures:
                 overwrite_bytes(path, 0, self._random.randbytes(FILE_HEADER_BYTES))
         return self._start_without_quarantine(cluster.server_names)
 
+    def destroy_log_records(self):
+        """More than parity restores."""
+        name, paths = self._stop_tserver_with_summarized_files()
+        for path in paths:
+            offset = self._random.randrange(len(path.read_bytes().rstrip(b"\0")))
+            overwrite_bytes(path, offset, bytes(self._random.randint(5_000, 100_000)))
+        return [*self._start_without_quarantine([name]), len(paths)]
+
+    def fail_log_reads(self):
+        """One block of a log file gives EIO for as long as the server runs."""
+        cluster = self._cluster
+        library_path = build_read_error_library(cluster.directory)
+        name, paths = self._stop_tserver_with_summarized_files()
+        # The link keeps another file from getting the inode.
+        link_path = cluster.directory / f"unreadable-{self._random.getrandbits(64)}"
+        if paths:
+            link_path.hardlink_to(paths[-1])
+        with self._forbid_quarantine([name]):
+            cluster.start_server(name, LD_PRELOAD=str(library_path), UNREADABLE_PATH=str(link_path))
+        return [name, len(paths)]
+
     def delete_extent_files(self):
         name = self._random.choice(self._cluster.tserver_names)
         self._cluster.stop_servers([name])
@@ -50,19 +76,13 @@ class DamageProcedures:
         cluster = self._cluster
         names = self._random.sample(cluster.tserver_names, cluster.replication_factor // 2 + 1)
         cluster.stop_servers(names)
-        earlier_directories = self._list_quarantined_directories(names)
+        directories = {
+            quarantine_data_directory(cluster.get_data_directory(name)) for name in names
+        }
         for name in names:
-            destroy_first_batch_header(cluster.get_data_directory(name))
             cluster.start_server(name)
-        directories = set()
-        deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
-        while len(directories) < len(names) and time.monotonic() < deadline:
-            time.sleep(0.1)
-            directories |= self._list_quarantined_directories(names) - earlier_directories
         recovered_count = self._recover_tablets([cluster.get_address(name) for name in names])
         self._require_health(f"after the recovery of {names}")
-        if len(directories) != len(names):
-            self._recorder.record_error(f"{names} have quarantined only {directories}")
         if recovered_count and not directories <= self._list_quarantined_directories(names):
             self._recorder.record_error(f"one of {directories} is gone after a forced recovery")
         return [*names, recovered_count]
@@ -78,6 +98,16 @@ class DamageProcedures:
         cluster.stop_servers([spare_name])
         cluster.delete_data_directory(spare_name)
         return [name]
+
+    def _stop_tserver_with_summarized_files(self) -> tuple[str, list[Path]]:
+        """A start continues the log in a new file, with a summary of the earlier ones."""
+        cluster = self._cluster
+        name = self._random.choice(cluster.tserver_names)
+        cluster.stop_servers([name])
+        paths = list_used_log_files(cluster.get_data_directory(name))
+        self._start_without_quarantine([name])
+        cluster.stop_servers([name])
+        return name, [path for path in paths if path.exists()]
 
     def _recover_tablets(self, addresses: list[str]) -> int:
         """Repeats the command as an operator does, and returns the number of tablets."""

@@ -30,6 +30,7 @@ from history.session import (
 )
 from history.workloads.availability import AvailabilityProbe
 from history.workloads.context import repeat_while_unavailable
+from support.damage import quarantine_data_directory
 
 PROCEDURE_NAMES = [
     "lose_tserver",
@@ -48,6 +49,7 @@ PROCEDURE_NAMES = [
     "maintain_tserver",
     "replace_tserver",
     "replace_master",
+    "recover_masters",
     "restart_one_by_one",
 ]
 FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
@@ -248,6 +250,28 @@ class Injector:
         self._run_nyala("master", "remove", cluster.get_address(old_name))
         self._remove_server(old_name, cluster.master_names)
         return [old_name, new_name]
+
+    def recover_masters(self):
+        """All masters but one lose their disks.
+
+        A recovery may leave DDL in progress partly applied, so the clients are paused until then.
+        """
+        cluster = self._cluster
+        survivor_name, *wiped_names = self._random.sample(
+            cluster.master_names, len(cluster.master_names)
+        )
+        with pause_processes(list(self._session.client_processes.values())):
+            time.sleep(1)
+            self.require_health("before the loss of the masters")
+            cluster.stop_servers(cluster.master_names)
+        for name in wiped_names:
+            cluster.delete_data_directory(name)
+        if self._random.random() < 0.5:
+            quarantine_data_directory(cluster.get_data_directory(survivor_name))
+        for name in cluster.master_names:
+            cluster.start_server(name)
+        self._run_nyala("master", "recover", "--yes")
+        return [survivor_name]
 
     def restart_one_by_one(self):
         names = self._random.sample(self._cluster.server_names, len(self._cluster.server_names))

@@ -3,9 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/coding.h"
 #include "simulation/cluster/forced_recovery.h"
-#include "wal/log_format.h"
+#include "simulation/cluster/log_damage.h"
 
 namespace nyala::simulation {
 namespace {
@@ -22,29 +21,6 @@ std::map<std::string, size_t> ListFiles(SimulatedServer& server, const char* sub
   return files;
 }
 
-void CorruptBytes(SimulatedServer& server, const std::string& path, size_t begin, size_t end) {
-  for (size_t index = begin; index < end; ++index) server.node.disk().FlipBit(path, 8 * index);
-}
-
-// The server cannot repair this and quarantines its data, although every record is intact.
-void DestroyFirstBatchHeader(SimulatedServer& server) {
-  server.has_lost_data = true;
-  const std::string path = ListFiles(server, "/log/").begin()->first;
-  const std::string bytes = server.node.disk().SaveImage().files.at(path);
-  CorruptBytes(server, path, wal::kFileHeaderBytes, wal::kFileHeaderBytes + wal::kBatchHeaderBytes);
-  // The parity follows the sync marker.
-  const auto salt = LoadFixed<uint64_t>(&bytes[wal::kFileHeaderBytes]);
-  size_t position = wal::kFileHeaderBytes;
-  while (const auto header =
-             wal::DecodeBatchHeader(std::string_view(bytes).substr(position), salt, position)) {
-    position += wal::kBatchHeaderBytes;
-    if (header->payload_bytes == wal::BatchHeader::kSyncMarker) {
-      return CorruptBytes(server, path, position, position + header->retained_sequence);
-    }
-    position += header->payload_bytes;
-  }
-}
-
 int64_t CountQuarantines(const SimulatedCluster& cluster) {
   int64_t count = 0;
   for (SimulatedServer* server : cluster.servers()) {
@@ -58,7 +34,8 @@ int64_t CountQuarantines(const SimulatedCluster& cluster) {
 absl::Status DamageScenarios::RunRandomScenario() {
   constexpr std::array kScenarios = {
       &DamageScenarios::FlipBitInEveryLog, &DamageScenarios::RemoveExtentFile,
-      &DamageScenarios::QuarantineTabletMajority, &DamageScenarios::LoseMasterMajority};
+      &DamageScenarios::DestroyLogRecords, &DamageScenarios::QuarantineTabletMajority,
+      &DamageScenarios::LoseMasterMajority};
   return (this->*context_.random().ChooseElement(kScenarios))();
 }
 
@@ -91,6 +68,24 @@ absl::Status DamageScenarios::RemoveExtentFile() {
   return RestartWithoutQuarantine();
 }
 
+// A start continues the log in a new file, with a summary of the earlier ones.
+absl::Status DamageScenarios::DestroyLogRecords() {
+  SimulatedServer& server = *ChooseServers(cluster_.tservers(), 1).front();
+  server.node.Crash(CrashKind::kKill);
+  const LogFileSizes earlier_files = ListUsedLogFiles(server.node.disk());
+  NYALA_RETURN_IF_ERROR(context_.RunFor(2s));
+  server.node.Crash(CrashKind::kKill);
+  server.has_lost_data = true;
+  for (uint64_t count = context_.random().GenerateInRange(1, 4); count > 0; --count) {
+    context_.logger().LogInfo(
+        "destroying %s on %s",
+        OverwriteRandomRange(server.node.disk(), earlier_files, context_.random()),
+        server.node.name());
+  }
+  context_.CountEvent("logs_with_destroyed_records");
+  return RestartWithoutQuarantine();
+}
+
 // While one server is down, two others acknowledge writes. Then one of those loses random records.
 absl::Status DamageScenarios::QuarantineTabletMajority() {
   if (cluster_.scenario().replication_factor != 3) return absl::OkStatus();
@@ -107,18 +102,16 @@ absl::Status DamageScenarios::QuarantineTabletMajority() {
       victims[0]->GetHost()->ListTablets(),
       [&](TabletId tablet_id) { return victims[1]->GetHost()->FindReplica(tablet_id) != nullptr; });
   std::vector<std::string> addresses;
+  cluster_.AddLostWitnesses(victims);
   for (SimulatedServer* server : victims) {
     addresses.push_back(server->address);
-    cluster_.AddLostWitness(server->GetHost()->GetServerId());
+    server->has_lost_data = true;
     server->node.Crash(CrashKind::kKill);
-    DestroyFirstBatchHeader(*server);
   }
-  const auto files = ListFiles(*victims[0], "/log/");
-  const auto& [path, size] = context_.random().ChooseElement(files);
-  const size_t begin =
-      wal::kFileHeaderBytes + wal::kBatchHeaderBytes + context_.random().GenerateBelow(size);
-  CorruptBytes(*victims[0], path, begin,
-               std::min(size, begin + context_.random().GenerateLogUniform(2, 8 * kKiB)));
+  OverwriteRandomRange(victims[0]->node.disk(), ListUsedLogFiles(victims[0]->node.disk()),
+                       context_.random());
+  QuarantineManually(victims[0]->node.disk(), context_.random());
+  DestroyLastSummary(victims[1]->node.disk(), context_.random());
   --lagging.restart_block_count;
   if (!has_shared_tablet) return absl::OkStatus();
 
@@ -136,7 +129,7 @@ absl::Status DamageScenarios::LoseMasterMajority() {
   std::vector<SimulatedServer*> copy_holders = cluster_.masters();
   for (SimulatedServer* server : ChooseServers(cluster_.masters(), victim_count)) {
     server->node.Crash(CrashKind::kKill);
-    DestroyFirstBatchHeader(*server);
+    DestroyLastSummary(server->node.disk(), context_.random());
     if (copy_holders.size() > 1 && context_.random().GenerateBool()) {
       server->node.disk().Wipe();
       std::erase(copy_holders, server);

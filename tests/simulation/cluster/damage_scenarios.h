@@ -22,6 +22,7 @@ class DamageScenarios {
  private:
   absl::Status FlipBitInEveryLog();
   absl::Status RemoveExtentFile();
+  absl::Status DestroyLogRecords();
   absl::Status QuarantineTabletMajority();
   absl::Status LoseMasterMajority();
 

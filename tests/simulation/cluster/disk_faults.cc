@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "base/checksum.h"
+#include "simulation/cluster/log_damage.h"
 
 namespace nyala::simulation {
 namespace {
@@ -22,11 +24,16 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"wiped_disk", 4, [this] { return WipeDisk(); }},
       {"lost_machine", 2, [this] { return LoseMachine(); }},
       {"bit_flip", 4, [this] { return FlipBitWhileRunning(); }},
-      {"bit_flip_while_down", 1, [this] { return DamageWhileDown(/*restores_image=*/false); }},
+      {"bit_flip_while_down", 1, [this] { return DamageWhileDown(&DiskFaults::FlipRandomBit); }},
+      {"lost_log_records", 4, [this] { return DamageWhileDown(&DiskFaults::DestroyLogRecords); }},
+      {"transient_read_errors", 2, [this] { return InjectTransientReadErrors(); }},
+      {"unreadable_blocks", 2, [this] { return MakeBlocksUnreadable(); }},
       {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
-      {"restored_disk_in_outage", 3, [this] { return RestoreDiskInOutage(); }},
+      {"restored_disk_in_outage", 3, [this] { return LoseDataInOutage(/*restores_image=*/true); }},
+      {"lost_log_records_in_outage", 2,
+       [this] { return LoseDataInOutage(/*restores_image=*/false); }},
       {"site_power_loss", 1, [this] { return RestartSiteWithoutOneMachine(); }},
-      {"restored_disk", 2, [this] { return DamageWhileDown(/*restores_image=*/true); }},
+      {"restored_disk", 2, [this] { return DamageWhileDown(&DiskFaults::RestoreOldImage); }},
   };
 }
 
@@ -65,6 +72,55 @@ std::string DiskFaults::InjectErrors(void (SimulatedDisk::*set_failing)(bool)) {
   });
 }
 
+// Three errors in a row must have no effect at all.
+std::string DiskFaults::InjectTransientReadErrors() {
+  SimulatedNode& node = environment_.ChooseServer().node;
+  node.disk().SetReadFault([read_count = 0](auto&&...) mutable { return ++read_count % 4 != 0; });
+  if (environment_.random().GenerateBool()) node.Crash(CrashKind::kKill);
+  return node.name() +
+         environment_.ScheduleRecovery([&node] { node.disk().SetReadFault(nullptr); });
+}
+
+// One in up to 64 of the disk's blocks fails every read.
+std::string DiskFaults::MakeBlocksUnreadable() {
+  SimulatedServer* server = ChooseVictim();
+  if (server == nullptr) return "";
+  SeededRandom& random = environment_.random();
+  const uint64_t period = random.GenerateLogUniform(1, 64);
+  server->node.disk().SetReadFault([period, seed = random.GenerateUint64()](
+                                       const std::string& path, uint64_t offset, uint64_t size) {
+    for (uint64_t block = offset / kDeviceBlockBytes; block * kDeviceBlockBytes < offset + size;
+         ++block) {
+      if (ComputeChecksum(path, seed + block) % period == 0) return true;
+    }
+    return false;
+  });
+  if (random.GenerateBool(70)) server->node.Crash(CrashKind::kKill);
+  may_have_rollback_ = server->may_see_disk_error = true;
+  ++server->active_disk_fault_count;
+  return absl::StrCat(server->node.name(), ", 1 in ", period,
+                      environment_.ScheduleRecovery([server] {
+                        server->node.disk().SetReadFault(nullptr);
+                        --server->active_disk_fault_count;
+                      }));
+}
+
+std::string DiskFaults::DestroyLogRecords(SimulatedServer& server) {
+  SimulatedDisk& disk = server.node.disk();
+  SeededRandom& random = environment_.random();
+  const LogFileSizes files = ListUsedLogFiles(disk);
+  std::string description = server.node.name();
+  for (uint64_t count = random.GenerateInRange(1, 3); count > 0; --count) {
+    absl::StrAppend(&description, ", ", OverwriteRandomRange(disk, files, random));
+  }
+  if (random.GenerateBool(30)) {
+    server.node.CrashBeforeFileOperation(
+        random.GenerateInRange(1, 50),
+        random.GenerateBool() ? CrashKind::kKill : CrashKind::kPowerLoss);
+  }
+  return description;
+}
+
 std::string DiskFaults::WipeDisk() {
   // The damaged machine may return as a new server, and lose its disk again during the repair.
   const bool can_wipe_again = damaged_server_ != nullptr && !damaged_server_->is_lost &&
@@ -97,12 +153,12 @@ std::string DiskFaults::FlipBitWhileRunning() {
 }
 
 // Damage to the end of the log looks like a torn write, and so acts as a rollback.
-std::string DiskFaults::DamageWhileDown(bool restores_image) {
+std::string DiskFaults::DamageWhileDown(std::string (DiskFaults::*damage)(SimulatedServer&)) {
   SimulatedServer* server = ChooseVictim();
   if (server == nullptr) return "";
   server->node.Crash(CrashKind::kKill);
   may_have_rollback_ = true;
-  return restores_image ? RestoreOldImage(*server) : FlipRandomBit(*server);
+  return (this->*damage)(*server);
 }
 
 // The victim forgets writes that only it and one other tablet server hold, and returns while that
@@ -137,8 +193,9 @@ std::string DiskFaults::RestoreDiskWithLaggingPeer() {
 }
 
 // A peer and any other servers stop, and the victim's disk is saved. Moments later the victim, a
-// second peer and any others crash. The victim returns on the saved disk, without the second peer.
-std::string DiskFaults::RestoreDiskInOutage() {
+// second peer and any others crash. The victim returns on the saved disk, or with a damaged log,
+// without the second peer.
+std::string DiskFaults::LoseDataInOutage(bool restores_image) {
   SimulationContext& context = environment_.context();
   SeededRandom& random = context.random();
   SimulatedServer* victim = ChooseVictim();
@@ -169,7 +226,11 @@ std::string DiskFaults::RestoreDiskInOutage() {
     if (server == victim || server == current_peer || random.GenerateBool(crash_percent))
       crash(server);
   }
-  victim->node.disk().RestoreImage(image);
+  if (restores_image) {
+    victim->node.disk().RestoreImage(image);
+  } else {
+    DestroyLogRecords(*victim);
+  }
   for (SimulatedServer* server : stopped_servers) --server->restart_block_count;
   return absl::StrCat(
       victim->node.name(), " with ", lagging_peer->node.name(), " lagging and ",

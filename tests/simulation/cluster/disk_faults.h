@@ -28,12 +28,14 @@ class DiskFaults {
  private:
   std::string HangDisk();
   std::string InjectErrors(void (SimulatedDisk::*set_failing)(bool));
+  std::string InjectTransientReadErrors();
+  std::string MakeBlocksUnreadable();
   std::string WipeDisk();
   std::string LoseMachine();
   std::string FlipBitWhileRunning();
-  std::string DamageWhileDown(bool restores_image);
+  std::string DamageWhileDown(std::string (DiskFaults::*damage)(SimulatedServer&));
   std::string RestoreDiskWithLaggingPeer();
-  std::string RestoreDiskInOutage();
+  std::string LoseDataInOutage(bool restores_image);
   std::string RestartSiteWithoutOneMachine();
 
   void RestartWitnesses(SimulatedServer& lagging_peer);
@@ -45,6 +47,7 @@ class DiskFaults {
   // Returns null if no server may lose data now.
   SimulatedServer* ChooseVictim();
   std::string FlipRandomBit(SimulatedServer& server);
+  std::string DestroyLogRecords(SimulatedServer& server);
   std::string RestoreOldImage(SimulatedServer& server);
 
   FaultEnvironment& environment_;

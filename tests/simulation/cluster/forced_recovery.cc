@@ -64,13 +64,13 @@ absl::Status LoseMajorityAndRecover(SimulationContext& context, SimulatedCluster
     std::erase(candidates, server);
     context.logger().LogInfo("losing %s for a forced recovery", server->node.name());
     lost_addresses.push_back(server->address);
-    // A sole master that restarts has too few other witnesses.
-    if (cluster.masters().size() == 1) cluster.AddLostWitness(server->GetHost()->GetServerId());
     server->has_lost_data = true;
     ++server->restart_block_count;
     server->node.Crash(CrashKind::kPowerLoss);
     if (random.GenerateBool()) server->node.disk().Wipe();
   }
+  // A sole master that restarts has too few other witnesses.
+  if (cluster.masters().size() == 1) cluster.AddLostWitnesses(victims);
   NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 1s));
 
   NYALA_RETURN_IF_ERROR(

@@ -1,6 +1,7 @@
 #include "simulation/cluster/membership_faults.h"
 
 #include "absl/strings/str_cat.h"
+#include "tserver/tablet_server.h"
 
 namespace nyala::simulation {
 namespace {
@@ -21,6 +22,7 @@ std::vector<Fault> MembershipFaults::ListFaults() {
       {"replica_move", 12, [this] { return MoveReplicas(); }},
       {"leadership_transfer", 6, [this] { return TransferLeaderships(); }},
       {"master_removal", 3, [this] { return RemoveAndAddMaster(); }},
+      {"duplicate_address", 2, [this] { return StartServerWithDuplicateAddress(); }},
       {"drain", 2, [this] { return SetServerMode(proto::SERVER_MODE_DRAINING); }},
       {"maintenance", 2, [this] { return SetServerMode(proto::SERVER_MODE_MAINTENANCE); }},
   };
@@ -93,6 +95,28 @@ std::string MembershipFaults::SetServerMode(proto::ServerMode mode) {
   proto::ServerMode& requested_mode = server_modes_[server.address] = mode;
   return server.node.name() + environment_.ScheduleRecovery([&requested_mode] {
     requested_mode = proto::SERVER_MODE_NORMAL;
+  });
+}
+
+// An empty tablet server advertises the address of another. Neither may give up its data.
+std::string MembershipFaults::StartServerWithDuplicateAddress() {
+  SimulationContext& context = environment_.context();
+  const SimulatedCluster& cluster = environment_.cluster();
+  const SimulatedServer& holder = *environment_.random().ChooseElement(cluster.tservers());
+  SimulatedNode& node = context.world().AddNode(absl::StrCat("duplicate", context.GenerateToken()));
+  tserver::TabletServerOptions options = cluster.scenario().tserver;
+  options.listen_address = node.name() + ":7050";
+  options.host.advertised_address = holder.address;
+  options.host.data_directory = kDataDirectory;
+  options.master_addresses = cluster.GetMasterAddresses();
+  auto server = tserver::TabletServer::Start(node.runtime(), std::move(options));
+  context.ReportFailure(server.status());
+  if (server.ok()) node.Own(*std::move(server));
+  return holder.node.name() + environment_.ScheduleRecovery([&context, &node] {
+    node.Crash(CrashKind::kKill);
+    if (node.metrics().GetMetric("data_directories_discarded_total").value() != 0) {
+      context.ReportFailure(node.name() + " has quarantined its data directory");
+    }
   });
 }
 

@@ -27,6 +27,7 @@ class MembershipFaults {
   void SendStaleReplacements(const SimulatedServer& server, proto::ReplaceReplicaRequest request);
   std::string TransferLeaderships();
   std::string SetServerMode(proto::ServerMode mode);
+  std::string StartServerWithDuplicateAddress();
   std::string RemoveAndAddMaster();
   void SendRequestedStates();
 

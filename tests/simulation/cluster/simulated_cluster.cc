@@ -209,6 +209,13 @@ absl::Status SimulatedCluster::CheckApplied(const IndexMap& indexes) const {
   return CheckFullyReplicated();
 }
 
+void SimulatedCluster::AddLostWitnesses(const std::vector<SimulatedServer*>& victims) {
+  for (const SimulatedServer* server : servers_) {
+    if (!server->is_lost && std::ranges::count(victims, server) == 0) continue;
+    std::ranges::copy(server->server_ids, std::back_inserter(lost_witness_ids_));
+  }
+}
+
 bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
   HostMap survivors;
   for (const SimulatedServer* server : servers_) {
@@ -303,6 +310,7 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
     options.host.observer = &observer;
     NYALA_ASSIGN_OR_RETURN(auto role, Role::Start(server.node.runtime(), std::move(options)));
     server.last_host = &server.node.Own(std::move(role)).GetHost();
+    server.server_ids.insert(server.last_host->GetServerId());
     context_.logger().LogInfo("%s started as server %016x", server.node.name(),
                               server.last_host->GetServerId().value());
     CheckDurability(server);
@@ -329,7 +337,9 @@ void SimulatedCluster::SuperviseProcesses() {
       context_.ReportFailure(absl::StrCat(
           node.name(), " terminated without a disk fault: ", node.termination_reason().ToString()));
     }
-    if (server->restart_block_count == 0 && !server->is_lost) node.Start();
+    // A start that fails takes time too. Otherwise a crash loop would queue unbounded disk work.
+    const bool is_idle = node.clock().GetSimulationTime() <= context_.now();
+    if (is_idle && server->restart_block_count == 0 && !server->is_lost) node.Start();
   }
   context_.world().events().ScheduleAfter(context_.random().AddJitter(kSupervisionInterval),
                                           [this] { SuperviseProcesses(); });

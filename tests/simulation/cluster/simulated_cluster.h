@@ -38,6 +38,7 @@ struct SimulatedServer {
   bool has_lost_data = false;
   int64_t checked_copy_count = 0;  // The installed copies at the last durability check.
   ServerId durable_server_id;      // Zero until the first boot's log has been synced.
+  std::set<ServerId> server_ids;   // All that the machine has had.
 };
 
 // Restarts the processes that end, and reports those that end or lose data without a cause. Checks
@@ -78,8 +79,8 @@ class SimulatedCluster {
   IndexMap GetAppliedIndexes() const;
   absl::Status CheckApplied(const IndexMap& indexes) const;
 
-  // Passes the server's ID in --lost-witnesses from now on.
-  void AddLostWitness(ServerId server_id) { lost_witness_ids_.push_back(server_id); }
+  // Passes the IDs of `victims`, and of the machines that were lost before, in --lost-witnesses.
+  void AddLostWitnesses(const std::vector<SimulatedServer*>& victims);
 
   // Whether every configuration, and the one that its pending change leads to, certainly keeps a
   // majority on the servers other than `victim`.

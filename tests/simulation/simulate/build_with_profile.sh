@@ -7,7 +7,7 @@ job_count=${2:-$(nproc)}
 
 build_simulator() {
   cmake -S "$(dirname "$0")/../../.." -B "$build_directory" -G Ninja \
-    -DCMAKE_CXX_FLAGS="-flto=$job_count $1" -DCMAKE_EXE_LINKER_FLAGS=-static
+    -DCMAKE_CXX_FLAGS="-flto=$job_count $1"
   ninja -C "$build_directory" -j "$job_count" nyala-simulate
 }
 

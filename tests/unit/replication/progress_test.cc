@@ -6,6 +6,7 @@
 #include "rpc/frame_connection.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
+#include "wal/log_format.h"
 
 namespace nyala::replication {
 namespace {
@@ -127,9 +128,14 @@ TEST(ProgressTest, SpareLogFilesAreAFractionOfTheLogLimit) {
   write_files(4);
   cluster.world().RunFor(5s);
   ASSERT_GT(cluster.GetCounter("wal_removed_files_total"), 0);
-  const size_t file_count = cluster.GetNode(0).disk().ListDirectory("/data/current/log")->size();
-  constexpr size_t kMaxSpareCount = 48 / 6;
-  EXPECT_LE(file_count, kMaxSpareCount + 5);  // The last writes touched up to 5 files.
+  // The first batch of a used file starts with the salt of its header.
+  const auto is_spare = [](const auto& file) {
+    const auto& [path, bytes] = file;
+    return path.ends_with(".wal") && bytes.substr(wal::kFileHeaderBytes, 8) != bytes.substr(24, 8);
+  };
+  constexpr int kMaxSpareCount = 48 / 6;
+  EXPECT_LE(std::ranges::count_if(cluster.GetNode(0).disk().SaveImage().files, is_spare),
+            kMaxSpareCount);
 }
 
 TEST(ProgressTest, AbandonedDialDoesNotReplaceAConnectionThatIsHeard) {

@@ -1,6 +1,7 @@
 // Disks that are rolled back, and the witnesses that expose them.
 #include <gtest/gtest.h>
 
+#include "proto/witness.pb.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
 
@@ -216,6 +217,64 @@ TEST(RollbackTest, ServerThatWasSilentFromTheStartFormsAMajorityAtOnce) {
   cluster.GetNode(0).Crash(CrashKind::kKill);
   cluster.world().network().Heal();
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+}
+
+// The witnesses hold a later position of the same boot, as if the process had run on meanwhile.
+TEST(RollbackTest, ProcessThatResumesFromAnOldMemoryImageNeverServesAgain) {
+  for (const bool is_clock_frozen : {false, true}) {
+    ListCluster cluster(6);
+    CreateWitnessedTablets(cluster);
+    simulation::SimulatedNode& node = cluster.GetNode(1);
+    const ServerId server_id = cluster.GetHost(1).GetServerId();
+    proto::WitnessRequest request;
+    request.set_sender_id(server_id.value());
+    *request.mutable_boot_history() = cluster.GetHost(1).GetBootHistory();
+    proto::LogPosition& position = *request.mutable_boot_history()->mutable_positions()->rbegin();
+    position.set_offset(position.offset() + 1);
+    // After the pause, this takes the log past that position.
+    cluster.GetHost(1).FindReplica(kTablet)->RequestCheckpoint();
+    node.SetDiskHanging(true);
+    node.Pause(is_clock_frozen);
+    for (const size_t witness : {2, 3, 4}) {
+      const Host& host = cluster.GetHost(witness);
+      cluster.GetRpcClient(0).Call<proto::WitnessResponse>(
+          {.address = host.GetServerAddress(host.GetServerId())}, proto::METHOD_WITNESS, request,
+          {}, [](const auto& reply) { EXPECT_TRUE(reply.ok()); });
+    }
+    cluster.world().RunFor(10s);
+    cluster.world().network().Partition({"server3", "server4", "server2"});
+    node.Resume();
+    node.clock().SetWallSkew(0s);
+    ASSERT_TRUE(cluster.world().RunUntil([&] { return !cluster.GetHost(1).IsActive(); }, 500ms));
+    node.SetDiskHanging(false);
+    EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 2s));
+    cluster.world().network().Heal();
+    cluster.world().RunFor(10s);
+    EXPECT_NE(cluster.GetHost(1).GetServerId(), server_id);
+  }
+}
+
+TEST(RollbackTest, PausedServerIsReconfirmedWithinARoundTrip) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  cluster.GetNode(1).Pause();
+  cluster.world().RunFor(15s);
+  cluster.GetNode(1).Resume();
+  cluster.world().RunFor(20ms);
+  EXPECT_EQ(cluster.GetCounter("boot_reconfirmations_total"), 1);
+  EXPECT_TRUE(cluster.GetHost(1).IsActive());
+}
+
+TEST(RollbackTest, SecondOfThreeServersServesAgainAfterAPause) {
+  ListCluster cluster(3);
+  CreateWitnessedTablets(cluster);
+  cluster.GetNode(0).Crash(CrashKind::kPowerLoss);
+  cluster.GetNode(1).Pause();
+  cluster.world().RunFor(15s);
+  cluster.GetNode(1).Resume();
+  cluster.world().RunFor(3s);
+  ASSERT_TRUE(cluster.HasAllLeaders());
+  cluster.AppendToAll(1);
 }
 
 TEST(RollbackTest, SlowFollowerDelaysOnlyTheFirstCommit) {

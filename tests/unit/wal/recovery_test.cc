@@ -183,6 +183,26 @@ TEST(WalRecoveryTest, EveryFlippedBitIsRepaired) {
   }
 }
 
+// A power loss may drop the sync marker, which leaves such a file one batch header.
+TEST(WalRecoveryTest, FlippedBitInTheOnlyBatchHeaderOfAFileIsRepaired) {
+  CheckedLog checked(1, 1 * kMiB);
+  LogOffset marker_position = 0;
+  for (int boot = 0; boot < 2; ++boot) {
+    ASSERT_TRUE(checked.Open().ok());
+    checked.AppendRecord();
+    ASSERT_TRUE(checked.SyncAndWait());
+    if (boot == 0) marker_position = checked.confirmed_offset();
+    checked.Crash(CrashKind::kKill);
+  }
+  DiskImage image = checked.node().disk().SaveImage();
+  image.files.begin()->second.resize(marker_position);
+  for (size_t index = kFileHeaderBytes; index < marker_position; ++index) {
+    DiskImage damaged_image = image;
+    damaged_image.files.begin()->second[index] ^= static_cast<char>(1 << (index % 8));
+    ASSERT_EQ(RepairAndOpenImage(checked, damaged_image), absl::OkStatus()) << "byte " << index;
+  }
+}
+
 TEST(WalRecoveryTest, LostFileHeadersAndEmptiedSpareFileAreRepaired) {
   CheckedLog checked(1, 1 * kKiB);
   DiskImage image = CreateLogImage(checked);

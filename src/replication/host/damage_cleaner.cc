@@ -1,0 +1,61 @@
+#include "replication/host/damage_cleaner.h"
+
+#include <algorithm>
+
+#include "replication/host/data_directory.h"
+#include "replication/log/log_rebuild.h"
+
+namespace nyala::replication {
+
+DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store)
+    : replicas_(replicas),
+      environment_(replicas.dependencies().environment),
+      extent_store_(extent_store),
+      timer_(environment_.runtime.executor) {}
+
+void DamageCleaner::Start() {
+  if (std::exchange(is_started_, true)) return;
+  unreferenced_files_ = extent_store_.FinishRecovery();
+  CheckReplicas();
+}
+
+bool DamageCleaner::HasRecovered(TabletId tablet_id, LogIndex added_index) const {
+  const HostedReplica* replica = replicas_.FindReplica(tablet_id);
+  return replica == nullptr ? replicas_.IsDeleted(tablet_id, added_index)
+                            : !replica->group().HasLostEntries() && !replica->is_corrupt();
+}
+
+void DamageCleaner::CheckReplicas() {
+  constexpr Duration kCheckInterval = 1s;
+  ServerState& server_state = replicas_.dependencies().server_state;
+  const size_t recovered_count = absl::erase_if(
+      server_state.damaged_replicas(),
+      [&](const auto& entry) { return HasRecovered(entry.first, entry.second.added_index()); });
+  if (recovered_count > 0) server_state.AppendFullRecord();
+  if (server_state.damaged_replicas().empty()) return RemoveFiles();
+  timer_.Start(environment_.GetTime() + kCheckInterval, [this] { CheckReplicas(); });
+}
+
+void DamageCleaner::OnClusterHealthy() {
+  const auto has_replica = [&](const auto& entry) { return replicas_.FindReplica(entry.first); };
+  if (std::ranges::none_of(replicas_.dependencies().server_state.damaged_replicas(), has_replica)) {
+    RemoveFiles();
+  }
+}
+
+void DamageCleaner::RemoveFiles() {
+  if (unreferenced_files_ == nullptr) return;
+  replicas_.dependencies().log.RunAfterSync([this, files = std::move(unreferenced_files_)] {
+    const Runtime& runtime = environment_.runtime;
+    runtime.executor.RunOnWorker(
+        WorkQueue::kBackground,
+        [&runtime, directory = GetStateDirectory(environment_.options)] {
+          const absl::Status status = RemoveDamagedLogs(runtime.file_system, directory);
+          if (status.ok()) return;
+          runtime.logger.LogWarning("Cannot remove a damaged log: %s", status.ToString());
+        },
+        nullptr);
+  });
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,142 @@
+#include "replication/log/log_rebuild.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_format.h"
+#include "base/check.h"
+#include "replication/entry_coding.h"
+#include "replication/log/log_record.h"
+#include "replication/log/log_salvage.h"
+#include "replication/proto_conversion.h"
+#include "wal/log_builder.h"
+
+namespace nyala::replication {
+namespace {
+
+constexpr const char* kLogName = "log";
+constexpr const char* kRebuiltLogName = "rebuilt-log";
+constexpr const char* kDamagedLogPrefix = "damaged-log-";
+
+std::string JoinPath(const std::string& directory, const std::string& name) {
+  return absl::StrCat(directory, "/", name);
+}
+
+absl::Status RenameDurably(FileSystem& file_system, const std::string& directory,
+                           const std::string& old_name, const std::string& new_name) {
+  NYALA_RETURN_IF_ERROR(
+      file_system.Rename(JoinPath(directory, old_name), JoinPath(directory, new_name)));
+  return file_system.SyncDirectory(directory);
+}
+
+// The rebuild is a boot of its own. Otherwise its records would count towards the position of the
+// last boot, and could hide a rollback from the witnesses.
+proto::HostRecord MakeBootRecord(SalvagedLog& salvaged, BootId boot_id) {
+  const RecoveredServer& server = salvaged.replay.server();
+  proto::HostRecord record;
+  proto::HostRecord::Identity& identity = *record.mutable_identity() = *server.identity;
+  *identity.add_earlier_boots() = MakeLogPosition(identity.boot_id(), salvaged.files.end_offset);
+  identity.set_boot_id(boot_id.value());
+  record.set_clock_bound(server.clock);
+  for (const auto& [id, state] : server.damaged_replicas) *record.add_damaged_replicas() = state;
+  return record;
+}
+
+absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, RecoveredReplica& replica) {
+  proto::Checkpoint& checkpoint = *replica.checkpoint;
+  checkpoint.set_term(replica.hard_state.term.value());
+  checkpoint.set_has_voted(replica.hard_state.has_voted);
+  checkpoint.set_last_index(checkpoint.index() + replica.entries.size());
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord(
+      {EncodeRecordType(RecordType::kCheckpoint), checkpoint.SerializeAsString()}));
+  const LogIndex commit_index = std::min(replica.commit_index, checkpoint.last_index());
+  LogIndex index = checkpoint.index();
+  for (const raft::Entry& entry : replica.entries) {
+    const EntryRecord record{tablet_id,  ++index,         commit_index,
+                             entry.term, entry.timestamp, EncodeEntryKind(entry)};
+    char buffer[EntryRecord::kMaxPrefixBytes];
+    NYALA_RETURN_IF_ERROR(
+        builder.AppendRecord({record.EncodePrefix(buffer), entry.payload.view()}));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status WriteLog(const HostEnvironment& environment, const std::string& directory,
+                      SalvagedLog& salvaged) {
+  const Runtime runtime = environment.space->GetRuntime(space::WriteClass::kData);
+  NYALA_RETURN_IF_ERROR(runtime.file_system.CreateDirectories(directory));
+  wal::LogBuilder builder(runtime, {directory, environment.options.log_file_bytes},
+                          salvaged.files.end_offset);
+  salvaged.server_records.push_back(
+      EncodeRecordType(RecordType::kServer) +
+      MakeBootRecord(salvaged, runtime.random.GenerateId<BootId>()).SerializeAsString());
+  for (const std::string& record : salvaged.server_records) {
+    NYALA_RETURN_IF_ERROR(builder.AppendRecord({record}));
+  }
+  for (auto& [tablet_id, replica] : salvaged.replay.replicas()) {
+    NYALA_RETURN_IF_ERROR(WriteReplica(builder, tablet_id, replica));
+  }
+  return builder.SyncRecords();
+}
+
+}  // namespace
+
+absl::StatusOr<bool> RebuildLog(const HostEnvironment& environment,
+                                const std::string& state_directory) {
+  const Runtime& runtime = environment.runtime;
+  FileSystem& file_system = runtime.file_system;
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog salvaged,
+                         SalvageReplicas(file_system, JoinPath(state_directory, kLogName),
+                                         SalvageMode::kProvenEntries));
+  const RecoveredServer& server = salvaged.replay.server();
+  // A master has one replica, and `nyala master recover` reads that from the quarantine.
+  if (!server.identity || !salvaged.is_damage_known || salvaged.files.is_end_unreadable ||
+      server.identity->is_master() != environment.options.is_master ||
+      (server.identity->is_master() && !server.damaged_replicas.empty())) {
+    return false;
+  }
+  const absl::Status status =
+      WriteLog(environment, JoinPath(state_directory, kRebuiltLogName), salvaged);
+  if (absl::IsResourceExhausted(status)) {
+    NYALA_RETURN_IF_ERROR(RecoverInterruptedRebuild(file_system, state_directory));
+    return false;
+  }
+  NYALA_RETURN_IF_ERROR(status);
+  const std::string damaged_name =
+      absl::StrFormat("%s%016x", kDamagedLogPrefix, runtime.random.GenerateUint64());
+  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kLogName, damaged_name));
+  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kRebuiltLogName, kLogName));
+  runtime.metrics.CountEvent("log_rebuilds_total");
+  runtime.metrics.GetMetric("replicas_with_lost_records_total")
+      .Add(std::ssize(server.damaged_replicas));
+  runtime.logger.LogError(
+      "Rebuilt a damaged log. %d replicas have lost records, and get them again from their "
+      "leaders. Until then the old files stay in %s",
+      server.damaged_replicas.size(), JoinPath(state_directory, damaged_name));
+  return true;
+}
+
+absl::Status RecoverInterruptedRebuild(FileSystem& file_system,
+                                       const std::string& state_directory) {
+  NYALA_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(state_directory));
+  if (std::ranges::count(names, kRebuiltLogName) != 0) {
+    NYALA_RETURN_IF_ERROR(file_system.SyncDirectory(state_directory));
+    return std::ranges::count(names, kLogName) != 0
+               ? file_system.Remove(JoinPath(state_directory, kRebuiltLogName))
+               : RenameDurably(file_system, state_directory, kRebuiltLogName, kLogName);
+  }
+  // A killed process may have left the last rename unsynced.
+  const bool has_damaged_log = std::ranges::any_of(
+      names, [](const std::string& name) { return name.starts_with(kDamagedLogPrefix); });
+  return has_damaged_log ? file_system.SyncDirectory(state_directory) : absl::OkStatus();
+}
+
+absl::Status RemoveDamagedLogs(FileSystem& file_system, const std::string& state_directory) {
+  NYALA_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(state_directory));
+  for (const std::string& name : names) {
+    if (!name.starts_with(kDamagedLogPrefix)) continue;
+    NYALA_RETURN_IF_ERROR(file_system.Remove(JoinPath(state_directory, name)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace nyala::replication

@@ -1,0 +1,108 @@
+#include "simulation/cluster/log_damage.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_replace.h"
+#include "proto/replica_storage.pb.h"
+#include "replication/log/log_record.h"
+#include "simulation/cluster/simulated_cluster.h"
+#include "wal/log_format.h"
+
+namespace nyala::simulation {
+namespace {
+
+// The records of the file's batches, up to the first invalid one. They point into `bytes`.
+std::vector<std::string_view> ListRecords(const std::string& path, std::string_view bytes) {
+  std::vector<std::string_view> records;
+  const std::string prefix = absl::StrCat(kStateDirectory, "/log/");
+  if (!path.starts_with(prefix) || !path.ends_with(".wal")) return records;
+  const absl::StatusOr<uint64_t> salt = wal::DecodeFileHeader(
+      bytes.substr(0, wal::kFileHeaderBytes), std::stoull(path.substr(prefix.size())));
+  for (size_t position = wal::kFileHeaderBytes; salt.ok();) {
+    const auto header = wal::DecodeBatchHeader(bytes.substr(position), *salt, position);
+    if (!header) break;
+    position += wal::kBatchHeaderBytes;
+    const std::string_view payload = bytes.substr(position, header->payload_bytes);
+    if (!wal::IsPayloadValid(*header, payload)) break;
+    position += payload.size();
+    wal::VisitRecords(*header, payload, [&](wal::RecordLocation, std::string_view record) {
+      records.push_back(record);
+      return absl::OkStatus();
+    }).IgnoreError();
+  }
+  return records;
+}
+
+bool IsSummary(std::string_view record) {
+  proto::HostRecord message;
+  return record.starts_with(replication::EncodeRecordType(replication::RecordType::kServer)) &&
+         message.ParseFromString(std::string(record.substr(1))) && message.has_summary();
+}
+
+void FillRange(std::string& bytes, size_t position, size_t size, char value) {
+  position = std::min(position, bytes.size());
+  size = std::min(size, bytes.size() - position);
+  bytes.replace(position, size, size, value);
+}
+
+}  // namespace
+
+LogFileSizes ListUsedLogFiles(const SimulatedDisk& disk) {
+  LogFileSizes files;
+  for (const auto& [path, bytes] : disk.SaveImage().files) {
+    const std::vector<std::string_view> records = ListRecords(path, bytes);
+    if (!records.empty())
+      files[path] = records.back().data() + records.back().size() - bytes.data();
+  }
+  return files;
+}
+
+std::string OverwriteRandomRange(SimulatedDisk& disk, const LogFileSizes& files,
+                                 SeededRandom& random) {
+  if (files.empty()) return "nothing";
+  DiskImage image = disk.SaveImage();
+  const auto& [path, used_bytes] = random.ChooseElement(files);
+  if (!image.files.contains(path)) return "nothing";
+  std::string description = path;
+  if (random.GenerateBool(10)) {
+    image.files.erase(path);
+  } else {
+    const size_t position = random.GenerateBelow(used_bytes);
+    const size_t size = random.GenerateLogUniform(256, 64 * kKiB);
+    FillRange(image.files.at(path), position, size, random.GenerateBool() ? '\0' : 'x');
+    description = absl::StrCat(size, " bytes at ", position, " of ", path);
+  }
+  disk.RestoreImage(image);
+  return description;
+}
+
+void DestroyLastSummary(SimulatedDisk& disk, SeededRandom& random) {
+  DiskImage image = disk.SaveImage();
+  for (auto file = image.files.rbegin(); file != image.files.rend(); ++file) {
+    auto& [path, bytes] = *file;
+    const std::vector<std::string_view> records = ListRecords(path, bytes);
+    const auto summary = std::find_if(records.rbegin(), records.rend(), IsSummary);
+    if (summary == records.rend()) continue;
+    FillRange(bytes, summary->data() - bytes.data(), summary->size(), '\0');
+    // The parity follows the sync marker.
+    FillRange(bytes, ListUsedLogFiles(disk).at(path) + wal::kBatchHeaderBytes, SIZE_MAX, '\0');
+    return disk.RestoreImage(image);
+  }
+  QuarantineManually(disk, random);
+}
+
+void QuarantineManually(SimulatedDisk& disk, SeededRandom& random) {
+  const std::string target = absl::StrCat(kDataDirectory, "/discarded-", random.GenerateUint64());
+  const auto rename = [&](const std::string& path) {
+    return absl::StrReplaceAll(path, {{kStateDirectory, target}});
+  };
+  DiskImage image = disk.SaveImage();
+  DiskImage renamed;
+  for (const std::string& path : image.directories) renamed.directories.insert(rename(path));
+  for (auto& [path, bytes] : image.files) renamed.files[rename(path)] = std::move(bytes);
+  disk.RestoreImage(renamed);
+}
+
+}  // namespace nyala::simulation
