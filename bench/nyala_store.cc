@@ -220,6 +220,8 @@ class NyalaStore : public Store {
         Client client,
         Client::Connect(
             {.masters = masters_, .loop = group.loops[group.clients.size() % group.loops.size()]}));
+    // It has no counters in the result, and closes its connections with its table.
+    if (role == ClientRole::kOccasionalReader) return client;
     return group.clients.emplace_back(std::move(client));
   }
 

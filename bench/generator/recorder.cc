@@ -10,8 +10,9 @@
 namespace nyala::bench {
 namespace {
 
-constexpr std::array kOperationNames = {"write",       "small_write",      "point_read", "scan",
-                                        "probe_write", "unaffected_write", "drop_range"};
+constexpr std::array kOperationNames = {"write",      "small_write",      "point_read",
+                                        "scan",       "probe_write",      "unaffected_write",
+                                        "drop_range", "idle_client_read", "new_client_read"};
 constexpr int kSignificantBits = 7;
 constexpr size_t kMaxExampleCount = 5;
 

@@ -22,7 +22,9 @@ enum class RequestKind {
   kScan,
   kProbeWrite,
   kUnaffectedWrite,
-  kDropRange
+  kDropRange,
+  kIdleClientRead,
+  kNewClientRead
 };
 
 // Thread-safe. Times are seconds since the start of the run.
@@ -38,7 +40,7 @@ class LatencyRecorder {
   nlohmann::json GetTimeline() const;
 
  private:
-  static constexpr size_t kOperationCount = 7;
+  static constexpr size_t kOperationCount = 9;
 
   struct Interval {
     std::map<uint64_t, uint32_t> histogram;  // Microseconds, rounded up by less than 1/64.

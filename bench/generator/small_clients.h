@@ -1,7 +1,9 @@
-// The small clients of one process, which make checked point reads and single-row writes.
+// The small clients of one process, which make checked point reads and single-row writes. Idle and
+// new clients only read.
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <memory>
 #include <vector>
 
@@ -33,7 +35,10 @@ class SmallClients : public TrafficSource {
   };
 
   RowId DrawReadKey();
-  void SendRead(Client& client, double start_time);
+  void SendRead(TableClient& client, RowId id, RequestKind kind, double start_time,
+                PendingCounter& pending);
+  void SendRequest(double start_time);
+  void StartNewClient(double start_time);
   void SendWrite(Client& client, double start_time);
 
   RunContext& context_;
@@ -42,6 +47,8 @@ class SmallClients : public TrafficSource {
   std::vector<KeySource> key_sources_;
   PendingCounter pending_;
   std::vector<Client> clients_;
+  std::vector<std::unique_ptr<TableClient>> idle_clients_;
+  std::vector<std::future<void>> new_client_threads_;
 };
 
 }  // namespace nyala::bench

@@ -55,7 +55,7 @@ class TableClient {
 };
 
 // Lets a store divide its threads among clients, and relax the order of writes.
-enum class ClientRole { kAppendWriter, kOrderedWriter, kSmallClient, kAnalyst };
+enum class ClientRole { kAppendWriter, kOrderedWriter, kSmallClient, kAnalyst, kOccasionalReader };
 
 // Thread-safe.
 class Store {

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableSpec, name, kind, hash_buckets, time_ran
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterSpec, rows_per_second, closed_loop, min_batch_rows,
                                    max_batch_rows, max_pending_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SmallClientSpec, table, count, reads_per_second,
-                                   writes_per_second)
+                                   writes_per_second, idle_count, idle_interval, new_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AnalystSpec, table, count, interval, selectivity, all_columns,
                                    replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeSpec, interval, rounds_per_cycle,

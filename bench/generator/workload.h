@@ -50,6 +50,9 @@ struct SmallClientSpec {
   uint32_t count = 0;
   double reads_per_second = 0;
   double writes_per_second = 0;
+  uint32_t idle_count = 0;
+  double idle_interval = 30;
+  double new_per_second = 0;
 };
 
 struct AnalystSpec {

@@ -41,7 +41,10 @@ class FaultDriver:
         self._cluster = cluster
         self._probe = probe
         self._resources = resources
-        self._victims = _list_victims(workload.faults, cluster)
+        probed_faults = workload.faults
+        if workload.probe.target:
+            probed_faults = [FaultSpec(action="observe", target=workload.probe.target)]
+        self._victims = _list_victims(probed_faults, cluster)
         self._get_time: Callable[[], float] = time.monotonic
         self._is_cancelled = threading.Event()
         self._executor = ThreadPoolExecutor(len(workload.faults) + 2)

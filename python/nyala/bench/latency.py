@@ -15,6 +15,8 @@ OPERATIONS = [
     "probe_write",
     "unaffected_write",
     "drop_range",
+    "idle_client_read",
+    "new_client_read",
 ]
 QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999, "max_ms": 1.0}
 

@@ -96,6 +96,9 @@ class SmallClientSpec(Section):
     count: Count = 0
     reads_per_second: NonNegative = 0
     writes_per_second: NonNegative = 0
+    idle_count: Count = 0
+    idle_interval: Positive = 30
+    new_per_second: NonNegative = 0
 
 
 class AnalystSpec(Section):
@@ -114,6 +117,7 @@ class SqlAnalystSpec(Section):
 
 
 class ProbeSpec(Section):
+    target: str | None = None
     interval: Positive = 0.1
     rounds_per_cycle: PositiveCount = 1
     unaffected_writes_per_second: NonNegative = 200
@@ -123,6 +127,7 @@ class ProbeSpec(Section):
 class FaultSpec(Section):
     action: Literal["kill", "pause", "restart", "hang_disk", "block_inbound", "stutter", "observe"]
     target: str
+    name: str = ""
     after: Literal["warmup", "previous_fault", "repair_halfway"] = "warmup"
     delay: NonNegative = 0
     duration: Positive | None = None

@@ -35,7 +35,7 @@ Workload MakeWorkload(uint32_t process_count) {
                       .key_count = 1000,
                       .update_fraction = 0.5}},
           .writers = {.rows_per_second = 5000, .max_batch_rows = 50},
-          .small_clients = {"shipments", 10, 1000, 200},
+          .small_clients = {"shipments", 10, 1000, 200, 4, 0.1, 200},
           .analysts = {.table = "events", .count = 2, .interval = 0.04, .selectivity = 0.5},
           .probe = {.interval = 0.05, .unaffected_writes_per_second = 100}};
 }
