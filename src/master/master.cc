@@ -49,7 +49,6 @@ class MasterServer final : public Master, public replication::HostDelegate {
     catalog_.SetObserver(view_);
     RegisterLeaderMethods();
     RegisterCatalogRecovery(context_, *rpc_server_);
-    rpc::RegisterRelayService(runtime_, *rpc_server_, *rpc_client_);
   }
 
   absl::Status StartHost() {

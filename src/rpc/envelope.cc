@@ -39,6 +39,7 @@ std::string EncodeRequest(const RequestHeader& header,
   AppendFixed(output, header.server_id.value());
   AppendFixed(output, header.caller_id);
   AppendFixed(output, header.route);
+  if (header.route == Route::kToRelay) AppendLengthPrefixed(output, header.target_address);
   AppendMessage(output, message, message_bytes);
   return output;
 }
@@ -72,6 +73,9 @@ std::optional<RequestEnvelope> DecodeRequest(std::string_view body) {
   request.header.server_id = ServerId(reader.ReadFixed<uint64_t>());
   request.header.caller_id = reader.ReadFixed<uint32_t>();
   request.header.route = reader.ReadFixed<Route>();
+  if (request.header.route == Route::kToRelay) {
+    request.header.target_address = reader.ReadLengthPrefixed();
+  }
   request.message = reader.ReadLengthPrefixed();
   request.attachment = reader.remaining();
   if (!reader.ok() || request.header.route > Route::kFromRelay) return std::nullopt;

@@ -34,6 +34,8 @@ struct RequestHeader {
   ServerId server_id;
   uint32_t caller_id = 0;  // Random per client. A relay keeps it.
   Route route = Route::kDirect;
+  // With kToRelay, from a caller with the role kNode. If empty, the relay looks up `server_id`.
+  std::string_view target_address;
 };
 
 // The views point into the frame's body.

@@ -5,8 +5,9 @@
 
 namespace nyala::rpc {
 
-void ForwardRequest(RpcClient& client, const std::string& address, const RequestHeader& header,
+void ForwardRequest(RpcClient& client, std::string_view known_address, const RequestHeader& header,
                     std::string_view request, ServerCallPtr call) {
+  const std::string address(header.target_address.empty() ? known_address : header.target_address);
   if (address.empty()) {
     return call->RespondWithError(absl::UnavailableError(
         absl::StrFormat("the relay knows no address of server %016x", header.server_id.value())));

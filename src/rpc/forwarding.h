@@ -1,4 +1,4 @@
-// Forwards a client's request to a server that the client cannot reach well.
+// Forwards a request to a server that its caller cannot reach well.
 #pragma once
 
 #include <string>
@@ -10,9 +10,10 @@
 
 namespace nyala::rpc {
 
-// Sends the request to `header.server_id` at `address`, which is empty if unknown. Passes every
-// response on to `call`, which keeps its share of the server's request memory until then.
-void ForwardRequest(RpcClient& client, const std::string& address, const RequestHeader& header,
+// Sends the request to `header.target_address`, or else to `known_address`, which is that of
+// `header.server_id` or empty. Passes every response on to `call`, which keeps its share of the
+// server's request memory until then.
+void ForwardRequest(RpcClient& client, std::string_view known_address, const RequestHeader& header,
                     std::string_view request, ServerCallPtr call);
 
 }  // namespace nyala::rpc

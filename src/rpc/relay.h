@@ -7,14 +7,9 @@
 #include <string>
 #include <utility>
 
-#include "proto/relay.pb.h"
 #include "rpc/rpc_client.h"
-#include "rpc/rpc_server.h"
 
 namespace nyala::rpc {
-
-// Serves METHOD_RELAY for heartbeats and the masters' commands.
-void RegisterRelayService(const Runtime& runtime, RpcServer& server, RpcClient& client);
 
 // A failed call is not repeated. It starts a search for a relay, which later calls to that address
 // use until the direct link works again.
@@ -45,11 +40,9 @@ class RelayingClient {
       on_reply(std::move(reply));
     };
     const auto route = routes_.find(target.address);
-    if (route == routes_.end() || route->second.relay_address.empty()) {
-      return client_.Call<Response>(target, method, request, {}, std::move(handle_reply));
-    }
-    CallThroughRelay<Response>(route->second.relay_address, target, method, request,
-                               std::move(handle_reply));
+    const bool is_direct = route == routes_.end() || route->second.relay_address.empty();
+    client_.Call<Response>(is_direct ? target : AddRelay(target, route->second.relay_address),
+                           method, request, {}, std::move(handle_reply));
   }
 
   const std::map<std::string, Route>& routes() const { return routes_; }
@@ -59,20 +52,7 @@ class RelayingClient {
   void RemoveRoute(const std::string& address) { routes_.erase(address); }
 
  private:
-  template <typename Response, typename OnReply>
-  void CallThroughRelay(const std::string& relay_address, const CallOptions& target,
-                        proto::Method method, const google::protobuf::MessageLite& request,
-                        OnReply on_reply) {
-    proto::RelayRequest envelope;
-    envelope.set_cluster_id(target.cluster_id.value());
-    envelope.mutable_target()->set_server_id(target.server_id.value());
-    envelope.mutable_target()->set_address(target.address);
-    envelope.set_method(method);
-    envelope.set_request(request.SerializeAsString());
-    client_.Call<Response>({.address = relay_address, .timeout = target.timeout},
-                           proto::METHOD_RELAY, envelope, {}, std::move(on_reply));
-  }
-
+  static CallOptions AddRelay(CallOptions target, std::string relay_address);
   void RecordResult(const CallOptions& target, const absl::Status& status);
 
   Runtime runtime_;

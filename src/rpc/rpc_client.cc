@@ -32,6 +32,13 @@ class FrameRpcClient final : public RpcClient {
     }
   }
 
+  void WatchConnection(const std::string& address, Lane lane, Task on_input) override {
+    const auto& connections = connections_.at(static_cast<size_t>(lane));
+    if (const auto entry = connections.find(address); entry != connections.end()) {
+      entry->second->on_input = std::move(on_input);
+    }
+  }
+
  private:
   struct PendingCall {
     MonotonicTime deadline;
@@ -43,12 +50,17 @@ class FrameRpcClient final : public RpcClient {
   struct Connection : std::enable_shared_from_this<Connection> {
     explicit Connection(Executor& executor) : timer(executor) {}
 
+    void ReportInput() {
+      if (on_input) std::exchange(on_input, nullptr)();
+    }
+
     std::string address;
     Lane lane = Lane::kInteractive;
     std::unique_ptr<FrameConnection> frames;  // Null once closed.
     absl::btree_map<uint64_t, PendingCall> calls;
     absl::btree_set<std::pair<MonotonicTime, uint64_t>> deadlines;
     Timer timer;
+    Task on_input;
 
     // The server had been silent for `silence` at `check_time`, after `received_byte_count` bytes.
     MonotonicTime check_time;
@@ -85,7 +97,8 @@ void FrameRpcClient::CallRaw(const CallOptions& options, proto::Method method,
   const Duration timeout = std::clamp(options.timeout, Duration::zero(), kMaxCallTimeout);
   const std::string prefix = EncodeRequest(
       {call_id, static_cast<uint64_t>(method), timeout, options.cluster_id, options.server_id,
-       options.route == Route::kFromRelay ? options.original_caller_id : caller_id_, options.route},
+       options.route == Route::kFromRelay ? options.original_caller_id : caller_id_, options.route,
+       options.target_address},
       request);
   if (absl::Status status = CheckBodySize(prefix, attachment); !status.ok()) {
     status.SetPayload(kNeverSentPayloadKey, absl::Cord());
@@ -129,6 +142,7 @@ FrameRpcClient::Connection& FrameRpcClient::GetConnection(const std::string& add
                 absl::IsUnauthenticated(status) ? status.code() : absl::StatusCode::kUnavailable,
                 {status.message().data(), status.message().size()});
           },
+      .on_partial_frame = [connection] { connection->ReportInput(); },
   });
   if (lane == Lane::kBackground) connection->frames->RequestBackgroundDelivery();
   return *connection;
@@ -137,6 +151,7 @@ FrameRpcClient::Connection& FrameRpcClient::GetConnection(const std::string& add
 // Here and below, the caller keeps `connection` alive.
 void FrameRpcClient::HandleFrame(Connection& connection, FrameType type, const SharedBuffer& body) {
   ResetSilence(connection);
+  connection.ReportInput();
   if (type == FrameType::kPong) return;
   const std::optional<ResponseEnvelope> response = DecodeResponse(body.view());
   if ((type != FrameType::kResponse && type != FrameType::kPartialResponse) || !response) {

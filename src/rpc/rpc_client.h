@@ -35,6 +35,7 @@ struct CallOptions {
   Lane lane = Lane::kInteractive;
   Route route = Route::kDirect;     // With kToRelay, `address` is the relay's.
   uint32_t original_caller_id = 0;  // With kFromRelay.
+  std::string target_address;       // See RequestHeader.
 };
 
 template <typename Response>
@@ -87,6 +88,10 @@ class RpcClient {
               return is_valid;
             });
   }
+
+  // Runs `on_input` once, when the next bytes arrive on the connection of the calls in progress to
+  // `address` in `lane`. It replaces an earlier callback, and must not use this client.
+  virtual void WatchConnection(const std::string& address, Lane lane, Task on_input) = 0;
 
  protected:
   // Returns whether the call may continue.

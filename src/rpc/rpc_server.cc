@@ -113,7 +113,8 @@ class FrameRpcServer final : public RpcServer {
   void HandlePeerHello(Connection& connection, SharedBuffer hello);
   absl::Status AdmitRequest(const Connection& connection, const RequestHeader& header) const;
   bool ShouldRelay(const RequestHeader& header) const {
-    return header.route == Route::kToRelay && header.server_id != server_id_ && relay_handler_;
+    return header.route == Route::kToRelay && relay_handler_ &&
+           (header.server_id != server_id_ || !header.target_address.empty());
   }
   void HandlePartialFrame(const std::shared_ptr<Connection>& connection);
   bool NeedsReservation(const Connection& connection) const;
@@ -366,7 +367,7 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
         absl::StrFormat("the request names server %016x, but %s is server %016x",
                         header.server_id.value(), GetAddress(), server_id_.value()));
   }
-  if (!handlers_.contains(header.method)) {
+  if (!handlers_.contains(header.method) && !ShouldRelay(header)) {
     return absl::UnimplementedError(
         absl::StrFormat("%s does not serve method %d; check whether it is a master or a tablet "
                         "server",
@@ -374,8 +375,8 @@ absl::Status FrameRpcServer::AdmitRequest(const Connection& connection,
   }
   const auto method = static_cast<proto::Method>(header.method);
   const PeerRole role = connection.frames->GetPeerRole();
-  const PeerRole required_role =
-      header.route == Route::kFromRelay ? PeerRole::kNode : GetRequiredRole(method);
+  const bool is_for_nodes = header.route == Route::kFromRelay || !header.target_address.empty();
+  const PeerRole required_role = is_for_nodes ? PeerRole::kNode : GetRequiredRole(method);
   if (role < required_role) {
     runtime_.metrics.CountEvent("rpc_unauthorized_requests_total");
     // PermissionDenied would tell the client that the address belongs to another cluster.

@@ -71,7 +71,6 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     RegisterDescriptionService(context_, *rpc_server_);
     RegisterChecksumService(context_, *rpc_server_);
     RegisterAdminService(context_, *rpc_server_);
-    rpc::RegisterRelayService(runtime, *rpc_server_, *rpc_client_);
     NYALA_RETURN_IF_ERROR(host_->Start(*this));
     reporter_->Start();
     RunMaintenance();
