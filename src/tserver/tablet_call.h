@@ -41,8 +41,12 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
     CountResults(1);
     if (remaining_count_ == 0 || attachment_bytes_ >= kMaxMergedBytes) {
       SendResponse();
+    } else if (response_.results().rbegin()->has_error()) {
+      // A redirect is followed by another attempt, so it does not wait for the other results.
+      if (!std::exchange(is_immediate_send_scheduled_, true)) SchedulePartialResponse({});
     } else if (!std::exchange(is_send_scheduled_, true)) {
-      SchedulePartialResponse();
+      // While frames are paced, the other results usually follow within a few intervals.
+      SchedulePartialResponse(server_.host->GetFrameInterval() * kMergedFrameIntervalCount);
     }
   }
 
@@ -50,14 +54,12 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
   static constexpr size_t kMaxMergedBytes = 4 * kMiB;
   static constexpr int kMergedFrameIntervalCount = 3;
 
-  // While frames are paced, the other results usually follow within a few intervals.
-  void SchedulePartialResponse() {
+  void SchedulePartialResponse(Duration delay) {
     auto send = [self = this->shared_from_this()] {
-      self->is_send_scheduled_ = false;
+      self->is_send_scheduled_ = self->is_immediate_send_scheduled_ = false;
       if (self->response_.results_size() > 0) self->SendResponse();
     };
     const Runtime& runtime = server_.runtime;
-    const Duration delay = server_.host->GetFrameInterval() * kMergedFrameIntervalCount;
     if (delay == Duration::zero()) {
       runtime.executor.RunAfterIo(std::move(send));
     } else {
@@ -113,6 +115,7 @@ class TabletCall : public std::enable_shared_from_this<TabletCall<Response>> {
   std::vector<SharedBuffer> attachment_;
   size_t attachment_bytes_ = 0;
   bool is_send_scheduled_ = false;
+  bool is_immediate_send_scheduled_ = false;
 };
 
 }  // namespace nyala::tserver

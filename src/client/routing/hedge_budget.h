@@ -9,8 +9,8 @@
 
 namespace nyala::client {
 
-// A token bucket that requests fill. Its lower half is reserved for silent servers, and also fills
-// with time, so that a client whose requests all wait for one server can still leave it.
+// A token bucket that requests fill. Its lower half is reserved for stalled requests, and also
+// fills with time, so that a client whose requests all wait for one server can still leave it.
 class HedgeBudget {
  public:
   static constexpr double kHedgesPerRequest = 0.05;
@@ -18,24 +18,29 @@ class HedgeBudget {
   static constexpr double kReservedTokensPerSecond = 10;
 
   void RecordRequest(uint64_t byte_count) {
-    tokens_ = std::min(tokens_ + kHedgesPerRequest * GetCost(byte_count), 2 * kReservedTokens);
+    tokens_ = std::min(tokens_ + kHedgesPerRequest * GetCost(1, byte_count), 2 * kReservedTokens);
   }
 
-  // A large hedge may leave the bucket in debt. `now` never decreases.
-  bool TryAcquire(uint64_t byte_count, bool is_server_silent, MonotonicTime now) {
+  // May leave the bucket in debt.
+  void RecordHedges(size_t request_count, uint64_t byte_count) {
+    tokens_ -= GetCost(std::min(request_count, kMaxChargedRequestCount), byte_count);
+  }
+
+  // `now` never decreases.
+  bool HasToken(bool is_stalled, MonotonicTime now) {
     const std::chrono::duration<double> elapsed = now - std::exchange(refill_time_, now);
     tokens_ = std::max(
         tokens_, std::min(tokens_ + kReservedTokensPerSecond * elapsed.count(), kReservedTokens));
-    if (tokens_ < 1 + (is_server_silent ? 0 : kReservedTokens)) return false;
-    tokens_ -= GetCost(byte_count);
-    return true;
+    return tokens_ >= 1 + (is_stalled ? 0 : kReservedTokens);
   }
 
  private:
   static constexpr double kBytesPerToken = 512 * kKiB;
+  // The calls of one request may be hedged at all peers of its server.
+  static constexpr size_t kMaxChargedRequestCount = 4;
 
-  static double GetCost(uint64_t byte_count) {
-    return 1 + static_cast<double>(byte_count) / kBytesPerToken;
+  static double GetCost(size_t request_count, uint64_t byte_count) {
+    return static_cast<double>(request_count) + static_cast<double>(byte_count) / kBytesPerToken;
   }
 
   double tokens_ = kReservedTokens + 1;  // A client with few requests has earned none.

@@ -1,6 +1,7 @@
 #include "client/routing/replica_selection.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace nyala::client {
 
@@ -41,14 +42,27 @@ Destination SelectReplica(const TabletCall& call) {
   return destination;
 }
 
-Server* SelectHedgeReplica(const TabletCall& call, const Server& overdue_server) {
-  const Tablet& tablet = *call.tablet;
-  if (tablet.leader != &overdue_server && IsHealthy(tablet.leader)) return tablet.leader;
+Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server) {
+  if (std::ranges::count(call.attempts, nullptr, &TabletCall::Attempt::request) == 0) return {};
+  Server* leader = call.tablet->leader;
+  const auto get_rank = [&](const Server* voter) {
+    return std::tuple(voter->is_suspect, voter->is_avoided, voter != leader);
+  };
+  Server* best = nullptr;
+  for (Server* voter : call.tablet->voters) {
+    if (!call.HasAttemptAt(voter) && (best == nullptr || get_rank(voter) < get_rank(best))) {
+      best = voter;
+    }
+  }
+  return {best, leader != nullptr && leader != best ? leader : &overdue_server};
+}
+
+Server* SelectRelayCandidate(const Tablet& tablet, const Server& server, uint32_t rotation) {
   absl::InlinedVector<Server*, 3> candidates;
   for (Server* voter : tablet.voters) {
-    if (voter != &overdue_server && IsHealthy(voter)) candidates.push_back(voter);
+    if (voter != &server && voter->relay == nullptr) candidates.push_back(voter);
   }
-  return candidates.empty() ? nullptr : candidates[call.hedge_count % candidates.size()];
+  return candidates.empty() ? nullptr : candidates[rotation % candidates.size()];
 }
 
 }  // namespace nyala::client

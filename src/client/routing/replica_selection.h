@@ -15,8 +15,11 @@ struct Destination {
 // leader comes first.
 Destination SelectReplica(const TabletCall& call);
 
-// The cached leader if that is not `overdue_server`, and otherwise the other voters in turn. Null
-// if all of them are suspect or avoided.
-Server* SelectHedgeReplica(const TabletCall& call, const Server& overdue_server);
+// Of the voters that have no attempt of `call`: the cached leader, or else the first in election
+// order. Suspect and avoided ones come last, since those marks may be outdated.
+Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server);
+
+// A voter that may forward requests to `server`, or null. `rotation` selects among several.
+Server* SelectRelayCandidate(const Tablet& tablet, const Server& server, uint32_t rotation);
 
 }  // namespace nyala::client

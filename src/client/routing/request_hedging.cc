@@ -1,4 +1,8 @@
 // The part of TabletDispatcher that watches requests in flight. See journal/hedged-requests.md.
+//
+// A follower holds a hedge until the leader changes, so a hedge of a request that is merely slow
+// gains nothing. One sample call is hedged at first, and the others once there is evidence against
+// the server: it is silent, it is reported, or the sample has found another leader.
 #include <algorithm>
 
 #include "client/routing/tablet_dispatcher.h"
@@ -6,26 +10,43 @@
 namespace nyala::client {
 namespace {
 
-// The latency of a scan or a large write says little about its server, so a probe decides, and does
-// not wait for the usual latency.
+constexpr int kHedgeDelayPerMeanLatency = 2;
+// The latency of a scan or a large write says little about its server, so its first check does not
+// wait for the usual latency.
 constexpr Duration kMaxBulkCheckDelay = 50ms;
+// In hedge delays. A request that is held for an election is first checked after this time, and any
+// other may then use the reserve of the budget.
+constexpr int kStallDelayFactor = 3;
+
+// A request that is held because of a suspect leader is not sampled at that leader.
+bool IsWorthSampling(const TabletCall& call, Server& overdue_server) {
+  const Server* replica = SelectHedgeReplica(call, overdue_server).server;
+  return replica != nullptr && !replica->is_suspect;
+}
 
 }  // namespace
 
+Duration TabletDispatcher::GetHedgeDelay() const {
+  const Duration mean_latency = detector_.mean_round_trip_time();
+  if (mean_latency == 0s) return servers_.prober().GetProbeTimeout();
+  return std::max(context_.options().min_hedge_delay, kHedgeDelayPerMeanLatency * mean_latency);
+}
+
 void TabletDispatcher::WatchRequest(const RequestRef& request) {
-  const Duration min_delay = context_.options().min_hedge_delay;
-  Duration delay = latencies_.GetUpperBound().value_or(min_delay);
-  if (request->is_bulk) {
+  Duration delay = GetHedgeDelay();
+  if (request->destination.suspect != nullptr) delay *= kStallDelayFactor;
+  request->next_sample_hedge_time = request->send_time + delay;
+  if (request->lane != rpc::Lane::kInteractive) {
     delay = std::min(delay, std::max(kMaxBulkCheckDelay, servers_.prober().GetProbeTimeout()));
   }
   request->last_check_time = request->send_time;
-  request->next_check_time = request->send_time + std::max(delay, min_delay);
+  request->next_check_time = request->send_time + delay;
   if (watched_requests_.size() == watched_requests_.capacity()) {
     ForgetFinishedRequests();
     watched_requests_.reserve(2 * watched_requests_.size());
   }
   watched_requests_.push_back(request);
-  hedge_budget_.RecordRequest(request->byte_count);
+  if (!request->is_hedge) hedge_budget_.RecordRequest(request->byte_count);
   ScheduleCheck(request->next_check_time);
 }
 
@@ -45,7 +66,8 @@ void TabletDispatcher::CheckRequests() {
   ForgetFinishedRequests();
   const MonotonicTime now = context_.scheduler().GetTime();
   MonotonicTime next_time = MonotonicTime::max();
-  for (const RequestRef& request : watched_requests_) {
+  // Here and below, the loop uses a copy because it adds hedges.
+  for (const RequestRef& request : std::vector(watched_requests_)) {
     if (request->next_check_time <= now) CheckOverdueRequest(*request, now);
     next_time = std::min(next_time, request->next_check_time);
   }
@@ -56,57 +78,90 @@ void TabletDispatcher::CheckRequests() {
 
 void TabletDispatcher::CheckOverdueRequest(Request& request, MonotonicTime now) {
   RouteProber& prober = servers_.prober();
-  Server& server = *request.destination.server;
+  const auto [server, suspect] = request.destination;
+  const Duration elapsed = now - request.send_time;
+  // Responses on other connections say nothing about that of a bulk request.
   const bool has_responded =
-      server.last_response_time > std::exchange(request.last_check_time, now);
-  request.next_check_time = now + prober.GetCheckInterval(now - request.send_time);
-  if (request.destination.suspect != nullptr) {
-    return prober.ProbeServer(*request.destination.suspect, &server);
-  }
+      server->last_response_time > std::exchange(request.last_check_time, now) &&
+      request.lane == rpc::Lane::kInteractive;
+  request.next_check_time = now + prober.GetCheckInterval(elapsed);
+  if (suspect != nullptr && suspect->is_suspect) prober.ProbeServer(*suspect, server);
 
-  Server* alternative = nullptr;
-  std::optional<uint64_t> unhedged_bytes;
+  const Tablet* tablet = nullptr;
+  std::vector<TabletCallRef> calls;  // Those that have no other attempt.
+  TabletCallRef sample;
+  uint64_t byte_count = 0;
   for (const TabletCallRef& call : request.calls) {
-    Server* replica = call && !call->IsAbandoned() ? SelectHedgeReplica(*call, server) : nullptr;
-    if (replica == nullptr) continue;
-    alternative = replica;
-    if (call->hedge.request == nullptr)
-      unhedged_bytes = unhedged_bytes.value_or(0) + call->byte_count;
+    if (!call || call->IsAbandoned()) continue;
+    tablet = call->tablet.get();
+    if (!sample && !call->IsFollowerAttempt(server)) sample = call;
+    if (HasResponsiveAlternative(*call, request)) continue;
+    calls.push_back(call);
+    byte_count += call->byte_count;
   }
-  if (alternative == nullptr) return;
-  if (!has_responded) prober.ProbeServer(server, alternative);
-  const bool is_silent = prober.IsSilent(server) || (server.is_avoided && !has_responded);
-  if (unhedged_bytes && (is_silent || !request.is_bulk) &&
-      hedge_budget_.TryAcquire(*unhedged_bytes, is_silent, now)) {
-    HedgeRequest(request);
+  if (tablet == nullptr) return;
+  if (!has_responded) {
+    prober.ProbeServer(*server, SelectRelayCandidate(*tablet, *server, request.check_count++),
+                       request.lane);
+  }
+  if (now < server->report_expiry_time) {
+    HedgeCalls(request, calls);
+  } else if (prober.IsSilent(*server, request.lane) && !prober.IsSilenceCommon(request.send_time)) {
+    if (!calls.empty() && hedge_budget_.HasToken(/*is_stalled=*/true, now)) {
+      hedge_budget_.RecordHedges(HedgeCalls(request, calls), byte_count);
+    }
+  } else if (sample && now >= request.next_sample_hedge_time &&
+             !prober.IsSilenceCommon(request.send_time) &&
+             (suspect != nullptr || !HasResponsiveAlternative(*sample, request)) &&
+             IsWorthSampling(*sample, *server) &&
+             hedge_budget_.HasToken(elapsed >= kStallDelayFactor * GetHedgeDelay(), now)) {
+    request.next_sample_hedge_time = now + elapsed / 2;
+    hedge_budget_.RecordHedges(HedgeCalls(request, {&sample, 1}), sample->byte_count);
   }
 }
 
-void TabletDispatcher::HedgeRequest(const Request& request) {
+// Whether `call` also has an attempt at a server that is neither reported nor silent.
+bool TabletDispatcher::HasResponsiveAlternative(const TabletCall& call,
+                                                const Request& request) const {
+  return std::ranges::any_of(call.attempts, [&](const TabletCall::Attempt& attempt) {
+    if (attempt.request == nullptr || attempt.request == &request) return false;
+    const Server& server = *attempt.request->destination.server;
+    return context_.scheduler().GetTime() >= server.report_expiry_time &&
+           !servers_.prober().IsSilent(server, attempt.request->lane);
+  });
+}
+
+size_t TabletDispatcher::HedgeCalls(const Request& request, std::span<const TabletCallRef> calls) {
   Server& server = *request.destination.server;
   std::vector<RequestRef> hedges;
-  absl::flat_hash_map<Server*, Request*> hedges_by_server;
-  for (const TabletCallRef& call : request.calls) {
-    if (!call || call->IsAbandoned() || call->hedge.request != nullptr) continue;
-    Server* replica = SelectHedgeReplica(*call, server);
-    if (replica == nullptr) continue;
-    Request*& hedge = hedges_by_server[replica];
+  absl::flat_hash_map<std::pair<Server*, Server*>, Request*> hedges_by_destination;
+  for (const TabletCallRef& call : calls) {
+    if (!call || call->IsAbandoned()) continue;
+    const Destination destination = SelectHedgeReplica(*call, server);
+    if (destination.server == nullptr) continue;
+    Request*& hedge = hedges_by_destination[{destination.server, destination.suspect}];
     if (hedge == nullptr) {
-      const Request empty_hedge{.destination = {replica, &server}, .is_hedge = true};
-      hedge = hedges.emplace_back(std::make_shared<Request>(empty_hedge)).get();
+      hedge =
+          hedges.emplace_back(std::make_shared<Request>(Request{destination, /*is_hedge=*/true}))
+              .get();
     }
     // The attempt that loses gets no answer.
     call->may_have_executed = true;
-    ++call->hedge_count;
     AddAttempt(*hedge, call);
   }
   for (const RequestRef& hedge : hedges) StartRequest(hedge);
+  return hedges.size();
 }
 
 // The hint is no sign of an overload, and is applied at a bounded rate, so it needs no budget.
 void TabletDispatcher::OnServerAvoided(Server& server) {
-  for (const RequestRef& request : watched_requests_) {
-    if (request->destination.server == &server) HedgeRequest(*request);
+  for (const RequestRef& request : std::vector(watched_requests_)) {
+    if (request->destination.server != &server) continue;
+    std::vector<TabletCallRef> calls = request->calls;
+    std::erase_if(calls, [&](const TabletCallRef& call) {
+      return !call || HasResponsiveAlternative(*call, *request);
+    });
+    HedgeCalls(*request, calls);
   }
 }
 
@@ -114,10 +169,12 @@ void TabletDispatcher::OnServerAvoided(Server& server) {
 // whatever the cache says of its leader: the recovered server may have become the leader since.
 void TabletDispatcher::OnServerRecovered(Server& server) {
   for (const RequestRef& request : watched_requests_) {
-    const bool has_better_route = request->destination.server == &server &&
-                                  server.relay != nullptr && request->relay != server.relay;
+    const bool has_better_route =
+        request->destination.server == &server && request->relay != server.relay;
     if (request->destination.suspect != &server && !has_better_route) continue;
     for (size_t index = 0; index < request->calls.size(); ++index) {
+      const TabletCallRef& pending = request->calls[index];
+      if (!pending || (!has_better_route && pending->HasAttemptAt(&server))) continue;
       if (TabletCallRef call = TakeCall(*request, index)) {
         call->may_have_executed = true;
         call->avoids_last_server = false;

@@ -1,61 +1,88 @@
 #include "client/routing/route_prober.h"
 
+#include <algorithm>
+
 #include "proto/replication.pb.h"
 
 namespace nyala::client {
 namespace {
 
-// A lossy link wins most rounds.
-constexpr int kRequiredDirectWinCount = 20;
-constexpr Duration kMinRoundInterval = 50ms;
-// A round with a working relay takes at most one probe timeout each for the direct probe, the
-// relayed probe, and the wait for a late direct response.
-constexpr int kRoundProbeTimeoutCount = 3;
-constexpr int kMaxPendingProbeCount = 4;
-// A relay that no request has used for this long is forgotten, which ends its probes.
-constexpr Duration kRelayIdleTimeout = 60s;
+// A lossy link wins most rounds, so the required count grows whenever a relay is needed again.
+constexpr int kMaxRequiredDirectWinCount = 32;
+constexpr Duration kRelayStateLifetime = 60s;
+constexpr Duration kRelayProbeInterval = 500ms;
+constexpr size_t kMaxProbedRelayCount = 3;
+constexpr size_t kMaxSilentServerCount = 3;
+// A server that is receiving or deferring a large request sends only keepalives. See
+// RpcServerOptions::keepalive_interval.
+constexpr Duration kBulkProbeAllowance = 75ms;
 
 }  // namespace
 
-void RouteProber::ProbeServer(Server& server, Server* relay_candidate) {
+void RouteProber::ProbeServer(Server& server, Server* relay_candidate, rpc::Lane lane) {
+  const MonotonicTime now = context_.scheduler().GetTime();
   if (!server.id) relay_candidate = nullptr;
-  if (const auto entry = rounds_.find(&server); entry != rounds_.end()) {
+  if (const auto entry = rounds_.find({&server, lane}); entry != rounds_.end()) {
     const RoundRef round = entry->second;
-    if (round->relay_candidate == nullptr) round->relay_candidate = relay_candidate;
-    if (IsSilent(server)) SendRelayedProbe(round);
+    if (relay_candidate != nullptr) round->relay_candidate = relay_candidate;
     // The link to the first candidate, or to the current relay, may be degraded too.
-    if (relay_candidate != nullptr && relay_candidate != round->relay_candidate &&
-        relay_candidate->relay == nullptr && round->pending_probe_count < kMaxPendingProbeCount &&
-        context_.scheduler().GetTime() >=
-            round->start_time + kRoundProbeTimeoutCount * GetProbeTimeout()) {
-      round->relay_candidate = relay_candidate;
-      SendProbe(round, relay_candidate);
-    }
+    if (now >= round->next_relay_time) SendRelayedProbe(round);
     return;
   }
-  if (server.relay != nullptr) relay_candidate = server.relay;
-  const auto round =
-      std::make_shared<Round>(Round{server, context_.scheduler().GetTime(), relay_candidate});
-  rounds_[&server] = round;
+  const Duration timeout =
+      GetProbeTimeout() + (lane == rpc::Lane::kBulk ? kBulkProbeAllowance : 0s);
+  const auto round = std::make_shared<Round>(Round{.server = server,
+                                                   .lane = lane,
+                                                   .start_time = now,
+                                                   .overdue_time = now + timeout,
+                                                   .relay_candidate = relay_candidate,
+                                                   .next_relay_time = now + timeout});
+  rounds_[{&server, lane}] = round;
   SendProbe(round, nullptr);
-  RunAfterDelay(GetProbeTimeout(), [this, round] { SendRelayedProbe(round); });
+  if (server.relay != nullptr) return SendProbe(round, server.relay);
+  RunAfterDelay(timeout, [this, round] {
+    if (round->probed_relays.empty()) SendRelayedProbe(round);
+  });
+  // The address of a suspect server may belong to another one now, which only a response shows.
+  if (server.is_suspect) return;
+  context_.rpc_client().WatchConnection(server.address, lane, [this, round] {
+    context_.scheduler().Post([this, round] {
+      if (!round->server.is_suspect) HandleProbeResponse(round, nullptr);
+    });
+  });
 }
 
 Duration RouteProber::GetProbeTimeout() const { return detector_.GetTimeout(); }
 
-bool RouteProber::IsSilent(const Server& server) const {
-  const auto entry = rounds_.find(&server);
-  return entry != rounds_.end() && server.last_response_time <= entry->second->start_time &&
-         context_.scheduler().GetTime() >= entry->second->start_time + GetProbeTimeout();
+bool RouteProber::IsSilent(const Server& server, rpc::Lane lane) const {
+  const auto entry = rounds_.find({&server, lane});
+  return entry != rounds_.end() && !entry->second->has_relayed_response &&
+         context_.scheduler().GetTime() >= entry->second->overdue_time;
+}
+
+bool RouteProber::IsSilenceCommon(MonotonicTime start_time) const {
+  return rounds_.size() > kMaxSilentServerCount && last_response_time_ < start_time;
 }
 
 rpc::CallOptions RouteProber::PrepareRequest(Server& server, Duration timeout) {
-  server.last_request_time = context_.scheduler().GetTime();
+  const MonotonicTime now = context_.scheduler().GetTime();
+  server.last_request_time = now;
+  if (!relay_states_.empty() && now >= next_relay_probe_time_) ProbeRelayedServers(now);
   return MakeCallOptions(server, server.relay, timeout);
 }
 
+void RouteProber::ProbeRelayedServers(MonotonicTime now) {
+  next_relay_probe_time_ = now + kRelayProbeInterval;
+  std::erase_if(relay_states_, [&](const RelayState& state) {
+    return state.server->relay == nullptr && now > state.last_win_time + kRelayStateLifetime;
+  });
+  for (const RelayState& state : relay_states_) {
+    if (state.server->relay != nullptr) ProbeServer(*state.server, nullptr);
+  }
+}
+
 void RouteProber::RecordResponse(Server& server) {
-  server.last_response_time = context_.scheduler().GetTime();
+  last_response_time_ = server.last_response_time = context_.scheduler().GetTime();
   detector_.OnMessageReceived(server.last_response_time);
   if (std::exchange(server.is_suspect, false)) on_recovery_(server);
 }
@@ -84,71 +111,94 @@ void RouteProber::RunAfterDelay(Duration delay, Task task) {
 
 void RouteProber::SendProbe(const RoundRef& round, Server* relay) {
   using Response = proto::GetServerStatusResponse;
+  const MonotonicTime send_time = context_.scheduler().GetTime();
   ++round->pending_probe_count;
   context_.runtime().metrics.CountEvent("server_probes_total");
+  rpc::CallOptions options =
+      MakeCallOptions(round->server, relay, context_.options().attempt_timeout);
+  if (relay == nullptr) {
+    options.lane = round->lane;
+  } else {
+    round->probed_relays.push_back(relay);
+    round->next_relay_time = send_time + 2 * GetProbeTimeout();
+  }
   context_.rpc_client().Call<Response>(
-      MakeCallOptions(round->server, relay, context_.options().attempt_timeout),
-      proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
+      options, proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
       [this, round, relay](const absl::StatusOr<rpc::Reply<Response>>& reply) {
         if (reply.ok()) return HandleProbeResponse(round, relay);
+        if (round->is_finished) return;
         SendRelayedProbe(round);
-        if (--round->pending_probe_count == 0) FinishRound(*round);
+        if (--round->pending_probe_count > 0) return;
+        FinishRound(*round);
+        if (round->server.relay != nullptr)
+          RecordConnectionFailure(round->server, round->server.relay);
       });
 }
 
 void RouteProber::SendRelayedProbe(const RoundRef& round) {
-  if (round->is_finished || round->relay_candidate == nullptr) return;
-  if (!std::exchange(round->has_relayed_probe, true)) SendProbe(round, round->relay_candidate);
+  Server* relay = round->relay_candidate;
+  if (relay != nullptr && !round->is_finished && !round->has_relayed_response &&
+      round->probed_relays.size() < kMaxProbedRelayCount &&
+      std::ranges::count(round->probed_relays, relay) == 0) {
+    SendProbe(round, relay);
+  }
 }
 
+// A route that is not in use must win by a probe timeout, because a server that was paused answers
+// all probes at once, in any order.
 void RouteProber::HandleProbeResponse(const RoundRef& round, Server* relay) {
   if (round->is_finished) return;
-  if (relay == nullptr) {
-    detector_.ExpectReply(round->start_time);
-    return SelectRoute(*round, nullptr);
+  const bool is_first = !round->has_direct_response && !round->has_relayed_response;
+  (relay == nullptr ? round->has_direct_response : round->has_relayed_response) = true;
+  if (round->has_direct_response &&
+      (round->server.relay == nullptr || round->has_relayed_response)) {
+    RecordDirectWin(*round);
+  } else if (is_first) {
+    RunAfterDelay(GetProbeTimeout(), [this, round, relay] { SelectRoute(*round, relay); });
   }
-  // A server that was paused answers both probes at once, in any order.
-  RunAfterDelay(GetProbeTimeout(), [this, round, relay] {
-    if (!round->is_finished) SelectRoute(*round, relay);
-  });
+}
+
+void RouteProber::RecordDirectWin(Round& round) {
+  FinishRound(round);
+  Server& server = round.server;
+  if (round.lane != rpc::Lane::kBulk &&
+      context_.scheduler().GetTime() >= server.report_expiry_time) {
+    detector_.ExpectReply(round.start_time);
+  }
+  if (server.relay != nullptr) {
+    RelayState& state = GetRelayState(server);
+    if (++state.direct_win_count >= state.required_direct_win_count) server.relay = nullptr;
+  }
+  RecordResponse(server);
 }
 
 void RouteProber::SelectRoute(Round& round, Server* relay) {
-  Server& server = round.server;
-  const bool is_new_relay = relay != nullptr && relay != server.relay;
-  if (relay != nullptr) {
-    server.relay = relay;
-    relay_states_[&server].direct_win_count = 0;
-  } else if (server.relay != nullptr &&
-             ++relay_states_[&server].direct_win_count >= kRequiredDirectWinCount) {
-    server.relay = nullptr;
-  }
-  if (is_new_relay) {
-    context_.runtime().metrics.CountEvent("relays_selected_total");
-    relay_states_[&server].retry = {};
-    server.is_suspect = false;
-  }
+  if (round.is_finished) return;
   FinishRound(round);
-  RecordResponse(server);
-  if (is_new_relay) on_recovery_(server);
+  Server& server = round.server;
+  if (relay != nullptr) {
+    RelayState& state = GetRelayState(server);
+    state.last_win_time = context_.scheduler().GetTime();
+    state.direct_win_count = 0;
+    if (server.relay == nullptr) {
+      context_.runtime().metrics.CountEvent("relays_selected_total");
+      state.required_direct_win_count =
+          std::min(4 * state.required_direct_win_count, kMaxRequiredDirectWinCount);
+    }
+  }
+  if (std::exchange(server.relay, relay) == relay) return;
+  server.is_suspect = false;
+  on_recovery_(server);
+}
+
+RouteProber::RelayState& RouteProber::GetRelayState(Server& server) {
+  const auto state = std::ranges::find(relay_states_, &server, &RelayState::server);
+  return state != relay_states_.end() ? *state : relay_states_.emplace_back(RelayState{&server});
 }
 
 void RouteProber::FinishRound(Round& round) {
-  if (std::exchange(round.is_finished, true)) return;
-  Server& server = round.server;
-  rounds_.erase(&server);
-  if (server.relay == nullptr) return;
-  RelayState& state = relay_states_[&server];
-  if (std::exchange(state.is_round_scheduled, true)) return;
-  context_.scheduler().RecordFailure(state.retry);
-  const auto start_round = [this, &server] {
-    relay_states_[&server].is_round_scheduled = false;
-    if (context_.scheduler().GetTime() > server.last_request_time + kRelayIdleTimeout) {
-      server.relay = nullptr;
-    }
-    if (server.relay != nullptr) ProbeServer(server, server.relay);
-  };
-  context_.scheduler().ScheduleRetry(state.retry, start_round, kMinRoundInterval);
+  round.is_finished = true;
+  rounds_.erase({&round.server, round.lane});
 }
 
 }  // namespace nyala::client

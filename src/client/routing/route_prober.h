@@ -2,6 +2,8 @@
 #pragma once
 
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/failure_detector.h"
@@ -10,12 +12,13 @@
 
 namespace nyala::client {
 
-// A probe goes directly to its server. If it fails or is overdue, a second one goes through another
-// server, as in SWIM. If that one is clearly faster, it becomes Server::relay, and the probes are
-// repeated until the direct route wins several times in a row. See journal/hedged-requests.md.
+// A probe goes directly to its server, on the connection of the overdue request, and any input on
+// that connection answers it. If it fails or is overdue, a second one goes through another server,
+// as in SWIM. If that one is clearly faster, it becomes Server::relay, until the direct route wins
+// again. See journal/hedged-requests.md.
 class RouteProber {
  public:
-  // Runs when a suspect server answers, or when a server gets a relay.
+  // Runs when a suspect server answers, or when a server gets a faster route.
   using RecoveryCallback = absl::AnyInvocable<void(Server&)>;
 
   RouteProber(CoreContext& context, RecoveryCallback on_recovery)
@@ -25,7 +28,8 @@ class RouteProber {
                    .max_timeout = context.options().rpc.silence_timeout}) {}
 
   // Starts a round of probes, unless one is in progress. `relay_candidate` may be null.
-  void ProbeServer(Server& server, Server* relay_candidate);
+  void ProbeServer(Server& server, Server* relay_candidate,
+                   rpc::Lane lane = rpc::Lane::kInteractive);
 
   // The time after which a probe is overdue.
   Duration GetProbeTimeout() const;
@@ -35,10 +39,15 @@ class RouteProber {
     return std::max(GetProbeTimeout(), elapsed / 4);
   }
 
-  // Whether a probe is overdue, and nothing else has been answered since it was sent.
-  bool IsSilent(const Server& server) const;
+  // Whether a probe is overdue on all routes.
+  bool IsSilent(const Server& server, rpc::Lane lane = rpc::Lane::kInteractive) const;
 
-  // For a request that is sent now, on the server's current route.
+  // Whether several servers are being probed, and none has answered since `start_time`. The cause
+  // is then this client's link or distance.
+  bool IsSilenceCommon(MonotonicTime start_time) const;
+
+  // For a request that is sent now, on the server's current route. Requests also drive the probes
+  // of relayed servers, so an idle client sends nothing.
   rpc::CallOptions PrepareRequest(Server& server, Duration timeout);
 
   void RecordResponse(Server& server);
@@ -49,18 +58,24 @@ class RouteProber {
  private:
   struct Round {
     Server& server;
+    rpc::Lane lane;
     MonotonicTime start_time;
+    MonotonicTime overdue_time;
     Server* relay_candidate = nullptr;
-    bool has_relayed_probe = false;
+    std::vector<const Server*> probed_relays;
+    MonotonicTime next_relay_time;  // Before it, no further relay is probed.
     int pending_probe_count = 0;
+    bool has_direct_response = false;
+    bool has_relayed_response = false;
     bool is_finished = false;
   };
   using RoundRef = std::shared_ptr<Round>;
 
   struct RelayState {
+    Server* server = nullptr;
+    MonotonicTime last_win_time;  // Of the relay.
     int direct_win_count = 0;
-    bool is_round_scheduled = false;
-    RetryState retry;
+    int required_direct_win_count = 1;
   };
 
   rpc::CallOptions MakeCallOptions(const Server& server, const Server* relay,
@@ -69,16 +84,21 @@ class RouteProber {
   void SendProbe(const RoundRef& round, Server* relay);
   void SendRelayedProbe(const RoundRef& round);
   void HandleProbeResponse(const RoundRef& round, Server* relay);
-  void FinishRound(Round& round);
   void SelectRoute(Round& round, Server* relay);
+  void RecordDirectWin(Round& round);
+  RelayState& GetRelayState(Server& server);
+  void FinishRound(Round& round);
+  void ProbeRelayedServers(MonotonicTime now);
 
   CoreContext& context_;
   RecoveryCallback on_recovery_;
-  // Learns from the direct probes that win their round. It is shared by all servers, so a server is
-  // overdue relative to the others.
+  // Learns from the direct probes that win their round, unless their server is reported. It is
+  // shared by all servers, so a server is overdue relative to the others.
   FailureDetector detector_;
-  absl::flat_hash_map<const Server*, RoundRef> rounds_;
-  absl::flat_hash_map<const Server*, RelayState> relay_states_;
+  absl::flat_hash_map<std::pair<const Server*, rpc::Lane>, RoundRef> rounds_;
+  std::vector<RelayState> relay_states_;
+  MonotonicTime next_relay_probe_time_;
+  MonotonicTime last_response_time_ = MonotonicTime::min();  // Of any server.
 };
 
 }  // namespace nyala::client

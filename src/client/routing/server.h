@@ -17,6 +17,9 @@ struct Server {
   // It is reported as down or degraded, so the first attempt of a call goes to another server.
   bool is_avoided = false;
   MonotonicTime avoidance_change_time = MonotonicTime::min();
+  Duration avoidance_backoff{};  // For how long it is not avoided after it has served as a leader.
+  // Until then, a report counts as evidence that an overdue request to it will not be answered.
+  MonotonicTime report_expiry_time = MonotonicTime::min();
   // Forwards this client's requests to it, because that is faster than the direct route.
   Server* relay = nullptr;
   MonotonicTime last_request_time = MonotonicTime::min();  // Probes do not count.

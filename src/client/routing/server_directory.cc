@@ -1,9 +1,17 @@
 #include "client/routing/server_directory.h"
 
+#include <algorithm>
+
 namespace nyala::client {
 namespace {
 
-constexpr Duration kHintSuppressionDuration = 1s;
+constexpr Duration kReportLifetime = 1s;
+// A degraded server still serves calls while it hands over its leaderships, so the first backoff is
+// short.
+constexpr Duration kMinAvoidanceBackoff = 20ms;
+constexpr Duration kMaxAvoidanceBackoff = 1s;
+constexpr int kAvoidanceBackoffFactor = 4;
+constexpr Duration kAvoidanceBackoffLifetime = 3s;
 
 }  // namespace
 
@@ -29,12 +37,20 @@ Server& ServerDirectory::AddServer(const proto::ServerAddress& server, bool is_f
 
 void ServerDirectory::ApplySuspicionHint(ServerId server_id) {
   Server* server = FindServer(server_id);
-  if (server == nullptr || server->is_avoided) return;
+  if (server == nullptr) return;
   const MonotonicTime now = context_.scheduler().GetTime();
-  if (now < server->avoidance_change_time + kHintSuppressionDuration) return;
-  context_.runtime().metrics.CountEvent("suspicion_hints_applied_total");
-  server->is_avoided = true;
-  server->avoidance_change_time = now;
+  const bool is_new_report =
+      std::exchange(server->report_expiry_time, now + kReportLifetime) <= now;
+  if (!server->is_avoided && now >= server->avoidance_change_time + server->avoidance_backoff) {
+    context_.runtime().metrics.CountEvent("suspicion_hints_applied_total");
+    if (now >= server->avoidance_change_time + kAvoidanceBackoffLifetime) {
+      server->avoidance_backoff = {};
+    }
+    server->is_avoided = true;
+    server->avoidance_change_time = now;
+  } else if (!is_new_report) {
+    return;
+  }
   NotifyObservers(&ServerObserver::OnServerAvoided, *server);
 }
 
@@ -42,6 +58,8 @@ void ServerDirectory::RecordLeadership(Server& server, MonotonicTime send_time) 
   if (!server.is_avoided || send_time < server.avoidance_change_time) return;
   server.is_avoided = false;
   server.avoidance_change_time = context_.scheduler().GetTime();
+  server.avoidance_backoff = std::clamp(kAvoidanceBackoffFactor * server.avoidance_backoff,
+                                        kMinAvoidanceBackoff, kMaxAvoidanceBackoff);
 }
 
 void ServerDirectory::NotifyObservers(void (ServerObserver::*method)(Server&), Server& server) {

@@ -37,8 +37,8 @@ class ServerDirectory {
   // does not answer.
   Server& AddServer(const proto::ServerAddress& server, bool is_from_master);
 
-  // Another server reports this one as down or degraded. If that is wrong, the next calls to it pay
-  // one round trip for a redirect, and hints are then ignored for a while.
+  // The server is reported as down or degraded, or a hedge has overtaken it. If that is wrong, the
+  // next calls to it pay one round trip for a redirect, and it is then not avoided for a while.
   void ApplySuspicionHint(ServerId server_id);
 
   // `server` has served, as a leader, a call that was sent at `send_time`.

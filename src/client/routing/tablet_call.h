@@ -1,6 +1,8 @@
 // One operation on one tablet, which a TabletDispatcher retries until it has an answer.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <memory>
 #include <string>
 
@@ -31,7 +33,12 @@ struct TabletCall {
   virtual bool IsAbandoned() const = 0;
   virtual void OnFailure(const CallFailure& failure) = 0;
 
-  bool is_in_flight() const { return original.request != nullptr; }
+  bool is_in_flight() const {
+    return std::ranges::any_of(attempts,
+                               [](const Attempt& attempt) { return attempt.request != nullptr; });
+  }
+  const TabletRequest* FindAttempt(const Server* server) const;
+  bool HasAttemptAt(const Server* server) const { return FindAttempt(server) != nullptr; }
 
   bool IsFollowerAttempt(const Server* server) const {
     return server == follower && last_server == nullptr;
@@ -49,10 +56,8 @@ struct TabletCall {
   Server* follower = nullptr;
 
   // The dispatcher maintains the rest.
-  Attempt original;
-  Attempt hedge;  // Only while `original` is in flight.
-  uint8_t hedge_count = 0;
-  bool may_have_executed = false;  // An attempt that is no longer in flight may take effect.
+  std::array<Attempt, 3> attempts;  // Each is at another server. The first answer counts.
+  bool may_have_executed = false;   // An attempt that is no longer in flight may take effect.
   uint8_t timeout_count = 0;
   uint8_t denial_count = 0;
   Server* last_server = nullptr;  // Of the last attempt that failed.

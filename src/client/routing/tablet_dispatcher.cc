@@ -23,11 +23,27 @@ void FailCall(TabletCall& call, TabletError::Code code, absl::StatusCode status_
       {code, absl::Status(status_code, absl::StrCat(DescribeTablet(call), ": ", cause))});
 }
 
+// A server of another cluster may have taken over one address, or one certificate has expired.
+bool IsRefusalFinal(TabletCall& call, const absl::Status& status) {
+  if (IsConnectionFailure(status) &&
+      !std::ranges::all_of(call.tablet->voters, &Server::is_suspect)) {
+    return false;
+  }
+  return ++call.denial_count > 1;
+}
+
 }  // namespace
 
 std::string TabletCall::DescribeDelay() const {
   if (last_server == nullptr) return absl::StrCat(DescribeTablet(*this), " has not answered");
   return absl::StrCat(DescribeTablet(*this), ": ", AddAddress(last_server->address, last_error));
+}
+
+const TabletRequest* TabletCall::FindAttempt(const Server* server) const {
+  for (const auto& [request, call_index] : attempts) {
+    if (request != nullptr && request->destination.server == server) return request;
+  }
+  return nullptr;
 }
 
 TabletDispatcher::TabletDispatcher(CoreContext& context, ServerDirectory& servers, Limits limits)
@@ -88,9 +104,12 @@ void TabletDispatcher::Flush() {
 void TabletDispatcher::StartRequest(const RequestRef& request) {
   request_count_.Add();
   SendRequest(request);
-  if (request->is_hedge) return hedge_count_.Add();
   const auto [server, suspect] = request->destination;
-  if (suspect != nullptr) servers_.prober().ProbeServer(*suspect, server);
+  if (request->is_hedge) {
+    hedge_count_.Add();
+  } else if (suspect != nullptr) {
+    servers_.prober().ProbeServer(*suspect, server);
+  }
   WatchRequest(request);
 }
 
@@ -115,13 +134,14 @@ rpc::CallOptions TabletDispatcher::PrepareRequest(Request& request, rpc::Lane la
       server, context_.options().attempt_timeout * (1 << timeout_count));
   options.lane = lane;
   request.relay = server.relay;
-  request.is_bulk = lane != rpc::Lane::kInteractive;
+  request.lane = lane;
   request.send_time = server.last_request_time;
   return options;
 }
 
 void TabletDispatcher::AddAttempt(Request& request, TabletCallRef call) {
-  (request.is_hedge ? call->hedge : call->original) = {&request, request.calls.size()};
+  *std::ranges::find(call->attempts, nullptr, &TabletCall::Attempt::request) = {
+      &request, request.calls.size()};
   server_loads_[request.destination.server].in_flight_bytes += call->byte_count;
   request.byte_count += call->byte_count;
   ++request.pending_call_count;
@@ -140,39 +160,58 @@ TabletCallRef TabletDispatcher::EndAttempt(TabletCall::Attempt& attempt) {
   return call;
 }
 
-// Ends both attempts. Returns null if the call has been answered or abandoned.
+// Ends all attempts. Returns null if the call has been answered or abandoned.
 TabletCallRef TabletDispatcher::TakeCall(Request& request, size_t call_index) {
-  if (call_index >= request.calls.size() || !request.calls[call_index]) return nullptr;
-  TabletCallRef call = EndAttempt(request.calls[call_index]->original);
-  EndAttempt(call->hedge);
+  TabletCallRef call = request.calls[call_index];
+  if (!call) return nullptr;
+  for (TabletCall::Attempt& attempt : call->attempts) EndAttempt(attempt);
   return call->IsAbandoned() ? nullptr : std::move(call);
 }
 
-// The original attempt goes on, unless the hedge has found a newer leader.
-bool TabletDispatcher::DropRedirectedHedge(Request& request, size_t call_index,
-                                           const TabletError& error) {
-  if (call_index >= request.calls.size() || !request.calls[call_index] ||
-      (error.code() != TabletError::NOT_LEADER && error.code() != TabletError::REPLICA_NOT_FOUND)) {
+bool TabletDispatcher::DropOneOfSeveralAttempts(Request& request, size_t call_index) {
+  auto& attempts = request.calls[call_index]->attempts;
+  const bool has_other_attempt = std::ranges::any_of(attempts, [&](const auto& attempt) {
+    return attempt.request != nullptr && attempt.request != &request;
+  });
+  if (has_other_attempt) {
+    EndAttempt(*std::ranges::find(attempts, &request, &TabletCall::Attempt::request));
+  }
+  return has_other_attempt;
+}
+
+// The other attempts go on, unless this one has found a leader that none of them is at.
+bool TabletDispatcher::DropRedirectedAttempt(Request& request, size_t call_index,
+                                             const TabletError& error) {
+  if (error.code() != TabletError::NOT_LEADER && error.code() != TabletError::REPLICA_NOT_FOUND) {
     return false;
   }
-  TabletCall& call = *request.calls[call_index];
-  call.tablet->ApplyHint(error.hint(), servers_);
-  const Server* leader = call.tablet->leader;
-  if (leader != nullptr && leader != request.destination.suspect) return false;
-  EndAttempt(call.hedge);
-  return true;
+  const TabletCall& call = *request.calls[call_index];
+  Tablet& tablet = *call.tablet;
+  Server* server = request.destination.server;
+  if (tablet.leader == server) tablet.leader = nullptr;
+  tablet.ApplyHint(error.hint(), servers_);
+  return (tablet.leader == nullptr ||
+          (tablet.leader != server && call.HasAttemptAt(tablet.leader))) &&
+         DropOneOfSeveralAttempts(request, call_index);
 }
 
 TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_index,
                                               const TabletError* error, bool was_not_executed) {
-  if (request.is_hedge && error != nullptr && DropRedirectedHedge(request, call_index, *error)) {
-    return nullptr;
+  if (call_index >= request.calls.size() || !request.calls[call_index]) return nullptr;
+  if (error != nullptr && DropRedirectedAttempt(request, call_index, *error)) return nullptr;
+  // A former leader that has not said so itself is unlikely to answer its other calls.
+  if (const Request* overtaken =
+          request.calls[call_index]->FindAttempt(request.destination.suspect);
+      overtaken != nullptr && overtaken->destination.suspect == nullptr) {
+    servers_.ApplySuspicionHint(request.destination.suspect->id);
   }
   TabletCallRef call = TakeCall(request, call_index);
   if (!call) return nullptr;
   if (error == nullptr && request.pending_call_count == 0 &&
       request.destination.suspect == nullptr) {
-    latencies_.AddSample(context_.scheduler().GetTime() - request.send_time);
+    const MonotonicTime now = context_.scheduler().GetTime();
+    // One outage at most quadruples the delay.
+    detector_.RecordRoundTrip(std::min(now - request.send_time, 2 * GetHedgeDelay()), now);
   }
   if (call->IsFollowerAttempt(request.destination.server)) {
     if (error == nullptr) return call;
@@ -205,8 +244,6 @@ void TabletDispatcher::HandleTabletError(Server& server, TabletCallRef call,
   switch (error.code()) {
     case TabletError::REPLICA_NOT_FOUND:
     case TabletError::NOT_LEADER:
-      if (tablet.leader == &server) tablet.leader = nullptr;
-      tablet.ApplyHint(error.hint(), servers_);
       // A server that names itself is about to become a ready leader.
       if (tablet.leader == &server) return RetryAfterDelay(std::move(call));
       // The other voters usually know the new members, so the master is asked only after them.
@@ -265,7 +302,8 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
   // A server that answers pings is not suspect, but a call that timed out still tries another one.
   if (IsConnectionFailure(status)) servers_.prober().RecordConnectionFailure(server, request.relay);
   for (size_t index = 0; index < request.calls.size(); ++index) {
-    if (request.is_hedge && request.calls[index]) EndAttempt(request.calls[index]->hedge);
+    if (!request.calls[index] || (!is_timeout && DropOneOfSeveralAttempts(request, index)))
+      continue;
     TabletCallRef call = TakeCall(request, index);
     if (!call) continue;
     call->may_have_executed |= !was_not_executed;
@@ -273,8 +311,7 @@ void TabletDispatcher::HandleRequestFailure(Request& request, const absl::Status
     call->last_error = std::string(status.message());
     call->avoids_last_server = !is_overload;
     if (is_timeout && call->timeout_count < kMaxTimeoutDoublings) ++call->timeout_count;
-    // The first refusal may come from a server of another cluster that took over the address.
-    if (is_refusal && ++call->denial_count > 1) {
+    if (is_refusal && IsRefusalFinal(*call, status)) {
       FailCall(*call, TabletError::UNSPECIFIED, status.code(), call->last_error);
     } else if (is_overload) {
       RetryAfterDelay(std::move(call));

@@ -5,13 +5,14 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "base/coding.h"
+#include "base/failure_detector.h"
 #include "client/core_context.h"
 #include "client/routing/hedge_budget.h"
-#include "client/routing/latency_estimator.h"
 #include "client/routing/server_directory.h"
 #include "client/routing/tablet_request.h"
 #include "proto/tserver.pb.h"
@@ -90,7 +91,8 @@ class TabletDispatcher : private ServerObserver {
   void StartRequest(const RequestRef& request);
   void AddAttempt(Request& request, TabletCallRef call);
   TabletCallRef EndAttempt(TabletCall::Attempt& attempt);
-  bool DropRedirectedHedge(Request& request, size_t call_index, const proto::TabletError& error);
+  bool DropOneOfSeveralAttempts(Request& request, size_t call_index);
+  bool DropRedirectedAttempt(Request& request, size_t call_index, const proto::TabletError& error);
   TabletCallRef TakeCall(Request& request, size_t call_index);
   TabletCallRef FinishAttempt(Request& request, size_t call_index, const proto::TabletError* error,
                               bool was_not_executed);
@@ -107,7 +109,10 @@ class TabletDispatcher : private ServerObserver {
   void ScheduleCheck(MonotonicTime time);
   void CheckRequests();
   void CheckOverdueRequest(Request& request, MonotonicTime now);
-  void HedgeRequest(const Request& request);
+  // Returns the number of requests that it sent.
+  size_t HedgeCalls(const Request& request, std::span<const TabletCallRef> calls);
+  Duration GetHedgeDelay() const;
+  bool HasResponsiveAlternative(const TabletCall& call, const Request& request) const;
   void OnServerAvoided(Server& server) override;
   void OnServerRecovered(Server& server) override;
 
@@ -120,9 +125,9 @@ class TabletDispatcher : private ServerObserver {
   std::vector<TabletCallRef> ready_calls_;
   bool is_flush_scheduled_ = false;
   absl::flat_hash_map<const Server*, ServerLoad> server_loads_;
-  std::vector<RequestRef> watched_requests_;  // No hedges. May hold finished requests.
+  std::vector<RequestRef> watched_requests_;  // May hold finished requests.
   std::optional<TaskScheduler::TimerKey> check_timer_;
-  LatencyEstimator latencies_;  // Of the requests that their server answered, over all servers.
+  FailureDetector detector_;  // Measures the requests that their server answered, over all servers.
   HedgeBudget hedge_budget_;
 };
 
