@@ -20,3 +20,6 @@ add_library(nyala_shared_dependencies INTERFACE)
 target_link_libraries(nyala_shared_dependencies INTERFACE
   absl::btree absl::cord absl::flat_hash_map absl::statusor absl::str_format absl::strings absl::time
   protobuf::libprotobuf-lite lz4 OpenSSL::SSL Threads::Threads)
+
+# The shared libraries that a wheel or a jar takes from the system instead of bundling them.
+set(NYALA_SYSTEM_LIBRARY_REGEX "^(ld-linux|lib(c|m|gcc_s|stdc\\+\\+|ssl|crypto)\\.so)")

@@ -1,4 +1,4 @@
-# `cmake --install`: nyalad, the C++ client as one archive, and the files for find_package(nyala).
+# `cmake --install`: nyalad, the C++ and C clients, and the files for find_package(nyala).
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
@@ -24,6 +24,9 @@ install(FILES src/query/query.h DESTINATION ${internal_include_directory}/query 
 install(TARGETS nyala_installed_client EXPORT nyala_targets COMPONENT client
   INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${internal_include_directory})
 
+install(TARGETS nyala_c EXPORT nyala_targets COMPONENT client
+  INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/nyala)
 install(EXPORT nyala_targets NAMESPACE nyala:: FILE nyala-targets.cmake
   DESTINATION ${package_directory} COMPONENT client)
@@ -33,5 +36,5 @@ install(FILES cmake/nyala-config.cmake ${PROJECT_BINARY_DIR}/nyala-config-versio
 
 # tests/python installs the client from the build tree.
 if(NYALA_BUILD_PYTHON)
-  add_dependencies(python_package nyala_installed_client)
+  add_dependencies(python_package nyala_installed_client nyala_c)
 endif()

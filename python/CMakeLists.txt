@@ -28,7 +28,7 @@ if(SKBUILD)
   install(TARGETS _native RUNTIME_DEPENDENCY_SET libraries
     LIBRARY DESTINATION nyala COMPONENT python)
   install(RUNTIME_DEPENDENCY_SET libraries
-    PRE_EXCLUDE_REGEXES "^(ld-linux|lib(c|m|gcc_s|stdc\\+\\+|ssl|crypto)\\.so)"
+    PRE_EXCLUDE_REGEXES ${NYALA_SYSTEM_LIBRARY_REGEX}
     LIBRARY DESTINATION nyala/lib COMPONENT python)
   return()
 endif()
