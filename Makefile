@@ -17,10 +17,11 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev \
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
 GO_PACKAGES := $(if $(shell command -v go),,golang-go)
+JAVA_PACKAGES := default-jdk-headless maven
 PYTHON_TEST_PACKAGES := chromium spin
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
-LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES)
+LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES) $(JAVA_PACKAGES)
 
 CXX_FILES = $(shell git ls-files '*.cc' '*.h')
 GO_MODULES = $(dir $(shell git ls-files '*go.mod'))
@@ -29,6 +30,10 @@ THREADS_DIRECTORY := $(BUILD_DIRECTORY)-threads
 FUZZ_DIRECTORY := $(BUILD_DIRECTORY)-fuzz
 FUZZ_SECONDS ?= 20
 CTEST := ctest --parallel $(JOB_COUNT) --output-on-failure --no-tests=error
+JAVA_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/java
+MAVEN := mvn --batch-mode --no-transfer-progress --file java --threads $(PYTEST_WORKER_COUNT) \
+  -Dnyala.build=$(abspath $(BUILD_DIRECTORY))
+MAVEN_LINT := $(MAVEN) --activate-profiles lint -Dwork.directory=$(JAVA_DIRECTORY)-lint/kudu
 export PYTHONPATH := $(abspath $(BUILD_DIRECTORY))/python
 
 # $(call install_packages,NAMES) runs apt-get only if one of the packages is missing.
@@ -56,7 +61,8 @@ endef
 
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
-  python-test-dependencies configure package clean
+  python-test-dependencies configure package clean java java-library install-java test-java \
+  lint-java
 .NOTPARALLEL:
 
 build: configure
@@ -65,13 +71,28 @@ build: configure
 demo: package
 	$(VENV)/bin/nyala demo
 
-test: test-cpp test-python test-history
+test: test-cpp test-python test-java test-history
 
 test-cpp: build
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
 
 test-python: package python-test-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile
+
+# Runs Flink, Spark, YCSB and the JDBC driver on the jars of `make java`.
+test-java: java-library package
+	$(MAVEN) --fail-at-end verify
+
+java: java-library
+	$(MAVEN) --quiet -Dmaven.test.skip package
+
+install-java: java-library
+	$(MAVEN) --quiet -Dmaven.test.skip install
+
+java-library: configure
+	$(call install_packages,$(JAVA_PACKAGES))
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target nyala_c
+	cmake --install $(BUILD_DIRECTORY) --component java --strip --prefix $(JAVA_DIRECTORY)/native >/dev/null
 
 # About a minute of faults on real processes. docs/guarantees.md describes longer runs.
 test-history: package history-dependencies $(VENV)/requirements-test
@@ -121,7 +142,7 @@ test-fuzz: dependencies
 test-packaging: build $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest tests/installation
 
-lint: build lint-dependencies $(VENV)/requirements-test $(VENV)/requirements-lint
+lint: build lint-java $(VENV)/requirements-test $(VENV)/requirements-lint
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/ruff check
@@ -132,10 +153,14 @@ lint: build lint-dependencies $(VENV)/requirements-test $(VENV)/requirements-lin
 	  xargs -d '\n' -n 1 -P $(JOB_COUNT) clang-tidy --quiet -p $(BUILD_DIRECTORY) \
 	  --extra-arg=-fno-caret-diagnostics
 
+lint-java: lint-dependencies
+	$(MAVEN_LINT) spotless:check test-compile checkstyle:check
+
 format: lint-dependencies $(VENV)/requirements-lint
 	@clang-format -i $(CXX_FILES)
 	$(VENV)/bin/ruff format
 	$(VENV)/bin/ruff check --fix
+	$(MAVEN_LINT) spotless:apply
 
 dependencies:
 	$(call install_packages,$(BUILD_PACKAGES))

@@ -1,9 +1,11 @@
-"""Times every operation from C++ and from Python, alternately, on a cluster of its own.
+"""Times every operation from C++ and from Python or Java, alternately, on its own cluster.
 
     make && .venv/bin/python python/timing/compare_clients.py [--rows N ...] [--columns N ...]
 
 By default it times 1 and 10,000,000 rows of 2 and 30 int64 columns.
 Python writes one row as a dict, and more as an Arrow table. `get` reads at most 100,000 keys.
+With --java, which needs `make java`, `upsert_rows` writes row by row, as the Flink and Spark
+connectors do, and is compared with the batch that C++ upserts.
 """
 
 import argparse
@@ -14,6 +16,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from pathlib import Path
 
 import pyarrow as pa
 
@@ -25,10 +28,23 @@ MAX_GET_KEY_COUNT = 100_000
 TIMEOUT = 600
 
 
-def time_cpp_client(cluster, table, row_count, repeat_count):
-    command = [find_executable("time_cpp_client"), cluster.masters, table.name]
+def time_program(program, cluster, table, row_count, repeat_count):
+    command = [*program, cluster.masters, table.name]
     output = subprocess.check_output([*command, str(row_count), str(repeat_count)], text=True)
     return {name: float(seconds) for name, seconds in map(str.split, output.splitlines())}
+
+
+def time_cpp_client(*arguments):
+    return time_program([find_executable("time_cpp_client")], *arguments)
+
+
+def time_java_client(*arguments):
+    jar = find_executable("nyalad").parents[1] / "java" / "nyala-client.jar"
+    options = ["--add-opens=java.base/java.nio=ALL-UNNAMED", "-Dslf4j.internal.verbosity=ERROR"]
+    source = (
+        Path(__file__).parents[2] / "java/client/src/test/java/nyala/client/ClientBenchmark.java"
+    )
+    return time_program(["java", *options, "-cp", jar, source], *arguments)
 
 
 def time_python_client(cluster, table, row_count, repeat_count):
@@ -57,10 +73,11 @@ def time_python_client(cluster, table, row_count, repeat_count):
     return {name: statistics.median(seconds) for name, seconds in seconds_by_name.items()}
 
 
-def compare_clients(row_count, column_count, run_count):
+def compare_clients(row_count, column_count, run_count, language):
+    time_other_client = time_java_client if language == "Java" else time_python_client
     schema = pa.schema((f"c{index}", pa.int64()) for index in range(column_count))
     repeat_count = SINGLE_ROW_REPEAT_COUNT if row_count == 1 else 1
-    runs = {time_cpp_client: [], time_python_client: []}
+    runs = {time_cpp_client: [], time_other_client: []}
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(directory).start(LocalClusterOptions(tserver_count=3)) as cluster,
@@ -73,13 +90,12 @@ def compare_clients(row_count, column_count, run_count):
             runs[time_client].append(time_client(cluster, table, row_count, repeat_count))
             client.drop_table("timing")
     print(f"{row_count:,} rows, {column_count} columns; milliseconds in each run")
-    for name in runs[time_python_client][0]:
-        cpp, python = ([1000 * run[name] for run in each] for each in runs.values())
-        cpp_text, python_text = (" ".join(f"{each:9.2f}" for each in run) for run in (cpp, python))
-        ratio = statistics.median(cpp) / statistics.median(python)
-        print(
-            f"{name:12} C++{cpp_text}  Python{python_text}  Python's speed {ratio:.0%}", flush=True
-        )
+    for name in runs[time_other_client][0]:
+        cpp = [1000 * run[name.removesuffix("_rows")] for run in runs[time_cpp_client]]
+        other = [1000 * run[name] for run in runs[time_other_client]]
+        cpp_text, other_text = (" ".join(f"{each:9.2f}" for each in run) for run in (cpp, other))
+        ratio = statistics.median(cpp) / statistics.median(other)
+        print(f"{name:12} C++{cpp_text}  {language}{other_text}  its speed {ratio:.0%}", flush=True)
 
 
 if __name__ == "__main__":
@@ -89,6 +105,9 @@ if __name__ == "__main__":
     parser.add_argument("--rows", type=int, nargs="+", default=[1, 10_000_000])
     parser.add_argument("--columns", type=int, nargs="+", default=[2, 30])
     parser.add_argument("--run-count", type=int, default=3)
+    parser.add_argument(
+        "--java", dest="language", action="store_const", const="Java", default="Python"
+    )
     arguments = parser.parse_args()
     for row_count, column_count in itertools.product(arguments.rows, arguments.columns):
-        compare_clients(row_count, column_count, arguments.run_count)
+        compare_clients(row_count, column_count, arguments.run_count, arguments.language)

@@ -2,16 +2,17 @@
 <!-- Builds the adapter and unpacks Kudu's release binaries, both into work.directory. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <groupId>nyala</groupId>
+  <parent>
+    <groupId>nyala</groupId>
+    <artifactId>nyala-parent</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../../java</relativePath>
+  </parent>
   <artifactId>kudu-adapter</artifactId>
-  <version>1</version>
 
   <properties>
     <kudu.version>1.17.1</kudu.version>
     <work.directory>${project.basedir}/../../../build-kudu</work.directory>
-    <maven.compiler.source>17</maven.compiler.source>
-    <maven.compiler.target>17</maven.compiler.target>
-    <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
 
   <dependencies>
@@ -29,6 +30,11 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-nop</artifactId>
       <version>1.7.36</version>
+    </dependency>
+    <dependency>
+      <groupId>site.ycsb</groupId>
+      <artifactId>core</artifactId>
+      <version>${ycsb.version}</version>
     </dependency>
   </dependencies>
 

@@ -19,8 +19,8 @@ import org.apache.kudu.client.CreateTableOptions;
 import org.apache.kudu.client.PartialRow;
 
 /**
- * Serves the load generator's requests (docs/formats/bench-adapter.md) with Kudu's Java client.
- * The arguments are the masters' addresses and the timeout of one attempt in milliseconds.
+ * Serves the load generator's requests (docs/formats/bench-adapter.md) with Kudu's Java client. The
+ * arguments are the masters' addresses and the timeout of one attempt in milliseconds.
  */
 public final class KuduAdapter {
   private static final int PROTOCOL_VERSION = 1;

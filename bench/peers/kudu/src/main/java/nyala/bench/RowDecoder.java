@@ -23,7 +23,7 @@ final class RowDecoder {
     int position = 0;
     for (int column = 0; column < types.length; column++) {
       types[column] = schema.getColumnByIndex(column).getType();
-      int dataSize = rowCount * types[column].getSize();
+      int dataSize = rowCount * types[column].getSize(null);
       if (!types[column].isFixedSize()) {
         offsetsPositions[column] = position;
         position += (rowCount + 1) * Integer.BYTES;
@@ -40,7 +40,7 @@ final class RowDecoder {
 
   void fillRow(int rowIndex, PartialRow row) {
     for (int column = 0; column < types.length; column++) {
-      int position = dataPositions[column] + rowIndex * types[column].getSize();
+      int position = dataPositions[column] + rowIndex * types[column].getSize(null);
       switch (types[column]) {
         case INT32 -> row.addInt(column, body.getInt(position));
         case DOUBLE -> row.addDouble(column, body.getDouble(position));

@@ -21,7 +21,7 @@ final class RowEncoder {
     for (int column = 0; column < types.length; column++) {
       boolean hasOffsets = !types[column].isFixedSize();
       offsets[column] = allocateBuffer(hasOffsets ? (rowCapacity + 1) * Integer.BYTES : 0);
-      data[column] = allocateBuffer(rowCapacity * types[column].getSize());
+      data[column] = allocateBuffer(rowCapacity * types[column].getSize(null));
       if (hasOffsets) {
         offsets[column].putInt(0);
       }
@@ -58,7 +58,7 @@ final class RowEncoder {
     for (int column = 0; column < types.length; column++) {
       size += offsets[column].position() + alignSize(data[column].position());
     }
-    ByteBuffer body = allocateBuffer(size);
+    ByteBuffer body = ByteBuffer.allocate(size);
     for (int column = 0; column < types.length; column++) {
       body.put(offsets[column].flip()).put(data[column].flip());
       body.position(alignSize(body.position()));

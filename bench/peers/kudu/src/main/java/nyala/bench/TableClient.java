@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -263,7 +264,7 @@ final class TableClient {
       JsonArray replicas = new JsonArray();
       tablet.getReplicas().forEach(replica -> replicas.add(formatAddress(replica)));
       JsonObject location = new JsonObject();
-      location.addProperty("tablet_id", new String(tablet.getTabletId()));
+      location.addProperty("tablet_id", new String(tablet.getTabletId(), StandardCharsets.UTF_8));
       location.addProperty("leader_address", formatAddress(tablet.getLeaderReplica()));
       location.add("replica_addresses", replicas);
       locations.add(location);

@@ -1,0 +1,23 @@
+package nyala.client;
+
+import java.time.Duration;
+
+/** A write may or may not be applied. */
+public final class OutcomeUnknownException extends NyalaException {
+  private static final long serialVersionUID = 1;
+
+  private final transient WriteFuture write;
+
+  OutcomeUnknownException(String message, WriteFuture write) {
+    super(Code.OUTCOME_UNKNOWN, message);
+    this.write = write;
+  }
+
+  /** Continues the write, which is still applied once. Returns or throws as the first call does. */
+  public long retry(Duration timeout) {
+    if (write == null) {
+      throw new IllegalStateException("only the process that started a write can retry it");
+    }
+    return write.retry(timeout);
+  }
+}

@@ -1,0 +1,14 @@
+package nyala.client;
+
+import java.io.Serializable;
+
+/** Why the row at {@code index} of a write was rejected. */
+public record RowError(long index, Code code, String message) implements Serializable {
+  /** The kind of rejection, in the order of NyalaRowErrorCode. */
+  public enum Code {
+    KEY_EXISTS,
+    KEY_NOT_FOUND,
+    INVALID_VALUE,
+    NO_RANGE
+  }
+}

@@ -1,0 +1,150 @@
+package nyala.client;
+
+import static nyala.client.NativeApi.getOutput;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Reads and writes one table, through its alterations and renames. Thread-safe. */
+public final class Table {
+  private final Handle handle;
+  private final Handle sharedWriter;
+  private final long timeoutMillis;
+
+  Table(long address, long timeoutMillis) {
+    handle = new Handle(address, NativeApi::freeTable);
+    sharedWriter = createWriterHandle();
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  /** Returns the columns in the latest version that this client has seen. */
+  public Schema getSchema() {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      return ArrowMemory.importSchema(schema -> NativeApi.exportTableSchema(table, schema));
+    }
+  }
+
+  /** Returns the names of the key columns, in key order. */
+  public List<String> getPrimaryKey() {
+    try (Arena arena = new Arena()) {
+      return ValueList.takeValues(NativeApi.getPrimaryKey(arena.addHandle(handle)), String.class);
+    }
+  }
+
+  /** Applies all steps of the alteration, or none. */
+  public void alter(TableAlteration alteration) {
+    try (Arena arena = new Arena()) {
+      long steps = alteration.copyTo(arena);
+      NativeApi.throwIfError(NativeApi.alterTable(arena.addHandle(handle), steps, timeoutMillis));
+    }
+  }
+
+  /** Writes the rows, each atomically. Returns or throws as {@link WriteFuture#get} does. */
+  public long writeBatch(Operation operation, VectorSchemaRoot rows) {
+    try {
+      return startBatchWrite(sharedWriter, operation, rows).get();
+    } catch (OutcomeUnknownException error) {
+      rows.clear(); // The write continues, so its buffers must not be overwritten.
+      throw error;
+    }
+  }
+
+  /** Writes one row. Returns or throws as {@link WriteFuture#get} does. */
+  public long writeRow(Operation operation, List<String> columns, Object... values) {
+    checkValueCount(columns, values);
+    ValueList list = new ValueList();
+    list.addAll(values);
+    return startValueWrite(sharedWriter, operation, List.copyOf(columns), list).get();
+  }
+
+  public Writer createWriter() {
+    return createWriter(error -> false);
+  }
+
+  /** The writer passes each rejected row to {@code isTolerated}, and throws only for the others. */
+  public Writer createWriter(Predicate<RowError> isTolerated) {
+    return new Writer(this, createWriterHandle(), isTolerated);
+  }
+
+  /** Reads the row with these values of the key columns, linearizably. */
+  public Optional<Map<String, Object>> getRow(Object... key) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long keyList = arena.addValues(Arrays.asList(key));
+      List<Object> values =
+          ValueList.takeValues(
+              getOutput(list -> NativeApi.getRow(table, keyList, timeoutMillis, list)));
+      Map<String, Object> row = new LinkedHashMap<>();
+      for (int index = 0; index < values.size(); index += 2) {
+        row.put((String) values.get(index), values.get(index + 1));
+      }
+      return row.isEmpty() ? Optional.empty() : Optional.of(row);
+    }
+  }
+
+  /** Starts to read one snapshot from all servers in parallel. */
+  public Scanner openScan(ScanOptions options) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long nativeOptions = options.copyTo(arena);
+      return new Scanner(
+          getOutput(scanner -> NativeApi.openScan(table, nativeOptions, timeoutMillis, scanner)));
+    }
+  }
+
+  /** Splits one snapshot scan by tablet, for {@link Client#openScanToken} in any process. */
+  public List<byte[]> createScanTokens(ScanOptions options) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long nativeOptions = options.copyTo(arena);
+      long tokens =
+          getOutput(list -> NativeApi.createScanTokens(table, nativeOptions, timeoutMillis, list));
+      return ValueList.takeValues(tokens, byte[].class);
+    }
+  }
+
+  static void checkValueCount(List<String> columns, Object[] values) {
+    if (values.length != columns.size() || values.length == 0) {
+      throw new IllegalArgumentException(
+          "a row has " + values.length + " values for the columns " + columns);
+    }
+  }
+
+  WriteFuture startBatchWrite(Handle writerHandle, Operation operation, VectorSchemaRoot rows) {
+    try (Arena arena = new Arena()) {
+      long writer = arena.addHandle(writerHandle);
+      long schema = ArrowMemory.exportFields(rows.getSchema().getFields(), arena);
+      long array = ArrowMemory.exportRows(rows, arena);
+      int code = operation.nativeCode;
+      return new WriteFuture(
+          getOutput(
+              write -> NativeApi.writeArrow(writer, code, schema, array, timeoutMillis, write)));
+    }
+  }
+
+  WriteFuture startValueWrite(
+      Handle writerHandle, Operation operation, List<String> columns, ValueList values) {
+    try (Arena arena = new Arena()) {
+      long writer = arena.addHandle(writerHandle);
+      long names = arena.addNames(columns);
+      long list = values.copyTo(arena);
+      int code = operation.nativeCode;
+      return new WriteFuture(
+          getOutput(
+              write -> NativeApi.writeValues(writer, code, names, list, timeoutMillis, write)));
+    }
+  }
+
+  private Handle createWriterHandle() {
+    try (Arena arena = new Arena()) {
+      return new Handle(NativeApi.createWriter(arena.addHandle(handle)), NativeApi::freeWriter);
+    }
+  }
+}

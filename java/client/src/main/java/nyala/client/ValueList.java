@@ -1,0 +1,197 @@
+package nyala.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.jna.Pointer;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts between Java objects and a NyalaList. See docs/java-client.md for the types. */
+final class ValueList {
+  private static final int NULL = 0;
+  private static final int BOOL = 1;
+  private static final int INT8 = 2;
+  private static final int INT16 = 3;
+  private static final int INT32 = 4;
+  private static final int INT64 = 5;
+  private static final int FLOAT32 = 6;
+  private static final int FLOAT64 = 7;
+  private static final int STRING = 8;
+  private static final int BINARY = 9;
+  private static final int DATE = 10;
+  private static final int TIMESTAMP = 11;
+  private static final int DECIMAL = 12;
+  private static final int INSTANT = 13;
+
+  // A NyalaValue is the type with the scale, the number or address, and the size.
+  private static final int WORDS_PER_VALUE = 3;
+  private static final int DECIMAL_BYTES = 16;
+  private static final int MAX_DECIMAL_DIGITS = 38;
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  private long[] words = new long[16 * WORDS_PER_VALUE];
+  private int wordCount;
+  private ByteBuffer bytes = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
+
+  long getByteCount() {
+    return (long) Long.BYTES * wordCount + bytes.position();
+  }
+
+  void clear() {
+    wordCount = 0;
+    bytes.clear();
+  }
+
+  /** Adds all of {@code values}, or throws and adds none. */
+  void addAll(Object[] values) {
+    int oldWordCount = wordCount;
+    int oldPosition = bytes.position();
+    for (Object value : values) {
+      try {
+        addValue(value);
+      } catch (IllegalArgumentException | ArithmeticException error) {
+        wordCount = oldWordCount;
+        bytes.position(oldPosition);
+        throw new IllegalArgumentException(
+            "no column type holds the " + value.getClass().getName() + " " + value, error);
+      }
+    }
+  }
+
+  long copyTo(Arena arena) {
+    long address = arena.allocateBytes(getByteCount());
+    long bytesAddress = address + (long) Long.BYTES * wordCount;
+    new Pointer(bytesAddress).write(0, bytes.array(), 0, bytes.position());
+    for (int index = 0; index < wordCount; index += WORDS_PER_VALUE) {
+      int type = (int) words[index];
+      if (type == STRING || type == BINARY || type == DECIMAL) {
+        words[index + 1] = bytesAddress;
+        bytesAddress += words[index + 2];
+      }
+    }
+    new Pointer(address).write(0, words, 0, wordCount);
+    return arena.addStruct(address, wordCount / WORDS_PER_VALUE);
+  }
+
+  /** Reads and frees a list that the library has returned. */
+  static List<Object> takeValues(long address) {
+    try {
+      Pointer list = new Pointer(address);
+      int wordCount = Math.toIntExact(WORDS_PER_VALUE * list.getLong(Long.BYTES));
+      long[] words = wordCount == 0 ? new long[0] : list.getPointer(0).getLongArray(0, wordCount);
+      List<Object> values = new ArrayList<>();
+      for (int index = 0; index < wordCount; index += WORDS_PER_VALUE) {
+        values.add(decodeValue(words[index], words[index + 1], (int) words[index + 2]));
+      }
+      return values;
+    } finally {
+      NativeApi.freeList(address);
+    }
+  }
+
+  static <T> List<T> takeValues(long address, Class<T> type) {
+    return takeValues(address).stream().map(type::cast).toList();
+  }
+
+  private void addValue(Object value) {
+    if (value == null) {
+      addWords(NULL, 0, 0);
+    } else if (value instanceof Long
+        || value instanceof Integer
+        || value instanceof Short
+        || value instanceof Byte) {
+      addWords(INT64, ((Number) value).longValue(), 0);
+    } else if (value instanceof String text) {
+      addBytes(STRING, text.getBytes(UTF_8));
+    } else if (value instanceof byte[] array) {
+      addBytes(BINARY, array);
+    } else if (value instanceof Double || value instanceof Float) {
+      addWords(FLOAT64, Double.doubleToRawLongBits(((Number) value).doubleValue()), 0);
+    } else if (value instanceof Boolean flag) {
+      addWords(BOOL, flag ? 1 : 0, 0);
+    } else if (value instanceof Instant instant) {
+      addWords(INSTANT, toMicros(instant), 0);
+    } else if (value instanceof LocalDateTime time) {
+      addWords(TIMESTAMP, toMicros(time.toInstant(ZoneOffset.UTC)), 0);
+    } else if (value instanceof LocalDate date) {
+      addWords(DATE, date.toEpochDay(), 0);
+    } else if (value instanceof BigDecimal number) {
+      addDecimal(number.stripTrailingZeros());
+    } else {
+      throw new IllegalArgumentException("the class is not supported");
+    }
+  }
+
+  private void addDecimal(BigDecimal number) {
+    int scale = Math.max(number.scale(), 0);
+    if (Math.max((long) number.precision() - number.scale(), 0) + scale > MAX_DECIMAL_DIGITS) {
+      throw new IllegalArgumentException("a decimal has at most " + MAX_DECIMAL_DIGITS + " digits");
+    }
+    BigInteger unscaled = number.movePointRight(scale).toBigIntegerExact();
+    reserveBytes(DECIMAL_BYTES);
+    bytes.putLong(unscaled.longValue()).putLong(unscaled.shiftRight(Long.SIZE).longValue());
+    addWords(DECIMAL | ((long) scale << Integer.SIZE), 0, DECIMAL_BYTES);
+  }
+
+  private void addBytes(int type, byte[] array) {
+    reserveBytes(array.length);
+    bytes.put(array);
+    addWords(type, 0, array.length);
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (bytes.remaining() < byteCount) {
+      int capacity = Math.toIntExact(2L * bytes.position() + byteCount);
+      bytes = ByteBuffer.allocate(capacity).order(bytes.order()).put(bytes.flip());
+    }
+  }
+
+  private void addWords(long typeAndScale, long number, long size) {
+    if (wordCount == words.length) {
+      words = Arrays.copyOf(words, 2 * wordCount);
+    }
+    words[wordCount++] = typeAndScale;
+    words[wordCount++] = number;
+    words[wordCount++] = size;
+  }
+
+  private static long toMicros(Instant instant) {
+    return Math.addExact(
+        Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND), instant.getNano() / 1000L);
+  }
+
+  private static Object decodeValue(long typeAndScale, long number, int size) {
+    return switch ((int) typeAndScale) {
+      case NULL -> null;
+      case BOOL -> number != 0;
+      case INT8 -> (byte) number;
+      case INT16 -> (short) number;
+      case INT32 -> (int) number;
+      case INT64 -> number;
+      case FLOAT32 -> (float) Double.longBitsToDouble(number);
+      case FLOAT64 -> Double.longBitsToDouble(number);
+      case STRING -> new String(new Pointer(number).getByteArray(0, size), UTF_8);
+      case BINARY -> new Pointer(number).getByteArray(0, size);
+      case DATE -> LocalDate.ofEpochDay(number);
+      case TIMESTAMP -> LocalDate.EPOCH.atStartOfDay().plus(number, ChronoUnit.MICROS);
+      case INSTANT -> Instant.EPOCH.plus(number, ChronoUnit.MICROS);
+      case DECIMAL -> {
+        long[] halves = new Pointer(number).getLongArray(0, 2);
+        byte[] bigEndian =
+            ByteBuffer.allocate(DECIMAL_BYTES).putLong(halves[1]).putLong(halves[0]).array();
+        yield new BigDecimal(new BigInteger(bigEndian), (int) (typeAndScale >> Integer.SIZE));
+      }
+      default -> throw new IllegalStateException("unknown NyalaType " + (int) typeAndScale);
+    };
+  }
+}

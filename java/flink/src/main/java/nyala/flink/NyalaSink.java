@@ -1,0 +1,71 @@
+package nyala.flink;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import nyala.client.Client;
+import nyala.client.ClientOptions;
+import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.util.function.SerializableFunction;
+
+/**
+ * Writes one row per record. A checkpoint completes only when all earlier rows are durable, and a
+ * restarted job writes the later ones again. See docs/flink.md.
+ */
+public final class NyalaSink<T> implements Sink<T> {
+  private static final long serialVersionUID = 1;
+
+  final ClientOptions clientOptions;
+  final String tableName;
+  final Map<String, SerializableFunction<T, ?>> gettersByColumn = new LinkedHashMap<>();
+  SerializableFunction<T, Boolean> deletePredicate = record -> false;
+  Set<String> declaredPrimaryKey = Set.of();
+  Duration maxBufferDelay = Duration.ofMillis(100);
+  boolean skipsRejectedRows;
+
+  /** The table must exist when the job starts. */
+  public NyalaSink(ClientOptions clientOptions, String tableName) {
+    this.clientOptions = clientOptions;
+    this.tableName = tableName;
+  }
+
+  /** The key columns are required. A column that is not added keeps its value. */
+  public NyalaSink<T> addColumn(String name, SerializableFunction<T, ?> getValue) {
+    if (gettersByColumn.putIfAbsent(name, getValue) != null) {
+      throw new IllegalArgumentException("column '" + name + "' is added twice");
+    }
+    return this;
+  }
+
+  /** A record that satisfies {@code isDelete} deletes its row. All others are upserts. */
+  public NyalaSink<T> setDeletePredicate(SerializableFunction<T, Boolean> isDelete) {
+    deletePredicate = isDelete;
+    return this;
+  }
+
+  /** Sets how long a row may wait for its batch to fill. */
+  public NyalaSink<T> setMaxBufferDelay(Duration delay) {
+    maxBufferDelay = delay;
+    return this;
+  }
+
+  /** Logs and counts rows that the table rejects, instead of failing the job. */
+  public NyalaSink<T> setSkipsRejectedRows(boolean skipsRejectedRows) {
+    this.skipsRejectedRows = skipsRejectedRows;
+    return this;
+  }
+
+  @Override
+  public SinkWriter<T> createWriter(WriterInitContext context) {
+    Client client = Client.connect(clientOptions);
+    try {
+      return new NyalaSinkWriter<>(this, client, context);
+    } catch (RuntimeException error) {
+      client.close();
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package nyala.flink;
+
+import java.time.Duration;
+import java.util.Set;
+import nyala.client.ClientOptions;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.table.connector.sink.DynamicTableSink;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.factories.DynamicTableSinkFactory;
+import org.apache.flink.table.factories.FactoryUtil;
+
+/** Makes {@code 'connector' = 'nyala'} available in Flink SQL and the Table API. */
+public final class NyalaTableFactory implements DynamicTableSinkFactory {
+  private static final ConfigOption<String> MASTERS =
+      ConfigOptions.key("masters").stringType().noDefaultValue();
+  private static final ConfigOption<String> TABLE =
+      ConfigOptions.key("table-name").stringType().noDefaultValue();
+  private static final ConfigOption<String> CERTIFICATES =
+      ConfigOptions.key("certs-dir").stringType().noDefaultValue();
+  private static final ConfigOption<Duration> TIMEOUT =
+      ConfigOptions.key("timeout").durationType().defaultValue(ClientOptions.DEFAULT_TIMEOUT);
+  private static final ConfigOption<Duration> MAX_BUFFER_DELAY =
+      ConfigOptions.key("sink.max-buffer-delay").durationType().noDefaultValue();
+  private static final ConfigOption<Boolean> SKIP_REJECTED_ROWS =
+      ConfigOptions.key("sink.skip-rejected-rows").booleanType().defaultValue(false);
+
+  @Override
+  public String factoryIdentifier() {
+    return "nyala";
+  }
+
+  @Override
+  public Set<ConfigOption<?>> requiredOptions() {
+    return Set.of(MASTERS, TABLE);
+  }
+
+  @Override
+  public Set<ConfigOption<?>> optionalOptions() {
+    return Set.of(
+        CERTIFICATES, TIMEOUT, MAX_BUFFER_DELAY, SKIP_REJECTED_ROWS, FactoryUtil.SINK_PARALLELISM);
+  }
+
+  @Override
+  public DynamicTableSink createDynamicTableSink(Context context) {
+    FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
+    helper.validate();
+    return new NyalaTableSink(helper.getOptions(), context.getCatalogTable().getResolvedSchema());
+  }
+
+  /** Returns a sink without columns. */
+  static NyalaSink<RowData> createSink(ReadableConfig options) {
+    ClientOptions clientOptions =
+        new ClientOptions(options.get(MASTERS), options.get(CERTIFICATES), options.get(TIMEOUT));
+    NyalaSink<RowData> sink = new NyalaSink<>(clientOptions, options.get(TABLE));
+    options.getOptional(MAX_BUFFER_DELAY).ifPresent(sink::setMaxBufferDelay);
+    return sink.setSkipsRejectedRows(options.get(SKIP_REJECTED_ROWS));
+  }
+}

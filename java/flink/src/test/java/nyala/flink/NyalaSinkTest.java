@@ -1,0 +1,273 @@
+package nyala.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import nyala.client.Client;
+import nyala.client.ClientOptions;
+import nyala.client.Table;
+import nyala.testing.LocalCluster;
+import nyala.testing.Manual;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.RichMapFunction;
+import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.state.FunctionInitializationContext;
+import org.apache.flink.runtime.state.FunctionSnapshotContext;
+import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class NyalaSinkTest {
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(false);
+  private static final long KEY_COUNT = 3000;
+  // Events 3k and 3k + 1 write key k. Event 3k + 2 writes it again, or deletes it if k is odd.
+  private static final long EVENT_COUNT = 3 * KEY_COUNT;
+  private static final AtomicLong FIRST_REPLAYED_EVENT = new AtomicLong(-1);
+
+  @AutoClose private final Client client = Client.connect(CLUSTER.getMasters());
+
+  /** Makes every environment, also the manual's, a local one that listens only on loopback. */
+  private abstract static class LoopbackEnvironment extends StreamExecutionEnvironment {
+    static void installFactory() {
+      initializeContextEnvironment(
+          configuration -> {
+            for (String key :
+                List.of(
+                    "jobmanager.bind-host",
+                    "jobmanager.rpc.address",
+                    "rest.address",
+                    "rest.bind-address",
+                    "taskmanager.bind-host",
+                    "taskmanager.host")) {
+              configuration.setString(key, "127.0.0.1");
+            }
+            configuration.setString("execution.target", "local");
+            configuration.setString("execution.attached", "true");
+            return new StreamExecutionEnvironment(configuration).setParallelism(2);
+          });
+    }
+  }
+
+  /** Pauses a server, and after the next checkpoint kills it and fails the job. */
+  private static final class FaultInjector extends RichMapFunction<Long, Long>
+      implements CheckpointedFunction, CheckpointListener {
+    private static final long serialVersionUID = 1;
+    private long lastEvent;
+    private long failureCheckpointId = Long.MAX_VALUE;
+
+    @Override
+    public Long map(Long event) {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() > 0) {
+        FIRST_REPLAYED_EVENT.compareAndSet(-1, event);
+      } else if (event == KEY_COUNT) {
+        CLUSTER.controlServer("pause");
+      }
+      lastEvent = event;
+      return event;
+    }
+
+    @Override
+    public void initializeState(FunctionInitializationContext context) {}
+
+    @Override
+    public void snapshotState(FunctionSnapshotContext context) {
+      if (lastEvent >= KEY_COUNT) {
+        failureCheckpointId = Math.min(failureCheckpointId, context.getCheckpointId());
+      }
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpointId) {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() == 0
+          && checkpointId >= failureCheckpointId) {
+        CLUSTER.controlServer("kill");
+        throw new IllegalStateException("injected failure");
+      }
+    }
+  }
+
+  @BeforeAll
+  static void installEnvironment() {
+    LoopbackEnvironment.installFactory();
+  }
+
+  private Table createTable(String name, String options) {
+    CLUSTER.runScript(
+        "nyala table create "
+            + name
+            + " --column id:int64 --primary-key id --hash-buckets 6 "
+            + options);
+    return client.openTable(name);
+  }
+
+  private static StreamTableEnvironment declareSink(String name, String columns, String options) {
+    StreamTableEnvironment environment =
+        StreamTableEnvironment.create(StreamExecutionEnvironment.getExecutionEnvironment());
+    environment.executeSql(
+        "CREATE TABLE sink (%s) WITH ('connector'='nyala', 'masters'='%s', 'table-name'='%s' %s)"
+            .formatted(columns, CLUSTER.getMasters(), name, options));
+    return environment;
+  }
+
+  @Test
+  void noEventIsLostThroughServerLossAndJobRestart() throws Exception {
+    final Table table = createTable("events", "--column event:int64 --version-column event");
+    Configuration configuration =
+        Configuration.fromMap(
+            Map.of(
+                "restart-strategy.type",
+                "fixed-delay",
+                "restart-strategy.fixed-delay.attempts",
+                "1",
+                "execution.checkpointing.interval",
+                "100ms"));
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.getExecutionEnvironment(configuration);
+    // Only checkpoints send the rows, so a missing flush would lose those before the restart.
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "events")
+            .setMaxBufferDelay(Duration.ofHours(1))
+            .addColumn("id", event -> event / 3)
+            .addColumn("event", event -> event)
+            .setDeletePredicate(event -> event % 6 == 5);
+    var source =
+        new DataGeneratorSource<>(
+            event -> event, EVENT_COUNT, RateLimiterStrategy.perCheckpoint(700), Types.LONG);
+    environment
+        .fromSource(source, WatermarkStrategy.noWatermarks(), "events")
+        .setParallelism(1)
+        .map(new FaultInjector())
+        .setParallelism(1)
+        .rebalance()
+        .sinkTo(sink);
+    try {
+      environment.execute();
+    } finally {
+      CLUSTER.controlServer("restart");
+    }
+    assertThat(FIRST_REPLAYED_EVENT.get()).isGreaterThan(KEY_COUNT);
+    for (long id = 0; id < KEY_COUNT; id++) {
+      assertThat(table.getRow(id).map(row -> row.get("event")).orElse(null))
+          .isEqualTo(id % 2 == 0 ? 3 * id + 2 : null);
+    }
+  }
+
+  @Test
+  void rowsArriveWithoutCheckpoints() throws Exception {
+    Table table = createTable("slow", "");
+    StreamExecutionEnvironment environment = StreamExecutionEnvironment.getExecutionEnvironment();
+    var source =
+        new DataGeneratorSource<>(
+            id -> id, Long.MAX_VALUE, RateLimiterStrategy.perSecond(2), Types.LONG);
+    environment
+        .fromSource(source, WatermarkStrategy.noWatermarks(), "ids")
+        .sinkTo(
+            new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "slow")
+                .addColumn("id", id -> id));
+    JobClient job = environment.executeAsync();
+    while (table.getRow(0).isEmpty()) {
+      assertThat(job.getJobStatus().get().isTerminalState()).isFalse();
+      Thread.sleep(50);
+    }
+    job.cancel().get();
+  }
+
+  @Test
+  void sqlWritesEveryTypeAndOnlyTheNamedColumns() throws Exception {
+    Table table =
+        createTable(
+            "types",
+            "--column=a:bool --column=b:int8 --column=c:float32 --column=d:string"
+                + " --column=e:binary --column=f:date"
+                + " --column=g:timestamp '--column=h:timestamp[UTC]' '--column=i:decimal128(9,2)'");
+    StreamTableEnvironment environment =
+        declareSink(
+            "types",
+            "id BIGINT, a BOOLEAN, b TINYINT, c FLOAT, d STRING, e BYTES, f DATE,"
+                + " g TIMESTAMP(6), h TIMESTAMP_LTZ(3), i DECIMAL(9, 2)",
+            "");
+    environment
+        .executeSql(
+            """
+        INSERT INTO sink VALUES (1, TRUE, CAST(-3 AS TINYINT), 0.5, '東京', x'FF', DATE '2027-01-02',
+          TIMESTAMP '1969-12-31 23:59:59.999999', TO_TIMESTAMP_LTZ(1500, 3), -12.3)
+        """)
+        .await();
+    environment.executeSql("INSERT INTO sink (a, id) VALUES (CAST(NULL AS BOOLEAN), 1)").await();
+    assertThat(table.getRow(1).orElseThrow().values())
+        .containsExactly(
+            1L,
+            null,
+            (byte) -3,
+            0.5f,
+            "東京",
+            new byte[] {-1},
+            LocalDate.of(2027, 1, 2),
+            LocalDateTime.parse("1969-12-31T23:59:59.999999"),
+            Instant.ofEpochMilli(1500),
+            new BigDecimal("-12.30"));
+  }
+
+  @Test
+  void sqlAppliesUpdatesAndDeletes() throws Exception {
+    Table table = createTable("counts", "--column total:int64");
+    String statement =
+        "INSERT INTO sink SELECT id, COUNT(*) FROM (VALUES 1, 2, 1, 2, 1) AS t(id)"
+            + " GROUP BY id HAVING COUNT(*) < 3";
+    declareSink("counts", "id INT PRIMARY KEY NOT ENFORCED, total BIGINT", "")
+        .executeSql(statement)
+        .await();
+    assertThat(table.getRow(1)).isEmpty();
+    assertThat(table.getRow(2)).contains(Map.of("id", 2L, "total", 2L));
+    assertThatThrownBy(
+            () -> declareSink("counts", "id INT, total BIGINT", "").executeSql(statement))
+        .hasStackTraceContaining("needs a PRIMARY KEY");
+  }
+
+  @Test
+  void rejectedRowFailsTheJobUnlessSkipped() throws Exception {
+    Table table = createTable("bounded", "--range-columns id --range-bounds 0 10");
+    declareSink("bounded", "id INT", ", 'sink.skip-rejected-rows'='true'")
+        .executeSql("INSERT INTO sink VALUES 99, 1")
+        .await();
+    assertThat(table.getRow(1)).isPresent();
+    assertThatThrownBy(
+            () ->
+                declareSink("bounded", "id INT", "")
+                    .executeSql("INSERT INTO sink VALUES 99")
+                    .await())
+        .hasStackTraceContaining("no range of the table holds");
+  }
+
+  @Test
+  void manualExamplesRun() throws Exception {
+    CLUSTER.runScript(Manual.readExample("flink.md", "sh"));
+    Manual.runJavaExample("flink.md", CLUSTER.getMasters());
+    StreamTableEnvironment environment =
+        StreamTableEnvironment.create(StreamExecutionEnvironment.getExecutionEnvironment());
+    for (String statement : Manual.readStatements("flink.md", CLUSTER.getMasters())) {
+      environment.executeSql(statement).await();
+    }
+    Table table = client.openTable("shipments");
+    assertThat(Stream.of("S-1", "S-2").map(id -> table.getRow(id).orElseThrow().get("status")))
+        .containsExactly("delivered", "loaded");
+  }
+}

@@ -1,0 +1,153 @@
+package nyala.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Timestamp;
+import java.util.ArrayList;
+import java.util.List;
+import nyala.testing.LocalCluster;
+import nyala.testing.Manual;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Queries {@code nyala serve} through Apache Arrow's driver. */
+class JdbcDriverTest {
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(true);
+
+  private static Process server;
+
+  private static String anonymousUrl;
+  private static String url;
+
+  @AutoClose private Connection connection;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    CLUSTER.runScript(
+        """
+        nyala table create depots --primary-key id --column=id:int64 --column=city:string \
+          --column=active:bool --column=area:float64 --column=opened:date --column=seen:timestamp \
+          '--column=rent:decimal128(9,2)'
+        cat > rows.csv <<END
+        id,city,active,area,opened,seen,rent
+        1,Durban,true,2.5,2027-01-02,2027-01-02 03:04:05.678,19.90
+        2,Maputo,,,,,
+        END
+        nyala table import depots rows.csv
+        """);
+    server = CLUSTER.startScript("exec nyala serve --listen 127.0.0.1:0");
+    String address =
+        server.inputReader(UTF_8).readLine().replace("grpc+tls", "jdbc:arrow-flight-sql");
+    Path files = CLUSTER.getDirectory().resolve("reader");
+    anonymousUrl = address + "?tlsRootCerts=" + files.resolve("ca.crt");
+    url = anonymousUrl + "&clientCertificate=%1$s/tls.crt&clientKey=%1$s/tls.key".formatted(files);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.destroy();
+  }
+
+  @BeforeEach
+  void openConnection() throws SQLException {
+    connection = DriverManager.getConnection(url);
+  }
+
+  private static List<String> readColumn(ResultSet rows, String name) throws SQLException {
+    try (rows) {
+      List<String> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(rows.getString(name));
+      }
+      return values;
+    }
+  }
+
+  @Test
+  void manualExampleRuns() throws Exception {
+    assertThat(Manual.runJavaExample("flight-sql.md", url)).isEqualTo("Maputo\n");
+  }
+
+  @Test
+  void parametersAndResultsKeepTheirTypes() throws SQLException {
+    List<Object> values =
+        List.of(
+            1L,
+            "Durban",
+            true,
+            2.5,
+            Date.valueOf("2027-01-02"),
+            Timestamp.valueOf("2027-01-02 03:04:05.678"),
+            new BigDecimal("19.90"));
+    String query =
+        "SELECT * FROM depots WHERE id = ? AND city = ? AND active = ? AND area = ?"
+            + " AND opened = ? AND seen = ? AND rent = ?";
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      for (int index = 0; index < values.size(); index++) {
+        statement.setObject(index + 1, values.get(index));
+      }
+      ResultSet rows = statement.executeQuery();
+      assertThat(rows.next()).isTrue();
+      for (int index = 0; index < values.size(); index++) {
+        assertThat(rows.getObject(index + 1)).isEqualTo(values.get(index));
+      }
+      assertThat(rows.next()).isFalse();
+    }
+  }
+
+  @Test
+  void metadataListsTablesColumnsAndKeys() throws SQLException {
+    DatabaseMetaData metadata = connection.getMetaData();
+    assertThat(metadata.getDatabaseProductName()).isEqualToIgnoringCase("nyala");
+    assertThat(metadata.isReadOnly()).isTrue();
+    assertThat(readColumn(metadata.getTables(null, null, "%", null), "TABLE_NAME"))
+        .containsExactly("depots");
+    assertThat(readColumn(metadata.getColumns(null, null, "depots", "%"), "TYPE_NAME"))
+        .containsExactly("BIGINT", "VARCHAR", "BOOLEAN", "DOUBLE", "DATE", "TIMESTAMP", "DECIMAL");
+    assertThat(readColumn(metadata.getPrimaryKeys(null, null, "depots"), "COLUMN_NAME"))
+        .containsExactly("id");
+  }
+
+  @Test
+  void refusedStatementsChangeNothing() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      assertThrows(SQLException.class, () -> statement.executeUpdate("DELETE FROM depots"));
+      assertThatThrownBy(() -> statement.executeQuery("SELECT missing FROM depots"))
+          .hasMessageContaining("not found");
+      assertThat(readColumn(statement.executeQuery("SELECT rent FROM depots ORDER BY id"), "rent"))
+          .containsExactly("19.90", null);
+      assertThat(
+              readColumn(statement.executeQuery("SELECT city FROM depots, range(100000)"), "city"))
+          .hasSize(200_000);
+    }
+  }
+
+  @Test
+  void clientWithoutCertificateIsRefused() {
+    assertThrows(
+        SQLException.class,
+        () -> {
+          try (Connection anonymous = DriverManager.getConnection(anonymousUrl)) {
+            anonymous.createStatement().executeQuery("SELECT 1");
+          }
+        });
+  }
+}

@@ -1,0 +1,67 @@
+package nyala.spark;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import nyala.client.Scanner;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.ArrowUtils;
+import org.apache.spark.sql.vectorized.ArrowColumnVector;
+import org.apache.spark.sql.vectorized.ColumnVector;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
+
+/** Hands the Arrow batches of one scan to Spark, without a copy. */
+record BatchReader(Scanner scanner, VectorSchemaRoot batch)
+    implements PartitionReader<ColumnarBatch> {
+  record Factory(TableAddress table, StructType expectedType) implements PartitionReaderFactory {
+    @Override
+    public boolean supportColumnarReads(InputPartition partition) {
+      return true;
+    }
+
+    @Override
+    public PartitionReader<InternalRow> createReader(InputPartition partition) {
+      throw new UnsupportedOperationException("Nyala scans are columnar");
+    }
+
+    @Override
+    public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition partition) {
+      Scanner scanner = ((NyalaScan.Partition) partition).openScanner(table);
+      try {
+        VectorSchemaRoot batch = scanner.getVectorSchemaRoot();
+        StructType actualType = ArrowUtils.fromArrowSchema(batch.getSchema());
+        if (!DataType.equalsIgnoreNullability(actualType, expectedType)) {
+          scanner.close();
+          throw new IllegalArgumentException(
+              "table '%s' has the columns %s, but the query expects %s"
+                  .formatted(table.name(), actualType.toDDL(), expectedType.toDDL()));
+        }
+        return new BatchReader(scanner, batch);
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+  }
+
+  @Override
+  public boolean next() throws IOException {
+    return scanner.loadNextBatch();
+  }
+
+  @Override
+  public ColumnarBatch get() {
+    ColumnVector[] columns =
+        batch.getFieldVectors().stream().map(ArrowColumnVector::new).toArray(ColumnVector[]::new);
+    return new ColumnarBatch(columns, batch.getRowCount());
+  }
+
+  @Override
+  public void close() throws IOException {
+    scanner.close();
+  }
+}

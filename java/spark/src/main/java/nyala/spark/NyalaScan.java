@@ -1,0 +1,98 @@
+package nyala.spark;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import nyala.client.Condition;
+import nyala.client.ScanOptions;
+import nyala.client.Scanner;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** Plans one task per tablet, or one task for an aggregation, at the snapshot of its query. */
+final class NyalaScan implements Scan, Batch {
+  record Pushdown(
+      ScanOptions options,
+      Condition condition,
+      StructType resultType,
+      boolean isAggregated,
+      String description) {}
+
+  /** What a task reads. */
+  interface Partition extends InputPartition {
+    Scanner openScanner(TableAddress table);
+  }
+
+  private final TableAddress table;
+  private final Pushdown pushdown;
+  private final Long requestedTimestamp;
+  private QuerySnapshot snapshot;
+
+  NyalaScan(CaseInsensitiveStringMap options, Pushdown pushdown) {
+    table = TableAddress.parseOptions(options);
+    this.pushdown = pushdown;
+    requestedTimestamp = options.containsKey("timestamp") ? options.getLong("timestamp", 0) : null;
+    joinSnapshot(new QuerySnapshot());
+  }
+
+  String getMasters() {
+    return table.clientOptions().masters();
+  }
+
+  void joinSnapshot(QuerySnapshot querySnapshot) {
+    snapshot = querySnapshot;
+    if (requestedTimestamp == null) {
+      snapshot.addScan(this::readLatestTimestamp);
+    }
+  }
+
+  @Override
+  public StructType readSchema() {
+    return pushdown.resultType();
+  }
+
+  @Override
+  public String description() {
+    return pushdown.description();
+  }
+
+  @Override
+  public ColumnarSupportMode columnarSupportMode() {
+    return ColumnarSupportMode.SUPPORTED;
+  }
+
+  @Override
+  public Batch toBatch() {
+    return this;
+  }
+
+  @Override
+  public InputPartition[] planInputPartitions() {
+    ScanOptions options = pushdown.options();
+    options.setTimestamp(requestedTimestamp != null ? requestedTimestamp : snapshot.getTimestamp());
+    if (pushdown.isAggregated()) {
+      return new Partition[] {address -> address.openTable().openScan(options)};
+    }
+    return table.openTable().createScanTokens(options).stream()
+        .<Partition>map(token -> address -> address.getSharedClient().openScanToken(token))
+        .toArray(Partition[]::new);
+  }
+
+  @Override
+  public PartitionReaderFactory createReaderFactory() {
+    return new BatchReader.Factory(table, readSchema());
+  }
+
+  private long readLatestTimestamp() {
+    ScanOptions options =
+        new ScanOptions().setColumns().setCondition(pushdown.condition()).setLimit(0);
+    try (Scanner scanner = table.openTable().openScan(options)) {
+      return scanner.getTimestamp();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

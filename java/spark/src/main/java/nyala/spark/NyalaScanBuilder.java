@@ -1,0 +1,103 @@
+package nyala.spark;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import nyala.client.Aggregate;
+import nyala.client.Condition;
+import nyala.client.ScanOptions;
+import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.SupportsPushDownAggregates;
+import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
+import org.apache.spark.sql.connector.read.SupportsPushDownLimit;
+import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** Collects what Spark pushes down. */
+final class NyalaScanBuilder
+    implements SupportsPushDownFilters,
+        SupportsPushDownRequiredColumns,
+        SupportsPushDownLimit,
+        SupportsPushDownAggregates {
+  private final StructType rowType;
+  private final CaseInsensitiveStringMap options;
+  private final ScanOptions scanOptions = new ScanOptions();
+  private final List<Filter> pushedFilters = new ArrayList<>();
+  private Condition condition;
+  private StructType resultType;
+  private boolean isAggregated;
+  private String pushedLimit = "none";
+
+  NyalaScanBuilder(StructType rowType, CaseInsensitiveStringMap options) {
+    this.rowType = rowType;
+    this.options = options;
+    resultType = rowType;
+  }
+
+  @Override
+  public Filter[] pushFilters(Filter[] filters) {
+    List<Filter> remainingFilters = new ArrayList<>();
+    for (Filter filter : filters) {
+      Optional<Condition> translated = FilterTranslator.translateFilter(filter);
+      translated.ifPresent(added -> condition = condition == null ? added : condition.and(added));
+      (translated.isPresent() ? pushedFilters : remainingFilters).add(filter);
+    }
+    return remainingFilters.toArray(Filter[]::new);
+  }
+
+  @Override
+  public Filter[] pushedFilters() {
+    return pushedFilters.toArray(Filter[]::new);
+  }
+
+  @Override
+  public void pruneColumns(StructType requiredType) {
+    resultType = requiredType;
+  }
+
+  /** Each tablet returns at most {@code limit} rows, and Spark limits their sum. */
+  @Override
+  public boolean pushLimit(int limit) {
+    scanOptions.setLimit(limit);
+    pushedLimit = Integer.toString(limit);
+    return true;
+  }
+
+  /** One task merges all groups in memory, so only the user can allow a GROUP BY. */
+  @Override
+  public boolean supportCompletePushDown(Aggregation aggregation) {
+    return (aggregation.groupByExpressions().length == 0
+            || options.getBoolean("pushGroupBy", false))
+        && PushedAggregation.translateAggregation(aggregation, rowType).isPresent();
+  }
+
+  @Override
+  public boolean pushAggregation(Aggregation aggregation) {
+    isAggregated = supportCompletePushDown(aggregation);
+    if (isAggregated) {
+      PushedAggregation pushed =
+          PushedAggregation.translateAggregation(aggregation, rowType).orElseThrow();
+      scanOptions.setGroupColumns(pushed.groupColumns().toArray(String[]::new));
+      scanOptions.setAggregates(pushed.aggregates().toArray(Aggregate[]::new));
+      resultType = pushed.resultType();
+    }
+    return isAggregated;
+  }
+
+  @Override
+  public Scan build() {
+    if (!isAggregated) {
+      scanOptions.setColumns(resultType.fieldNames());
+    }
+    String description =
+        "PushedAggregation: %s, PushedLimit: %s, PushedFilters: %s"
+            .formatted(isAggregated, pushedLimit, pushedFilters);
+    return new NyalaScan(
+        options,
+        new NyalaScan.Pushdown(
+            scanOptions.setCondition(condition), condition, resultType, isAggregated, description));
+  }
+}

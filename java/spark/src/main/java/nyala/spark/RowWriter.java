@@ -1,0 +1,127 @@
+package nyala.spark;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import nyala.client.Client;
+import nyala.client.Operation;
+import nyala.client.RowError;
+import nyala.client.Writer;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.util.DateTimeUtils;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.connector.write.streaming.StreamingDataWriterFactory;
+import org.apache.spark.sql.types.BinaryType;
+import org.apache.spark.sql.types.BooleanType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DateType;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.NumericType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampNTZType;
+import org.apache.spark.sql.types.TimestampType;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/** Writes the rows of one task. Has its own client, whose closing ends a failed task's retries. */
+final class RowWriter implements DataWriter<InternalRow> {
+  record Factory(TableAddress table, StructType rowType, Operation operation)
+      implements DataWriterFactory, StreamingDataWriterFactory {
+    Factory {
+      Stream.of(rowType.fields()).forEach(RowWriter::createConverter); // Fails on the driver.
+    }
+
+    @Override
+    public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
+      return new RowWriter(this);
+    }
+
+    @Override
+    public DataWriter<InternalRow> createWriter(int partitionId, long taskId, long epochId) {
+      return new RowWriter(this);
+    }
+  }
+
+  private record Flushed() implements WriterCommitMessage {}
+
+  private final Factory factory;
+  private final List<String> columns;
+  private final StructField[] fields;
+  private final List<UnaryOperator<Object>> converters;
+  private Client client;
+  private Writer writer;
+
+  private RowWriter(Factory factory) {
+    this.factory = factory;
+    columns = List.of(factory.rowType().fieldNames());
+    fields = factory.rowType().fields();
+    converters = Stream.of(fields).map(RowWriter::createConverter).toList();
+  }
+
+  @Override
+  public void write(InternalRow row) {
+    if (writer == null) {
+      client = Client.connect(factory.table().clientOptions());
+      writer = client.openTable(factory.table().name()).createWriter(this::isReplayError);
+    }
+    Object[] values = new Object[fields.length];
+    for (int index = 0; index < fields.length; index++) {
+      if (!row.isNullAt(index)) {
+        values[index] = converters.get(index).apply(row.get(index, fields[index].dataType()));
+      }
+    }
+    writer.writeRow(factory.operation(), columns, values);
+  }
+
+  @Override
+  public WriterCommitMessage commit() {
+    if (writer != null) {
+      writer.close();
+    }
+    return new Flushed();
+  }
+
+  @Override
+  public void abort() {
+    close();
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  private boolean isReplayError(RowError error) {
+    return error.code() == RowError.Code.KEY_EXISTS
+        || (error.code() == RowError.Code.KEY_NOT_FOUND && factory.operation() == Operation.DELETE);
+  }
+
+  private static UnaryOperator<Object> createConverter(StructField field) {
+    DataType type = field.dataType();
+    if (type instanceof StringType) {
+      return value -> ((UTF8String) value).getBytes();
+    } else if (type instanceof DecimalType) {
+      return value -> ((Decimal) value).toJavaBigDecimal();
+    } else if (type instanceof DateType) {
+      return value -> LocalDate.ofEpochDay((Integer) value);
+    } else if (type instanceof TimestampType) {
+      return value -> DateTimeUtils.microsToInstant((Long) value);
+    } else if (type instanceof TimestampNTZType) {
+      return value -> DateTimeUtils.microsToLocalDateTime((Long) value);
+    } else if (type instanceof NumericType
+        || type instanceof BooleanType
+        || type instanceof BinaryType
+        || type instanceof NullType) {
+      return value -> value;
+    }
+    throw new IllegalArgumentException("Nyala has no type for column " + field.toDDL());
+  }
+}

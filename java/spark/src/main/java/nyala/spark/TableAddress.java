@@ -1,0 +1,42 @@
+package nyala.spark;
+
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import nyala.client.Client;
+import nyala.client.ClientOptions;
+import nyala.client.Table;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.ArrowUtils;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** Names a table and its cluster, on the driver and on executors. */
+record TableAddress(ClientOptions clientOptions, String name) implements Serializable {
+  // Reads share a client per process, so that a task finds the locations cached.
+  private static final Map<ClientOptions, Client> SHARED_CLIENTS = new ConcurrentHashMap<>();
+
+  static TableAddress parseOptions(CaseInsensitiveStringMap options) {
+    if (options.get("masters") == null || options.get("table") == null) {
+      throw new IllegalArgumentException("the nyala format needs the options masters and table");
+    }
+    long timeoutSeconds =
+        options.getLong("timeoutSeconds", ClientOptions.DEFAULT_TIMEOUT.toSeconds());
+    return new TableAddress(
+        new ClientOptions(
+            options.get("masters"), options.get("certsDir"), Duration.ofSeconds(timeoutSeconds)),
+        options.get("table"));
+  }
+
+  Client getSharedClient() {
+    return SHARED_CLIENTS.computeIfAbsent(clientOptions, Client::connect);
+  }
+
+  Table openTable() {
+    return getSharedClient().openTable(name);
+  }
+
+  StructType readSchema() {
+    return ArrowUtils.fromArrowSchema(openTable().getSchema());
+  }
+}

@@ -1,0 +1,278 @@
+package nyala.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import nyala.client.Client;
+import nyala.client.Operation;
+import nyala.client.Table;
+import nyala.testing.LocalCluster;
+import nyala.testing.Manual;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.DataFrameReader;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.Trigger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NyalaDataSourceTest {
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(false);
+  private static final AtomicInteger RETRIED_TASK_COUNT = new AtomicInteger();
+  @AutoClose private static SparkSession spark;
+
+  @AutoClose private final Client client = Client.connect(CLUSTER.getMasters());
+
+  @BeforeAll
+  static void startSpark() {
+    spark =
+        SparkSession.builder()
+            .master("local[2,2]")
+            .config("spark.driver.bindAddress", "127.0.0.1")
+            .config("spark.driver.host", "127.0.0.1")
+            .config("spark.ui.enabled", false)
+            .config("spark.sql.shuffle.partitions", 2)
+            .getOrCreate();
+    spark.sparkContext().setLogLevel("ERROR");
+    createTable(
+        "stored",
+        "--column=flag:bool --column=tiny:int8 --column=real:float64 --column=a.text:string"
+            + " --column=bytes:binary --column=day:date --column=wall:timestamp"
+            + " '--column=instant:timestamp[UTC]' '--column=price:decimal128(9,2)'");
+    Dataset<Row> rows =
+        spark.sql(
+            """
+        VALUES (1L, true, 1Y, double('NaN'), '50%', x'00', DATE '1500-03-01',
+                TIMESTAMP_NTZ '2027-01-01', TIMESTAMP '1500-03-01 12:00:00.000001', 1.50),
+               (2L, false, -128Y, -0.0D, '東京_', x'FF', DATE '2027-01-01',
+                TIMESTAMP_NTZ '1969-12-31 23:59:59.9', TIMESTAMP '2027-01-01', -9999999.99),
+               (3L, true, 7Y, 2.5D, '500', x'', NULL, NULL, NULL, 0),
+               (4L, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
+        AS t(id, flag, tiny, real, `a.text`, bytes, day, wall, instant, price)
+        """);
+    rows.createOrReplaceTempView("expected");
+    prepareWrite(rows, "stored").save();
+    prepareRead("stored").option("pushGroupBy", true).load().createOrReplaceTempView("stored");
+  }
+
+  private static void createTable(String name, String options) {
+    CLUSTER.runScript(
+        "nyala table create "
+            + name
+            + " --column id:int64 --primary-key id --hash-buckets 3 "
+            + options);
+  }
+
+  private static Map<String, String> getOptions(String table) {
+    return Map.of("masters", CLUSTER.getMasters(), "table", table);
+  }
+
+  private static DataFrameReader prepareRead(String table) {
+    return spark.read().format("nyala").options(getOptions(table));
+  }
+
+  private static DataFrameWriter<?> prepareWrite(Dataset<?> rows, String table) {
+    return rows.write().format("nyala").options(getOptions(table)).mode("append");
+  }
+
+  /** The first attempt of the task that has the ID 30,000 kills a server, and fails. */
+  private static Dataset<Row> injectFaults(Dataset<?> ids) {
+    MapFunction<Long, Long> failOnce =
+        id -> {
+          if (id == 30_000 && TaskContext.get().attemptNumber() == 0) {
+            CLUSTER.controlServer("kill");
+            RETRIED_TASK_COUNT.incrementAndGet();
+            throw new IllegalStateException("injected failure");
+          }
+          return id;
+        };
+    return ids.select("id").as(Encoders.LONG()).map(failOnce, Encoders.LONG()).toDF("id");
+  }
+
+  /** Returns the physical plan. */
+  private static String compareWithSpark(String query) {
+    Dataset<Row> actual = spark.sql(query.replace("$table", "stored"));
+    assertThat(actual.collectAsList())
+        .containsExactlyInAnyOrderElementsOf(
+            spark.sql(query.replace("$table", "expected")).collectAsList());
+    return actual.queryExecution().executedPlan().toString();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id IN (1, 4, 9)",
+        "real > 1",
+        "real >= 0 AND real <= 0",
+        "NOT (real < 1)",
+        "real = 0",
+        "NOT (tiny <=> 7)",
+        "flag OR tiny IS NULL",
+        "startswith(`a.text`, '50%')",
+        "endswith(`a.text`, '_') OR contains(`a.text`, '00')",
+        "bytes > x'7F'",
+        "day = DATE '1500-03-01'",
+        "wall < TIMESTAMP_NTZ '1970-01-01'",
+        "instant = TIMESTAMP '1500-03-01 12:00:00.000001'",
+        "price != 1.5"
+      })
+  void pushedFilterMatchesSpark(String filter) {
+    assertThat(compareWithSpark("SELECT * FROM $table WHERE " + filter)).doesNotContain("Filter ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "real = double('NaN')",
+        "real IN (0, 1)",
+        "tiny NOT IN (1, 2, NULL)",
+        "id % 2 = 0 OR flag"
+      })
+  void otherFilterMatchesSpark(String filter) {
+    compareWithSpark("SELECT id FROM $table WHERE " + filter);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*), count(day), min(`a.text`), max(real), max(instant), sum(tiny) FROM $table",
+        "avg(tiny), avg(price), sum(price), sum(real) FROM $table",
+        "count(*), sum(id), avg(id) FROM $table WHERE id > 9",
+        "flag, count(*), min(real) FROM $table GROUP BY flag",
+        "DISTINCT flag FROM $table"
+      })
+  void pushedAggregationMatchesSpark(String query) {
+    assertThat(compareWithSpark("SELECT " + query)).contains("PushedAggregation: true");
+  }
+
+  @Test
+  void projectionAndLimitReachTheScan() {
+    assertThat(compareWithSpark("SELECT 1 FROM $table LIMIT 3"))
+        .contains("stored[]", "PushedLimit: 3");
+    assertThat(compareWithSpark("SELECT count(DISTINCT flag) FROM $table")).doesNotContain("tiny");
+  }
+
+  @Test
+  void allScansOfOneQueryReadOneSnapshot() {
+    createTable("growing", "");
+    prepareRead("growing").load().createOrReplaceTempView("first");
+    prepareRead("growing").load().createOrReplaceTempView("second");
+    Table table = client.openTable("growing");
+    final long firstTimestamp = table.writeRow(Operation.INSERT, List.of("id"), 1);
+    AtomicLong acknowledgedId = new AtomicLong(1);
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (; !isDone.get(); acknowledgedId.incrementAndGet()) {
+                table.writeRow(Operation.INSERT, List.of("id"), acknowledgedId.get() + 1);
+              }
+            });
+    try {
+      for (int round = 0; round < 3; round++) {
+        long minimumId = acknowledgedId.get();
+        Row row =
+            spark
+                .sql(
+                    "SELECT count(first.id), count(second.id), (SELECT max(id) FROM first)"
+                        + " FROM first FULL JOIN second ON first.id = second.id")
+                .first();
+        assertThat(row.getLong(0))
+            .isEqualTo(row.getLong(1))
+            .isEqualTo(row.getLong(2))
+            .isGreaterThanOrEqualTo(minimumId);
+      }
+    } finally {
+      isDone.set(true);
+      writes.join();
+    }
+    assertThat(prepareRead("growing").option("timestamp", firstTimestamp).load().count()).isOne();
+  }
+
+  @Test
+  void writeAndReadSurviveServerLossAndTaskRetry() {
+    createTable("copied", "--column note:string");
+    prepareWrite(
+            injectFaults(spark.range(0, 80_000, 1, 2)).selectExpr("id", "repeat('x', 200) AS note"),
+            "copied")
+        .option("operation", "insert_ignore")
+        .save();
+    CLUSTER.controlServer("restart");
+    Row totals =
+        injectFaults(prepareRead("copied").load()).selectExpr("count(*)", "sum(id)").first();
+    CLUSTER.controlServer("restart");
+    assertThat(totals).isEqualTo(RowFactory.create(80_000L, 40_000L * 79_999));
+    assertThat(RETRIED_TASK_COUNT).hasValue(2);
+  }
+
+  @Test
+  void restartedStreamContinuesFromItsCheckpoint(@TempDir Path directory) throws Exception {
+    createTable("streamed", "");
+    Path input = Files.createDirectory(directory.resolve("input"));
+    for (long id = 1; id <= 2; id++) {
+      Files.writeString(input.resolve(id + ".csv"), id + "\n");
+      spark
+          .readStream()
+          .schema("id LONG")
+          .csv(input.toString())
+          .writeStream()
+          .format("nyala")
+          .options(getOptions("streamed"))
+          .option("checkpointLocation", directory.resolve("checkpoint").toString())
+          .trigger(Trigger.AvailableNow())
+          .start()
+          .awaitTermination();
+      assertThat(prepareRead("streamed").load().collectAsList())
+          .containsExactly(RowFactory.create(id));
+      prepareWrite(spark.range(5), "streamed").option("operation", "delete").save();
+    }
+  }
+
+  @Test
+  void badInputNamesItsCause() {
+    assertThatThrownBy(() -> spark.read().format("nyala").load())
+        .hasMessageContaining("masters and table");
+    assertThatThrownBy(() -> prepareRead("missing").load())
+        .hasMessageContaining("'missing' does not exist");
+    assertThatThrownBy(() -> prepareRead("stored").schema("id STRING").load().first())
+        .hasStackTraceContaining("expects id STRING");
+    assertThatThrownBy(() -> prepareWrite(spark.sql("SELECT array(1) AS id"), "stored").save())
+        .hasMessageContaining("no type for column id");
+    DataFrameWriter<?> writer = prepareWrite(spark.range(1), "stored");
+    assertThatThrownBy(() -> writer.option("operation", "increment").save())
+        .hasMessageContaining("must be one of");
+    assertThatThrownBy(() -> writer.option("operation", "update").save())
+        .hasStackTraceContaining("(id=0) does not exist");
+    assertThatThrownBy(() -> writer.mode("overwrite").save()).isInstanceOf(AnalysisException.class);
+  }
+
+  @Test
+  void manualExamplesRun() throws Exception {
+    CLUSTER.runScript(Manual.readExample("spark.md", "sh"));
+    assertThat(Manual.runJavaExample("spark.md", CLUSTER.getMasters()))
+        .isEqualTo(Manual.readExample("spark.md", "text"));
+    Manual.readStatements("spark.md", CLUSTER.getMasters())
+        .forEach(statement -> spark.sql(statement).collect());
+    assertThat(client.openTable("readings").getRow(1000))
+        .contains(Map.of("id", 1000L, "value", 0.5, "note", "manual"));
+  }
+}
