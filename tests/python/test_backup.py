@@ -8,6 +8,7 @@ import pytest
 
 import nyala
 from nyala.backup import Archive, Shard, create_backup, plan_backup, restore_backup, verify_backup
+from support.s3_mock import SECRET_KEY, run_s3_mock
 from support.tables import SIMPLE_SCHEMA, list_rows
 
 
@@ -135,3 +136,39 @@ def test_shards_survive_the_loss_of_a_server(start_cluster, run_nyala, tmp_path)
         run_backup("restore")
         assert client.list_tables() == ["a", "b"]
         assert [list_rows(client.open_table(name)) for name in "ab"] == expected
+
+
+@pytest.fixture
+def s3_mock(monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_REQUEST_CHECKSUM_CALCULATION", "when_required")
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with run_s3_mock() as server:
+        yield server
+
+
+def test_s3_backups_resume_add_changes_and_detect_damage(client, run_nyala, table, s3_mock):
+    uri = s3_mock.get_uri("nightly")
+    create = ("backup", "create", uri, "--table", table.name, "--jobs=1")
+    last_tablet_id = max(each["tablet_id"] for each in table.list_tablets())
+    s3_mock.is_write_denied = lambda key: f"/{last_tablet_id}-" in key
+    assert "ACCESS_DENIED" in run_nyala(*create, exit_code=1).stderr
+    message = run_nyala("backup", "verify", uri, exit_code=1).stderr
+    assert "no complete backup" in message and SECRET_KEY not in message
+
+    s3_mock.is_write_denied = lambda key: False
+    table.delete([{"id": 3}])
+    run_nyala(*create)
+    run_nyala(*create)
+    file_keys = [key for key in s3_mock.objects if key.endswith(".parquet")]
+    assert [key.split("/")[1] for key in file_keys] == 4 * ["000001"] + ["000002"]
+    run_nyala("backup", "restore", uri, f"--table={table.name}={table.name}_s3")
+    assert list_rows(client.open_table(f"{table.name}_s3")) == list_rows(table)
+
+    s3_mock.objects[file_keys[0]] += b"x"
+    assert "is damaged" in run_nyala("backup", "verify", uri, exit_code=1).stderr
+    missing_uri = s3_mock.get_uri("nightly", bucket="missing")
+    assert (
+        "'missing'"
+        in run_nyala("backup", "create", missing_uri, "--table", table.name, exit_code=1).stderr
+    )

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 import posixpath
+import re
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,20 +21,28 @@ from nyala.errors import Error, InvalidArgument
 PLAN_NAME = "plan.json"
 MANIFEST_NAME = "manifest.json"
 HASHED_BLOCK_BYTES = 4 << 20
+# An object appears whole when its upload ends, and a rename would copy it, up to only 5 GB in S3.
+OBJECT_STORE_TYPES = ("s3", "gcs")
 
 RecordType = TypeVar("RecordType", bound=Record)
+
+
+def _hide_credentials(text: str) -> str:
+    return re.sub(r"://[^\s/:]*:\S*@", "://", text)
 
 
 class Archive:
     """Backup N is the directory N of `uri`. It is complete once it has a manifest."""
 
     def __init__(self, uri: str) -> None:
-        self.uri = uri
+        self.uri = _hide_credentials(uri)  # For messages.
         try:
             location = uri if "://" in uri else os.path.abspath(uri)
             self._file_system, self._root = pyarrow.fs.FileSystem.from_uri(location)
         except pa.ArrowException as error:
-            raise InvalidArgument(f"cannot use {uri} for backups: {error}") from None
+            raise InvalidArgument(
+                _hide_credentials(f"cannot use {uri} for backups: {error}")
+            ) from None
 
     def list_numbers(self) -> list[int]:
         """Returns the numbers of all backups, complete or not, in ascending order."""
@@ -78,7 +87,10 @@ class Archive:
         """The file gets its name only when it is complete and durable."""
         path = self._get_path(number, name)
         temporary_path = self._get_path(number, f".{uuid.uuid4().hex}.partial")
-        self._file_system.create_dir(self._get_path(number))
+        if self._file_system.type_name in OBJECT_STORE_TYPES:
+            temporary_path = path
+        else:
+            self._file_system.create_dir(self._get_path(number))
         try:
             with self._file_system.open_output_stream(temporary_path, compression=None) as file:
                 yield file
@@ -88,7 +100,7 @@ class Archive:
             raise
         if isinstance(self._file_system, pyarrow.fs.LocalFileSystem):
             replace_durably(Path(temporary_path), Path(path))
-        else:
+        elif temporary_path != path:
             self._file_system.move(temporary_path, path)
 
     def compute_sha256(self, number: int, name: str) -> str:
