@@ -1,7 +1,6 @@
 package nyala.bench;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.apache.kudu.Schema;
 import org.apache.kudu.Type;
 import org.apache.kudu.client.PartialRow;
@@ -53,9 +52,9 @@ final class RowDecoder {
 
   private byte[] getBytes(int column, int rowIndex) {
     int position = offsetsPositions[column] + rowIndex * Integer.BYTES;
-    return Arrays.copyOfRange(
-        body.array(),
-        dataPositions[column] + body.getInt(position),
-        dataPositions[column] + body.getInt(position + Integer.BYTES));
+    int start = body.getInt(position);
+    byte[] bytes = new byte[body.getInt(position + Integer.BYTES) - start];
+    body.get(dataPositions[column] + start, bytes);
+    return bytes;
   }
 }
