@@ -63,11 +63,6 @@ std::string EncodeBucket(uint32_t bucket) {
   return bytes;
 }
 
-KeyRange MakePartition(uint32_t bucket, const KeyRange& range) {
-  return {EncodeBucket(bucket) + range.lower,
-          range.upper.empty() ? EncodeBucket(bucket + 1) : EncodeBucket(bucket) + range.upper};
-}
-
 // Returns the shortest list of values that a predicate allows for `column`, or null.
 const std::vector<std::string>* FindAllowedValues(const Column& column,
                                                   std::span<const Predicate> predicates) {
@@ -105,6 +100,11 @@ std::optional<std::vector<uint64_t>> ListAllowedHashes(const Schema& schema,
 }
 
 }  // namespace
+
+KeyRange MakePartition(uint32_t bucket, const KeyRange& range) {
+  return {EncodeBucket(bucket) + range.lower,
+          range.upper.empty() ? EncodeBucket(bucket + 1) : EncodeBucket(bucket) + range.upper};
+}
 
 absl::StatusOr<PartitionSchema> PartitionSchema::Create(
     const Schema& schema, const std::vector<std::string>& hash_columns, uint32_t bucket_count,

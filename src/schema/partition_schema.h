@@ -19,6 +19,9 @@ namespace nyala::schema {
 inline constexpr uint32_t kMaxBucketCount = 1'000'000;
 inline constexpr size_t kBucketBytes = 4;
 
+// The partition key interval of one tablet.
+KeyRange MakePartition(uint32_t bucket, const KeyRange& range);
+
 // Immutable and thread-safe. Hash and range columns are primary key columns.
 class PartitionSchema {
  public:

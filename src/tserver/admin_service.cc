@@ -5,12 +5,47 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "base/coding.h"
 #include "proto/tserver.pb.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
 
 namespace nyala::tserver {
 namespace {
+
+absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplicasRequest& request,
+                               const proto::CreateReplicasRequest::TabletGroup& group,
+                               const TableMetadata& table) {
+  const schema::KeyRange range{group.range_start(), group.range_end()};
+  proto::Configuration configuration;
+  uint64_t tablet_id = 0;
+  uint64_t bucket = 0;
+  for (ByteReader reader(group.tablets()); !reader.empty();) {
+    tablet_id += reader.ReadVarint();
+    bucket += reader.ReadVarint();
+    configuration.clear_members();
+    for (size_t count = reader.ReadCount(); count > 0 && reader.ok(); --count) {
+      const uint64_t index = reader.ReadVarint();
+      if (std::cmp_less(index, request.servers_size())) {
+        configuration.add_members()->set_server_id(
+            request.servers(static_cast<int>(index)).server_id());
+      } else {
+        reader.MarkFailed();
+      }
+    }
+    if (!reader.ok() || TabletId(tablet_id) <= kCatalogTabletId || bucket >= group.bucket_count()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("tablet ", tablet_id, " has a reserved ID, or an invalid bucket or member"));
+    }
+    NYALA_RETURN_IF_ERROR(
+        context.host->CreateReplica(TabletId(tablet_id), configuration,
+                                    {.state = Tablet::EncodeInitialState(schema::MakePartition(
+                                         static_cast<uint32_t>(bucket), range)),
+                                     .common_state = table.encoded()}));
+    context.runtime.executor.ReportProgress();
+  }
+  return absl::OkStatus();
+}
 
 absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasRequest& request) {
   replication::Host& host = *context.host;
@@ -20,30 +55,27 @@ absl::Status CreateReplicas(ServerContext& context, const proto::CreateReplicasR
                                                ", but this is boot ", host.GetBootId().value()));
   }
   if (!host.GetClusterId()) return absl::UnavailableError("the server has not joined a cluster");
-  const auto table = std::make_shared<const replication::CommonState>(
-      TableMetadata::Encode(TableId(request.table_id()), request.schema(),
-                            request.partition_schema(), request.history_retention_ms()));
-  // Validates the table, and keeps it decoded while its tablets are restored.
-  NYALA_ASSIGN_OR_RETURN(auto metadata, context.tables.InternTable(table));
-  for (const proto::ServerAddress& server : request.servers()) {
-    host.SetServerAddress(ServerId(server.server_id()), server.address());
-  }
-  for (const auto& tablet : request.tablets()) {
-    const TabletId tablet_id(tablet.tablet_id());
-    if (tablet_id <= kCatalogTabletId) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("tablet ID ", tablet_id.value(), " is reserved"));
+  const TableId table_id(request.table_id());
+  if (!request.groups().empty()) {
+    const auto table = std::make_shared<const replication::CommonState>(TableMetadata::Encode(
+        table_id, request.schema(), request.partition_schema(), request.history_retention_ms()));
+    // Validates the table, and keeps it decoded while its tablets are restored.
+    NYALA_ASSIGN_OR_RETURN(auto metadata, context.tables.InternTable(table));
+    for (const proto::ServerAddress& server : request.servers()) {
+      host.SetServerAddress(ServerId(server.server_id()), server.address());
     }
-    if (tablet.bucket_count() != 0 &&
-        tablet.bucket_count() != metadata->partition_schema().bucket_count()) {
-      NYALA_ASSIGN_OR_RETURN(metadata,
-                             context.tables.ApplyBucketCount(*metadata, tablet.bucket_count()));
+    for (const auto& group : request.groups()) {
+      if (group.bucket_count() != metadata->partition_schema().bucket_count()) {
+        NYALA_ASSIGN_OR_RETURN(metadata,
+                               context.tables.ApplyBucketCount(*metadata, group.bucket_count()));
+      }
+      NYALA_RETURN_IF_ERROR(CreateTabletGroup(context, request, group, *metadata));
     }
-    NYALA_RETURN_IF_ERROR(host.CreateReplica(
-        tablet_id, tablet.configuration(),
-        {.state = Tablet::EncodeInitialState({tablet.partition_start(), tablet.partition_end()}),
-         .common_state = metadata->encoded()}));
   }
+  context.tablets.VisitTablets([&](Tablet& tablet) {
+    if (tablet.table().table_id() != table_id || tablet.replica().GetTerm()) return;
+    tablet.replica().ScheduleFirstElection(std::chrono::milliseconds(request.election_delay_ms()));
+  });
   return absl::OkStatus();
 }
 

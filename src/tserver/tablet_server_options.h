@@ -35,6 +35,8 @@ struct TabletServerOptions {
   bool relays_heartbeats = true;
   // After a replica changes, the next heartbeat waits this long in order to carry more changes.
   Duration report_delay = 10ms;
+  // The number of replicas that a heartbeat may list unless its master has granted more.
+  uint32_t report_count_without_credit = 256;
   // How long a write waits for memory before it is refused.
   Duration admission_timeout = 1s;
   // How long a request waits at a follower for an election to end.

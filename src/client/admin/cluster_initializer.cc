@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "proto/master.pb.h"
+#include "proto/replication.pb.h"
 
 namespace nyala::client {
 namespace {

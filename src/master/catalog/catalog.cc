@@ -119,7 +119,10 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       return UpdateConfigurations(command.update_configurations());
     case proto::CatalogCommand::kPutServer: {
       const ServerId server_id(command.put_server().server_id());
-      servers_[server_id] = command.put_server();
+      proto::ServerRecord& record = servers_[server_id];
+      const proto::ServerRecord previous = std::exchange(record, command.put_server());
+      record.set_has_moved(previous.has_moved() ||
+                           (!previous.address().empty() && previous.address() != record.address()));
       observer_->OnServerRecordChanged(server_id);
       break;
     }

@@ -7,6 +7,8 @@ namespace {
 
 // Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
 constexpr size_t kMaxPendingCount = 1024;
+// That limit and the initial repair window are repeated for each of this many servers.
+constexpr size_t kServersPerWindow = 500;
 // The smallest repair window, as a divisor of the initial one.
 constexpr size_t kMinWindowDivisor = 8;
 
@@ -65,7 +67,7 @@ void RepairPlanner::NoteRefusal(TabletId tablet_id) {
 
 std::vector<Replacement> RepairPlanner::PlanReplacements() {
   if (repair_queue_.empty()) QueueRetries();
-  if (!IsRepairActive()) repair_window_ = options_.initial_repair_window;
+  if (!IsRepairActive()) repair_window_ = options_.initial_repair_window * GetClusterSizeFactor();
   if (repair_queue_.empty())
     max_sweep_wait_time_ = view_.running_time() + options_.command_retry_interval;
   worklist_.VisitTablets(options_.batch_tablet_count,
@@ -78,7 +80,7 @@ std::vector<Replacement> RepairPlanner::PlanReplacements() {
   size_t budget = options_.batch_tablet_count;
   const auto has_budget = [&] { return budget > 0 && !(placer_ && placer_->HasUsedStepBudget()); };
   for (; has_budget() && CanStartQueuedRepair(); --budget) {
-    const TabletId tablet_id = repair_queue_.begin()->second;
+    const TabletId tablet_id = std::get<TabletId>(*repair_queue_.begin());
     repair_queue_.erase(repair_queue_.begin());
     PlanReplacement(tablet_id, /*is_repair=*/true, replacements);
   }
@@ -95,12 +97,16 @@ bool RepairPlanner::HasBacklog() const {
   return !worklist_.empty() || CanStartQueuedRepair() || (retry_cursor_ && repair_queue_.empty());
 }
 
+size_t RepairPlanner::GetClusterSizeFactor() const {
+  return 1 + view_.servers().size() / kServersPerWindow;
+}
+
 size_t RepairPlanner::CountRunningRepairs() const {
   return pending_.size() + CountTablets(TabletCondition::kRepairing);
 }
 
 bool RepairPlanner::CanStartQueuedRepair() const {
-  return !repair_queue_.empty() && pending_.size() < kMaxPendingCount &&
+  return !repair_queue_.empty() && pending_.size() < kMaxPendingCount * GetClusterSizeFactor() &&
          CountRunningRepairs() < repair_window_;
 }
 
@@ -225,7 +231,10 @@ void RepairPlanner::QueueTablet(TabletId tablet_id) {
   const Diagnosis diagnosis = InspectTablet(tablet_id);
   if (!diagnosis.needs_replacement) return;
   if (diagnosis.is_repair) {
-    repair_queue_.emplace(diagnosis.spare_voter_count, tablet_id);
+    // In a small cluster, the copies of the last leaders would have too few targets to be even.
+    const ServerId leader_id =
+        GetClusterSizeFactor() > 1 ? view_.GetLeader(tablet_id).server_id : ServerId();
+    repair_queue_.emplace(diagnosis.spare_voter_count, leader_id, tablet_id);
   } else {
     move_queue_.insert(tablet_id);
   }

@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -109,6 +109,7 @@ class RepairPlanner {
   void CountProblem(TabletId tablet_id, const TabletProblem& problem, int delta);
   void SetCondition(TabletId tablet_id, TabletCondition condition);
   void QueueRetries();
+  size_t GetClusterSizeFactor() const;
   size_t CountRunningRepairs() const;
   bool CanStartQueuedRepair() const;
   // Returns false if a move must wait for its target.
@@ -122,8 +123,9 @@ class RepairPlanner {
 
   TabletWorklist worklist_{catalog_, view_};
   Duration max_sweep_wait_time_{};
-  std::optional<Placer> placer_;                            // Kept while repairs can start.
-  absl::btree_set<std::pair<int, TabletId>> repair_queue_;  // By spare voter count.
+  std::optional<Placer> placer_;  // Kept while repairs can start.
+  // By spare voter count, and then by leader, so that repairs share commands, frames and copies.
+  absl::btree_set<std::tuple<int, ServerId, TabletId>> repair_queue_;
   absl::btree_set<TabletId> move_queue_;
   absl::btree_set<TabletId> retry_ids_;  // Whose condition may end without a change.
   TabletId retry_cursor_;

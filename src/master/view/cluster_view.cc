@@ -6,6 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/host_name.h"
 #include "master/view/space_ledger.h"
+#include "replication/replica_report.h"
 
 namespace nyala::master {
 
@@ -59,24 +60,29 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
     server.inventory.erase(TabletId(tablet_id));
     server.unlisted_ids.erase(TabletId(tablet_id));
   }
-  constexpr int kPrefetchDistance = 8;
-  for (int index = 0; index < request.replicas_size(); ++index) {
-    if (index + kPrefetchDistance < request.replicas_size()) {
-      const TabletId next_id(request.replicas(index + kPrefetchDistance).tablet_id());
-      catalog_.tablets().Prefetch(next_id);
-      leaders_.Prefetch(next_id);
+  constexpr size_t kPrefetchDistance = 8;
+  replication::ReplicaReportReader reader(request.replica_report());
+  for (size_t index = kPrefetchDistance; const auto* status = reader.ReadStatus(); ++index) {
+    if (index < reader.tablet_ids().size()) {
+      catalog_.tablets().Prefetch(reader.tablet_ids()[index]);
+      leaders_.Prefetch(reader.tablet_ids()[index]);
     }
-    ApplyReplicaStatus(server, request.replicas(index));
+    ApplyReplicaStatus(server, *status);
   }
-  return true;
+  return reader.ok();
+}
+
+void ClusterView::AddToDirectory(ServerView& server) {
+  directory_.erase(server.directory_counter);
+  server.directory_counter = ++directory_counter_;
+  directory_[server.directory_counter] = {server.id, server.has_moved};
 }
 
 void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request) {
   const std::string& address = request.server().address();
   if (server.directory_counter == 0 || server.address != address) {
-    directory_.erase(server.directory_counter);
-    server.directory_counter = ++directory_counter_;
-    directory_[server.directory_counter] = server.id;
+    server.has_moved |= !server.address.empty() && server.address != address;
+    AddToDirectory(server);
     server.address = address;
     server.host = GetHostName(address);
     RecordServerChange(server.id);
@@ -147,7 +153,7 @@ void ClusterView::UpdateState(ServerView& server) {
       state == ServerState::kLive && server.degradation.reason() == proto::Degradation::NONE,
       running_time_, options_.leader_balance_delay);
   if (state == server.state) return;
-  server.state = state;
+  if (std::exchange(server.state, state) == ServerState::kUnknown) --unknown_server_count_;
   server.state_start_time = running_time_;
   RecordServerChange(server.id);
   changes_.inventory_server_ids.insert(server.id);
@@ -232,6 +238,7 @@ ServerView& ClusterView::FindOrAddServer(ServerId server_id) {
   if (server == nullptr) {
     server = &servers_[server_id];
     server->id = server_id;
+    ++unknown_server_count_;
     server->state_start_time = server->silence_start_time = running_time_;
     RecordServerChange(server_id);
   }
@@ -269,6 +276,7 @@ void ClusterView::UpdateUnlistedReplicas(ServerId server_id) {
 void ClusterView::RemoveServer(ServerId server_id) {
   ServerView& server = FindOrAddServer(server_id);
   ClearInventory(server);
+  if (server.state == ServerState::kUnknown) --unknown_server_count_;
   directory_.erase(server.directory_counter);
   server_index_.erase(server_id);
   servers_.erase(server_id);
@@ -294,11 +302,6 @@ bool ClusterView::IsServerLive(ServerId server_id) const {
 bool ClusterView::IsServerListed(const ServerView& server) const {
   return server.state != ServerState::kLost ||
          catalog_.load().GetServerLoad(server.id).member_count != 0;
-}
-
-bool ClusterView::HasUnknownServer() const {
-  return std::ranges::any_of(
-      servers_, [](const auto& entry) { return entry.second.state == ServerState::kUnknown; });
 }
 
 size_t ClusterView::CountServersAcceptingReplicas() const {
@@ -407,6 +410,11 @@ void ClusterView::OnServerRecordChanged(ServerId server_id) {
   }
   ServerView& server = FindOrAddServer(server_id);
   server.mode = record->second.mode();
+  const bool has_moved = record->second.has_moved() || (server.directory_counter != 0 &&
+                                                        server.address != record->second.address());
+  if (has_moved && !std::exchange(server.has_moved, true) && server.directory_counter != 0) {
+    AddToDirectory(server);
+  }
   if (server.directory_counter == 0) {
     server.address = record->second.address();
     server.host = GetHostName(server.address);

@@ -14,6 +14,7 @@
 #include "master/master_options.h"
 #include "master/view/leadership_backoff.h"
 #include "proto/master.pb.h"
+#include "proto/replication.pb.h"
 
 namespace nyala::master {
 
@@ -63,11 +64,17 @@ struct ServerView {
   bool needs_inventory_check = false;  // A restored catalog may have made that set incomplete.
   uint32_t leader_count = 0;
   uint64_t directory_counter = 0;
+  bool has_moved = false;  // Other servers may know an earlier address.
 
   std::optional<proto::DiskStatus> disk;
   // The sizes of the replicas that the catalog's pending changes add and remove.
   uint64_t incoming_bytes = 0;
   uint64_t outgoing_bytes = 0;
+};
+
+struct DirectoryEntry {
+  ServerId server_id;
+  bool has_moved = false;
 };
 
 struct TabletLeader {
@@ -116,7 +123,8 @@ class ClusterView final : public CatalogObserver {
     return GetHeartbeatIntervalFactor() * options_.liveness_timeout;
   }
 
-  // Returns false if the heartbeat is outdated, or if its boot has not started a full report.
+  // Returns false if the heartbeat is outdated or malformed, or if its boot has not started a full
+  // report.
   bool ApplyHeartbeat(const proto::HeartbeatRequest& request);
 
   // From the next AdvanceTime() on, these servers are silent although they send heartbeats.
@@ -128,7 +136,7 @@ class ClusterView final : public CatalogObserver {
   bool IsServerLive(ServerId server_id) const;
   // Whether operators see the server. A lost one is listed until its last replica is replaced.
   bool IsServerListed(const ServerView& server) const;
-  bool HasUnknownServer() const;
+  bool HasUnknownServer() const { return unknown_server_count_ != 0; }
   size_t CountServersAcceptingReplicas() const;
 
   // Servers on one host share no tablet, unless the cluster has no other host.
@@ -158,7 +166,7 @@ class ClusterView final : public CatalogObserver {
 
   // The servers whose address this master has heard, keyed by a counter that rises with each
   // change.
-  const absl::btree_map<uint64_t, ServerId>& directory() const { return directory_; }
+  const absl::btree_map<uint64_t, DirectoryEntry>& directory() const { return directory_; }
 
   // Rises with each addition to ClusterChanges::server_ids.
   uint64_t server_version() const { return server_version_; }
@@ -188,6 +196,7 @@ class ClusterView final : public CatalogObserver {
   void RemoveServer(ServerId server_id);
   void RecordServerChange(ServerId server_id);
   bool IsListedReplica(ServerId server_id, TabletId tablet_id, LogIndex added_index) const;
+  void AddToDirectory(ServerView& server);
   void UpdateAddress(ServerView& server, const proto::HeartbeatRequest& request);
   void UpdateDisk(ServerView& server, const proto::DiskStatus& disk);
   void CountPendingChange(TabletId tablet_id, const Configuration& configuration);
@@ -207,8 +216,9 @@ class ClusterView final : public CatalogObserver {
   std::map<ServerId, ServerView> servers_;
   absl::flat_hash_map<ServerId, ServerView*> server_index_;
   absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
+  size_t unknown_server_count_ = 0;
   absl::btree_set<ServerId> unreachable_ids_;
-  absl::btree_map<uint64_t, ServerId> directory_;
+  absl::btree_map<uint64_t, DirectoryEntry> directory_;
   uint64_t directory_counter_ = 0;
   TabletMap<TabletLeader> leaders_;
   absl::flat_hash_map<TabletId, ServerId> failed_voter_ids_;

@@ -10,10 +10,10 @@ namespace nyala::master {
 namespace {
 
 // A heartbeat without credit is usually smaller, and so does not wait behind reports.
-constexpr size_t kMinLargeReportBytes = 4 * kKiB;
+constexpr size_t kMinLargeReportBytes = 1 * kKiB;
 // Only reports whose credit has expired can reach this.
 constexpr size_t kMaxQueuedReportBytes = 32 * kMiB;
-// After a start, each server is sent the address of every other, which must not delay the reports.
+constexpr size_t kDirectorySampleSize = 64;
 constexpr int kMaxDirectoryEntriesPerResponse = 128;
 
 absl::Status MakeDivergenceError() {
@@ -131,7 +131,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   for (proto::ServerAddress& master : context_.ListMasters()) {
     *response.add_masters() = std::move(master);
   }
-  AddDirectoryChanges(request.directory_version(), response);
+  AddDirectoryChanges(server_id, request.directory_version(), response);
   AddSuspectServers(response);
   return response;
 }
@@ -186,7 +186,11 @@ void HeartbeatService::AddLeavingServers(proto::HeartbeatResponse& response) con
   for (const ServerId id : draining_server_ids_) response.add_draining_server_ids(id.value());
 }
 
-void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_version,
+// A server learns the addresses that it needs from commands and logs. So a large cluster sends it
+// only those that have moved, those of its peers, and a sample from which it recruits witnesses.
+// Each server has its own sample, which spreads the witnesses over the cluster.
+void HeartbeatService::AddDirectoryChanges(ServerId recipient_id,
+                                           const proto::DirectoryVersion& known_version,
                                            proto::HeartbeatResponse& response) const {
   proto::DirectoryVersion& version = *response.mutable_directory_version();
   version.set_master_boot_id(context_.host.GetBootId().value());
@@ -194,11 +198,19 @@ void HeartbeatService::AddDirectoryChanges(const proto::DirectoryVersion& known_
     version.set_counter(known_version.counter());
   }
   const auto& directory = context_.view.directory();
+  const auto& peers = context_.catalog.load().GetServerLoad(recipient_id).shared_tablet_counts;
+  const uint64_t max_sample_distance =
+      UINT64_MAX / std::max<size_t>(1, directory.size() / kDirectorySampleSize);
   for (auto entry = directory.upper_bound(version.counter());
        entry != directory.end() &&
        response.changed_servers_size() < kMaxDirectoryEntriesPerResponse;
        ++entry) {
-    *response.add_changed_servers() = context_.GetTabletServerAddress(entry->second);
+    const auto [server_id, has_moved] = entry->second;
+    // Server IDs are random.
+    if (has_moved || server_id.value() - recipient_id.value() <= max_sample_distance ||
+        peers.contains(server_id)) {
+      *response.add_changed_servers() = context_.GetTabletServerAddress(server_id);
+    }
     version.set_counter(entry->first);
   }
 }

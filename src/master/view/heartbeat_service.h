@@ -30,7 +30,7 @@ class HeartbeatService {
   bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddLeavingServers(proto::HeartbeatResponse& response) const;
   void AddSuspectServers(proto::HeartbeatResponse& response);
-  void AddDirectoryChanges(const proto::DirectoryVersion& known_version,
+  void AddDirectoryChanges(ServerId recipient_id, const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
 
   MasterContext& context_;

@@ -10,9 +10,13 @@ constexpr size_t kPrefetchDistance = 8;
 }  // namespace
 
 void TabletWorklist::NoteChanges(const ClusterChanges& changes) {
-  tablet_ids_.insert(tablet_ids_.end(), changes.tablet_ids.begin(), changes.tablet_ids.end());
+  for (const TabletId tablet_id : changes.tablet_ids) AddTablet(tablet_id);
   if (changes.first_created_id) AddRange(changes.first_created_id);
   for (const ServerId server_id : changes.server_ids) AddServer(server_id);
+}
+
+void TabletWorklist::AddTablet(TabletId tablet_id) {
+  if (!std::exchange(is_queued_.FindOrInsert(tablet_id), true)) tablet_ids_.push_back(tablet_id);
 }
 
 void TabletWorklist::AddServer(ServerId server_id) {
@@ -40,6 +44,7 @@ void TabletWorklist::VisitTablets(size_t max_count, absl::FunctionRef<void(Table
   }
   for (size_t count = 0; count < max_count && !tablet_ids_.empty(); ++count) {
     batch.push_back(tablet_ids_.front());
+    is_queued_.Erase(tablet_ids_.front());
     tablet_ids_.pop_front();
   }
   for (size_t index = 0; index < batch.size(); ++index) {

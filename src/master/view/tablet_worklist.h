@@ -17,7 +17,7 @@ class TabletWorklist {
       : catalog_(catalog), view_(view) {}
 
   void NoteChanges(const ClusterChanges& changes);
-  void AddTablet(TabletId tablet_id) { tablet_ids_.push_back(tablet_id); }
+  void AddTablet(TabletId tablet_id);
   void AddRange(TabletId first_id);
 
   bool empty() const { return tablet_ids_.empty() && !IsSweeping(); }
@@ -37,6 +37,7 @@ class TabletWorklist {
   const Catalog& catalog_;
   const ClusterView& view_;
   std::deque<TabletId> tablet_ids_;
+  TabletMap<bool> is_queued_;  // Bounds `tablet_ids_`, however often the tablets change.
   absl::btree_set<ServerId> server_ids_;
   std::vector<TabletId> server_tablet_ids_;  // The unvisited tablets of one more server.
   // Each range reaches to the last tablet. Zero is no range.

@@ -63,6 +63,17 @@ void MasterReporter::OnHeartbeatTimer() {
   heartbeat_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] { OnHeartbeatTimer(); });
 }
 
+void MasterReporter::ScheduleCreditRequest() {
+  if (credit_timer_.is_pending()) return;
+  const Duration delay = runtime_.random.AddJitter(options_.master_heartbeat_interval / 2);
+  credit_timer_.Start(runtime_.clock.GetMonotonicTime() + delay, [this] {
+    for (const LinkRef& link : links_) {
+      link->is_heartbeat_due |= link->reports.is_waiting_for_credit();
+    }
+    SendHeartbeats();
+  });
+}
+
 void MasterReporter::ScheduleReport() {
   if (report_timer_.is_pending()) return;
   report_timer_.Start(runtime_.clock.GetMonotonicTime() + options_.report_delay,
@@ -123,7 +134,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   // An unreachable master is probed without a report. So is one whose history is unchecked: the
   // tablet IDs of a restored cluster may mean other tablets.
   if (link->state == Link::State::kConfirmed) {
-    link->reports.FillRequest(host_, request);
+    link->reports.FillRequest(host_, options_.report_count_without_credit, request);
   } else {
     link->reports.FillProbe(request);
   }
@@ -147,6 +158,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
         UpdateSuspects();
         UpdateActivation();
         if (link->reports.has_credit()) SendHeartbeats();
+        if (link->reports.is_waiting_for_credit()) ScheduleCreditRequest();
         if (link->is_heartbeat_due || HasPendingReport(*link)) ScheduleReport();
       });
 }

@@ -53,6 +53,7 @@ class MasterReporter {
   using LinkRef = std::shared_ptr<Link>;
 
   void OnHeartbeatTimer();
+  void ScheduleCreditRequest();
   void ScheduleReport();
   void SendHeartbeats();
   bool HasPendingReport(const Link& link) const;
@@ -76,6 +77,7 @@ class MasterReporter {
   absl::btree_set<uint64_t> banned_master_ids_;
   Timer heartbeat_timer_;
   Timer report_timer_;
+  Timer credit_timer_{runtime_.executor};
   uint64_t sequence_number_ = 0;
   bool has_been_confirmed_ = false;  // By any master, since the start.
   bool is_activation_allowed_ = false;

@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/replica_report.h"
+
 namespace nyala::tserver {
-namespace {
 
-constexpr uint32_t kReplicaCountWithoutCredit = 16;
-
-}  // namespace
-
-void ReplicaReportQueue::FillRequest(replication::Host& host, proto::HeartbeatRequest& request) {
+void ReplicaReportQueue::FillRequest(replication::Host& host, uint32_t count_without_credit,
+                                     proto::HeartbeatRequest& request) {
   is_full_report_starting_ = std::exchange(needs_full_report_, false);
   if (is_full_report_starting_) {
     const std::vector<TabletId> all_ids = host.ListTablets();
@@ -18,7 +16,7 @@ void ReplicaReportQueue::FillRequest(replication::Host& host, proto::HeartbeatRe
     last_reported_id_ = {};
     is_full_report_unfinished_ = true;
   }
-  const size_t max_count = std::max(std::exchange(credit_count_, 0), kReplicaCountWithoutCredit);
+  const size_t max_count = std::max(std::exchange(credit_count_, 0), count_without_credit);
   auto next = tablet_ids_.upper_bound(last_reported_id_);
   while (true) {
     if (next == tablet_ids_.end()) {
@@ -30,15 +28,17 @@ void ReplicaReportQueue::FillRequest(replication::Host& host, proto::HeartbeatRe
     next = tablet_ids_.erase(next);
   }
 
-  for (const TabletId tablet_id : in_flight_ids_) {
+  std::vector<TabletId> sorted_ids = in_flight_ids_;
+  std::ranges::sort(sorted_ids);
+  replication::ReplicaReportWriter writer;
+  for (const TabletId tablet_id : sorted_ids) {
     if (const replication::Replica* replica = host.FindReplica(tablet_id)) {
-      proto::ReplicaStatus& status = *request.add_replicas() = replica->GetStatus();
-      // The catalog has each tablet's first configuration.
-      if (status.committed_configuration().index() == 0) status.clear_committed_configuration();
+      writer.AddStatus(replica->GetStatus());
     } else {
       request.add_deleted_tablet_ids(tablet_id.value());
     }
   }
+  request.set_replica_report(writer.Finish());
   request.set_is_full_report(is_full_report_starting_);
   request.set_is_full_report_unfinished(is_full_report_unfinished_ && !is_full_report_ending_);
   request.set_unreported_count(tablet_ids_.size());

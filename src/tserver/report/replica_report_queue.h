@@ -19,11 +19,12 @@ class ReplicaReportQueue {
 
   bool HasPendingReport() const { return needs_full_report_ || !tablet_ids_.empty(); }
   bool has_credit() const { return credit_count_ > 0; }
-  // The master has refused credit, and is asked again with the next regular heartbeat.
+  // The master has refused credit, and is asked again after a delay.
   bool is_waiting_for_credit() const { return is_waiting_for_credit_; }
 
   // Adds as many replicas as the credit allows. OnResponse() or OnFailure() follows.
-  void FillRequest(replication::Host& host, proto::HeartbeatRequest& request);
+  void FillRequest(replication::Host& host, uint32_t count_without_credit,
+                   proto::HeartbeatRequest& request);
 
   // The same for a heartbeat that must list no replica.
   void FillProbe(proto::HeartbeatRequest& request) const {

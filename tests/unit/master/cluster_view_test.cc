@@ -73,7 +73,8 @@ TEST_F(ClusterViewTest, NewAddressEntersTheDirectory) {
   heartbeat.mutable_server()->set_address("elsewhere:1");
   ASSERT_TRUE(view_.ApplyHeartbeat(heartbeat));
   EXPECT_EQ(view_.directory().size(), 3);
-  EXPECT_EQ(view_.directory().upper_bound(known_counter)->second, leader_id_);
+  EXPECT_EQ(view_.directory().upper_bound(known_counter)->second.server_id, leader_id_);
+  EXPECT_TRUE(view_.directory().upper_bound(known_counter)->second.has_moved);
   EXPECT_EQ(GetState(leader_id_), ServerState::kLive);
 }
 

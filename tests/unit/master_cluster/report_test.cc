@@ -9,7 +9,8 @@ namespace {
 
 TEST(ReportTest, RestartedMasterReadsOneFullReportPerServerAndLosesNoLiveServer) {
   constexpr int64_t kServerCount = 8;
-  TestCluster cluster(kServerCount, 1, {.max_peer_count = 4, .batch_tablet_count = 64});
+  TestCluster cluster(kServerCount, 1, {.max_peer_count = 4, .batch_tablet_count = 64},
+                      {.report_count_without_credit = 16});
   cluster.InitializeCluster();
   ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("events", 30 * kServerCount)).ok());
 

@@ -14,13 +14,14 @@
 namespace nyala::master {
 
 struct TestServer {
-  std::string GetAddress() const { return node.name() + ":1"; }
+  std::string GetAddress() const { return node.name() + ":" + std::to_string(port); }
   replication::Host& GetHost() const { return master ? master->GetHost() : tserver->GetHost(); }
   void RestartWithEmptyDisk();
 
   simulation::SimulatedNode& node;
   Master* master = nullptr;  // Valid while the node runs, like `tserver`.
   tserver::TabletServer* tserver = nullptr;
+  int port = 1;  // Takes effect with the next start.
 };
 
 class TestCluster final : private replication::HostObserver {

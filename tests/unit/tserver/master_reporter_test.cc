@@ -2,12 +2,17 @@
 #include <algorithm>
 #include <set>
 
+#include "replication/replica_report.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
 namespace {
 
 using MasterReporterTest = TserverFixture;
+
+std::vector<TabletId> ListReportedTablets(const proto::HeartbeatRequest& heartbeat) {
+  return replication::ReplicaReportReader(heartbeat.replica_report()).tablet_ids();
+}
 
 TEST_F(MasterReporterTest, NewServerWaitsForAnInitializedMaster) {
   heartbeat_response_.set_cluster_id(0);
@@ -29,7 +34,7 @@ TEST_F(MasterReporterTest, ReportsOnlyChangesAndDoesSoPromptly) {
   heartbeats.clear();
   world_.RunFor(5s);
   EXPECT_NEAR(heartbeats.size(), 10, 1);
-  for (const auto& heartbeat : heartbeats) EXPECT_EQ(heartbeat.replicas_size(), 0);
+  for (const auto& heartbeat : heartbeats) EXPECT_EQ(heartbeat.replica_report(), "");
 
   heartbeats.clear();
   proto::DeleteReplicasRequest request;
@@ -54,6 +59,7 @@ TEST_F(MasterReporterTest, RepeatsOnlyTheChangesOfAFailedCall) {
 }
 
 TEST_F(MasterReporterTest, FullReportStaysWithinItsCreditAndResumesAfterAFailedCall) {
+  options_.report_count_without_credit = 16;
   StartCluster();
   for (uint64_t tablet_id = 100; tablet_id < 199; ++tablet_id) {
     StartCall<proto::CreateReplicasResponse>(0, proto::METHOD_CREATE_REPLICAS,
@@ -68,7 +74,7 @@ TEST_F(MasterReporterTest, FullReportStaysWithinItsCreditAndResumesAfterAFailedC
   heartbeats.clear();
   world_.RunFor(100ms);
   ASSERT_EQ(heartbeats.size(), 1);
-  EXPECT_EQ(heartbeats[0].replicas_size(), 16);
+  EXPECT_EQ(ListReportedTablets(heartbeats[0]).size(), 16);
   EXPECT_EQ(heartbeats[0].unreported_count(), 84);
 
   world_.network().Partition({"master"});
@@ -79,8 +85,8 @@ TEST_F(MasterReporterTest, FullReportStaysWithinItsCreditAndResumesAfterAFailedC
   std::set<uint64_t> tablet_ids;
   for (const proto::HeartbeatRequest& heartbeat : heartbeats) {
     EXPECT_EQ(heartbeat.is_full_report(), tablet_ids.empty());
-    EXPECT_LE(heartbeat.replicas_size(), 40);
-    for (const auto& status : heartbeat.replicas()) tablet_ids.insert(status.tablet_id());
+    EXPECT_LE(ListReportedTablets(heartbeat).size(), 40);
+    for (const TabletId id : ListReportedTablets(heartbeat)) tablet_ids.insert(id.value());
     EXPECT_TRUE(heartbeat.is_full_report_unfinished() || tablet_ids.size() == 100);
   }
   EXPECT_FALSE(heartbeats.back().is_full_report_unfinished());

@@ -72,13 +72,13 @@ proto::CreateReplicasRequest TserverFixture::MakeCreateRequest(int server, Table
   request.set_schema(schema_->encoded());
   request.set_partition_schema(partition_schema_.Encode());
   request.set_history_retention_ms(history_retention_ms_);
-  auto& tablet = *request.add_tablets();
-  tablet.set_tablet_id(tablet_id.value());
-  const std::string lower = *partition_schema_.EncodeRangeBound(*schema_, {{Value(int64_t{0})}});
-  tablet.set_partition_start(schema::PartitionSchema::ListPartitions({lower}, 1)[0].lower);
+  auto& group = *request.add_groups();
+  group.set_range_start(*partition_schema_.EncodeRangeBound(*schema_, {{Value(int64_t{0})}}));
+  group.set_bucket_count(1);
+  AppendVarint(*group.mutable_tablets(), tablet_id.value(), 0, kServerCount);
   for (int member = 0; member < kServerCount; ++member) {
     const uint64_t server_id = GetHost(member).GetServerId().value();
-    tablet.mutable_configuration()->add_members()->set_server_id(server_id);
+    AppendVarint(*group.mutable_tablets(), member);
     proto::ServerAddress& address = *request.add_servers();
     address.set_server_id(server_id);
     address.set_address(GetAddress(member));

@@ -10,6 +10,7 @@
 #include "absl/strings/str_format.h"
 #include "master/locations.h"
 #include "master/placement/replica_balancer.h"
+#include "replication/replica_report.h"
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -97,14 +98,16 @@ void MeasureReports(ClusterModel& model) {
     const auto& tablet_ids = model.catalog.load().GetServerLoad(id).tablet_ids;
     for (auto next = tablet_ids.begin(); next != tablet_ids.end();) {
       proto::HeartbeatRequest heartbeat = model.MakeHeartbeat(id);
-      for (; next != tablet_ids.end() &&
-             std::cmp_less(heartbeat.replicas_size(), model.options.GetTabletsPerCatalogCommand());
-           ++next) {
-        proto::ReplicaStatus& status = *heartbeat.add_replicas();
+      replication::ReplicaReportWriter writer;
+      for (uint32_t count = model.options.GetTabletsPerCatalogCommand();
+           next != tablet_ids.end() && count > 0; ++next, --count) {
+        proto::ReplicaStatus status;
         status.set_tablet_id(next->value());
         status.set_term(1);
         status.set_is_leader(model.GetConfiguration(*next).members[0].id.server_id == id);
+        writer.AddStatus(status);
       }
+      heartbeat.set_replica_report(writer.Finish());
       const std::string bytes = heartbeat.SerializeAsString();
       timer.RunStep([&] {
         proto::HeartbeatRequest parsed;

@@ -5,6 +5,7 @@
 
 #include "master/placement/placement.h"
 #include "master/placement/replica_balancer.h"
+#include "replication/replica_report.h"
 #include "space/space_status.h"
 
 namespace nyala::master {
@@ -155,15 +156,16 @@ void ClusterModel::ReportReplica(ServerId server_id, TabletId tablet_id,
   if (stopped_ids_.contains(server_id)) return;
   proto::HeartbeatRequest heartbeat = MakeHeartbeat(server_id);
   if (const Member* member = configuration.FindMember(server_id)) {
-    proto::ReplicaStatus& status = *heartbeat.add_replicas();
+    proto::ReplicaStatus status;
     status.set_tablet_id(tablet_id.value());
     status.set_added_index(member->id.added_index);
     status.set_term(leader_term.value());
     status.set_is_leader(static_cast<bool>(leader_term));
     if (tablet_bytes.contains(tablet_id)) status.set_data_bytes(tablet_bytes.at(tablet_id));
-    if (configuration.index != 0) {
-      *status.mutable_committed_configuration() = ToProto(configuration);
-    }
+    *status.mutable_committed_configuration() = ToProto(configuration);
+    replication::ReplicaReportWriter writer;
+    writer.AddStatus(status);
+    heartbeat.set_replica_report(writer.Finish());
   } else {
     heartbeat.add_deleted_tablet_ids(tablet_id.value());
   }
