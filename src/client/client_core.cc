@@ -29,10 +29,10 @@ ScanTokens MakeScanTokens(ClusterId cluster_id, const ScanOptions& options, Scan
                   .is_ordered = options.IsOrderedWithinTablets(),
                   .replicas = options.replicas};
   ScanTokens result{.timestamp = plan.timestamp, .columns = std::move(plan.columns)};
-  for (const TabletRef& tablet : plan.tablets) {
-    token.partition = tablet->partition;
+  for (size_t index = 0; index < plan.tablets.size(); ++index) {
+    token.partition = plan.tablets.GetPartition(index);
     result.tokens.push_back(token.Encode());
-    result.tablet_ids.push_back(tablet->id.value());
+    result.tablet_ids.push_back(plan.tablets.GetTabletId(index).value());
   }
   return result;
 }

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
-#include "master/catalog/encoded_field.h"
+#include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_map.h"
+#include "rpc/location_page.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {
@@ -12,30 +13,50 @@ namespace {
 // Neighbors in partition key order have distant IDs, so each would be a cache miss.
 constexpr size_t kPrefetchDistance = 8;
 
-// Overwrites every field of `location` except the partition.
-void FillLocation(const Catalog& catalog, const ClusterView& view, TabletId tablet_id,
-                  proto::TabletLocation& location) {
-  const auto newer = view.newer_configurations().find(tablet_id);
-  const Configuration& configuration = newer != view.newer_configurations().end()
-                                           ? newer->second
-                                           : catalog.tablets().Find(tablet_id)->configuration;
-  location.set_tablet_id(tablet_id.value());
-  location.set_configuration_index(configuration.index);
-  location.clear_voter_ids();
-  for (const Member& member : configuration.members) {
-    if (member.can_vote()) location.add_voter_ids(member.id.server_id.value());
-  }
-  const TabletLeader leader = view.GetLeader(tablet_id);
-  const Member* member = configuration.FindMember(leader.server_id);
-  location.set_term(leader.term.value());
-  location.set_leader_id(member != nullptr && member->can_vote() ? leader.server_id.value() : 0);
-}
+class PageBuilder {
+ public:
+  PageBuilder(const Catalog& catalog, const ClusterView& view,
+              proto::GetLocationsResponse& response)
+      : catalog_(catalog), view_(view), response_(response) {}
 
-void SetPartitionKey(size_t bucket, const std::string& range_key, std::string& partition_key) {
-  partition_key.resize(schema::kBucketBytes + range_key.size());
-  StoreFixed(partition_key.data(), __builtin_bswap32(static_cast<uint32_t>(bucket)));
-  range_key.copy(partition_key.data() + schema::kBucketBytes, range_key.size());
-}
+  void AddTablet(TabletId tablet_id, uint32_t range_index, uint32_t bucket) {
+    const auto newer = view_.newer_configurations().find(tablet_id);
+    const Configuration& configuration = newer != view_.newer_configurations().end()
+                                             ? newer->second
+                                             : catalog_.tablets().Find(tablet_id)->configuration;
+    const TabletLeader leader = view_.GetLeader(tablet_id);
+    rpc::IndexedLocation location{tablet_id.value(), range_index, bucket, leader.term.value(),
+                                  configuration.index};
+    for (const Member& member : configuration.members) {
+      if (!member.can_vote()) continue;
+      location.voter_indexes.push_back(GetServerIndex(member.id.server_id));
+      if (member.id.server_id == leader.server_id) {
+        location.leader_index = location.voter_indexes.back();
+      }
+    }
+    rpc::AppendLocation(previous_, location, *response_.mutable_encoded_tablets());
+    previous_ = std::move(location);
+  }
+
+ private:
+  uint32_t GetServerIndex(ServerId server_id) {
+    const auto [entry, is_new] = server_indexes_.try_emplace(server_id, server_indexes_.size());
+    if (is_new) {
+      proto::ServerAddress& address = *response_.add_servers();
+      address.set_server_id(server_id.value());
+      if (const ServerView* server = view_.FindServer(server_id)) {
+        address.set_address(server->address);
+      }
+    }
+    return entry->second;
+  }
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  proto::GetLocationsResponse& response_;
+  absl::flat_hash_map<ServerId, uint32_t> server_indexes_;
+  rpc::IndexedLocation previous_;
+};
 
 // At most `max_count` tablets from request.partition_start() on, in partition key
 // order.
@@ -87,21 +108,10 @@ std::vector<SlotLayout::Partition> ListPartitions(const Table& table,
 
 }  // namespace
 
-void GetPartitionBounds(const proto::TableInfo& info, SlotLayout::Partition partition,
-                        std::string& start, std::string& end) {
-  const proto::KeyRange& range = info.ranges(static_cast<int>(partition.range_index));
-  const uint32_t bucket = partition.bucket;
-  SetPartitionKey(bucket, range.lower(), start);
-  if (!range.upper().empty()) {
-    SetPartitionKey(bucket, range.upper(), end);
-  } else {
-    SetPartitionKey(bucket + 1, {}, end);
-  }
-}
-
-proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& view,
-                                    const Table& table, const proto::GetLocationsRequest& request,
-                                    size_t max_tablet_count, bool is_confirmed) {
+proto::GetLocationsResponse ListLocations(const Catalog& catalog, const ClusterView& view,
+                                          const Table& table,
+                                          const proto::GetLocationsRequest& request,
+                                          size_t max_tablet_count, bool is_confirmed) {
   proto::GetLocationsResponse response;
   response.set_is_confirmed(is_confirmed);
   response.set_table_version(table.info.version());
@@ -111,43 +121,43 @@ proto::EncodedMessage ListLocations(const Catalog& catalog, const ClusterView& v
     step.set_lower(table.info.ranges(static_cast<int>(run.first_range_index)).lower());
     step.set_bucket_count(run.bucket_count);
   }
-  const std::vector<SlotLayout::Partition> partitions =
+  std::vector<SlotLayout::Partition> partitions =
       ListPartitions(table, request, max_tablet_count + 1);
+  const auto get_range = [&](size_t index) -> const proto::KeyRange& {
+    return table.info.ranges(static_cast<int>(index));
+  };
+  if (!request.partition_end().empty()) {
+    std::erase_if(partitions, [&](SlotLayout::Partition partition) {
+      const schema::KeyRange range{get_range(partition.range_index).lower()};
+      return schema::MakePartition(partition.bucket, range).lower >= request.partition_end();
+    });
+  }
+  response.set_has_more(partitions.size() > max_tablet_count);
+  if (response.has_more()) partitions.pop_back();
+
+  absl::btree_map<size_t, uint32_t> listed_range_indexes;
+  for (const SlotLayout::Partition partition : partitions) {
+    listed_range_indexes.try_emplace(partition.range_index);
+  }
+  for (auto& [range_index, listed_index] : listed_range_indexes) {
+    listed_index = response.ranges_size();
+    *response.add_ranges() = get_range(range_index);
+  }
   std::vector<TabletId> tablet_ids(partitions.size());
   std::ranges::transform(partitions, tablet_ids.begin(), [&](SlotLayout::Partition partition) {
     return table.tablet_ids[table.slots.GetSlot(partition)];
   });
 
-  std::string encoded_tablets;
-  proto::TabletLocation location;
-  absl::flat_hash_set<uint64_t> named_ids;
+  PageBuilder builder(catalog, view, response);
   for (size_t index = 0; index < partitions.size(); ++index) {
     if (index + kPrefetchDistance < partitions.size()) {
       catalog.tablets().Prefetch(tablet_ids[index + kPrefetchDistance]);
       view.PrefetchLeader(tablet_ids[index + kPrefetchDistance]);
     }
-    GetPartitionBounds(table.info, partitions[index], *location.mutable_partition_start(),
-                       *location.mutable_partition_end());
-    if (!request.partition_end().empty() && location.partition_start() >= request.partition_end()) {
-      break;
-    }
-    if (index == max_tablet_count) {
-      response.set_has_more(true);
-      break;
-    }
-    FillLocation(catalog, view, tablet_ids[index], location);
-    AppendEncodedField(encoded_tablets, proto::GetLocationsResponse::kTabletsFieldNumber, location);
-    if (index == 0) encoded_tablets.reserve((encoded_tablets.size() + 24) * partitions.size());
-    for (const uint64_t server_id : location.voter_ids()) {
-      if (!named_ids.insert(server_id).second) continue;
-      proto::ServerAddress& address = *response.add_servers();
-      address.set_server_id(server_id);
-      if (const ServerView* server = view.FindServer(ServerId(server_id))) {
-        address.set_address(server->address);
-      }
-    }
+    builder.AddTablet(tablet_ids[index], listed_range_indexes.at(partitions[index].range_index),
+                      partitions[index].bucket);
   }
-  return AddEncodedFields(response, std::move(encoded_tablets));
+  return response;
 }
 
 }  // namespace nyala::master

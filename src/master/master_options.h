@@ -53,6 +53,7 @@ struct MasterOptions {
   uint64_t max_tablet_count = 2'000'000;
   // The number of tablets in one command, response or step of background work.
   uint32_t batch_tablet_count = 4096;
+  uint32_t max_location_page_size = 32'768;  // In tablets.
   // The number of DDL calls that may wait for their outcome, and of reads that may wait for the
   // loop.
   uint32_t max_waiting_request_count = 1024;

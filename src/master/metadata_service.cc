@@ -106,10 +106,10 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
                                          rpc::ServerCallPtr call) {
   context_.runtime.metrics.CountEvent("master_location_requests_total");
   const TableId table_id(request.table_id());
-  const uint32_t batch_count = context_.options.batch_tablet_count;
-  const size_t limit = request.max_tablet_count() == 0
-                           ? batch_count
-                           : std::min(request.max_tablet_count(), batch_count);
+  const size_t limit =
+      std::min(request.max_tablet_count() == 0 ? context_.options.batch_tablet_count
+                                               : request.max_tablet_count(),
+               context_.options.max_location_page_size);
   if (request.allow_stale() && context_.host.IsActive() &&
       context_.catalog.FindVisibleTable(table_id) != nullptr) {
     if (ShedCall<proto::GetLocationsResponse>(*call)) return;
@@ -129,7 +129,7 @@ void MetadataService::HandleGetLocations(proto::GetLocationsRequest request,
   AnswerAsLeader<proto::GetLocationsResponse>(
       fence, std::move(call),
       [this, table_id, limit,
-       request = std::move(request)]() -> absl::StatusOr<proto::EncodedMessage> {
+       request = std::move(request)]() -> absl::StatusOr<proto::GetLocationsResponse> {
         const Table* table = context_.catalog.FindVisibleTable(table_id);
         if (table == nullptr) return MakeTableNotFoundError(table_id);
         return ListLocations(context_.catalog, context_.view, *table, request, limit,

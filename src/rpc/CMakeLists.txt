@@ -1,1 +1,1 @@
-nyala_add_library(rpc nyala_runtime nyala_proto)
+nyala_add_library(rpc nyala_runtime nyala_proto nyala_schema)

@@ -5,31 +5,28 @@
 #include "base/check.h"
 #include "client/rows/value_format.h"
 #include "client/table_description.h"
+#include "rpc/location_page.h"
 
 namespace nyala::client {
 namespace {
 
-void AppendTablets(const proto::GetLocationsResponse& response, std::vector<TabletId>& tablet_ids) {
-  for (const proto::TabletLocation& location : response.tablets()) {
-    tablet_ids.emplace_back(location.tablet_id());
-  }
+void AppendTablet(const proto::GetLocationsResponse& /*response*/,
+                  const rpc::IndexedLocation& location, std::vector<TabletId>& tablet_ids) {
+  tablet_ids.emplace_back(location.tablet_id);
 }
 
-void AppendTablets(const proto::GetLocationsResponse& response,
-                   std::vector<TabletLocation>& tablets) {
-  absl::flat_hash_map<uint64_t, std::string> addresses;
-  for (const proto::ServerAddress& server : response.servers()) {
-    addresses[server.server_id()] = server.address();
-  }
-  for (const proto::TabletLocation& location : response.tablets()) {
-    TabletLocation& tablet = tablets.emplace_back(
-        TabletLocation{.tablet_id = location.tablet_id(),
-                       .partition = {location.partition_start(), location.partition_end()},
-                       .leader_address = addresses[location.leader_id()]});
-    for (const uint64_t voter_id : location.voter_ids()) {
-      tablet.voter_addresses.push_back(addresses[voter_id]);
-    }
-  }
+void AppendTablet(const proto::GetLocationsResponse& response, const rpc::IndexedLocation& location,
+                  std::vector<TabletLocation>& tablets) {
+  const auto get_address = [&](uint32_t index) {
+    return response.servers(static_cast<int>(index)).address();
+  };
+  const proto::KeyRange& range = response.ranges(static_cast<int>(location.range_index));
+  TabletLocation& tablet = tablets.emplace_back(TabletLocation{
+      .tablet_id = location.tablet_id,
+      .partition = schema::MakePartition(location.bucket, {range.lower(), range.upper()})});
+  if (location.leader_index) tablet.leader_address = get_address(*location.leader_index);
+  tablet.voter_addresses.resize(location.voter_indexes.size());
+  std::ranges::transform(location.voter_indexes, tablet.voter_addresses.begin(), get_address);
 }
 
 }  // namespace
@@ -170,8 +167,10 @@ void CatalogClient::FetchLocationPage(std::unique_ptr<TabletListing<Element>> li
       proto::METHOD_GET_LOCATIONS, request, deadline,
       [this, listing = std::move(listing)](const auto& response) mutable {
         if (!response.ok()) return listing->on_done(response.status());
+        const auto locations = rpc::DecodeLocations(*response);
+        if (!locations.ok()) return listing->on_done(locations.status());
         if (CachedTable* table = FindTable(listing->table_id)) {
-          table->MergeLocations(listing->start_key, {}, *response);
+          table->MergeLocations(listing->start_key, {}, *response).IgnoreError();
         }
         const uint64_t version = std::exchange(listing->table_version, response->table_version());
         if (!listing->tablets.empty() && version != listing->table_version) {
@@ -179,11 +178,13 @@ void CatalogClient::FetchLocationPage(std::unique_ptr<TabletListing<Element>> li
           listing->start_key.clear();
           return FetchLocationPage(std::move(listing));
         }
-        AppendTablets(*response, listing->tablets);
-        if (!response->has_more() || response->tablets().empty()) {
+        for (const rpc::IndexedLocation& location : *locations) {
+          AppendTablet(*response, location, listing->tablets);
+        }
+        if (!response->has_more() || locations->empty()) {
           return listing->on_done(std::move(listing->tablets));
         }
-        listing->start_key = response->tablets().rbegin()->partition_end();
+        listing->start_key = rpc::ExpandLocation(*response, locations->back()).partition_end();
         FetchLocationPage(std::move(listing));
       });
 }

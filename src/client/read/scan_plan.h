@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "absl/strings/str_cat.h"
-#include "client/routing/tablet.h"
+#include "client/read/scan_tablets.h"
 #include "nyala/types.h"
 #include "query/query_binder.h"
 #include "schema/scan_spec.h"
@@ -68,7 +68,7 @@ struct ScanPlan {
   std::vector<Column> columns;        // Of the scan's batches.
   std::vector<TypeKind> page_types;   // Those of `columns`, and then any from AddKeyColumns().
   std::vector<size_t> key_positions;  // From AddKeyColumns().
-  std::vector<TabletRef> tablets;
+  ScanTablets tablets;
   std::vector<TabletFence> fences;  // Of `tablets`. Empty with ScanReplicas::kLeader.
 };
 

@@ -38,7 +38,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
  private:
   struct Call : TimestampCall {
     Call(ScanPlanner& planner, size_t tablet_index)
-        : TimestampCall(planner.table_, planner.plan_.tablets[tablet_index]),
+        : TimestampCall(planner.table_, planner.plan_.tablets.GetTablet(tablet_index)),
           planner(&planner),
           tablet_index(tablet_index) {
       is_for_followers = !planner.plan_.fences.empty();
@@ -55,11 +55,13 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         owner.plan_.fences[tablet_index] = {result.fenced_timestamp(), result.fence_entry().index(),
                                             result.fence_entry().timestamp()};
       }
-      if (--owner.pending_call_count_ == 0) owner.FixTimestamp();
+      owner.RemoveCall(call_index);
+      owner.DispatchCalls();
     }
 
     ScanPlanner* planner;
     const size_t tablet_index;
+    size_t call_index = planner->calls_.size();
   };
 
   void StartRound() {
@@ -75,9 +77,22 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
 
     plan_.timestamp = context_.observed_timestamp();
     common_fence_ = plan_.tablets.empty() ? 0 : std::numeric_limits<Timestamp>::max();
-    pending_call_count_ = plan_.tablets.size();
     if (query_.options.replicas != ScanReplicas::kLeader) plan_.fences.resize(plan_.tablets.size());
-    for (size_t index = 0; index < plan_.tablets.size(); ++index) {
+    plan_.tablets.GroupByLeader();
+    dispatched_count_ = 0;
+    DispatchCalls();
+  }
+
+  void RemoveCall(size_t call_index) {
+    calls_.back()->call_index = call_index;
+    std::swap(calls_[call_index], calls_.back());
+    calls_.pop_back();
+  }
+
+  void DispatchCalls() {
+    for (size_t room = plan_.tablets.GetWindowRoom(calls_.size());
+         room > 0 && dispatched_count_ < plan_.tablets.size(); --room) {
+      const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_++);
       timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, index)));
     }
     if (calls_.empty()) FixTimestamp();
@@ -95,26 +110,29 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::optional<std::string> CollectTablets() {
     const std::vector<KeyRange>& ranges = plan_.table->ranges;
     const size_t first_index = std::exchange(resumed_range_index_, 0);
+    plan_.tablets = ScanTablets(context_.options().scan_window_tablet_count);
     for (size_t index = first_index; index < ranges.size(); ++index) {
       const KeyRange& range = ranges[index];
       if (!MayMatchRange(range)) continue;
       const uint32_t bucket_count = plan_.table->bucket_layout.GetBucketCount(range.lower);
-      for (KeyRange& partition : PartitionSchema::ListPartitions(range, bucket_count)) {
-        if (!pruner_->MayMatchBucket(PartitionSchema::GetBucket(partition.lower), bucket_count) ||
-            (query_.token && !RangesOverlap(partition, query_.token->partition))) {
-          continue;
-        }
-        // A cached tablet with other bounds belongs to a range that was dropped.
-        const TabletRef* tablet = table_.FindTablet(partition.lower);
-        if (tablet == nullptr || (*tablet)->partition != partition) {
+      // A cached range with other bounds or buckets was dropped.
+      const RangeLocationsRef* cached = table_.FindRange(range.lower);
+      const bool is_cached = cached != nullptr && (*cached)->range() == range &&
+                             (*cached)->bucket_count() == bucket_count;
+      const uint32_t first_bucket =
+          query_.token ? PartitionSchema::GetBucket(query_.token->partition.lower) : 0;
+      const uint32_t end_bucket =
+          query_.token ? std::min(first_bucket + 1, bucket_count) : bucket_count;
+      for (uint32_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
+        if (!pruner_->MayMatchBucket(bucket, bucket_count)) continue;
+        if (!is_cached || !(*cached)->IsUsable(bucket)) {
           resumed_range_index_ = index;
-          return std::move(partition.lower);
+          return schema::MakePartition(bucket, range).lower;
         }
-        plan_.tablets.push_back(*tablet);
+        plan_.tablets.AddTablet(*cached, bucket);
       }
     }
     if (first_index == 0) return std::nullopt;
-    plan_.tablets.clear();
     return CollectTablets();
   }
 
@@ -131,7 +149,6 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   // The latest timestamp that needs no second confirmation round, unless the guarantees require a
   // later one.
   void FixTimestamp() {
-    calls_.clear();
     plan_.timestamp = query_.options.timestamp.value_or(
         std::max({plan_.timestamp, plan_.planning_timestamp, common_fence_}));
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
@@ -216,10 +233,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   }
 
   void HandleTimeout() {
-    const auto pending =
-        std::ranges::find_if(calls_, [](const auto& call) { return !call->IsAbandoned(); });
-    Finish(query_.MakeTimeoutError(pending != calls_.end() ? (*pending)->DescribeDelay()
-                                                           : table_.DescribeMasterDelay()));
+    Finish(query_.MakeTimeoutError(calls_.empty() ? table_.DescribeMasterDelay()
+                                                  : calls_.front()->DescribeDelay()));
   }
 
   void AbandonCalls() {
@@ -245,8 +260,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   size_t resumed_range_index_ = 0;
   ScanPlan plan_;
   std::optional<schema::PartitionPruner> pruner_;
-  std::vector<std::shared_ptr<Call>> calls_;
-  size_t pending_call_count_ = 0;
+  std::vector<std::shared_ptr<Call>> calls_;  // Those without an answer.
+  size_t dispatched_count_ = 0;
   Timestamp common_fence_ = 0;  // The lowest of the tablets that have answered.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "client/read/page_buffer.h"
 #include "client/read/scan_planner.h"
@@ -57,7 +58,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
  private:
   struct Call : PageCall {
     Call(TableScan& scan, const PageRequest& request)
-        : PageCall(scan.table_, scan.plan_.tablets[request.tablet_index]),
+        : PageCall(scan.table_, scan.plan_.tablets.GetTablet(scan.GetPlanIndex(request))),
           scan(&scan),
           request(request) {}
 
@@ -85,13 +86,9 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     if (query_.options.is_ordered && plan_.tablets.size() > 1) {
       if (const absl::Status status = AddKeyColumns(plan_); !status.ok()) return Fail(status);
     }
-    tablets_.assign(plan_.tablets.size(), {});
-    for (size_t index = 0; index < plan_.fences.size(); ++index) {
-      tablets_[index].follower = SelectFollower(*plan_.tablets[index], plan_.fences[index]);
-    }
     buffer_ = CreateBuffer();
     SetParameters(*plan_.table->schema);
-    if (tablets_.empty() || remaining_row_count_ == 0) return ReportOpen();
+    if (plan_.tablets.empty() || remaining_row_count_ == 0) return ReportOpen();
     StartTimer(open_deadline_);
     // A page of 0 bytes only checks the schema version and the timestamp.
     query_.options.defers_read_ahead ? RequestPage({.byte_count = 0}) : RequestPages();
@@ -118,15 +115,16 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
       buffer_bytes = std::min(
           buffer_bytes, std::max(remaining_row_count_ * row_bytes, options.scan_page_bytes / 4));
     }
-    if (!query_.options.IsOrderedWithinTablets() || tablets_.size() <= 1) {
-      return CreateUnorderedPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes,
+    if (!query_.options.IsOrderedWithinTablets() || plan_.tablets.size() <= 1) {
+      return CreateUnorderedPageBuffer(plan_.tablets.size(), buffer_bytes, options.scan_page_bytes,
                                        plan_.query.IsReduction());
     }
     if (!query_.options.is_ordered) {
-      return CreateSequentialPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes);
+      return CreateSequentialPageBuffer(plan_.tablets.size(), buffer_bytes,
+                                        options.scan_page_bytes);
     }
     const std::vector<TypeKind>& types = plan_.page_types;
-    return CreateMergingPageBuffer(tablets_.size(), buffer_bytes, options.scan_page_bytes,
+    return CreateMergingPageBuffer(plan_.tablets.size(), buffer_bytes, options.scan_page_bytes,
                                    {types.begin(), types.begin() + std::ssize(plan_.columns)},
                                    plan_.key_positions);
   }
@@ -147,20 +145,36 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
                        .merges_batches = !query_.options.IsOrderedWithinTablets()});
   }
 
+  size_t GetPlanIndex(const PageRequest& request) const {
+    return query_.options.IsOrderedWithinTablets()
+               ? request.tablet_index
+               : plan_.tablets.GetIndexByLeader(request.tablet_index);
+  }
+
   void RequestPages() {
-    while (const std::optional<PageRequest> request = buffer_->TakeRequest()) RequestPage(*request);
+    for (size_t room = plan_.tablets.GetWindowRoom(open_page_count_); room > 0; --room) {
+      const std::optional<PageRequest> request = buffer_->TakeRequest();
+      if (!request) return;
+      ++open_page_count_;
+      RequestPage(*request);
+    }
   }
 
   void RequestPage(const PageRequest& request) {
-    TabletProgress& progress = tablets_[request.tablet_index];
+    const auto [entry, is_first_page] = tablets_.try_emplace(request.tablet_index);
+    TabletProgress& progress = entry->second;
     progress.call = std::make_shared<Call>(*this, request);
     progress.call->parameters = parameters_;
     progress.call->start_key = progress.start_key;
     progress.call->byte_count = request.byte_count;
     progress.call->group_id = group_id_;
     progress.call->handles_future_timestamp = true;
+    if (is_first_page && !plan_.fences.empty()) {
+      progress.follower =
+          SelectFollower(*progress.call->tablet, plan_.fences[GetPlanIndex(request)]);
+    }
     progress.call->follower = progress.follower;
-    if (progress.follower != nullptr) progress.call->fence = plan_.fences[request.tablet_index];
+    if (progress.follower != nullptr) progress.call->fence = plan_.fences[GetPlanIndex(request)];
     services_.pages.Dispatch(progress.call);
   }
 
@@ -172,7 +186,12 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     CancelTimer();
     if (request.byte_count == 0) return ReportOpen();
     buffer_->AddPage(request, std::move(rows), resume_key.has_value());
-    progress.start_key = std::move(resume_key).value_or("");
+    if (resume_key) {
+      progress.start_key = *std::move(resume_key);
+    } else {
+      tablets_.erase(request.tablet_index);
+    }
+    --open_page_count_;
     RequestPages();
     if (on_open_) return ReportOpen();
     if (on_read_) ServeRead();
@@ -260,11 +279,14 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
 
   void StartTimer(MonotonicTime deadline) {
     timer_ = scheduler_.ScheduleTimer(deadline, [self = shared_from_this()] {
-      const auto waiting = std::ranges::find_if(
-          self->tablets_, [](const TabletProgress& progress) { return progress.call != nullptr; });
-      self->Fail(self->query_.MakeTimeoutError(waiting != self->tablets_.end()
-                                                   ? waiting->call->DescribeDelay()
-                                                   : self->table_.DescribeMasterDelay()));
+      const Call* waiting = nullptr;
+      for (const auto& [index, progress] : self->tablets_) {
+        if (progress.call && (waiting == nullptr || index < waiting->request.tablet_index)) {
+          waiting = progress.call.get();
+        }
+      }
+      self->Fail(self->query_.MakeTimeoutError(
+          waiting != nullptr ? waiting->DescribeDelay() : self->table_.DescribeMasterDelay()));
     });
   }
 
@@ -273,7 +295,8 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
   void AbandonCalls() {
-    for (const TabletProgress& progress : std::exchange(tablets_, {})) {
+    open_page_count_ = 0;
+    for (const auto& [index, progress] : std::exchange(tablets_, {})) {
       if (progress.call) progress.call->scan = nullptr;
     }
   }
@@ -304,7 +327,8 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   RetryState clock_retry_;
   std::shared_ptr<ScanParameters> parameters_;
   uint64_t group_id_ = 0;
-  std::vector<TabletProgress> tablets_;
+  absl::flat_hash_map<size_t, TabletProgress> tablets_;  // Those that are started and unfinished.
+  size_t open_page_count_ = 0;
   std::unique_ptr<PageBuffer> buffer_;  // Null once the scan has stopped.
   ReadCallback on_read_;
   std::optional<TaskScheduler::TimerKey> timer_;

@@ -4,8 +4,8 @@
 #include <array>
 #include <span>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
+#include "base/check.h"
 #include "base/coding.h"
 #include "client/rows/value_format.h"
 #include "client/table_description.h"
@@ -17,6 +17,8 @@ constexpr size_t kPrefixBytes = 15;
 // A group of ranges has this fraction of `lookup_tablet_count`, so that one page of a master holds
 // it.
 constexpr size_t kRangeGroupDivisor = 4;
+// A lookup that continues the previous one, as those of a scan do, asks for a larger page.
+constexpr uint64_t kReadAheadFactor = 4;
 
 // The first bytes of `key` and then its length, as a number. Keys whose prefixes differ are ordered
 // like their prefixes, and keys of at most kPrefixBytes are equal if their prefixes are.
@@ -32,11 +34,9 @@ std::string_view GetRangeKey(std::string_view partition_key) {
   return partition_key.substr(std::min(partition_key.size(), schema::kBucketBytes));
 }
 
-bool OverlapsRangeKeys(const schema::KeyRange& partition, const schema::KeyRange& range_keys) {
-  // The partition of an unbounded range ends in an empty range key.
-  const std::string_view upper = GetRangeKey(partition.upper);
-  return (upper.empty() || range_keys.lower < upper) &&
-         (range_keys.upper.empty() || GetRangeKey(partition.lower) < range_keys.upper);
+bool IsSameRange(const RangeLocations& cached, const proto::KeyRange& listed) {
+  return cached.range().lower == listed.lower() && cached.range().upper == listed.upper() &&
+         cached.bucket_count() == listed.bucket_count();
 }
 
 }  // namespace
@@ -103,7 +103,7 @@ void CachedTable::FenceDescription(Timestamp fence_timestamp, MonotonicTime dead
 absl::Status CachedTable::RecordMasterStatus(absl::Status status) {
   if (absl::IsNotFound(status)) {
     status = absl::NotFoundError(absl::StrCat("table '", description_->name, "' was dropped"));
-    for (const Entry& entry : std::exchange(entries_, {})) MarkDropped(*entry.tablet);
+    RemoveRanges({}, [](const RangeLocations&) { return true; });
   }
   master_status_ = status;
   return status;
@@ -116,33 +116,38 @@ std::string CachedTable::DescribeMasterDelay() const {
                       description_->name, "'");
 }
 
-const TabletRef* CachedTable::FindEntry(std::string_view partition_key) const {
+const RangeLocationsRef* CachedTable::FindRange(std::string_view range_key) const {
   if (entries_.empty()) return nullptr;
-  const absl::uint128 prefix = ComputePrefix(partition_key);
-  // Branch-free, because hashed keys make every comparison unpredictable.
+  const absl::uint128 prefix = ComputePrefix(range_key);
+  // Branch-free, because the comparisons of scattered keys are unpredictable.
   const Entry* entry = entries_.data();
   for (size_t count = entries_.size(); count > 1; count -= count / 2) {
     entry += static_cast<size_t>(entry[count / 2].start_prefix <= prefix) * (count / 2);
   }
   if (prefix < entry->start_prefix) return nullptr;
-  if (partition_key.size() <= kPrefixBytes ||
+  if (range_key.size() <= kPrefixBytes ||
       (prefix != entry->start_prefix && prefix != entry->end_prefix)) {
-    return prefix < entry->end_prefix ? &entry->tablet : nullptr;
+    return prefix < entry->end_prefix ? &entry->locations : nullptr;
   }
   entry = std::partition_point(entries_.data(), entry, [&](const Entry& candidate) {
-    return candidate.EndsBefore(partition_key);
+    return candidate.EndsBefore(range_key);
   });
-  return entry->tablet->partition.Contains(partition_key) ? &entry->tablet : nullptr;
+  return entry->locations->range().Contains(range_key) ? &entry->locations : nullptr;
 }
 
 const TabletRef* CachedTable::FindTablet(std::string_view partition_key) const {
-  const TabletRef* entry = FindEntry(partition_key);
-  return entry != nullptr && !(*entry)->is_dropped ? entry : nullptr;
+  const RangeLocationsRef* range = FindRange(GetRangeKey(partition_key));
+  const uint32_t bucket = schema::PartitionSchema::GetBucket(partition_key);
+  return range != nullptr && (*range)->IsUsable(bucket) ? &(*range)->GetTablet(bucket) : nullptr;
+}
+
+bool CachedTable::IsListed(std::string_view partition_key) const {
+  const RangeLocationsRef* range = FindRange(GetRangeKey(partition_key));
+  return range != nullptr && (*range)->IsListed(schema::PartitionSchema::GetBucket(partition_key));
 }
 
 bool CachedTable::IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const {
-  return coverage.is_confirmed && coverage.Contains(partition_key) &&
-         FindEntry(partition_key) == nullptr;
+  return coverage.is_confirmed && coverage.Contains(partition_key) && !IsListed(partition_key);
 }
 
 void CachedTable::MarkDropped(Tablet& tablet) {
@@ -186,7 +191,7 @@ void CachedTable::PrefetchTabletsFrom(std::string partition_key, Task on_done) {
   LookUpTablets(std::move(partition_key),
                 [this, on_done = std::move(on_done)](const auto& coverage) mutable {
                   if (!coverage.ok() || coverage->partition_keys.upper.empty() ||
-                      entries_.size() >= context_.options().lookup_tablet_count) {
+                      fetched_tablet_count_ >= context_.options().lookup_tablet_count) {
                     return on_done();
                   }
                   std::string next_key = coverage->partition_keys.upper;
@@ -237,7 +242,10 @@ void CachedTable::StartLookup() {
   request.set_partition_start(start_key);
   request.mutable_range_keys()->set_lower(range_keys.lower);
   request.mutable_range_keys()->set_upper(range_keys.upper);
-  request.set_max_tablet_count(context_.options().lookup_tablet_count);
+  const bool is_sequential = !start_key.empty() && start_key == next_page_key_;
+  request.set_max_tablet_count(static_cast<uint32_t>(std::min<uint64_t>(
+      context_.options().lookup_tablet_count * (is_sequential ? kReadAheadFactor : 1),
+      UINT32_MAX)));
   proto::GetLocationsRequest stale_request = request;
   stale_request.set_allow_stale(true);
   const bool may_ask_follower = MayAskFollower(lookup_waiters_.front().partition_key);
@@ -268,7 +276,7 @@ void CachedTable::StartLookup() {
 // cached but failing, a key outside the known ranges, a new version, and whatever a follower left
 // open.
 bool CachedTable::MayAskFollower(std::string_view partition_key) const {
-  if (lookup_retry_.failure_count > 0 || FindEntry(partition_key) != nullptr) return false;
+  if (lookup_retry_.failure_count > 0 || IsListed(partition_key)) return false;
   if (absl::IsNotFound(master_status_)) return false;
   if (entries_.empty()) return true;
   const std::string_view range_key = GetRangeKey(partition_key);
@@ -319,96 +327,119 @@ void CachedTable::UpdateBucketLayout(const proto::GetLocationsResponse& response
   }
   if (layout.empty() || layout == bucket_layout_) return;
   // The bucket count of a range never changes, so a range with another count was dropped.
-  for (const Entry& entry : entries_) {
-    const schema::KeyRange& partition = entry.tablet->partition;
-    const schema::KeyRange range =
-        schema::PartitionSchema::GetRange(partition.lower, partition.upper);
-    if (!layout.HasBucketCount(range, bucket_layout_.GetBucketCount(range.lower))) {
-      MarkDropped(*entry.tablet);
-    }
-  }
+  RemoveRanges({}, [&](const RangeLocations& cached) {
+    return !layout.HasBucketCount(cached.range(), cached.bucket_count());
+  });
   bucket_layout_ = std::move(layout);
   ++generation_;
 }
 
-LookupCoverage CachedTable::MergeLocations(std::string_view start_key,
-                                           const schema::KeyRange& range_keys,
-                                           const proto::GetLocationsResponse& response) {
-  const auto& locations = response.tablets();
+absl::StatusOr<LookupCoverage> CachedTable::MergeLocations(
+    std::string_view start_key, const schema::KeyRange& range_keys,
+    const proto::GetLocationsResponse& response) {
   LookupCoverage coverage{.partition_keys = {.lower = std::string(start_key)},
                           .range_keys = range_keys};
   if (response.table_version() < location_version_) return coverage;
+  NYALA_ASSIGN_OR_RETURN(const auto locations, rpc::DecodeLocations(response));
   coverage.is_confirmed = response.is_confirmed();
   schema::KeyRange& keys = coverage.partition_keys;
   if (!locations.empty()) {
-    keys.lower = std::min(keys.lower, locations.begin()->partition_start());
-    if (response.has_more()) keys.upper = locations.rbegin()->partition_end();
+    keys.lower =
+        std::min(keys.lower, rpc::ExpandLocation(response, locations.front()).partition_start());
+    if (response.has_more()) {
+      keys.upper = rpc::ExpandLocation(response, locations.back()).partition_end();
+      next_page_key_ =
+          schema::MakePartition(locations.back().bucket + 1, {response.ranges(0).lower()}).lower;
+    }
   }
   if (start_key.empty()) fits_one_page_ = !response.has_more();
   location_version_ = response.table_version();
   UpdateBucketLayout(response);
   context_.ObserveTimestamp(response.table_timestamp());
+  std::vector<uint32_t> server_numbers;
   for (const proto::ServerAddress& server : response.servers()) {
-    servers_.AddServer(server, /*is_from_master=*/true);
+    server_numbers.push_back(
+        server_numbering_.GetNumber(&servers_.AddServer(server, /*is_from_master=*/true)));
   }
 
-  const auto first = std::ranges::partition_point(
-      entries_, [&](const Entry& entry) { return entry.EndsBefore(keys.lower); });
-  const auto last = std::partition_point(first, entries_.end(), [&](const Entry& entry) {
-    return keys.upper.empty() || entry.tablet->partition.lower < keys.upper;
-  });
-  absl::flat_hash_map<TabletId, TabletRef> old_tablets;
-  std::vector<Entry> retained;
-  for (Entry& entry : std::span(first, last)) {
-    if (OverlapsRangeKeys(entry.tablet->partition, range_keys)) {
-      old_tablets[entry.tablet->id] = entry.tablet;
-    } else {
-      retained.push_back(std::move(entry));
-    }
-  }
-  std::vector<Entry> page;
-  page.reserve(locations.size());
-  for (const proto::TabletLocation& location : locations) {
-    const std::string& end = location.partition_end();
-    Entry& entry = page.emplace_back(Entry{ComputePrefix(location.partition_start()),
-                                           end.empty() ? absl::Uint128Max() : ComputePrefix(end)});
-    if (auto node = old_tablets.extract(TabletId(location.tablet_id()))) {
-      entry.tablet = std::move(node.mapped());
-    } else {
-      entry.tablet = std::make_shared<Tablet>(Tablet{
-          .id = TabletId(location.tablet_id()), .partition = {location.partition_start(), end}});
+  // This version is at least as new as the one that listed the cached tablets.
+  RemoveUnlistedRanges(coverage, response);
+  const std::vector<RangeLocationsRef> ranges = AddListedRanges(response);
+  for (const rpc::IndexedLocation& location : locations) {
+    if (ranges[location.range_index]->ApplyLocation(response, location, server_numbers, servers_)) {
       ++generation_;
+      ++fetched_tablet_count_;
     }
-    entry.tablet->ApplyLocation(location, servers_);
   }
-  // This version is at least as new as the one that listed these tablets.
-  for (const auto& [tablet_id, tablet] : old_tablets) MarkDropped(*tablet);
-  if (!retained.empty()) page = MergeEntries(std::move(retained), std::move(page));
-  // The later entries move only if the page changes the number of entries.
-  const auto overwritten_end = page.begin() + std::min(std::ssize(page), last - first);
-  entries_.insert(entries_.erase(std::move(page.begin(), overwritten_end, first), last),
-                  std::make_move_iterator(overwritten_end), std::make_move_iterator(page.end()));
   return coverage;
 }
 
-// A listed range may reach beyond the requested range keys. What it overlaps there was dropped.
-std::vector<CachedTable::Entry> CachedTable::MergeEntries(std::vector<Entry> retained,
-                                                          std::vector<Entry> page) {
-  std::vector<Entry> merged;
-  merged.reserve(retained.size() + page.size());
-  auto next = retained.begin();
-  for (Entry& entry : page) {
-    for (; next != retained.end() && !entry.EndsBefore(next->tablet->partition.lower); ++next) {
-      if (next->EndsBefore(entry.tablet->partition.lower)) {
-        merged.push_back(std::move(*next));
-      } else {
-        MarkDropped(*next->tablet);
-      }
-    }
-    merged.push_back(std::move(entry));
+// Visits only the ranges that overlap `range_keys`.
+void CachedTable::RemoveRanges(const schema::KeyRange& range_keys,
+                               absl::FunctionRef<bool(const RangeLocations&)> is_dropped) {
+  const auto first = std::ranges::partition_point(
+      entries_, [&](const Entry& entry) { return entry.EndsBefore(range_keys.lower); });
+  const auto last = std::partition_point(first, entries_.end(), [&](const Entry& entry) {
+    return range_keys.upper.empty() || entry.locations->range().lower < range_keys.upper;
+  });
+  const auto removed = std::remove_if(first, last, [&](const Entry& entry) {
+    if (!is_dropped(*entry.locations)) return false;
+    entry.locations->MarkDropped();
+    ++generation_;
+    return true;
+  });
+  entries_.erase(removed, last);
+}
+
+// A range is dropped as a whole, so one covered tablet that the page lacks proves that.
+void CachedTable::RemoveUnlistedRanges(const LookupCoverage& coverage,
+                                       const proto::GetLocationsResponse& response) {
+  const schema::KeyRange& keys = coverage.partition_keys;
+  const uint32_t first_bucket = schema::PartitionSchema::GetBucket(keys.lower);
+  const auto& listed = response.ranges();
+  // The next bucket covers each range that a later one does.
+  for (const uint32_t bucket : {first_bucket, first_bucket + 1}) {
+    schema::KeyRange covered = schema::MakePartition(bucket, coverage.range_keys);
+    covered.lower = std::max(covered.lower, keys.lower);
+    if (!keys.upper.empty()) covered.upper = std::min(covered.upper, keys.upper);
+    if (covered.upper <= covered.lower) continue;
+    RemoveRanges(schema::PartitionSchema::GetRange(covered.lower, covered.upper),
+                 [&](const RangeLocations& cached) {
+                   if (bucket >= cached.bucket_count()) return false;
+                   const auto match = std::partition_point(
+                       listed.begin(), listed.end(), [&](const proto::KeyRange& range) {
+                         return range.lower() < cached.range().lower;
+                       });
+                   return match == listed.end() || !IsSameRange(cached, *match);
+                 });
   }
-  std::move(next, retained.end(), std::back_inserter(merged));
-  return merged;
+}
+
+// A listed range may reach beyond the requested range keys. What it overlaps there was dropped.
+std::vector<RangeLocationsRef> CachedTable::AddListedRanges(
+    const proto::GetLocationsResponse& response) {
+  std::vector<RangeLocationsRef> ranges;
+  std::vector<Entry> new_entries;
+  for (const proto::KeyRange& listed : response.ranges()) {
+    const RangeLocationsRef* cached = FindRange(listed.lower());
+    if (cached != nullptr && IsSameRange(**cached, listed)) {
+      ranges.push_back(*cached);
+      continue;
+    }
+    schema::KeyRange range{listed.lower(), listed.upper()};
+    RemoveRanges(range, [](const RangeLocations&) { return true; });
+    ranges.push_back(std::make_shared<RangeLocations>(std::move(range), listed.bucket_count(),
+                                                      server_numbering_));
+    new_entries.push_back(
+        {ComputePrefix(listed.lower()),
+         listed.upper().empty() ? absl::Uint128Max() : ComputePrefix(listed.upper()),
+         ranges.back()});
+  }
+  const auto first_new = entries_.insert(entries_.end(), new_entries.begin(), new_entries.end());
+  std::ranges::inplace_merge(entries_, first_new, [](const Entry& left, const Entry& right) {
+    return left.locations->range().lower < right.locations->range().lower;
+  });
+  return ranges;
 }
 
 }  // namespace nyala::client

@@ -7,9 +7,11 @@
 #include <vector>
 
 #include "absl/container/btree_set.h"
+#include "absl/functional/function_ref.h"
 #include "absl/numeric/int128.h"
 #include "client/core_context.h"
 #include "client/routing/master_client.h"
+#include "client/routing/range_locations.h"
 #include "client/routing/server_directory.h"
 #include "client/routing/tablet.h"
 #include "client/table_handle.h"
@@ -58,8 +60,11 @@ class CachedTable {
   // with generation().
   const schema::BucketLayout& bucket_layout() const { return bucket_layout_; }
 
-  // Null if the tablet is not cached, or is dropped. Valid until the cache changes.
+  // Null if the tablet is not cached, or is dropped. Valid until the next call of any method.
   const TabletRef* FindTablet(std::string_view partition_key) const;
+
+  // Null unless a tablet of the range is cached. Valid until the cache changes.
+  const RangeLocationsRef* FindRange(std::string_view range_key) const;
 
   // Whether `coverage` proves that no range holds `partition_key`.
   bool IsAbsent(std::string_view partition_key, const LookupCoverage& coverage) const;
@@ -78,8 +83,9 @@ class CachedTable {
   void MarkDropped(Tablet& tablet);
 
   // Caches a page that starts at `start_key`, of the ranges that overlap `range_keys`.
-  LookupCoverage MergeLocations(std::string_view start_key, const schema::KeyRange& range_keys,
-                                const proto::GetLocationsResponse& response);
+  absl::StatusOr<LookupCoverage> MergeLocations(std::string_view start_key,
+                                                const schema::KeyRange& range_keys,
+                                                const proto::GetLocationsResponse& response);
 
   // Rises whenever FindTablet() may give another result.
   uint64_t generation() const { return generation_; }
@@ -88,15 +94,15 @@ class CachedTable {
   std::string DescribeMasterDelay() const;
 
  private:
-  // The prefixes of the partition's bounds decide most searches without reading the tablet.
+  // The prefixes of the range's bounds decide most searches without reading the range.
   struct Entry {
-    bool EndsBefore(std::string_view partition_key) const {
-      return !tablet->partition.upper.empty() && tablet->partition.upper <= partition_key;
+    bool EndsBefore(std::string_view range_key) const {
+      return !locations->range().upper.empty() && locations->range().upper <= range_key;
     }
 
     absl::uint128 start_prefix;
     absl::uint128 end_prefix;
-    TabletRef tablet;
+    RangeLocationsRef locations;
   };
 
   struct LookupWaiter {
@@ -104,10 +110,14 @@ class CachedTable {
     ResultCallback<LookupCoverage> on_done;
   };
 
-  const TabletRef* FindEntry(std::string_view partition_key) const;
+  bool IsListed(std::string_view partition_key) const;
   schema::KeyRange ChooseRangeKeys(std::string_view partition_key) const;
   void PrefetchTabletsFrom(std::string partition_key, Task on_done);
-  std::vector<Entry> MergeEntries(std::vector<Entry> retained, std::vector<Entry> page);
+  void RemoveRanges(const schema::KeyRange& range_keys,
+                    absl::FunctionRef<bool(const RangeLocations&)> is_dropped);
+  void RemoveUnlistedRanges(const LookupCoverage& coverage,
+                            const proto::GetLocationsResponse& response);
+  std::vector<RangeLocationsRef> AddListedRanges(const proto::GetLocationsResponse& response);
   void UpdateBucketLayout(const proto::GetLocationsResponse& response);
   void StartRefresh();
   void RefreshLocationsFrom(const std::string& partition_key);
@@ -125,7 +135,10 @@ class CachedTable {
   TableDescriptionRef description_;
   absl::Status master_status_;  // Of the last lookup or refresh.
 
-  std::vector<Entry> entries_;     // Disjoint, in partition key order.
+  ServerNumbering server_numbering_;
+  std::vector<Entry> entries_;  // Disjoint, in range key order.
+  size_t fetched_tablet_count_ = 0;
+  std::string next_page_key_;      // Of the bucket that follows the last page.
   uint64_t location_version_ = 0;  // The highest table version in any lookup.
   schema::BucketLayout bucket_layout_;
   uint64_t generation_ = 0;

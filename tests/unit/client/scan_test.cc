@@ -37,6 +37,15 @@ TEST_F(ScanTest, CoversEarlierWritesOfOtherClientsAndRepeats) {
   EXPECT_EQ(reader().ScanSorted().value(), MakePairs(0, kRowCount, 2));
 }
 
+TEST_F(ScanTest, WindowSmallerThanTheTableGivesTheSameRows) {
+  TestClient& narrow =
+      OpenOtherClient({.scan_page_bytes = 4 * kKiB, .scan_window_tablet_count = 2});
+  const Pairs expected = MakePairs(0, kRowCount, 1);
+  EXPECT_EQ(narrow.ScanSorted().value(), expected);
+  EXPECT_EQ(narrow.ScanSorted({.replicas = ScanReplicas::kFollower}).value(), expected);
+  EXPECT_EQ(narrow.ReadPairs(*narrow.OpenScan({.is_ordered = true}).value()).value(), expected);
+}
+
 TEST_F(ScanTest, StopsFetchingWhileNothingIsRead) {
   const auto scan = reader().OpenScan().value();
   world().RunFor(5s);

@@ -114,7 +114,8 @@ void SimulatedClusterFixture::StartServers() {
                                              .master_addresses = master_addresses_,
                                              .repair_delay = kRepairDelay,
                                              .degraded_drain_delay = kDrainDelay,
-                                             .batch_tablet_count = 50});
+                                             .batch_tablet_count = 50,
+                                             .max_location_page_size = 50});
     });
   }
   for (int index = 0; index < tserver_count_; ++index) {

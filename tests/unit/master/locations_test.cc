@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "rpc/location_page.h"
 #include "schema/partition_schema.h"
 #include "unit/master/model/cluster_model.h"
 
@@ -48,12 +49,12 @@ TEST_P(LocationsTest, PagesAgreeWithThePartitionSchemaForAnyInterval) {
       request.set_partition_end(end);
       std::vector<schema::KeyRange> actual;
       for (bool has_more = true; has_more;) {
-        proto::GetLocationsResponse response;
-        ASSERT_TRUE(response.ParseFromString(ListLocations(model.catalog, model.view,
-                                                           model.catalog.GetTable(table_id),
-                                                           request, 2, /*is_confirmed=*/true)
-                                                 .SerializeAsString()));
-        for (const proto::TabletLocation& location : response.tablets()) {
+        const proto::GetLocationsResponse response =
+            ListLocations(model.catalog, model.view, model.catalog.GetTable(table_id), request, 2,
+                          /*is_confirmed=*/true);
+        const auto locations = rpc::DecodeLocations(response);
+        for (const rpc::IndexedLocation& indexed : locations.value()) {
+          const proto::TabletLocation location = rpc::ExpandLocation(response, indexed);
           actual.push_back({location.partition_start(), location.partition_end()});
           request.set_partition_start(location.partition_end());
           EXPECT_EQ(location.leader_id(), location.voter_ids(0));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "rpc/location_page.h"
 
 namespace nyala::master {
 namespace {
@@ -126,7 +127,10 @@ std::vector<proto::TabletLocation> TestCluster::ListLocations(const proto::Table
     const auto response =
         CallLeader<proto::GetLocationsResponse>(proto::METHOD_GET_LOCATIONS, request);
     NYALA_CHECK(response.ok(), response.status().ToString());
-    locations.insert(locations.end(), response->tablets().begin(), response->tablets().end());
+    const auto page = rpc::DecodeLocations(*response);
+    for (const rpc::IndexedLocation& location : page.value()) {
+      locations.push_back(rpc::ExpandLocation(*response, location));
+    }
     if (!response->has_more()) return locations;
     request.set_partition_start(locations.back().partition_end());
   }

@@ -133,10 +133,8 @@ void MeasureLookups(ClusterModel& model, const Table& table) {
   StepTimer timer("encode a page of locations");
   for (int count = 0; count < 200; ++count) {
     proto::GetLocationsRequest request;
-    std::string end;
-    GetPartitionBounds(table.info,
-                       table.slots.GetPartition(model.random.GenerateBelow(kBucketCount / 2)),
-                       *request.mutable_partition_start(), end);
+    const auto bucket = static_cast<uint32_t>(model.random.GenerateBelow(kBucketCount / 2));
+    request.set_partition_start(schema::MakePartition(bucket, {}).lower);
     timer.RunStep([&] {
       ListLocations(model.catalog, model.view, table, request, model.options.batch_tablet_count,
                     /*is_confirmed=*/true)

@@ -1,0 +1,58 @@
+// The tablets that a scan reads, at 8 bytes each. See journal/location-cache.md.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "client/routing/range_locations.h"
+
+namespace nyala::client {
+
+class ScanTablets {
+ public:
+  ScanTablets() = default;
+  // A scan of more than `window_size` tablets keeps at most twice as many of them unpacked.
+  explicit ScanTablets(size_t window_size) : window_size_(window_size) {}
+
+  void AddTablet(const RangeLocationsRef& range, uint32_t bucket);
+
+  size_t size() const { return slots_.size(); }
+  bool empty() const { return slots_.empty(); }
+
+  // The result is dropped if the tablet's range has been replaced since AddTablet().
+  TabletRef GetTablet(size_t index);
+  TabletId GetTabletId(size_t index) const;
+  schema::KeyRange GetPartition(size_t index) const;
+
+  // Makes GetIndexByLeader() list the tablets of each leader together, so that a window of calls
+  // fills few requests. Does nothing if one window holds all tablets.
+  void GroupByLeader();
+  size_t GetIndexByLeader(size_t rank) const {
+    return indexes_by_leader_.empty() ? rank : indexes_by_leader_[rank];
+  }
+
+  // The number of calls that may start. A full window reopens with a quarter of it free.
+  size_t GetWindowRoom(size_t open_call_count) const {
+    if (size() <= window_size_) return SIZE_MAX;
+    return open_call_count <= window_size_ - window_size_ / 4 ? window_size_ - open_call_count : 0;
+  }
+
+ private:
+  struct Range {
+    RangeLocationsRef locations;
+    uint64_t generation = 0;
+  };
+
+  struct Slot {
+    uint32_t range_index = 0;
+    uint32_t bucket = 0;
+  };
+
+  size_t window_size_ = 0;
+  size_t unpacked_count_ = 0;  // Since idle tablets were last packed.
+  std::vector<Range> ranges_;
+  std::vector<Slot> slots_;
+  std::vector<uint32_t> indexes_by_leader_;
+};
+
+}  // namespace nyala::client
