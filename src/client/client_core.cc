@@ -69,7 +69,8 @@ struct ClientCore::Components {
   ScanDispatcher pages{context, servers};
   WriteDispatcher batches{context, servers};
   WriteTracker tracker{context};
-  const ScanServices scan_services{context, timestamps, pages};
+  BulkSender bulk_sender{context, servers};
+  const ScanServices scan_services{context, timestamps, pages, bulk_sender};
   const WriteServices write_services{context, batches, timestamps, tracker};
   std::map<TableId, TableWriter> writers;
 };
@@ -178,8 +179,8 @@ void ClientCore::CreateScanTokens(const TableHandle& table, ScanOptions options,
     return core.Defer(std::move(on_done))(absl::InvalidArgumentError(
         "a scan with groups, aggregates or sort keys cannot be split into tokens"));
   }
-  PlanScan(core.context, core.timestamps, core.GetTable(table),
-           {.options = options, .confirms_schema = true}, core.ComputeDeadline(options.timeout),
+  PlanScan(core.scan_services, core.GetTable(table), {.options = options, .confirms_schema = true},
+           core.ComputeDeadline(options.timeout),
            [&core, options, on_done = core.Defer(std::move(on_done))](auto plan) mutable {
              if (!plan.ok()) return on_done(plan.status());
              on_done(MakeScanTokens(core.context.cluster_id(), options, *std::move(plan)));

@@ -47,8 +47,9 @@ struct CoreOptions {
   uint64_t scan_page_bytes = 4 * kMiB;     // Of one scan request.
   uint64_t scan_buffer_bytes = 64 * kMiB;  // Of one scan's requested and unread pages.
   uint32_t scan_request_tablet_count = 256;
-  uint32_t scan_window_tablet_count = 65'536;  // Of one scan's calls in progress.
-  uint64_t query_merge_bytes = 512 * kMiB;     // Of the groups that one query holds at a time.
+  // Of one scan's calls in progress. A scan of more tablets starts with bulk requests.
+  uint32_t scan_window_tablet_count = 32'768;
+  uint64_t query_merge_bytes = 512 * kMiB;  // Of the groups that one query holds at a time.
 };
 
 }  // namespace nyala::client

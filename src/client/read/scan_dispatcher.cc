@@ -7,17 +7,11 @@
 #include "base/checksum.h"
 
 namespace nyala::client {
-
-// All scans together ask one server for no more bytes at a time than one scan may.
-ScanDispatcher::ScanDispatcher(CoreContext& context, ServerDirectory& servers)
-    : TabletDispatcher(context, servers,
-                       {.request_bytes = context.options().scan_page_bytes,
-                        .request_call_count = context.options().scan_request_tablet_count,
-                        .server_bytes = context.options().scan_buffer_bytes}) {}
+namespace {
 
 // A large specification goes to each server once, and again with every retry.
-void ScanDispatcher::AddSpecification(const Request& request, ScanParameters& parameters,
-                                      proto::ScanRequest& message) {
+void AddSpecification(const Server& server, bool is_retry, ScanParameters& parameters,
+                      proto::ScanRequest& message) {
   constexpr size_t kMinCachedSpecBytes = 16 * kKiB;
   if (parameters.encoded_spec.size() + parameters.encoded_query.size() >= kMinCachedSpecBytes) {
     if (parameters.spec_id == 0) {
@@ -29,29 +23,44 @@ void ScanDispatcher::AddSpecification(const Request& request, ScanParameters& pa
       }
     }
     message.set_spec_id(parameters.spec_id);
-    const bool has_retry = std::ranges::any_of(
-        request.calls, [](const TabletCallRef& call) { return call->last_server != nullptr; });
-    if (!parameters.servers_with_spec.insert(request.destination.server).second && !has_retry)
-      return;
+    if (!parameters.servers_with_spec.insert(&server).second && !is_retry) return;
   }
   message.set_scan_spec(parameters.encoded_spec);
   message.set_query_spec(parameters.encoded_query);
 }
 
-void ScanDispatcher::SendRequest(const RequestRef& request) {
-  ScanParameters& parameters = *static_cast<const PageCall&>(*request->calls[0]).parameters;
+}  // namespace
+
+proto::ScanRequest MakeScanRequest(ScanParameters& parameters, const Server& server,
+                                   uint64_t byte_count, bool is_retry) {
   proto::ScanRequest message;
   message.set_timestamp(parameters.timestamp);
   message.set_planning_timestamp(parameters.planning_timestamp);
   message.set_is_timestamp_from_user(parameters.is_timestamp_from_user);
   message.set_schema_version(parameters.schema_version);
-  AddSpecification(*request, parameters, message);
+  AddSpecification(server, is_retry, parameters, message);
   message.set_ordered(parameters.is_ordered);
   message.set_merges_batches(parameters.merges_batches);
   // The larger a partial result may grow, the fewer times each group is sent.
-  message.set_max_bytes(parameters.is_reduction && request->byte_count != 0
+  message.set_max_bytes(parameters.is_reduction && byte_count != 0
                             ? std::numeric_limits<uint64_t>::max()
-                            : request->byte_count);
+                            : byte_count);
+  return message;
+}
+
+// All scans together ask one server for no more bytes at a time than one scan may.
+ScanDispatcher::ScanDispatcher(CoreContext& context, ServerDirectory& servers)
+    : TabletDispatcher(context, servers,
+                       {.request_bytes = context.options().scan_page_bytes,
+                        .request_call_count = context.options().scan_request_tablet_count,
+                        .server_bytes = context.options().scan_buffer_bytes}) {}
+
+void ScanDispatcher::SendRequest(const RequestRef& request) {
+  ScanParameters& parameters = *static_cast<const PageCall&>(*request->calls[0]).parameters;
+  const bool has_retry = std::ranges::any_of(
+      request->calls, [](const TabletCallRef& call) { return call->last_server != nullptr; });
+  proto::ScanRequest message =
+      MakeScanRequest(parameters, *request->destination.server, request->byte_count, has_retry);
   for (const TabletCallRef& call : request->calls) {
     proto::ScanRequest::TabletScan& scan = *message.add_scans();
     scan.set_tablet_id(call->tablet->id.value());

@@ -31,6 +31,10 @@ struct ScanParameters {
   absl::flat_hash_set<const Server*> servers_with_spec;
 };
 
+// Returns a request for up to `byte_count` bytes, without its header and tablets.
+proto::ScanRequest MakeScanRequest(ScanParameters& parameters, const Server& server,
+                                   uint64_t byte_count, bool is_retry);
+
 // `byte_count` is the size of the page that it asks for.
 struct PageCall : TabletCall {
   using TabletCall::TabletCall;
@@ -51,8 +55,6 @@ class ScanDispatcher : public TabletDispatcher {
 
  private:
   void SendRequest(const RequestRef& request) override;
-  static void AddSpecification(const Request& request, ScanParameters& parameters,
-                               proto::ScanRequest& message);
   void HandleResult(Request& request, const proto::ScanResponse::TabletResult& result,
                     const SharedBuffer& encoded_rows);
 

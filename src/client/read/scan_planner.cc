@@ -1,8 +1,10 @@
 #include "client/read/scan_planner.h"
 
+#include <deque>
 #include <limits>
 
 #include "absl/strings/str_cat.h"
+#include "base/callback_guard.h"
 #include "client/read/snapshot_validation.h"
 #include "client/rows/value_format.h"
 
@@ -12,18 +14,30 @@ namespace {
 using schema::KeyRange;
 using schema::PartitionSchema;
 
+// Bounds the responses that wait in the sockets.
+constexpr size_t kMaxBulkRequestCount = 1024;
+
 bool RangesOverlap(const KeyRange& left, const KeyRange& right) {
   return (left.upper.empty() || right.lower < left.upper) &&
          (right.upper.empty() || left.lower < right.upper);
 }
 
+// The buckets from the first to before the second overlap `partition_keys`.
+std::pair<uint32_t, uint32_t> GetBucketInterval(const KeyRange& partition_keys) {
+  const std::string& upper = partition_keys.upper;
+  const bool ends_inside_bucket = upper.size() > schema::kBucketBytes;
+  return {PartitionSchema::GetBucket(partition_keys.lower),
+          upper.empty() ? UINT32_MAX
+                        : PartitionSchema::GetBucket(upper) + (ends_inside_bucket ? 1 : 0)};
+}
+
 // Its timer owns it. Whatever shows the cache to be stale starts a new round.
 class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
  public:
-  ScanPlanner(CoreContext& context, TimestampDispatcher& timestamps, CachedTable& table,
-              ScanQuery query, MonotonicTime deadline, ResultCallback<ScanPlan> on_done)
-      : context_(context),
-        timestamps_(timestamps),
+  ScanPlanner(const ScanServices& services, CachedTable& table, ScanQuery query,
+              MonotonicTime deadline, ResultCallback<ScanPlan> on_done)
+      : services_(services),
+        context_(services.context),
         table_(table),
         query_(std::move(query)),
         deadline_(deadline),
@@ -48,13 +62,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     void OnFailure(const CallFailure& failure) override { planner->HandleFailure(failure); }
     void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
       ScanPlanner& owner = *std::exchange(planner, nullptr);
-      Timestamp& planning_timestamp = owner.plan_.planning_timestamp;
-      planning_timestamp = std::max(planning_timestamp, result.min_snapshot_timestamp());
-      owner.common_fence_ = std::min(owner.common_fence_, result.fenced_timestamp());
-      if (is_for_followers) {
-        owner.plan_.fences[tablet_index] = {result.fenced_timestamp(), result.fence_entry().index(),
-                                            result.fence_entry().timestamp()};
-      }
+      owner.RecordConfirmation(tablet_index, result);
       owner.RemoveCall(call_index);
       owner.DispatchCalls();
     }
@@ -80,6 +88,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     if (query_.options.replicas != ScanReplicas::kLeader) plan_.fences.resize(plan_.tablets.size());
     plan_.tablets.GroupByLeader();
     dispatched_count_ = 0;
+    bulk_guard_.emplace();
     DispatchCalls();
   }
 
@@ -89,13 +98,69 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     calls_.pop_back();
   }
 
+  void RecordConfirmation(size_t index, const proto::GetTimestampResponse::TabletResult& result) {
+    plan_.planning_timestamp = std::max(plan_.planning_timestamp, result.min_snapshot_timestamp());
+    common_fence_ = std::min(common_fence_, result.fenced_timestamp());
+    if (plan_.fences.empty()) return;
+    plan_.fences[index] = {result.fenced_timestamp(), result.fence_entry().index(),
+                           result.fence_entry().timestamp()};
+  }
+
   void DispatchCalls() {
-    for (size_t room = plan_.tablets.GetWindowRoom(calls_.size());
-         room > 0 && dispatched_count_ < plan_.tablets.size(); --room) {
-      const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_++);
-      timestamps_.Dispatch(calls_.emplace_back(std::make_shared<Call>(*this, index)));
+    while (dispatched_count_ < plan_.tablets.size() && bulk_request_count_ < kMaxBulkRequestCount) {
+      const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_);
+      if (Server* leader =
+              plan_.tablets.ExceedsWindow() ? plan_.tablets.FindHealthyLeader(index) : nullptr) {
+        SendBulkRequest(*leader);
+      } else {
+        queued_indexes_.push_back(index);
+        ++dispatched_count_;
+      }
     }
-    if (calls_.empty()) FixTimestamp();
+    for (size_t room = plan_.tablets.GetWindowRoom(calls_.size());
+         room > 0 && !queued_indexes_.empty(); --room) {
+      services_.timestamps.Dispatch(
+          calls_.emplace_back(std::make_shared<Call>(*this, queued_indexes_.front())));
+      queued_indexes_.pop_front();
+    }
+    if (calls_.empty() && bulk_request_count_ == 0) FixTimestamp();
+  }
+
+  // Takes the next tablets for as long as `leader` leads them.
+  void SendBulkRequest(Server& leader) {
+    proto::GetTimestampRequest message;
+    message.set_is_for_followers(!plan_.fences.empty());
+    std::vector<std::optional<uint32_t>> indexes;  // Unset once the tablet has answered.
+    while (dispatched_count_ < plan_.tablets.size() &&
+           indexes.size() < context_.options().request_tablet_count) {
+      const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_);
+      if (plan_.tablets.FindHealthyLeader(index) != &leader) break;
+      message.add_tablet_ids(plan_.tablets.GetTabletId(index).value());
+      indexes.emplace_back(index);
+      ++dispatched_count_;
+    }
+    ++bulk_request_count_;
+    services_.bulk_sender.SendRequest<proto::GetTimestampResponse>(
+        leader, proto::METHOD_GET_TIMESTAMP, rpc::Lane::kBackground, message,
+        bulk_guard_->Wrap([this, indexes = std::move(indexes)](const auto& reply) mutable {
+          HandleBulkReply(indexes, reply);
+        }));
+  }
+
+  void HandleBulkReply(std::vector<std::optional<uint32_t>>& indexes,
+                       const rpc::Reply<proto::GetTimestampResponse>& reply) {
+    for (const auto& result : reply.message.results()) {
+      if (result.has_error() || result.tablet_index() >= indexes.size()) continue;
+      if (const auto index = std::exchange(indexes[result.tablet_index()], std::nullopt)) {
+        RecordConfirmation(*index, result);
+      }
+    }
+    if (!reply.is_last) return;
+    for (const std::optional<uint32_t> index : indexes) {
+      if (index) queued_indexes_.push_back(*index);
+    }
+    --bulk_request_count_;
+    DispatchCalls();
   }
 
   bool MayMatchRange(const KeyRange& range) const {
@@ -110,6 +175,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::optional<std::string> CollectTablets() {
     const std::vector<KeyRange>& ranges = plan_.table->ranges;
     const size_t first_index = std::exchange(resumed_range_index_, 0);
+    const auto [first_bucket, end_bucket] =
+        GetBucketInterval(query_.token ? query_.token->partition : KeyRange());
     plan_.tablets = ScanTablets(context_.options().scan_window_tablet_count);
     for (size_t index = first_index; index < ranges.size(); ++index) {
       const KeyRange& range = ranges[index];
@@ -119,11 +186,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       const RangeLocationsRef* cached = table_.FindRange(range.lower);
       const bool is_cached = cached != nullptr && (*cached)->range() == range &&
                              (*cached)->bucket_count() == bucket_count;
-      const uint32_t first_bucket =
-          query_.token ? PartitionSchema::GetBucket(query_.token->partition.lower) : 0;
-      const uint32_t end_bucket =
-          query_.token ? std::min(first_bucket + 1, bucket_count) : bucket_count;
-      for (uint32_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
+      for (uint32_t bucket = first_bucket; bucket < std::min(end_bucket, bucket_count); ++bucket) {
         if (!pruner_->MayMatchBucket(bucket, bucket_count)) continue;
         if (!is_cached || !(*cached)->IsUsable(bucket)) {
           resumed_range_index_ = index;
@@ -233,11 +296,15 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   }
 
   void HandleTimeout() {
-    Finish(query_.MakeTimeoutError(calls_.empty() ? table_.DescribeMasterDelay()
-                                                  : calls_.front()->DescribeDelay()));
+    if (!calls_.empty()) return Finish(query_.MakeTimeoutError(calls_.front()->DescribeDelay()));
+    Finish(query_.MakeTimeoutError(bulk_request_count_ != 0 ? DescribeBulkDelay(bulk_request_count_)
+                                                            : table_.DescribeMasterDelay()));
   }
 
   void AbandonCalls() {
+    bulk_guard_.reset();
+    bulk_request_count_ = 0;
+    queued_indexes_.clear();
     for (const std::shared_ptr<Call>& call : std::exchange(calls_, {})) call->planner = nullptr;
   }
 
@@ -248,8 +315,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
     context_.scheduler().CancelTimer(timer_);
   }
 
+  const ScanServices services_;
   CoreContext& context_;
-  TimestampDispatcher& timestamps_;
   CachedTable& table_;
   ScanQuery query_;
   const MonotonicTime deadline_;
@@ -262,15 +329,17 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::optional<schema::PartitionPruner> pruner_;
   std::vector<std::shared_ptr<Call>> calls_;  // Those without an answer.
   size_t dispatched_count_ = 0;
+  std::deque<size_t> queued_indexes_;  // Of the tablets that wait for room in the window.
+  size_t bulk_request_count_ = 0;
+  std::optional<CallbackGuard> bulk_guard_;
   Timestamp common_fence_ = 0;  // The lowest of the tablets that have answered.
 };
 
 }  // namespace
 
-void PlanScan(CoreContext& context, TimestampDispatcher& timestamps, CachedTable& table,
-              ScanQuery query, MonotonicTime deadline, ResultCallback<ScanPlan> on_done) {
-  std::make_shared<ScanPlanner>(context, timestamps, table, std::move(query), deadline,
-                                std::move(on_done))
+void PlanScan(const ScanServices& services, CachedTable& table, ScanQuery query,
+              MonotonicTime deadline, ResultCallback<ScanPlan> on_done) {
+  std::make_shared<ScanPlanner>(services, table, std::move(query), deadline, std::move(on_done))
       ->Start();
 }
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "client/read/scan_plan.h"
+#include "client/read/scan_services.h"
 #include "client/routing/cached_table.h"
-#include "client/routing/timestamp_dispatcher.h"
 
 namespace nyala::client {
 
@@ -13,7 +13,7 @@ namespace nyala::client {
 //    fixed, that no range holds those keys;
 //  - no range that could hold matching rows was dropped after the timestamp.
 // So a scan whose keys are all in cached tablets needs no master.
-void PlanScan(CoreContext& context, TimestampDispatcher& timestamps, CachedTable& table,
-              ScanQuery query, MonotonicTime deadline, ResultCallback<ScanPlan> on_done);
+void PlanScan(const ScanServices& services, CachedTable& table, ScanQuery query,
+              MonotonicTime deadline, ResultCallback<ScanPlan> on_done);
 
 }  // namespace nyala::client

@@ -14,7 +14,7 @@ void ScanTablets::AddTablet(const RangeLocationsRef& range, uint32_t bucket) {
 }
 
 TabletRef ScanTablets::GetTablet(size_t index) {
-  if (size() > window_size_ && ++unpacked_count_ >= window_size_) {
+  if (ExceedsWindow() && ++unpacked_count_ >= window_size_) {
     unpacked_count_ = 0;
     for (const Range& range : ranges_) range.locations->PackIdleTablets();
   }
@@ -25,6 +25,14 @@ TabletRef ScanTablets::GetTablet(size_t index) {
     tablet->is_dropped = true;
   }
   return tablet;
+}
+
+Server* ScanTablets::FindHealthyLeader(size_t index) const {
+  const auto& [locations, generation] = ranges_[slots_[index].range_index];
+  const uint32_t bucket = slots_[index].bucket;
+  if (generation != locations->generation() || !locations->IsUsable(bucket)) return nullptr;
+  Server* leader = locations->GetLeader(bucket);
+  return IsHealthy(leader) ? leader : nullptr;
 }
 
 TabletId ScanTablets::GetTabletId(size_t index) const {
@@ -38,7 +46,7 @@ schema::KeyRange ScanTablets::GetPartition(size_t index) const {
 
 // A counting sort.
 void ScanTablets::GroupByLeader() {
-  if (size() <= window_size_) return;
+  if (!ExceedsWindow()) return;
   const auto get_leader_number = [&](Slot slot) {
     return ranges_[slot.range_index].locations->GetLeaderNumber(slot.bucket);
   };

@@ -19,13 +19,18 @@ class ScanTablets {
   size_t size() const { return slots_.size(); }
   bool empty() const { return slots_.empty(); }
 
+  bool ExceedsWindow() const { return size() > window_size_; }
+
+  // Null unless the tablet is current, and its cached leader is healthy.
+  Server* FindHealthyLeader(size_t index) const;
+
   // The result is dropped if the tablet's range has been replaced since AddTablet().
   TabletRef GetTablet(size_t index);
   TabletId GetTabletId(size_t index) const;
   schema::KeyRange GetPartition(size_t index) const;
 
-  // Makes GetIndexByLeader() list the tablets of each leader together, so that a window of calls
-  // fills few requests. Does nothing if one window holds all tablets.
+  // Makes GetIndexByLeader() list the tablets of each leader together. Does nothing unless
+  // ExceedsWindow().
   void GroupByLeader();
   size_t GetIndexByLeader(size_t rank) const {
     return indexes_by_leader_.empty() ? rank : indexes_by_leader_[rank];
@@ -33,7 +38,7 @@ class ScanTablets {
 
   // The number of calls that may start. A full window reopens with a quarter of it free.
   size_t GetWindowRoom(size_t open_call_count) const {
-    if (size() <= window_size_) return SIZE_MAX;
+    if (!ExceedsWindow()) return SIZE_MAX;
     return open_call_count <= window_size_ - window_size_ / 4 ? window_size_ - open_call_count : 0;
   }
 

@@ -1,10 +1,12 @@
 #include "client/read/table_scan.h"
 
 #include <algorithm>
+#include <deque>
 #include <limits>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
+#include "base/callback_guard.h"
 #include "client/read/page_buffer.h"
 #include "client/read/scan_planner.h"
 #include "client/rows/value_format.h"
@@ -40,7 +42,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   ~TableScan() override { AbandonCalls(); }
 
   void Plan() {
-    PlanScan(services_.context, services_.timestamps, table_, query_, open_deadline_,
+    PlanScan(services_, table_, query_, open_deadline_,
              [self = shared_from_this()](absl::StatusOr<ScanPlan> plan) {
                plan.ok() ? self->StartReading(*std::move(plan)) : self->Fail(plan.status());
              });
@@ -75,6 +77,9 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     const PageRequest request;
   };
 
+  // The first pages in one bulk request. Each is unset once it has been read.
+  using BulkPages = std::vector<std::optional<PageRequest>>;
+
   struct TabletProgress {
     std::string start_key;
     std::shared_ptr<Call> call;
@@ -85,6 +90,10 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     plan_ = std::move(plan);
     if (query_.options.is_ordered && plan_.tablets.size() > 1) {
       if (const absl::Status status = AddKeyColumns(plan_); !status.ok()) return Fail(status);
+    }
+    if (plan_.tablets.ExceedsWindow() && plan_.fences.empty() &&
+        !query_.options.IsOrderedWithinTablets()) {
+      bulk_guard_.emplace();
     }
     buffer_ = CreateBuffer();
     SetParameters(*plan_.table->schema);
@@ -152,12 +161,89 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
   void RequestPages() {
-    for (size_t room = plan_.tablets.GetWindowRoom(open_page_count_); room > 0; --room) {
-      const std::optional<PageRequest> request = buffer_->TakeRequest();
-      if (!request) return;
-      ++open_page_count_;
-      RequestPage(*request);
+    BulkPages pages;
+    Server* previous_leader = nullptr;
+    while (const std::optional<PageRequest> request = buffer_->TakeRequest()) {
+      Server* leader = bulk_guard_ && !tablets_.contains(request->tablet_index)
+                           ? plan_.tablets.FindHealthyLeader(GetPlanIndex(*request))
+                           : nullptr;
+      if (leader == nullptr) {
+        queued_requests_.push_back(*request);
+        continue;
+      }
+      if (previous_leader != nullptr &&
+          (leader != previous_leader ||
+           pages.size() == services_.context.options().request_tablet_count)) {
+        SendBulkRequest(*previous_leader, std::exchange(pages, {}));
+      }
+      previous_leader = leader;
+      pages.push_back(request);
     }
+    if (previous_leader != nullptr) SendBulkRequest(*previous_leader, std::move(pages));
+    for (size_t room = plan_.tablets.GetWindowRoom(open_page_count_);
+         room > 0 && !queued_requests_.empty(); --room) {
+      ++open_page_count_;
+      RequestPage(queued_requests_.front());
+      queued_requests_.pop_front();
+    }
+  }
+
+  void SendBulkRequest(Server& leader, BulkPages pages) {
+    const uint64_t byte_count = std::min(pages.size() * pages.front()->byte_count,
+                                         services_.context.options().scan_page_bytes);
+    proto::ScanRequest message =
+        MakeScanRequest(*parameters_, leader, byte_count, /*is_retry=*/false);
+    std::vector<TabletId> tablet_ids(pages.size());  // A loop of its own overlaps the cache misses.
+    std::ranges::transform(pages, tablet_ids.begin(), [&](const auto& page) {
+      return plan_.tablets.GetTabletId(GetPlanIndex(*page));
+    });
+    for (const TabletId tablet_id : tablet_ids)
+      message.add_scans()->set_tablet_id(tablet_id.value());
+    ++bulk_request_count_;
+    services_.bulk_sender.SendRequest<proto::ScanResponse>(
+        leader, proto::METHOD_SCAN, rpc::Lane::kBackground, message,
+        bulk_guard_->Wrap([this, pages = std::move(pages)](const auto& reply) mutable {
+          shared_from_this()->HandleBulkReply(pages, reply);
+        }));
+  }
+
+  void HandleBulkReply(BulkPages& pages, const rpc::Reply<proto::ScanResponse>& reply) {
+    ByteReader reader(reply.attachment.view());
+    bool has_read_page = false;
+    for (const auto& result : reply.message.results()) {
+      has_read_page |= AcceptBulkResult(
+          pages, result, reply.attachment.Slice(reader.ReadBytes(result.batch_size())));
+    }
+    if (reply.is_last) {
+      --bulk_request_count_;
+      for (const std::optional<PageRequest>& page : pages) {
+        if (page) queued_requests_.push_back(*page);
+      }
+    }
+    has_read_page ? ContinueAfterPages() : RequestPages();
+  }
+
+  // The rows cannot be divided among their tablets, so all of the pages take them, or none.
+  bool AcceptBulkResult(BulkPages& pages, const proto::ScanResponse::TabletResult& result,
+                        const SharedBuffer& encoded_rows) {
+    const auto is_open = [&](uint32_t index) { return index < pages.size() && pages[index]; };
+    if (result.has_error() || !is_open(result.scan_index()) ||
+        !std::ranges::all_of(result.merged_scan_indexes(), is_open)) {
+      return false;
+    }
+    absl::StatusOr<ColumnBatch> rows = result.batch_size() == 0
+                                           ? ColumnBatch()
+                                           : ColumnBatch::Decode(encoded_rows, plan_.page_types);
+    if (!rows.ok()) return false;
+    const PageRequest first_page = *std::exchange(pages[result.scan_index()], std::nullopt);
+    buffer_->AddPage(first_page, *std::move(rows), result.has_more());
+    if (result.has_more()) tablets_[first_page.tablet_index].start_key = result.resume_key();
+    for (const uint32_t index : result.merged_scan_indexes()) {
+      if (const auto page = std::exchange(pages[index], std::nullopt)) {
+        buffer_->AddPage(*page, {}, /*has_more=*/false);
+      }
+    }
+    return true;
   }
 
   void RequestPage(const PageRequest& request) {
@@ -182,9 +268,10 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
                   std::optional<std::string> resume_key) {
     TabletProgress& progress = tablets_[request.tablet_index];
     progress.call.reset();
-    query_.clock_refusal = absl::OkStatus();
-    CancelTimer();
-    if (request.byte_count == 0) return ReportOpen();
+    if (request.byte_count == 0) {
+      RecordProgress();
+      return ReportOpen();
+    }
     buffer_->AddPage(request, std::move(rows), resume_key.has_value());
     if (resume_key) {
       progress.start_key = *std::move(resume_key);
@@ -192,6 +279,16 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
       tablets_.erase(request.tablet_index);
     }
     --open_page_count_;
+    ContinueAfterPages();
+  }
+
+  void RecordProgress() {
+    query_.clock_refusal = absl::OkStatus();
+    CancelTimer();
+  }
+
+  void ContinueAfterPages() {
+    RecordProgress();
     RequestPages();
     if (on_open_) return ReportOpen();
     if (on_read_) ServeRead();
@@ -279,15 +376,20 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
 
   void StartTimer(MonotonicTime deadline) {
     timer_ = scheduler_.ScheduleTimer(deadline, [self = shared_from_this()] {
-      const Call* waiting = nullptr;
-      for (const auto& [index, progress] : self->tablets_) {
-        if (progress.call && (waiting == nullptr || index < waiting->request.tablet_index)) {
-          waiting = progress.call.get();
-        }
-      }
-      self->Fail(self->query_.MakeTimeoutError(
-          waiting != nullptr ? waiting->DescribeDelay() : self->table_.DescribeMasterDelay()));
+      self->Fail(self->query_.MakeTimeoutError(self->DescribeDelay()));
     });
+  }
+
+  std::string DescribeDelay() const {
+    const Call* waiting = nullptr;
+    for (const auto& [index, progress] : tablets_) {
+      if (progress.call && (waiting == nullptr || index < waiting->request.tablet_index)) {
+        waiting = progress.call.get();
+      }
+    }
+    if (waiting != nullptr) return waiting->DescribeDelay();
+    return bulk_request_count_ != 0 ? DescribeBulkDelay(bulk_request_count_)
+                                    : table_.DescribeMasterDelay();
   }
 
   void CancelTimer() {
@@ -295,7 +397,9 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
   void AbandonCalls() {
-    open_page_count_ = 0;
+    bulk_guard_.reset();
+    bulk_request_count_ = open_page_count_ = 0;
+    queued_requests_.clear();
     for (const auto& [index, progress] : std::exchange(tablets_, {})) {
       if (progress.call) progress.call->scan = nullptr;
     }
@@ -329,7 +433,10 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   uint64_t group_id_ = 0;
   absl::flat_hash_map<size_t, TabletProgress> tablets_;  // Those that are started and unfinished.
   size_t open_page_count_ = 0;
-  std::unique_ptr<PageBuffer> buffer_;  // Null once the scan has stopped.
+  std::deque<PageRequest> queued_requests_;  // They wait for room in the window.
+  size_t bulk_request_count_ = 0;
+  std::optional<CallbackGuard> bulk_guard_;  // Set if first pages go in bulk requests.
+  std::unique_ptr<PageBuffer> buffer_;       // Null once the scan has stopped.
   ReadCallback on_read_;
   std::optional<TaskScheduler::TimerKey> timer_;
   absl::Status status_;

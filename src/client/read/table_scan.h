@@ -3,19 +3,12 @@
 
 #include <memory>
 
-#include "client/read/scan_dispatcher.h"
 #include "client/read/scan_plan.h"
+#include "client/read/scan_services.h"
 #include "client/routing/cached_table.h"
-#include "client/routing/timestamp_dispatcher.h"
 #include "client/scan_stream.h"
 
 namespace nyala::client {
-
-struct ScanServices {
-  CoreContext& context;
-  TimestampDispatcher& timestamps;
-  ScanDispatcher& pages;
-};
 
 // Gives a reduction's partial results.
 class PlannedScan : public ScanStream {

@@ -51,6 +51,10 @@ class RangeLocations {
   }
 
   TabletId GetTabletId(uint32_t bucket) const { return locations_[bucket].tablet_id; }
+  Server* GetLeader(uint32_t bucket) const {
+    return IsUnpacked(bucket) ? GetUnpacked(bucket)->leader
+                              : numbering_.GetServer(locations_[bucket].leader_number);
+  }
   uint32_t GetLeaderNumber(uint32_t bucket) const;
 
   // `server_numbers` are those of `response.servers()`. Returns whether the tablet is new.

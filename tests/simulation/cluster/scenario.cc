@@ -80,6 +80,7 @@ void ShrinkLimits(LimitShrinker& shrinker, tserver::TabletServerOptions& options
   shrinker.Shrink(options.memory_limit_bytes, 128 * kKiB, 16 * kMiB);
   shrinker.Shrink(options.rpc_server.min_large_request_bytes, 32, 1 * kKiB);
   shrinker.Shrink(options.rpc_server.large_request_budget_bytes, 1, 4 * kKiB);
+  shrinker.Shrink(options.report_count_without_credit, 1, 16);
   shrinker.Shrink(options.election_hold_timeout, 20ms, 1s);
   shrinker.Shrink(options.retry_record_lifetime, 4s, 30s);
   shrinker.Shrink(options.max_merged_bytes, 1, 256);
@@ -117,6 +118,7 @@ void ShrinkLimits(LimitShrinker& shrinker, client::CoreOptions& options) {
   shrinker.Shrink(options.scan_page_bytes, 128, 16 * kKiB);
   shrinker.Shrink(options.scan_buffer_bytes, options.scan_page_bytes, 8 * options.scan_page_bytes);
   shrinker.Shrink(options.scan_request_tablet_count, 1, 4);
+  shrinker.Shrink(options.scan_window_tablet_count, 1, 8);
   shrinker.Shrink(options.query_merge_bytes, 2 * kKiB, 8 * kKiB);
 }
 

@@ -44,6 +44,9 @@ TEST_F(ScanTest, WindowSmallerThanTheTableGivesTheSameRows) {
   EXPECT_EQ(narrow.ScanSorted().value(), expected);
   EXPECT_EQ(narrow.ScanSorted({.replicas = ScanReplicas::kFollower}).value(), expected);
   EXPECT_EQ(narrow.ReadPairs(*narrow.OpenScan({.is_ordered = true}).value()).value(), expected);
+
+  GetNode(client().ListTablets()[0].leader_address).Crash(simulation::CrashKind::kPowerLoss);
+  EXPECT_EQ(narrow.ScanSorted().value(), expected);
 }
 
 TEST_F(ScanTest, StopsFetchingWhileNothingIsRead) {
