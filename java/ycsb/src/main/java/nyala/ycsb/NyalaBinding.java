@@ -100,7 +100,8 @@ public final class NyalaBinding extends DB {
 
   @Override
   public Status insert(String tableName, String key, Map<String, ByteIterator> values) {
-    return writeRow(Operation.INSERT, key, values);
+    // The workloads D and E insert the same keys.
+    return writeRow(Operation.UPSERT, key, values);
   }
 
   @Override

@@ -76,7 +76,7 @@ public final class KuduBinding extends DB {
 
   @Override
   public Status insert(String tableName, String key, Map<String, ByteIterator> values) {
-    return writeRow(table.newInsert(), key, values);
+    return writeRow(table.newUpsert(), key, values);
   }
 
   @Override
