@@ -120,23 +120,54 @@ bool PositionPublisher::HasConfirmation() const {
 }
 
 std::string PositionPublisher::DescribeMissingConfirmation() const {
-  std::vector<std::string> witnesses;
   for (const auto& [witness_id, link] : links_) {
-    const std::string& address = server_state_.GetAddress(witness_id);
-    if (link->has_diverged) {
-      return absl::StrFormat(
-          "%s runs on a disk that is older than this server has seen. If the cluster was restored "
-          "from a backup, start this server with an empty --data-dir",
-          address);
-    }
-    if (link->answered_offset == 0 && !IsDeclaredLost(witness_id)) {
-      witnesses.push_back(absl::StrFormat("%016x at %s", witness_id.value(), address));
+    if (!link->has_diverged) continue;
+    return absl::StrFormat(
+        "%s runs on a disk that is older than this server has seen. If the cluster was restored "
+        "from a backup, start this server with an empty --data-dir",
+        server_state_.GetAddress(witness_id));
+  }
+  return "waiting for more of its witnesses to confirm that this disk is current: " +
+         DescribeSilentWitnesses();
+}
+
+bool PositionPublisher::IsSilent(const Link& link) const {
+  return !link.last_answer_time ||
+         environment_.GetTime() - *link.last_answer_time > kWitnessReplacementDelay;
+}
+
+std::string PositionPublisher::DescribeSilentWitnesses() const {
+  std::vector<std::string> witnesses;
+  for (const auto& [id, link] : links_) {
+    if (IsSilent(*link) && !IsDeclaredLost(id)) {
+      witnesses.push_back(absl::StrFormat("%016x at %s", id.value(), server_state_.GetAddress(id)));
     }
   }
-  return absl::StrFormat(
-      "waiting for more of its witnesses to confirm that this disk is current: %s. Start them. If "
-      "they are lost for good, and this disk was not restored, pass their IDs in --lost-witnesses",
-      absl::StrJoin(witnesses, ", "));
+  return absl::StrJoin(witnesses, ", ") +
+         ". Start them. If they are lost for good, and this disk was not restored, pass their IDs "
+         "in --lost-witnesses";
+}
+
+void PositionPublisher::ReportSilentWitnesses() {
+  int64_t silent_count = 0;
+  Duration max_failure_duration{};
+  for (const auto& [witness_id, link] : links_) {
+    silent_count += IsSilent(*link) ? 1 : 0;
+    max_failure_duration = std::max(max_failure_duration, GetFailureDuration(witness_id));
+  }
+  Metrics& metrics = environment_.runtime.metrics;
+  metrics.GetMetric("witnesses").Set(std::ssize(links_));
+  metrics.GetMetric("silent_witnesses").Set(silent_count);
+
+  // The position of the last tick has had the time to be witnessed.
+  const bool lacks_quorum =
+      server_state_.witnessed_offset() < std::exchange(last_tick_position_, GetPosition()) &&
+      server_state_.is_boot_confirmed() && max_failure_duration >= kCallTimeout;
+  if (!std::exchange(has_reported_lost_quorum_, lacks_quorum) && lacks_quorum) {
+    environment_.runtime.logger.LogWarning(
+        "Groups that lack a replica cannot commit, because these witnesses are silent: %s",
+        DescribeSilentWitnesses());
+  }
 }
 
 void PositionPublisher::CheckForSuspension() {
@@ -167,6 +198,7 @@ void PositionPublisher::Tick() {
   }
   PublishPosition();
   UpdateWitnessedOffset();
+  ReportSilentWitnesses();
 }
 
 void PositionPublisher::PublishPosition() {
@@ -201,6 +233,7 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
         const MonotonicTime now = environment_.GetTime();
         if (reply.ok() && AcceptResponse(witness_id, *link, reply->message, was_confirmed)) {
           link->answered_offset = std::max(link->answered_offset, offset);
+          link->last_answer_time = now;
           link->failure_start_time.reset();
         } else {
           link->sent_offset = 0;

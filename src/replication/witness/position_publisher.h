@@ -69,6 +69,7 @@ class PositionPublisher {
     uint64_t answered_offset = 0;
     int open_call_count = 0;
     MonotonicTime last_call_time;
+    std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
     bool is_replaced = false;
     bool is_removed = false;  // A master, whose successor has replaced it in the master group.
@@ -96,6 +97,9 @@ class PositionPublisher {
   absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
   void StoreConfiguration(proto::WitnessConfiguration configuration);
   void UseConfiguration();
+  bool IsSilent(const Link& link) const;
+  std::string DescribeSilentWitnesses() const;
+  void ReportSilentWitnesses();
   void Tick();
   void CallWitness(ServerId witness_id, Link& link);
   bool IsSuccessor(ServerId responder_id, ServerId witness_id) const;
@@ -111,6 +115,8 @@ class PositionPublisher {
   absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
   std::vector<ServerId> draining_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
+  wal::LogOffset last_tick_position_ = 0;
+  bool has_reported_lost_quorum_ = false;
   SuspensionDetector suspension_detector_;
   std::optional<Resumption> resumption_;
   Timer tick_timer_;

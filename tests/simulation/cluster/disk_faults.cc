@@ -13,6 +13,7 @@ constexpr size_t kMaxImageCount = 4;
 constexpr Duration kRepairTimeout = 3min;
 // Each server repeats its position to a rolled-back witness within this time.
 constexpr Duration kRepetitionTimeout = 3s;
+constexpr Duration kSilenceReportDelay = 4s;
 
 }  // namespace
 
@@ -46,13 +47,34 @@ void DiskFaults::UpdateState() {
   images.push_back(node.disk().SaveImage());
 
   if (may_have_rollback_ && environment_.random().GenerateBool(25)) WaitUntilHealthy();
-  if (damaged_server_ == nullptr || may_have_rollback_ ||
+  if (damaged_server_ == nullptr || may_have_rollback_ || !CanLoseAnotherWitness() ||
       !environment_.cluster().CheckFullyReplicated().ok())
     return;
   const DiskImage image = damaged_server_->node.disk().SaveImage();
   std::erase_if(damaged_paths_,
                 [&](const std::string& path) { return !image.files.contains(path); });
   if (damaged_paths_.empty()) damaged_server_ = nullptr;
+}
+
+// A lost machine has no successor, so it counts against a quorum until each server has replaced it
+// as a witness. Four witnesses survive that and one more loss.
+bool DiskFaults::CanLoseAnotherWitness() {
+  if (!machine_loss_time_) return true;
+  if (environment_.context().now() - *machine_loss_time_ < kSilenceReportDelay) return false;
+  bool has_silent_witness = false;
+  for (SimulatedServer* server : environment_.cluster().servers()) {
+    if (server->is_lost) continue;
+    Metrics& metrics = server->node.metrics();
+    const int64_t silent_count = metrics.GetMetric("silent_witnesses").value();
+    const int64_t min_witness_count = silent_count == 0 ? 1 : 4;
+    if (!server->node.is_running() || server->node.is_paused() || silent_count > 1 ||
+        metrics.GetMetric("witnesses").value() < min_witness_count) {
+      return false;
+    }
+    has_silent_witness |= silent_count != 0;
+  }
+  if (!has_silent_witness) machine_loss_time_.reset();
+  return true;
 }
 
 std::string DiskFaults::HangDisk() {
@@ -143,6 +165,7 @@ std::string DiskFaults::LoseMachine() {
   server->node.Crash(environment_.random().GenerateBool() ? CrashKind::kKill
                                                           : CrashKind::kPowerLoss);
   server->is_lost = true;
+  machine_loss_time_ = environment_.context().now();
   server->node.disk().Wipe();
   return server->node.name();
 }

@@ -15,4 +15,5 @@ build_simulator -fprofile-generate
 find "$build_directory" -name '*.gcda' -delete
 # A seed that fails still adds to the profile.
 "$build_directory/bin/nyala-simulate" --count 64 --jobs "$job_count" || true
+find "$build_directory" -name '*.gcda' | grep -q .
 build_simulator "-fprofile-use -fprofile-correction -Wno-missing-profile"

@@ -54,7 +54,9 @@ void* operator new(size_t byte_count) {
   if (size_class >= kSizeClassCount || pool.free_lists[size_class] == nullptr) {
     return AllocateWithoutFreeList(byte_count, size_class);
   }
-  return std::exchange(pool.free_lists[size_class], pool.free_lists[size_class]->next);
+  FreeBlock* next_block = pool.free_lists[size_class]->next;
+  __builtin_prefetch(next_block);
+  return std::exchange(pool.free_lists[size_class], next_block);
 }
 
 void operator delete(void* block) noexcept {
