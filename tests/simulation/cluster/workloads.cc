@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "simulation/cluster/name_reuse_workload.h"
 #include "simulation/cluster/row_workload.h"
 
 namespace nyala::simulation {
@@ -22,6 +23,7 @@ Workloads::Workloads(SimulationContext& context, const SimulatedCluster& cluster
       cluster_(cluster),
       catalog_(cluster.scenario().replication_factor),
       has_catalog_workload_(context.random().GenerateBool(40)),
+      has_name_reuse_workload_(context.random().GenerateBool(15)),
       max_operation_delay_(cluster.scenario().fault_phase_duration /
                            context.random().GenerateLogUniform(8, 64)) {
   const Scenario& scenario = cluster.scenario();
@@ -62,11 +64,15 @@ absl::Status Workloads::CheckAllServersLive() {
 }
 
 absl::Status Workloads::CreateTables() {
-  for (const Table& entry : tables_) {
+  std::vector<TableDefinition> definitions;
+  if (has_name_reuse_workload_) {
+    definitions = DefineNameReuseTables(cluster_.scenario().replication_factor);
+  }
+  for (const Table& entry : tables_) definitions.push_back(entry.table.definition());
+  for (const TableDefinition& definition : definitions) {
     const auto table = context_.WaitForResult<absl::StatusOr<client::TableHandleRef>>(
-        "CreateTable", [&](auto on_done) {
-          GetFirstCore().CreateTable(entry.table.definition(), kDefaultTimeout, on_done);
-        });
+        "CreateTable",
+        [&](auto on_done) { GetFirstCore().CreateTable(definition, kDefaultTimeout, on_done); });
     NYALA_RETURN_IF_ERROR(AddContext("CreateTable", table.status()));
   }
   return absl::OkStatus();
@@ -140,11 +146,14 @@ absl::Status Workloads::DropAllTables() {
   return tables->empty() ? absl::OkStatus() : AddContext("catalog", catalog_.Check());
 }
 
-void Workloads::StartSession(SimulatedClient& client) {
+ClientSession& Workloads::CreateSession(SimulatedClient& client) {
   client::CoreOptions options = cluster_.scenario().client;
   options.master_addresses = cluster_.GetMasterAddresses();
-  client.session =
-      &client.node.Own(std::make_unique<ClientSession>(context_, client, std::move(options)));
+  return client.node.Own(std::make_unique<ClientSession>(context_, client, std::move(options)));
+}
+
+void Workloads::StartSession(SimulatedClient& client) {
+  client.session = &CreateSession(client);
   if (are_running_) StartLoops(client);
 }
 
@@ -168,6 +177,11 @@ void Workloads::StartLoops(SimulatedClient& client) {
     auto handles = std::make_shared<CatalogWorkload::HandleList>();
     session.StartLoop("DDL call", 4s, [this, &session, handles](auto on_done) {
       catalog_.RunRandomOperation(session, *handles, std::move(on_done));
+    });
+  }
+  if (has_name_reuse_workload_ && &client == &clients_.front()) {
+    session.StartLoop("name reuse", 4s, [&session, &other = CreateSession(client)](auto on_done) {
+      RunNameReuseRound(session, other, std::move(on_done));
     });
   }
   for (Table& entry : tables_) {

@@ -48,6 +48,7 @@ class Workloads {
   };
 
   absl::Status CheckAllServersLive();
+  ClientSession& CreateSession(SimulatedClient& client);
   void StartSession(SimulatedClient& client);
   void StartLoops(SimulatedClient& client);
   absl::Status RunRequiredStep(const std::string& description, const ClientSession::Step& step);
@@ -57,6 +58,7 @@ class Workloads {
   std::deque<Table> tables_;
   CatalogWorkload catalog_;
   bool has_catalog_workload_;
+  bool has_name_reuse_workload_;
   Duration max_operation_delay_;
   bool are_running_ = false;
   std::deque<SimulatedClient> clients_;
