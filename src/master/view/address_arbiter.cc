@@ -1,16 +1,28 @@
 #include "master/view/address_arbiter.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_format.h"
 
 namespace nyala::master {
 
-absl::Status AddressArbiter::CheckClaim(ServerId server_id, const std::string& address) {
+bool AddressArbiter::IsUncontested(ServerId server_id, const std::string& address) const {
   const ServerView* claimant = context_.view.FindServer(server_id);
-  if (claimant != nullptr && claimant->address == address && claimant->IsLive()) {
-    return absl::OkStatus();
+  const bool has_had_address = claimant != nullptr && claimant->address == address;
+  if (has_had_address && claimant->IsLive()) return true;
+  if (const ServerView* holder = context_.view.FindServerByAddress(address)) {
+    return holder->id == server_id;
   }
-  const ServerView* holder = context_.view.FindServerByAddress(address);
-  if (holder == nullptr || holder->id == server_id) return absl::OkStatus();
+  // After a start of this master, the owner's first heartbeat may still be on its way.
+  return has_had_address ||
+         (context_.FindCatalogReplica() != nullptr &&
+          std::ranges::none_of(context_.catalog.servers(), [&](const auto& entry) {
+            return entry.second.address() == address;
+          }));
+}
+
+absl::Status AddressArbiter::CheckClaim(ServerId server_id, const std::string& address) {
+  if (IsUncontested(server_id, address)) return absl::OkStatus();
   Probe& probe = probes_[address];
   if (!probe.is_running && probe.responder_id == server_id) {
     probes_.erase(address);
@@ -23,9 +35,9 @@ absl::Status AddressArbiter::CheckClaim(ServerId server_id, const std::string& a
   }
   context_.runtime.metrics.CountEvent("master_refused_address_claims_total");
   return absl::AlreadyExistsError(absl::StrFormat(
-      "the address %s belongs to tablet server %s until this server answers there; if that does "
-      "not happen, correct --advertise",
-      address, FormatServerId(holder->id)));
+      "the address %s may belong to another tablet server until this one answers there; if that "
+      "does not happen, correct --advertise",
+      address));
 }
 
 }  // namespace nyala::master

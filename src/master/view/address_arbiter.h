@@ -24,6 +24,8 @@ class AddressArbiter {
     ServerId responder_id;
   };
 
+  bool IsUncontested(ServerId server_id, const std::string& address) const;
+
   MasterContext& context_;
   absl::flat_hash_map<std::string, Probe> probes_;
 };
