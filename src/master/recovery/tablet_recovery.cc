@@ -106,10 +106,7 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
   std::map<ServerId, proto::InspectQuarantineRequest> inspections;
   for (const auto& [tablet_id, problem] : repair_planner_.problems()) {
     const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
-    if (tablet == nullptr || context_.view.FindLiveLeader(tablet_id) ||
-        HasMajorityWithout(tablet->configuration, recovery->lost_ids)) {
-      continue;
-    }
+    if (tablet == nullptr || context_.view.FindLiveLeader(tablet_id)) continue;
     proto::RecoverTabletsResponse::Tablet& result = recovery->results[tablet_id];
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
@@ -206,7 +203,23 @@ absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery
       context_.GetTabletServerAddress(best.server_id).address()));
 }
 
+// A joint configuration takes effect before it commits, and so before the catalog has it.
+bool TabletRecovery::HasLostMajority(const Recovery& recovery, TabletId tablet_id) const {
+  const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
+  if (tablet == nullptr) return false;
+  return !HasMajorityWithout(tablet->configuration, recovery.lost_ids) ||
+         std::ranges::any_of(recovery.surveyed_replicas, [&](const auto& server) {
+           const auto replica = server.second.find(tablet_id);
+           if (replica == server.second.end()) return false;
+           const auto latest = replication::FromProto(replica->second.uncommitted_configuration());
+           return latest.ok() && latest->index > tablet->configuration.index &&
+                  !HasMajorityWithout(*latest, recovery.lost_ids);
+         });
+}
+
 void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
+  std::erase_if(recovery->results,
+                [&](const auto& result) { return !HasLostMajority(*recovery, result.first); });
   proto::CatalogCommand command;
   proto::Losses& losses = *command.mutable_declare_losses();
   for (const ServerId server_id : recovery->lost_ids) losses.add_server_ids(server_id.value());

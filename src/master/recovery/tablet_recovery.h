@@ -36,6 +36,7 @@ class TabletRecovery {
   // The steps, in order.
   absl::Status ResolveAddresses(Recovery& recovery) const;
   void SurveySurvivors(const RecoveryRef& recovery);
+  bool HasLostMajority(const Recovery& recovery, TabletId tablet_id) const;
   void CommitSurvivors(const RecoveryRef& recovery);
   void SendRecoverReplicas(const RecoveryRef& recovery);
   void Respond(Recovery& recovery) const;

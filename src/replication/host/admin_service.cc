@@ -19,6 +19,9 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   status.set_applied_index(group.applied_index());
   status.set_last_index(group.log().last_index());
   status.set_last_term(group.log().last_term().value());
+  if (active.index != group.applied_configuration().index) {
+    *status.mutable_uncommitted_configuration() = ToProto(active);
+  }
   for (const raft::Member& member : active.members) {
     if (group.is_leader() && !group.IsCaughtUp(member.id.server_id)) {
       status.add_lagging_server_ids(member.id.server_id.value());

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "proto/tserver.pb.h"
+#include "replication/proto_conversion.h"
+#include "replication/replicas/hosted_replica.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
@@ -97,6 +99,34 @@ TEST(RecoveryTest, ServersThatReturnedWithEmptyDisksAreNamedByTheirAddresses) {
   ASSERT_NO_FATAL_FAILURE(CreateTableAndWipeTwoServers(cluster));
   EXPECT_EQ(RecoverTablets(cluster, 2)->tablets_size(), 4);
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(4); }, 10s));
+}
+
+TEST(RecoveryTest, TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIsRecovered) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  cluster.tservers[0].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(10s);
+  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 1)).ok());
+  cluster.tservers[0].node.Start();
+  cluster.world.RunFor(2s);
+  replication::Host& host = cluster.tservers[3].GetHost();
+  auto& leader =
+      dynamic_cast<replication::HostedReplica&>(*host.FindReplica(host.ListTablets()[0]));
+  leader.GetGroupForInput().Campaign();
+  cluster.WaitUntil([&] { return leader.IsReadyLeader(); });
+
+  // The old half keeps servers 2 and 3, and the new half only server 3.
+  proto::ReplaceReplicaRequest::Replacement replacement;
+  replacement.set_old_server_id(cluster.tservers[2].GetHost().GetServerId().value());
+  *replacement.mutable_new_server() = replication::MakeServerAddress(
+      cluster.tservers[0].GetHost().GetServerId(), cluster.tservers[0].GetAddress());
+  ASSERT_TRUE(leader.ReplaceReplica(replacement).ok());
+  cluster.WaitUntil([&] { return leader.group().GetActiveConfiguration().IsJoint(); });
+  CrashServers(cluster, 2);
+  for (const int index : {0, 1}) cluster.tservers[index].RestartWithEmptyDisk();
+  cluster.world.RunFor(5s);
+  EXPECT_EQ(RecoverTablets(cluster, 2).value().tablets_size(), 1);
+  EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(1); }, 10s));
 }
 
 TEST(RecoveryTest, OnlyTheLongestOfTwoSurvivingLogsFoundsAGroupAcrossAFailover) {
