@@ -71,9 +71,11 @@ void AddToParity(std::string& parity, uint64_t position, std::string_view bytes)
     const size_t count = std::min(bytes.size(), parity.size() - start);
     char* target = parity.data() + start;
     size_t index = 0;
-    for (; index + sizeof(uint64_t) <= count; index += sizeof(uint64_t)) {
+    using Lanes = uint64_t __attribute__((vector_size(16)));
+#pragma GCC unroll 4
+    for (; index + sizeof(Lanes) <= count; index += sizeof(Lanes)) {
       StoreFixed(target + index,
-                 LoadFixed<uint64_t>(target + index) ^ LoadFixed<uint64_t>(&bytes[index]));
+                 LoadFixed<Lanes>(target + index) ^ LoadFixed<Lanes>(&bytes[index]));
     }
     for (; index < count; ++index) target[index] = static_cast<char>(target[index] ^ bytes[index]);
     bytes.remove_prefix(count);
