@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -30,12 +31,18 @@ class RowView {
 
   bool IsNull(const ColumnSlot& slot) const { return TestBit(data_, slot.position); }
 
-  std::string_view GetBytes(const ColumnSlot& slot) const {
-    if (slot.width != 0) return {data_ + slot.offset, slot.width};
+  // Returns the offsets of the cell's start and end. Reads only the first Schema::fixed_bytes().
+  std::pair<size_t, size_t> GetByteRange(const ColumnSlot& slot) const {
+    if (slot.width != 0) return {slot.offset, slot.offset + slot.width};
     const size_t start = slot.offset == schema_.end_offsets_start()
                              ? schema_.fixed_bytes()
                              : LoadFixed<uint32_t>(data_ + slot.offset - sizeof(uint32_t));
-    return {data_ + start, LoadFixed<uint32_t>(data_ + slot.offset) - start};
+    return {start, LoadFixed<uint32_t>(data_ + slot.offset)};
+  }
+
+  std::string_view GetBytes(const ColumnSlot& slot) const {
+    const auto [start, end] = GetByteRange(slot);
+    return {data_ + start, end - start};
   }
 
   Cell GetCell(size_t column_index) const {

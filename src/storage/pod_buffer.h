@@ -108,6 +108,16 @@ inline void PrefetchBytes(const void* start, size_t size, ptrdiff_t offset = 0) 
   }
 }
 
+// Starts to load the first 16 KiB of a range. The hardware prefetches the lines that this skips.
+inline void PrefetchLargeArray(const void* start, size_t size) {
+  constexpr size_t kMaxPrefetchedBytes = 16'384;
+  const auto begin = reinterpret_cast<uintptr_t>(start);
+  const uintptr_t end = begin + std::min(size, kMaxPrefetchedBytes);
+  for (uintptr_t address = begin; address < end; address += 2 * kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const void*>(address));
+  }
+}
+
 // Both `source` and `target` are followed by kPaddingBytes of accessible memory, and the padded
 // ranges do not overlap.
 inline void CopyPadded(char* target, std::string_view source) {

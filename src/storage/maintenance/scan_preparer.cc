@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kInterval = 50ms;
 // At a low write rate, a pass needs this many times fewer new rows.
 constexpr uint64_t kLowWriteRateDivisor = 16;
+// The pauses between large batches are no low write rate.
+constexpr uint32_t kMinLowRateIntervalCount = 6;
 // A job keeps flushed memtables in memory until it ends.
 constexpr uint64_t kMaxJobRowCount = 32'768;
 constexpr size_t kMaxJobTaskCount = 128;
@@ -88,12 +90,13 @@ void ScanPreparer::QueueStore(uint64_t store_id, PreparationUrgency urgency) {
 }
 
 void ScanPreparer::StartInterval() {
-  written_row_count_ = 0;
   timer_.Start(runtime_.clock.GetMonotonicTime() + kInterval, [this] { EndInterval(); });
 }
 
 void ScanPreparer::EndInterval() {
-  is_write_rate_low_ = written_row_count_ * (1s / kInterval) < options_.low_write_rate;
+  const bool is_rate_low = written_row_count_ * (1s / kInterval) < options_.low_write_rate;
+  low_rate_interval_count_ = is_rate_low ? low_rate_interval_count_ + 1 : 0;
+  written_row_count_ = 0;
   StartJob();
   if (!due_store_ids_.empty() || !waiting_store_ids_.empty()) StartInterval();
 }
@@ -110,7 +113,8 @@ void ScanPreparer::StartJob() {
     if (!due_store_ids_.empty()) {
       task = create_task_(due_store_ids_.front());
       due_store_ids_.pop_front();
-    } else if (is_write_rate_low_ && !waiting_store_ids_.empty()) {
+    } else if (low_rate_interval_count_ >= kMinLowRateIntervalCount &&
+               !waiting_store_ids_.empty()) {
       task = create_task_(*waiting_store_ids_.begin());
       waiting_store_ids_.erase(waiting_store_ids_.begin());
     } else {

@@ -53,8 +53,8 @@ class ScanPreparer {
   TaskFactory create_task_;
   std::deque<uint64_t> due_store_ids_;
   absl::btree_set<uint64_t> waiting_store_ids_;  // With kAtLowWriteRate.
-  uint64_t written_row_count_ = 0;               // In the current interval.
-  bool is_write_rate_low_ = false;               // In the previous one.
+  uint64_t written_row_count_ = 0;               // Since the last interval ended.
+  uint64_t low_rate_interval_count_ = 0;         // Consecutive ones.
   bool is_job_running_ = false;
   Timer timer_;
 };

@@ -26,8 +26,15 @@ class ColumnCopies {
   // A block has no copy of strings that are longer than this on average.
   static constexpr size_t kMaxStringBytes = 32;
 
-  // A version's copies take at most `fixed_bytes`, and up to `string_bytes` for its strings.
   struct SizeBound {
+    // Of the copies of a row. One that is much larger than they can be has a long string.
+    size_t GetBytes(size_t row_bytes) const {
+      const bool has_long_string =
+          string_bytes != 0 && row_bytes > 2U * (fixed_bytes + string_bytes);
+      return fixed_bytes + std::min<size_t>(string_bytes, row_bytes) -
+             (has_long_string ? kMaxStringBytes : 0);
+    }
+
     uint16_t fixed_bytes = 0;
     uint16_t string_bytes = 0;
   };

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
 constexpr ptrdiff_t kReadAheadBytes = 1024;
+constexpr size_t kMaxCopiedBytes = 128;
+constexpr size_t kMinValueBytesPerCopiedByte = 4;
 
 constexpr size_t kIndexBytesPerVersion =
     sizeof(SortedVersion) + 2 * sizeof(uintptr_t) + VersionIndex::kTypicalBytesPerVersion;
@@ -90,33 +92,36 @@ void Memtable::AddChunk(size_t version_bytes) {
   memory_bytes_ += chunk_bytes;
 }
 
-void Memtable::Append(Timestamp timestamp, std::string_view key,
-                      std::optional<std::string_view> value) {
-  const size_t value_size = value ? value->size() : 0;
+void Memtable::AppendVersion(Timestamp timestamp, std::string_view key, std::string_view value) {
+  const size_t value_size = value.size();
+  const bool has_value = value.data() != nullptr;
   const bool is_tombstone =
-      !value || (has_version_column_ && schema::IsDeletedValue(*schema_, *value));
-  Version version{timestamp, nullptr, static_cast<uint32_t>(value_size),
-                  static_cast<uint32_t>(key.size()), is_tombstone ? 1U : 0U};
-  const size_t record_size = version.GetRecordSize();
+      !has_value || (has_version_column_ && schema::IsDeletedValue(*schema_, value));
+  const bool copies_cells =
+      fixed_bytes_ <= std::min(kMaxCopiedBytes, value_size / kMinValueBytesPerCopiedByte);
+  const uint32_t copied_size = copies_cells ? fixed_bytes_ : 0;
+  const size_t record_size = Version::GetRecordSize(key.size(), copied_size);
   if (record_size + value_size > static_cast<size_t>(free_end_ - free_begin_)) {
     AddChunk(record_size + value_size);
   }
   free_end_ -= value_size;
   // The processor's own prefetcher does not follow the descending values.
   PrefetchBytes(free_end_, value_size, -2 * static_cast<ptrdiff_t>(value_size));
-  if (value) {
-    value->copy(free_end_, value_size);
-    version.value = free_end_;
-  }
-  new (free_begin_) Version(version);
+  new (free_begin_) Version{timestamp,
+                            has_value ? free_end_ : nullptr,
+                            static_cast<uint32_t>(value_size),
+                            static_cast<uint32_t>(key.size()),
+                            is_tombstone ? 1U : 0U,
+                            copied_size};
   key.copy(free_begin_ + sizeof(Version), key.size());
+  value.copy(free_begin_ + record_size - copied_size, copied_size);
+  value.copy(free_end_, value_size);
   free_begin_ += record_size;
   last_chunk_->record_bytes.store(free_begin_ - reinterpret_cast<char*>(last_chunk_ + 1),
                                   std::memory_order_relaxed);
   ++version_count_;
   last_timestamp_ = timestamp;
-  memory_bytes_ += kIndexBytesPerVersion + copy_size_bound_.fixed_bytes +
-                   std::min<size_t>(copy_size_bound_.string_bytes, key.size() + value_size);
+  memory_bytes_ += kIndexBytesPerVersion + copy_size_bound_.GetBytes(key.size() + value_size);
 }
 
 const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
@@ -170,7 +175,7 @@ void Memtable::ExtendScanState(uint32_t version_count) const {
       {buffer.size(), version_count - state.cursor.count, state.columns.GetFreeRowCount()}));
   for (const Version*& version : versions) {
     version = ReadNextVersion(state.cursor);
-    __builtin_prefetch(version->value);
+    __builtin_prefetch(version->GetFixedCells());
   }
   state.keys.Reserve(version_count);
   state.keys.AddVersions(versions);

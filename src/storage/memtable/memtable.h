@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <shared_mutex>
 #include <string_view>
 #include <vector>
@@ -57,6 +56,7 @@ class Memtable {
   Memtable(schema::SchemaRef schema, uint16_t block_row_count)
       : schema_(std::move(schema)),
         copy_size_bound_(ColumnCopies::ComputeSizeBound(*schema_)),
+        fixed_bytes_(Version::AlignSize(schema_->fixed_bytes())),
         has_version_column_(schema_->version_column_index().has_value()),
         block_row_count_(block_row_count) {}
   Memtable(const Memtable&) = delete;
@@ -64,7 +64,10 @@ class Memtable {
   ~Memtable();
 
   // No `value` is a tombstone.
-  void Append(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value);
+  void Append(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value) {
+    AppendVersion(timestamp, key,
+                  value && value->empty() ? "" : value.value_or(std::string_view()));
+  }
 
   // Start to load what Append() accesses into the processor's cache. The second reads what the
   // first loads.
@@ -116,6 +119,8 @@ class Memtable {
     VersionIndex keys;
   };
 
+  // A `value` whose data() is null is a tombstone.
+  void AppendVersion(Timestamp timestamp, std::string_view key, std::string_view value);
   void AddChunk(size_t version_bytes);
   const Version* ReadNextVersion(Cursor& cursor) const;
   void ExtendScanState(uint32_t version_count) const;
@@ -129,9 +134,9 @@ class Memtable {
   char* free_end_ = nullptr;
   uint32_t version_count_ = 0;
   const ColumnCopies::SizeBound copy_size_bound_;
+  const uint16_t fixed_bytes_;  // Of a value, aligned.
   const bool has_version_column_;
   const uint16_t block_row_count_;
-  mutable std::once_flag scan_state_flag_;
   Timestamp last_timestamp_ = 0;
   uint64_t memory_bytes_ = 0;
   std::shared_ptr<std::atomic<uint64_t>> memory_counter_;
@@ -142,6 +147,7 @@ class Memtable {
   mutable std::mutex sorted_index_mutex_;
   mutable std::shared_ptr<const SortedIndex> sorted_index_;
 
+  mutable std::once_flag scan_state_flag_;
   mutable std::unique_ptr<ScanState> scan_state_;
 };
 

@@ -44,28 +44,35 @@ int64_t LoadStoredInteger(const char* cell) {
   }
 }
 
+// Does not read the value itself, if its fixed-width part has a copy.
+std::string_view GetString(const schema::Schema& schema, schema::ColumnSlot slot,
+                           const Version& row) {
+  if (row.value == nullptr) return kPaddedEmptyString;
+  const auto [start, end] =
+      schema::RowView(schema, {row.GetFixedCells(), schema.fixed_bytes()}).GetByteRange(slot);
+  return {row.value + start, end - start};
+}
+
 void TransposeValueColumn(const schema::Schema& schema, size_t column_index, VersionSpan rows,
                           ColumnVector& output) {
   const schema::ColumnSlot slot = schema.slot(column_index);
   const bool is_nullable = schema.column(column_index).is_nullable;
   const size_t first_row = output.row_count;
-  const auto get_address = [&](const Version& row) { return AddOffset(row.value, slot.offset); };
+  const auto get_address = [&](const Version& row) {
+    return AddOffset(row.GetFixedCells(), slot.offset);
+  };
   if (output.is_integer) {
     int64_t* values = output.ExtendIntegers(rows.size());
     schema::VisitPhysicalType(schema.column(column_index).type.kind, [&]<typename T>(T) {
       VisitWithPrefetch(rows, get_address, [&](size_t index) {
-        const char* value = rows[index]->value;
+        const char* value = rows[index]->GetFixedCells();
         values[index] = value == nullptr ? 0 : LoadStoredInteger<T>(value + slot.offset);
       });
     });
   } else {
     PodBuffer<std::string_view> strings(rows.size());
     VisitWithPrefetch(rows, get_address, [&](size_t index) {
-      const Version& row = *rows[index];
-      strings[index] =
-          row.value == nullptr
-              ? std::string_view(kPaddedEmptyString)
-              : schema::RowView(schema, {row.value, schema.fixed_bytes()}).GetBytes(slot);
+      strings[index] = GetString(schema, slot, *rows[index]);
     });
     output.AppendPaddedStrings(rows.size(), [&](size_t index) {
       const std::string_view later =
@@ -75,7 +82,7 @@ void TransposeValueColumn(const schema::Schema& schema, size_t column_index, Ver
     });
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    const char* value = rows[index]->value;
+    const char* value = rows[index]->GetFixedCells();
     if (value == nullptr || (is_nullable && schema::TestBit(value, slot.position))) {
       output.MarkNull(first_row + index);
     }
@@ -156,11 +163,7 @@ size_t MeasureStringBytes(const schema::Schema& schema, size_t column_index, Ver
   const schema::ColumnSlot slot = schema.slot(column_index);
   size_t byte_count = 0;
   for (const Version* row : rows) {
-    if (slot.is_key) {
-      byte_count += row->key_size;
-    } else if (row->value != nullptr) {
-      byte_count += schema::RowView(schema, {row->value, row->value_size}).GetBytes(slot).size();
-    }
+    byte_count += slot.is_key ? row->key_size : GetString(schema, slot, *row).size();
   }
   if (!slot.is_key) return byte_count;
   for (const uint32_t other_index : schema.key_column_indexes()) {

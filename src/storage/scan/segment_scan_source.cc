@@ -41,12 +41,10 @@ uint8_t GetScanCount(const BlockDirectory::Column& column) {
   return std::atomic_ref(column.scan_count).load(std::memory_order_relaxed);
 }
 
-// Counts a scan of the column, and starts to load it. The hardware prefetches the lines in between.
+// Counts a scan of the column, and starts to load it.
 void PrepareColumn(const BlockDirectory::Column& column) {
-  constexpr size_t kMaxBytes = 16 * kKiB;
-  constexpr size_t kStride = 2 * kCacheLineBytes;
   column.page_hint.PrefetchObject();
-  column.page_hint.PrefetchArray(kMaxBytes, kStride);
+  column.page_hint.PrefetchLargeArray();
   if (const uint8_t count = GetScanCount(column); count <= kMaxScansBeforeCaching) {
     std::atomic_ref(column.scan_count).store(count + 1, std::memory_order_relaxed);
   }
@@ -61,7 +59,7 @@ bool IsDecodedPageWorthCaching(const BlockDirectory::Column& column, const PageE
 void PrefetchBlockMetadata(const BlockEntry& block) {
   for (const CacheHint* hint : {&block.directory_hint, &block.marks_hint}) {
     hint->PrefetchObject();
-    hint->PrefetchArray(1 * kKiB);
+    hint->PrefetchArray();
   }
   __builtin_prefetch(block.first_key.data());
   __builtin_prefetch(block.last_key.data());

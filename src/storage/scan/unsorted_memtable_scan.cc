@@ -43,6 +43,7 @@ bool UnsortedMemtableScan::FindMatchingRows(uint64_t max_bytes) {
     const auto locked = prefix_.LockScanIndex();
     const VersionBlock block = GetBlock(locked, next_row / locked.columns.block_row_count());
     const size_t first_row = block.block_index * locked.columns.block_row_count();
+    reader_.PrefetchCopies(block);
     mask.Resize(std::min(block.versions.size(), end_row - first_row));
     locked.keys.MaskVisibleRows(first_row, context_.selects_every_change ? 0 : end_row, mask);
     std::fill_n(mask.begin(), next_row - first_row, 0);

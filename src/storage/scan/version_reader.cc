@@ -8,6 +8,14 @@
 
 namespace nyala::storage {
 
+void VersionReader::PrefetchCopies(const VersionBlock& block) const {
+  for (const ColumnFilter& filter : context_.filters) {
+    const std::optional<size_t> column_index = schema_.FindColumnById(filter.column().id);
+    const ColumnCopy* copy = column_index ? block.FindCopy(*column_index) : nullptr;
+    if (copy != nullptr) PrefetchLargeArray(copy->vector.codes.data(), copy->vector.codes.size());
+  }
+}
+
 void VersionReader::SelectMatchingRows(const VersionBlock& block) {
   context_.selected_rows.Clear();
   absl::InlinedVector<std::pair<size_t, const ColumnFilter*>, 4> uncopied_filters;

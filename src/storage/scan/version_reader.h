@@ -32,6 +32,9 @@ class VersionReader {
         schema_(*memtables[0].memtable->schema()),
         batch_row_count_(batch_row_count) {}
 
+  // Prepares for SelectMatchingRows().
+  void PrefetchCopies(const VersionBlock& block) const;
+
   // Selects the rows that match the filters, among those whose byte of context.mask is 1.
   void SelectMatchingRows(const VersionBlock& block);
 

@@ -54,19 +54,20 @@ void Cache::Prefetch(std::span<const CacheKey> keys) {
 }
 
 void Cache::InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes,
-                         const CacheHint* hint) {
+                         CachePriority priority, const CacheHint* hint) {
   const uint64_t bytes = object_bytes + kEntryOverheadBytes;
   if (bytes > shard_capacity_bytes_) return;
   Shard& shard = GetShard(key);
   const std::lock_guard lock(shard.mutex);
+  Queue& queue = priority == CachePriority::kLow ? shard.low_queue : shard.normal_queue;
   Entry*& entry = shard.entries[key];
   if (entry == nullptr) {
     if (shard.free_entries.empty()) shard.free_entries.emplace_back();
     entry = &shard.free_entries.front();
     entry->key = key;
-    MoveFrontToBack(shard.free_entries, shard.eviction_queue);
+    MoveFrontToBack(shard.free_entries, queue.entries);
   }
-  shard.used_bytes += bytes - entry->bytes;
+  queue.used_bytes += bytes - entry->bytes;
   entry->object.swap(object);
   entry->bytes = bytes;
   if (hint != nullptr) hint->RecordEntry(entry, entry->object.get());
@@ -82,16 +83,19 @@ void Cache::SetCapacityPercent(uint32_t percent) {
 }
 
 void Cache::EvictExcess(Shard& shard) {
-  while (shard.used_bytes > shard_capacity_bytes_) {
-    Entry& oldest = shard.eviction_queue.front();
+  const uint64_t capacity_bytes = shard_capacity_bytes_;
+  while (shard.GetUsedBytes() > capacity_bytes || shard.low_queue.used_bytes > capacity_bytes / 2) {
+    Queue& queue =
+        shard.low_queue.used_bytes > capacity_bytes / 8 ? shard.low_queue : shard.normal_queue;
+    Entry& oldest = queue.entries.front();
     if (oldest.was_used != 0) {
       oldest.was_used = 0;
-      MoveFrontToBack(shard.eviction_queue, shard.eviction_queue);
+      MoveFrontToBack(queue.entries, queue.entries);
     } else {
-      shard.used_bytes -= oldest.bytes;
+      queue.used_bytes -= oldest.bytes;
       shard.entries.erase(oldest.key);
       oldest = {};
-      MoveFrontToBack(shard.eviction_queue, shard.free_entries);
+      MoveFrontToBack(queue.entries, shard.free_entries);
     }
   }
 }
@@ -100,7 +104,7 @@ uint64_t Cache::GetUsedBytes() {
   uint64_t used_bytes = 0;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
-    used_bytes += shard.used_bytes;
+    used_bytes += shard.GetUsedBytes();
   }
   return used_bytes;
 }

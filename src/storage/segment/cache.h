@@ -21,6 +21,12 @@ using CacheKey = std::pair<uint64_t, uint64_t>;
 
 using CacheKeys = absl::InlinedVector<CacheKey, 16>;
 
+// Low-priority objects may use half of a cache, and give way to the others down to an eighth.
+enum class CachePriority : uint8_t { kNormal, kLow };
+
+template <typename T>
+inline constexpr CachePriority kCachePriority = CachePriority::kNormal;
+
 // Thread-safe. Evicts by the second-chance algorithm. The entries of a segment that no longer
 // exists are evicted like any others.
 class Cache {
@@ -41,7 +47,7 @@ class Cache {
   template <typename T>
   std::shared_ptr<const T> Insert(CacheKey key, T object, const CacheHint* hint = nullptr) {
     auto shared = std::make_shared<const T>(std::move(object));
-    InsertObject(key, shared, shared->GetAllocatedBytes(), hint);
+    InsertObject(key, shared, shared->GetAllocatedBytes(), kCachePriority<T>, hint);
     return shared;
   }
 
@@ -62,18 +68,25 @@ class Cache {
     mutable uint64_t was_used : 1 = 0;
   };
 
+  struct Queue {
+    std::list<Entry> entries;
+    uint64_t used_bytes = 0;
+  };
+
   struct alignas(64) Shard {
+    uint64_t GetUsedBytes() const { return normal_queue.used_bytes + low_queue.used_bytes; }
+
     std::mutex mutex;
     absl::flat_hash_map<CacheKey, Entry*> entries;
-    std::list<Entry> eviction_queue;
+    Queue normal_queue;
+    Queue low_queue;
     std::list<Entry> free_entries;
-    uint64_t used_bytes = 0;
   };
 
   Shard& GetShard(CacheKey key);
   std::shared_ptr<const void> FindObject(CacheKey key, const CacheHint* hint);
   void InsertObject(CacheKey key, std::shared_ptr<const void> object, uint64_t object_bytes,
-                    const CacheHint* hint);
+                    CachePriority priority, const CacheHint* hint);
   void EvictExcess(Shard& shard);  // Requires the shard's lock.
 
   const uint64_t capacity_bytes_;

@@ -54,16 +54,16 @@ class CacheHint {
     PrefetchBytes(Load(object_), kCachedObjectBytes, -kControlBlockBytes);
   }
 
-  // Starts to load one cache line of every `stride` bytes, from the first `max_bytes` of the array.
-  void PrefetchArray(size_t max_bytes, size_t stride = kCacheLineBytes) const {
-    const auto begin = reinterpret_cast<uintptr_t>(Load(array_begin_));
-    const auto end = std::min(reinterpret_cast<uintptr_t>(Load(array_end_)), begin + max_bytes);
-    for (uintptr_t address = begin; address < end; address += stride) {
-      __builtin_prefetch(reinterpret_cast<const void*>(address));
-    }
+  void PrefetchArray() const { PrefetchBytes(Load(array_begin_), GetArraySize()); }
+  void PrefetchLargeArray() const {
+    storage::PrefetchLargeArray(Load(array_begin_), GetArraySize());
   }
 
  private:
+  size_t GetArraySize() const {
+    return reinterpret_cast<uintptr_t>(Load(array_end_)) -
+           reinterpret_cast<uintptr_t>(Load(array_begin_));
+  }
   static const void* Load(const void*& address) {
     return std::atomic_ref(address).load(std::memory_order_relaxed);
   }

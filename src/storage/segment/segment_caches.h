@@ -17,6 +17,13 @@ struct Chunk {
   PodBuffer<char> bytes;
 };
 
+// Most chunks are cached by their writer, and many are never read.
+template <>
+inline constexpr CachePriority kCachePriority<Chunk> = CachePriority::kLow;
+
+// Of a block whose chunk is not cached.
+struct BlockFingerprints : Chunk {};
+
 // Pages have their own cache, so that a large scan does not evict what is expensive to rebuild.
 struct SegmentCaches {
   explicit SegmentCaches(uint64_t total_bytes)

@@ -77,6 +77,10 @@ struct SegmentIndex {
   // Returns the first block whose last key is not below `key`, or the block count.
   size_t FindBlock(std::string_view key) const;
 
+  // Empty if there is no block.
+  std::span<const BlockEntry> GetFirstBlock() const {
+    return {blocks.data(), blocks.empty() ? 0U : 1U};
+  }
   // Returns the chunk that contains `range`, if there is one.
   const ChunkEntry* FindChunk(const ByteRange& range) const;
 

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "storage/encoding/page_encoding.h"
+#include "storage/storage_options.h"
 
 namespace nyala::storage {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr uint64_t kSmallSegmentBytes = 16 * kKiB;
 // A device request costs about as much CPU time as reading and verifying this much more.
 constexpr uint64_t kRequestCostBytes = 64 * kKiB;
+// A smaller chunk may have several columns, of which a reader caches only those that it uses.
+constexpr uint64_t kMinSingleColumnChunkBytes = SegmentOptions().shared_chunk_bytes + 1;
 // Bounds the error of an estimate from a page that holds one long string.
 constexpr size_t kMaxReservedBytes = 2 * kMiB;
 // The kernel's read-ahead caches a file in large units, which are twice as fast to copy. Near the
@@ -52,7 +55,7 @@ absl::Status SegmentReader::VerifyBytes(const ByteRange& range, std::string_view
   return MakeDataLossError("segment checksum mismatch", range.offset);
 }
 
-absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry) {
+absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry, bool is_result_cached) {
   if (!held_chunks_.empty() && held_chunks_[0].entry->stripe_index != entry.stripe_index) {
     held_chunks_.clear();
   }
@@ -64,12 +67,14 @@ absl::Status SegmentReader::HoldChunk(const ChunkEntry& entry) {
   const CacheKey key = cache_keys().GetChunkKey(entry);
   last_chunk_ = uses_caches_ ? caches_->pages.Find<Chunk>(key, &entry.hint) : nullptr;
   if (!last_chunk_) {
-    if (!reads_chunks_) return absl::OkStatus();
+    const bool has_one_column = entry.bytes.size >= kMinSingleColumnChunkBytes;
+    if (!reads_chunks_ || (is_result_cached && !has_one_column)) return absl::OkStatus();
     Chunk chunk{PodBuffer<char>(entry.bytes.size)};
     NYALA_RETURN_IF_ERROR(ReadExtent(entry.bytes.offset, chunk.bytes, cache_mode_));
     NYALA_RETURN_IF_ERROR(VerifyBytes(entry.bytes, AsStringView(chunk.bytes)));
-    last_chunk_ = uses_caches_ ? caches_->pages.Insert(key, std::move(chunk), &entry.hint)
-                               : std::make_shared<const Chunk>(std::move(chunk));
+    last_chunk_ = uses_caches_ && has_one_column && !is_result_cached
+                      ? caches_->pages.Insert(key, std::move(chunk), &entry.hint)
+                      : std::make_shared<const Chunk>(std::move(chunk));
   }
   held_chunks_.push_back({&entry, last_chunk_});
   return absl::OkStatus();
@@ -81,12 +86,13 @@ SharedBuffer SegmentReader::ShareBytes(std::string_view bytes) {
   return {buffer_, bytes};
 }
 
-absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& range) {
+absl::StatusOr<std::string_view> SegmentReader::ReadVerified(const ByteRange& range,
+                                                             bool is_result_cached) {
   if (!range.EndsAtOrBefore(segment_->GetSize())) {
     return MakeDataLossError("range past the end of the segment", 0);
   }
   if (const ChunkEntry* entry = index_ ? index_->FindChunk(range) : nullptr) {
-    NYALA_RETURN_IF_ERROR(HoldChunk(*entry));
+    NYALA_RETURN_IF_ERROR(HoldChunk(*entry, is_result_cached));
     if (last_chunk_) {
       return AsStringView(last_chunk_->bytes)
           .substr(range.offset - entry->bytes.offset, range.size);
@@ -131,7 +137,7 @@ absl::Status SegmentReader::LoadIndex() {
   const CacheKey key = cache_keys().GetIndexKey();
   if (uses_caches_) index_ = caches_->metadata.Find<SegmentIndex>(key, &segment_->index_hint);
   if (index_) {
-    segment_->index_hint.RecordArray(index_->blocks);
+    segment_->index_hint.RecordArray(index_->GetFirstBlock());
     PrefetchBytes(index_->columns.data(), index_->columns.size() * sizeof(StoredColumn));
     PrefetchBytes(index_->blocks.data(), sizeof(BlockEntry));
     PrefetchBytes(index_->chunks.data(), index_->chunks.size() * sizeof(ChunkEntry));
@@ -194,9 +200,9 @@ absl::StatusOr<std::shared_ptr<const KeyFilter>> SegmentReader::GetKeyFilter(
   return caches_->metadata.Insert(key, KeyFilter(bytes));
 }
 
-absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page,
-                                       ColumnVector& output) {
-  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(page.bytes));
+absl::Status SegmentReader::AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output,
+                                       bool is_result_cached) {
+  NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(page.bytes, is_result_cached));
   if (!AppendDecodedPage(bytes, page.row_count, output) ||
       (column == kKeyColumn && output.has_dictionary)) {
     return MakeDataLossError("malformed page", page.bytes.offset);
@@ -213,7 +219,8 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetPage(uint32_t column,
     return cached;
   }
   ColumnVector vector(index_->columns[column].is_integer);
-  NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector));
+  // A system column is cached by its first scan, which needs the rest of its chunk too.
+  NYALA_RETURN_IF_ERROR(AppendPage(column, page, vector, column >= kSystemColumnCount));
   column < kSystemColumnCount ? vector.NarrowCodes() : vector.NarrowCodesOrFractions();
   if (hint != nullptr) hint->RecordArray(GetLargestArray(vector));
   return caches_->pages.Insert(key, std::move(vector), hint);
@@ -228,7 +235,16 @@ absl::StatusOr<SegmentReader::PageRef> SegmentReader::GetSystemPage(const BlockE
 absl::Status SegmentReader::AppendFingerprints(const BlockEntry& block, uint32_t first_row,
                                                uint32_t end_row, PodBuffer<Fingerprint>& output) {
   if (block.fingerprints.size != 0) {
-    NYALA_ASSIGN_OR_RETURN(const std::string_view bytes, ReadVerified(block.fingerprints));
+    const CacheKey key = cache_keys().GetRangeKey(block.fingerprints);
+    const auto cached =
+        IsInCachedChunk(block.fingerprints) ? nullptr : caches_->pages.Find<BlockFingerprints>(key);
+    NYALA_ASSIGN_OR_RETURN(const std::string_view bytes,
+                           cached ? AsStringView(cached->bytes) : ReadVerified(block.fingerprints));
+    if (!cached && !IsInCachedChunk(block.fingerprints)) {
+      BlockFingerprints copy;
+      copy.bytes.AppendAll(bytes);
+      caches_->pages.Insert(key, std::move(copy));
+    }
     std::memcpy(output.Extend(end_row - first_row), bytes.data() + first_row * sizeof(Fingerprint),
                 (end_row - first_row) * sizeof(Fingerprint));
     return absl::OkStatus();
@@ -265,7 +281,7 @@ void PrefetchIndexes(std::span<const SegmentRef> segments) {
   for (const SegmentRef& segment : segments) {
     PrefetchBytes(segment.get(), sizeof(Segment));
     segment->index_hint.PrefetchObject();
-    segment->index_hint.PrefetchArray(sizeof(BlockEntry));
+    segment->index_hint.PrefetchArray();
   }
 }
 

@@ -78,8 +78,9 @@ class SegmentReader {
   SegmentCacheKeys cache_keys() const { return {segment_->cache_id}; }
   SegmentCaches& caches() const { return *caches_; }
 
-  // The result is valid until the next read.
-  absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range);
+  // The result is valid until the next read. If `is_result_cached` by the caller, its chunk is not.
+  absl::StatusOr<std::string_view> ReadVerified(const ByteRange& range,
+                                                bool is_result_cached = false);
 
   // Frees the bytes that were read. The next read allocates again.
   void ReleaseBuffer() { buffer_.reset(); }
@@ -96,10 +97,11 @@ class SegmentReader {
   };
 
   // Sets `last_chunk_`, to null if the chunk is neither in memory nor to be read.
-  absl::Status HoldChunk(const ChunkEntry& entry);
+  absl::Status HoldChunk(const ChunkEntry& entry, bool is_result_cached);
   absl::Status ReadExtent(uint64_t offset, std::span<char> target, CacheMode mode);
   absl::Status VerifyBytes(const ByteRange& range, std::string_view bytes) const;
-  absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output);
+  absl::Status AppendPage(uint32_t column, const PageEntry& page, ColumnVector& output,
+                          bool is_result_cached = false);
 
   const Segment* segment_;
   SegmentCaches* caches_;

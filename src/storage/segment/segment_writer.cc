@@ -113,7 +113,7 @@ std::optional<SegmentFile::PendingSegment> SegmentWriter::EndSegment() {
   if (summary_.kind == SegmentKind::kLive) {
     const CacheKey key = SegmentCacheKeys{cache_id_}.GetIndexKey();
     segment.index_hint.RecordArray(
-        caches_.metadata.Insert(key, index_, &segment.index_hint)->blocks);
+        caches_.metadata.Insert(key, index_, &segment.index_hint)->GetFirstBlock());
   }
   return segment;
 }

@@ -5,6 +5,9 @@
 #include <random>
 #include <vector>
 
+#include "base/units.h"
+#include "storage/segment/segment_caches.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -32,6 +35,27 @@ TEST(CacheTest, HintsChangeNoResultAcrossReplacementsEvictionsAndRehashes) {
     hit_count += found != nullptr ? 1 : 0;
   }
   EXPECT_GT(hit_count, 10'000);
+}
+
+TEST(CacheTest, StreamOfChunksEvictsNoOtherObject) {
+  constexpr uint64_t kObjectCount = 2300;
+  Cache cache(1 * kMiB);
+  uint64_t chunk_count = 0;
+  const auto insert_chunks = [&] {
+    for (int index = 0; index < 2000; ++index) {
+      cache.Insert({1, ++chunk_count}, Chunk{PodBuffer<char>(1 * kKiB)});
+    }
+  };
+  insert_chunks();
+  EXPECT_LE(cache.GetUsedBytes(), kMiB / 2);
+
+  for (uint64_t index = 0; index < kObjectCount; ++index) cache.Insert({2, index}, CachedNumber());
+  insert_chunks();
+  for (uint64_t index = 0; index < kObjectCount; ++index) {
+    ASSERT_NE(cache.Find<CachedNumber>({2, index}), nullptr) << index;
+  }
+  EXPECT_NE(cache.Find<Chunk>({1, chunk_count}), nullptr);
+  EXPECT_LE(cache.GetUsedBytes(), 1 * kMiB);
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ TEST(MarksTest, PreparationWaitsForAShareOfTheTabletUnlessTheWriteRateIsLow) {
     const int64_t initial_count = fixture.server.GetMetric(kPreparationMetric);
     for (int64_t first_id = 0; first_id < 1024; first_id += 16) {
       fixture.WriteRows(first_id, 16);
-      fixture.server.world().RunFor(200ms);
+      fixture.server.world().RunFor(1s);
     }
     EXPECT_EQ(fixture.server.GetMetric(kPreparationMetric) - initial_count,
               is_write_rate_low ? 32 : 2);
