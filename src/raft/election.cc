@@ -2,8 +2,16 @@
 #include <algorithm>
 
 #include "raft/group.h"
+#include "raft/straggler_tracker.h"
 
 namespace nyala::raft {
+namespace {
+
+auto MakeBitReader(unsigned bits) {
+  return [bits](size_t member_index) { return bits >> member_index & 1U; };
+}
+
+}  // namespace
 
 // A voter whose removal is not committed may hold the only log that can win (4.2.2).
 bool Group::CanCampaign() const {
@@ -63,7 +71,8 @@ void Group::OnLeaderLost() {
 }
 
 VoteRequest Group::MakeVoteRequest(bool is_pre_vote) const {
-  return {is_pre_vote, log_.last_index(), log_.last_term()};
+  return {is_pre_vote, log_.last_index(), log_.last_term(),
+          !is_pre_vote && election_.expects_all_votes};
 }
 
 // A pre-vote that overtook a vote on a slow disk would start another election for nothing.
@@ -94,35 +103,44 @@ void Group::StartPreVote() {
 // have been lost.
 bool Group::AwaitsWitnessedVotes() const {
   constexpr uint8_t kMaxWaitingAttemptCount = 3;
-  return election_.is_candidate && election_attempt_count_ <= kMaxWaitingAttemptCount &&
-         GetActiveConfiguration().HasQuorum(
-             [&](size_t position) { return election_.votes >> position & 1U; });
+  return election_.is_candidate && !election_.expects_all_votes &&
+         election_attempt_count_ <= kMaxWaitingAttemptCount &&
+         GetActiveConfiguration().HasQuorum(MakeBitReader(election_.votes));
 }
 
 void Group::Campaign() {
   if (!is_leader() && CanCampaign() && IsQuorumReachable()) StartElection();
 }
 
-void Group::StartElection() {
+void Group::StartElection(bool expects_all_votes) {
   environment_.CountEvent("elections_started_total");
   ClearLeadership();
   hard_state_ = {.term = Term(term().value() + 1), .has_voted = true};
   environment_.StoreHardState(hard_state_);
   election_.is_candidate = true;
+  election_.expects_all_votes = expects_all_votes;
   ScheduleElectionRetry();
   for (const Member& member : GetActiveConfiguration().members) {
     if (member.id == self_) {
-      SendVote(self_);
+      SendVote(self_, MakeVoteRequest(false));
     } else if (member.can_vote()) {
       environment_.SendAfterSync(member.id, MakeVoteRequest(false));
     }
   }
 }
 
-// Most elections lack a voter, so the witnesses are asked at once.
-void Group::SendVote(const ReplicaId& candidate) {
-  environment_.SendAfterSync(candidate, VoteGrant{});
-  environment_.SendAfterWitnessing(candidate, VoteGrant{.is_witnessed = true});
+void Group::SendVote(const ReplicaId& candidate, const VoteRequest& request) {
+  VoteGrant grant{.has_shorter_log = request.last_index != log_.last_index() ||
+                                     request.last_term != log_.last_term()};
+  environment_.SendAfterSync(candidate, grant);
+  grant.is_witnessed = true;
+  if (!request.expects_all_votes) environment_.SendAfterWitnessing(candidate, grant);
+}
+
+bool Group::HasDurableVotes(uint16_t excluded_voters) const {
+  return GetActiveConfiguration().GetDurableQuorumValue(
+             MakeBitReader(election_.votes & ~excluded_voters),
+             MakeBitReader(election_.witnessed_votes & ~excluded_voters)) != 0;
 }
 
 void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
@@ -164,7 +182,7 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     hard_state_.has_voted = true;
     election_.has_granted_vote = true;
     environment_.StoreHardState(hard_state_);
-    SendVote(sender);
+    SendVote(sender, request);
   }
   election_.is_pre_candidate = false;
   ScheduleElectionRetry();
@@ -175,21 +193,16 @@ void Group::Handle(const ReplicaId& sender, const VoteGrant& grant) {
   const Configuration& configuration = GetActiveConfiguration();
   const unsigned voter_bit =
       configuration.Contains(sender) ? 1U << GetPosition(sender.server_id) : 0;
-  const auto make_bit_reader = [](uint16_t bits) {
-    return [bits](size_t position) { return bits >> position & 1U; };
-  };
   if (grant.is_pre_vote) {
     if (AwaitsWitnessedVotes()) return;
     election_.pre_votes |= voter_bit;
-    if (configuration.HasQuorum(make_bit_reader(election_.pre_votes))) StartElection();
+    if (configuration.HasQuorum(MakeBitReader(election_.pre_votes))) StartElection();
     return;
   }
   election_.votes |= voter_bit;
   if (grant.is_witnessed) election_.witnessed_votes |= voter_bit;
-  if (configuration.GetDurableQuorumValue(make_bit_reader(election_.votes),
-                                          make_bit_reader(election_.witnessed_votes)) != 0) {
-    BecomeLeader();
-  }
+  if (grant.has_shorter_log) election_.shorter_logs |= voter_bit;
+  if (HasDurableVotes(/*excluded_voters=*/0)) BecomeLeader();
 }
 
 void Group::RepeatPreVote(const ReplicaId& recipient) {
@@ -212,11 +225,13 @@ void Group::Handle(const ReplicaId& sender, const ElectionPrompt& prompt) {
 
 void Group::Handle(const ReplicaId& sender, const TimeoutNow& /*request*/) {
   if (sender.server_id != leader_id_) return;
-  if (CanCampaign()) {
-    StartElection();
-  } else {
-    OnLeaderLost();
-  }
+  if (!CanCampaign()) return OnLeaderLost();
+  // No log is longer than this one. If a vote is missing anyway, the next attempt asks witnesses.
+  StartElection(/*expects_all_votes=*/std::ranges::all_of(
+      GetActiveConfiguration().members, [&](const Member& member) {
+        return environment_.IsReachable(member.id.server_id) &&
+               !environment_.GetStragglerTracker().IsOverdue(member.id.server_id);
+      }));
 }
 
 }  // namespace nyala::raft

@@ -32,6 +32,10 @@ struct GroupOptions {
   // A learner that is unreachable, or whose copy keeps failing, is dropped after this long. A
   // voter whose copy keeps failing is then replaced.
   Duration learner_timeout = 20s;
+  // A leader whose log is known to be committed is ready at once, which saves two round trips and
+  // syncs of a failover. It is for state machines that log every outcome, since an earlier leader's
+  // command can still commit until this one's first entry has. See journal/failover-steps.md.
+  bool is_ready_before_first_commit = false;
 };
 
 // No method calls back into the group.

@@ -54,8 +54,8 @@ class Group {
   // Whether a committed configuration has removed this replica, which the host then deletes.
   bool is_removed() const { return is_removed_; }
 
-  // Leads, and has applied an entry of its own term.
-  bool IsReadyLeader() const { return is_leader() && applied_index_ >= leader_->term_start_index; }
+  // Leads, and has applied every entry that was committed before its election.
+  bool IsReadyLeader() const { return is_leader() && applied_index_ >= leader_->ready_index; }
 
   const Configuration& applied_configuration() const { return applied_configuration_; }
 
@@ -218,6 +218,7 @@ class Group {
 
   struct LeaderState {
     LogIndex term_start_index = 0;
+    LogIndex ready_index = 0;  // That index, or the one before it.
     uint64_t started_round = 0;
     uint64_t confirmed_round = 0;
     Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
@@ -237,6 +238,8 @@ class Group {
     uint16_t pre_votes = 0;
     uint16_t votes = 0;
     uint16_t witnessed_votes = 0;
+    uint16_t shorter_logs = 0;  // The voters that lack an entry of this replica.
+    bool expects_all_votes = false;
     bool is_pre_candidate = false;
     bool has_granted_vote = false;
     bool is_candidate = false;
@@ -264,8 +267,9 @@ class Group {
   void StartPreVote();
   void SendPreVoteMessage(const ReplicaId& recipient, const Message& message);
   bool AwaitsWitnessedVotes() const;
-  void StartElection();
-  void SendVote(const ReplicaId& candidate);
+  bool HasDurableVotes(uint16_t excluded_voters) const;
+  void StartElection(bool expects_all_votes = false);
+  void SendVote(const ReplicaId& candidate, const VoteRequest& request);
   VoteRequest MakeVoteRequest(bool is_pre_vote) const;
   void Handle(const ReplicaId& sender, const VoteRequest& request);
   void Handle(const ReplicaId& sender, const VoteGrant& grant);
@@ -280,6 +284,9 @@ class Group {
 
   // leader.cc
   void BecomeLeader();
+  bool HasAppliedOwnEntry() const {
+    return is_leader() && applied_index_ >= leader_->term_start_index;
+  }
   void StepDown();
   Progress* FindProgress(ServerId server_id) const;
   Progress* FindProgress(const ReplicaId& id) const;

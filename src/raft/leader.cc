@@ -6,12 +6,23 @@
 
 namespace nyala::raft {
 
+// The danger of 3.6.2 is a log that ends in a term between that of an entry and the leader's. If no
+// such term exists, a quorum of voters with this leader's log commits all of it.
 void Group::BecomeLeader() {
+  const bool may_be_ready = environment_.GetOptions().is_ready_before_first_commit;
+  if (may_be_ready && log_.last_term().value() + 1 == term().value() &&
+      unapplied_configurations_.empty() &&
+      HasDurableVotes(/*excluded_voters=*/election_.shorter_logs)) {
+    commit_index_ = log_.last_index();
+  }
   ClearLeadership();
   leader_id_ = self_.server_id;
   election_attempt_count_ = 0;
   leader_ = std::make_unique<LeaderState>();
   leader_->term_start_index = log_.last_index() + 1;
+  leader_->ready_index = may_be_ready && commit_index_ == log_.last_index()
+                             ? commit_index_
+                             : leader_->term_start_index;
   RebuildProgress();
   AppendEntry({.term = term(), .timestamp = environment_.IssueTimestamp()});
   // A voter may have gone down after it voted.

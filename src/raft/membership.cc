@@ -35,7 +35,8 @@ absl::Status Group::ReplaceReplica(LogIndex expected_configuration_index, Server
                                    ServerId new_server_id, bool is_repair,
                                    std::string_view annotation) {
   // Before an entry of this term commits, another leader's change may survive elsewhere.
-  if (!IsReadyLeader()) return absl::UnavailableError("the leader has not committed in its term");
+  if (!HasAppliedOwnEntry())
+    return absl::UnavailableError("the leader has not committed in its term");
   Configuration next = GetActiveConfiguration();
   if (next.index != expected_configuration_index || next.index > applied_index_ ||
       next.HasPendingChange()) {
@@ -114,7 +115,7 @@ void Group::ApplyNextConfiguration() {
 }
 
 void Group::AdvanceMembership() {
-  if (!IsReadyLeader() || !unapplied_configurations_.empty()) return;
+  if (!HasAppliedOwnEntry() || !unapplied_configurations_.empty()) return;
   const bool should_hand_over = avoids_leadership_ || environment_.IsDiskFull(self_.server_id);
   if (should_hand_over && HandOverLeadership()) return;
   const Configuration& configuration = applied_configuration_;

@@ -16,14 +16,16 @@ struct VoteRequest {
   bool is_pre_vote = false;
   LogIndex last_index = 0;
   Term last_term;
-  auto GetFields() { return std::tie(is_pre_vote, last_index, last_term); }
+  bool expects_all_votes = false;  // Then no vote needs witnesses.
+  auto GetFields() { return std::tie(is_pre_vote, last_index, last_term, expects_all_votes); }
 };
 
 // A vote is sent twice: once it is synced, and once it is witnessed.
 struct VoteGrant {
   bool is_pre_vote = false;
   bool is_witnessed = false;
-  auto GetFields() { return std::tie(is_pre_vote, is_witnessed); }
+  bool has_shorter_log = false;  // Than the candidate.
+  auto GetFields() { return std::tie(is_pre_vote, is_witnessed, has_shorter_log); }
 };
 
 // The sender has no leader now, so it would grant a pre-vote that it has refused or missed, unless

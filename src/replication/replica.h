@@ -38,8 +38,8 @@ class Replica {
   // Starts to load the replica into the processor's cache.
   virtual void PrefetchState() const = 0;
 
-  // Whether this replica leads and has applied an entry of its own term. Every unapplied command in
-  // its log is then one that it proposed in this term.
+  // Whether this replica leads and has applied its entries of earlier terms. Every unapplied
+  // command in its log is then one that it proposed in this term.
   virtual bool IsReadyLeader() const = 0;
 
   // Zero during an election. This server's own ID shortly before IsReadyLeader() becomes true.

@@ -190,6 +190,7 @@ absl::StatusOr<std::unique_ptr<TabletServer>> TabletServer::Start(const Runtime&
       std::unique_ptr<rpc::RpcServer> rpc_server,
       rpc::RpcServer::Listen(runtime, options.listen_address, options.rpc_server));
   options.host.is_master = false;
+  options.host.group.is_ready_before_first_commit = true;
   options.host.location = options.location;
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();

@@ -49,9 +49,20 @@ absl::Status DurabilityChecker::RecordMessage(replication::Host& recipient, Serv
       sender.fence = fence->second;
       sender.fence_term = std::max(sender.fence_term, header.term);
     }
+  } else if (const auto* vote_request = std::get_if<raft::VoteRequest>(&message);
+             vote_request != nullptr && !vote_request->is_pre_vote) {
+    replication::Replica* voter = recipient.FindReplica(header.tablet_id);
+    if (voter != nullptr && (GetGroup(*voter).log().last_index() != vote_request->last_index ||
+                             GetGroup(*voter).log().last_term() != vote_request->last_term)) {
+      tablet.unequal_logs.emplace(header.term, recipient.GetServerId(), sender_id);
+    }
   } else if (const auto* grant = std::get_if<raft::VoteGrant>(&message);
              grant != nullptr && !grant->is_pre_vote) {
     sender.vote_term = std::max(sender.vote_term, header.term);
+    if (!tablet.unequal_logs.contains({header.term, sender_id, recipient.GetServerId()})) {
+      Term& term = grant->is_witnessed ? sender.witnessed_equal_vote_term : sender.equal_vote_term;
+      term = std::max(term, header.term);
+    }
     const Timestamp clock = recipient.GetHybridClock().GetLatestTimestamp();
     const auto [fence, fence_term] =
         rolled_back_server_ids_.contains(sender_id)
@@ -90,7 +101,9 @@ absl::Status DurabilityChecker::RecordAppliedEntry(replication::Host& host, Tabl
 
 absl::Status DurabilityChecker::CheckCommit(const TabletRecord& tablet, const raft::Group& group) {
   const LogIndex index = group.commit_index();
-  if (group.log().GetTerm(index) != group.term()) {
+  // Only votes with the leader's log commit an entry of the previous term.
+  const uint64_t term_difference = group.term().value() - group.log().GetTerm(index).value();
+  if (term_difference > 1) {
     return absl::InternalError(
         absl::StrFormat("the leader of term %d committed entry %d of an earlier term",
                         group.term().value(), index));
@@ -102,12 +115,18 @@ absl::Status DurabilityChecker::CheckCommit(const TabletRecord& tablet, const ra
       return member != tablet.replicas.end() ? member->second : Acknowledgements();
     };
     const std::pair entry(group.term(), index);
-    return configuration.GetDurableQuorumValue(
-               [&](size_t position) {
-                 const Acknowledgements sent = get_sent(position);
-                 return std::pair(sent.append_term, sent.match_index) >= entry;
-               },
-               [&](size_t position) { return get_sent(position).witnessed_entry >= entry; }) != 0;
+    const auto is_witnessed = [&](size_t member_index) {
+      const Acknowledgements sent = get_sent(member_index);
+      return term_difference == 0 ? sent.witnessed_entry >= entry
+                                  : sent.witnessed_equal_vote_term >= group.term();
+    };
+    const auto is_synced = [&](size_t member_index) {
+      const Acknowledgements sent = get_sent(member_index);
+      return term_difference == 0
+                 ? std::pair(sent.append_term, sent.match_index) >= entry
+                 : std::max(sent.equal_vote_term, sent.witnessed_equal_vote_term) >= group.term();
+    };
+    return configuration.GetDurableQuorumValue(is_synced, is_witnessed) != 0;
   };
   // A configuration after `index` may have been appended after the commit.
   const raft::Configuration& active = group.GetActiveConfiguration();

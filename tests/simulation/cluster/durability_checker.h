@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -41,6 +42,8 @@ class DurabilityChecker {
   // The latest acknowledgements of one replica that have reached a recipient.
   struct Acknowledgements {
     Term vote_term;
+    Term equal_vote_term;  // Of a vote for a candidate with the same log.
+    Term witnessed_equal_vote_term;
     Term append_term;
     LogIndex match_index = 0;  // In `append_term`.
     std::pair<Term, LogIndex> witnessed_entry;
@@ -59,8 +62,9 @@ class DurabilityChecker {
     LogIndex commit_index = 0;
     bool has_command = false;
     std::optional<LogIndex> seal_index;
-    std::map<WriterId, std::vector<AppliedWrite>> writes;   // In log order.
-    std::map<std::pair<Term, uint64_t>, Timestamp> fences;  // By confirmation round.
+    std::map<WriterId, std::vector<AppliedWrite>> writes;         // In log order.
+    std::map<std::pair<Term, uint64_t>, Timestamp> fences;        // By confirmation round.
+    std::set<std::tuple<Term, ServerId, ServerId>> unequal_logs;  // Of a voter and a candidate.
     // By server and added index.
     absl::flat_hash_map<std::pair<ServerId, LogIndex>, Acknowledgements> replicas;
   };

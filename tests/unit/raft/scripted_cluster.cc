@@ -16,8 +16,8 @@ namespace {
 constexpr uint64_t kServerCount = 5;
 
 constexpr std::array<const char*, std::variant_size_v<Message>> kMessageFormats = {
-    "VoteRequest pre_vote last_index last_term",
-    "VoteGrant pre_vote witnessed",
+    "VoteRequest pre_vote last_index last_term expects_all_votes",
+    "VoteGrant pre_vote witnessed shorter_log",
     "ElectionPrompt last_index last_term",
     "Append previous previous_term commit replicated probe",
     "AppendAck match avoids_leadership",
@@ -118,9 +118,10 @@ class ScriptedCluster::Server final : public Environment {
   std::vector<Packet> held_packets;
   std::vector<Packet> unwitnessed_packets;
   StragglerTracker stragglers;
+  GroupOptions options{.learner_timeout = 200ms};
 
  private:
-  const GroupOptions& GetOptions() const override { return options_; }
+  const GroupOptions& GetOptions() const override { return options; }
   MonotonicTime GetTime() const override { return cluster_.now_; }
   Duration ScaleElectionTimeout(Duration mean) override { return mean; }
   Timestamp IssueTimestamp() override { return ++cluster_.clock_; }
@@ -157,7 +158,6 @@ class ScriptedCluster::Server final : public Environment {
 
   ScriptedCluster& cluster_;
   const uint64_t number_;
-  const GroupOptions options_{.learner_timeout = 200ms};
   bool has_deferred_entries_ = false;
 };
 
@@ -190,6 +190,9 @@ std::string ScriptedCluster::Execute(const std::vector<std::string>& words) {
       server.group.emplace(server, ReplicaId{ServerId(number)}, HardState(), position);
       server.group->OnServerUp(ServerId(number));
     }
+  } else if (command == "allow_early_readiness") {
+    for (const auto& [number, server] : servers_)
+      server->options.is_ready_before_first_commit = true;
   } else if (command == "sync") {
     Sync(numbers.at(0));
   } else if (command == "witness") {
@@ -251,6 +254,8 @@ void ScriptedCluster::ExecuteOnGroup(const std::string& command,
     const absl::Status status = group.ReplaceReplica(numbers.at(1), ServerId(numbers.at(2)),
                                                      ServerId(numbers.at(3)), is_repair);
     absl::StrAppend(&output_, status.ToString(), "\n");
+  } else if (command == "check_ready") {
+    output_ += group.IsReadyLeader() ? "ready\n" : "not ready\n";
   } else if (command == "campaign") {
     group.Campaign();
   } else if (command == "avoid_leadership") {
