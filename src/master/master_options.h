@@ -35,7 +35,7 @@ struct MasterOptions {
 
   // Placement prefers servers that already share tablets once a server has this many peers.
   // 0 places replicas without that bound; see journal/placement.md.
-  uint32_t max_peer_count = 32;
+  uint32_t max_peer_count = 16;
 
   // The number of repairs in progress at first. It then follows their success, since too many can
   // saturate the network; see journal/master-change-cost.md.

@@ -5,7 +5,7 @@
 namespace nyala::raft {
 namespace {
 
-constexpr Duration kMaxTimeout = 100ms;
+constexpr Duration kMaxTimeout = 200ms;
 constexpr int kRecoveryTimeoutCount = 2;
 
 }  // namespace

@@ -19,6 +19,9 @@ constexpr int kBaseRoundTripDivisor = 100'000;
 // A shorter silence is reported as slowness.
 constexpr Duration kMinUnreachableDuration = 500ms;
 constexpr Duration kRecentSlownessWindow = 60s;
+// Among saturated machines, a slightly slower one has a far longer queue. A demotion would only
+// move its load to the next.
+constexpr int kNormalDelayPerFrameInterval = 12;
 constexpr Duration kAddressProbeInterval = 1s;
 constexpr Duration kMinAddressProbeTimeout = 75ms;
 // A TCP and a TLS handshake and the call take three.
@@ -122,6 +125,12 @@ void HealthMonitor::OnReportReceived(ServerId sender_id, const proto::HealthRepo
   ScheduleEvaluation();
 }
 
+Duration HealthMonitor::GetAddressProbeTimeout(ServerId server_id) {
+  const Duration round_trip =
+      2 * peers_[server_id].base_round_trip.value_or(0s) + round_trips_.GetPeakDelay(server_id);
+  return kMinAddressProbeTimeout + kAddressProbeRoundTripCount * round_trip;
+}
+
 void HealthMonitor::ProbeAddress(ServerId server_id) {
   const auto entry = peers_.find(server_id);
   const MonotonicTime now = environment_.GetTime();
@@ -129,13 +138,16 @@ void HealthMonitor::ProbeAddress(ServerId server_id) {
       liveness_.IsSuspect(server_id)) {
     return;
   }
-  const Duration round_trip =
-      2 * entry->second.base_round_trip.value_or(0s) + round_trips_.GetPeakDelay(server_id);
-  const Duration timeout = kMinAddressProbeTimeout + kAddressProbeRoundTripCount * round_trip;
+  const Duration timeout = GetAddressProbeTimeout(server_id);
   entry->second.next_probe_time = now + timeout + kAddressProbeInterval;
   address_prober_.ProbeAddress(
       {server_state_.GetAddress(server_id), server_state_.cluster_id(), server_id, timeout},
-      [this, server_id](const absl::Status& status) {
+      [this, server_id, timeout](const absl::Status& status) {
+        // The established link has become slower too.
+        if (absl::IsDeadlineExceeded(status) &&
+            GetAddressProbeTimeout(server_id) > timeout * 3 / 2) {
+          return;
+        }
         // A server that is silent is for Liveness to judge.
         peers_[server_id].address_error =
             liveness_.IsSuspect(server_id) ? "" : std::string(status.message());
@@ -154,7 +166,7 @@ void HealthMonitor::Evaluate() {
   suspect_ids_.reset();
   const MonotonicTime now = environment_.GetTime();
   UpdatePeers(std::min(now - std::exchange(evaluation_time_, now), kMaxElapsedTime));
-  round_trips_.Evaluate(now);
+  round_trips_.Evaluate(now, kNormalDelayPerFrameInterval * liveness_.median_frame_interval());
   sync_latencies_.Evaluate(now);
 
   const ServerId self_id = server_state_.server_id();

@@ -56,6 +56,7 @@ class HealthMonitor {
 
   void OnRequest(const rpc::RequestHeader& header);
   void OnReportReceived(ServerId sender_id, const proto::HealthReport& report);
+  Duration GetAddressProbeTimeout(ServerId server_id);
   void ProbeAddress(ServerId server_id);
   void ScheduleEvaluation();
   void Evaluate();

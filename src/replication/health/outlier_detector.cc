@@ -13,13 +13,11 @@ constexpr int kSlowDelayPerMedianPeak = 3;
 // A sample below this multiple of the threshold counts in proportion.
 constexpr double kFullWeightFactor = 2;
 constexpr std::chrono::duration<double> kPeakDecayTime = 1s;
+constexpr Duration kMaxBurstDecayTime = 60s;
 // In units of Options::max_slow_time.
 constexpr int kBurstGapFactor = 3;      // A longer time without a slow sample ends a burst.
 constexpr int kPersistenceFactor = 10;  // An outlier that is still slow after this is no burst.
 constexpr int kMaxEvidenceFactor = 8;
-// A batch waits for the slowest of all servers, so each may be demoted less often if there are
-// many.
-constexpr Duration kBurstDecayTimePerPeer = 2s;
 
 }  // namespace
 
@@ -34,10 +32,9 @@ void OutlierDetector::RecordOutage(ServerId server_id, Duration duration) {
   AddSlowTime(server_id, peer, duration);
 }
 
-void OutlierDetector::Evaluate(MonotonicTime now) {
-  if (peers_.empty()) return;
-  burst_peak_.ApplyDecay(now - std::exchange(evaluation_time_, now),
-                         kBurstDecayTimePerPeer * peers_.size());
+void OutlierDetector::Evaluate(MonotonicTime now, Duration normal_delay) {
+  burst_peak_.ApplyDecay(now - std::exchange(evaluation_time_, now), kMaxBurstDecayTime,
+                         peers_.size());
   absl::InlinedVector<Duration, 64> peaks;
   for (auto& [server_id, peer] : peers_) {
     if (peer.pending_delay) {
@@ -51,7 +48,8 @@ void OutlierDetector::Evaluate(MonotonicTime now) {
   // The lower median, because half of a server's peers may be in one slow location.
   auto* median = peaks.begin() + (peaks.size() - 1) / 2;
   std::nth_element(peaks.begin(), median, peaks.end());
-  const Duration slow_delay = std::max(options_.min_slow_delay, kSlowDelayPerMedianPeak * *median);
+  const Duration slow_delay =
+      std::max({options_.min_slow_delay, normal_delay, kSlowDelayPerMedianPeak * *median});
   for (auto& [server_id, peer] : peers_) {
     const std::optional<Duration> delay = std::exchange(peer.pending_delay, std::nullopt);
     if (!delay) continue;

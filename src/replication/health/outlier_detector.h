@@ -30,8 +30,8 @@ class OutlierDetector {
   void RecordOutage(ServerId server_id, Duration duration);
   void RemovePeer(ServerId server_id) { peers_.erase(server_id); }
 
-  // Judges the samples since the last call together.
-  void Evaluate(MonotonicTime now);
+  // Judges the samples since the last call together. None below `normal_delay` is slow.
+  void Evaluate(MonotonicTime now, Duration normal_delay = {});
 
   bool IsOutlier(ServerId server_id) const;
   Duration GetPeakDelay(ServerId server_id) const;

@@ -33,8 +33,8 @@ void Liveness::Tick() {
   tick_interval_ = options.heartbeat_interval;
   if (HasTraffic()) {
     // Long delays cause a long timeout, for which fewer heartbeats suffice.
-    const Duration timeout = std::max(loop_detector_.GetTimeout(), common_timeout_);
-    const int64_t factor = std::max<int64_t>(timeout / options.suspicion_timeout / 2, 1);
+    const Duration timeout = std::max(loop_detector_.GetTimeout() / 2, common_timeout_);
+    const int64_t factor = std::max<int64_t>(timeout / options.suspicion_timeout, 1);
     tick_interval_ =
         std::min(tick_interval_, options.suspicion_timeout / kTicksPerTimeout * factor);
   }
@@ -66,8 +66,8 @@ void Liveness::ExpectLoopProgress(MonotonicTime now) {
   loop_detector_.ExpectMessage(overdue_heartbeat_time_.value_or(tick_timer_.deadline()));
 }
 
-// A long iteration of the loop delays the tick. It also delays the reading of probes, so every peer
-// gets a heartbeat.
+// A long iteration of the loop delays the tick. It also delays the reading of probes, so not only
+// the monitors get a heartbeat.
 void Liveness::SendOverdueHeartbeats() {
   if (!overdue_heartbeat_time_) return;
   const MonotonicTime now = environment_.GetTime();
@@ -77,7 +77,9 @@ void Liveness::SendOverdueHeartbeats() {
   ExpectLoopProgress(now);
   environment_.runtime.metrics.CountEvent("late_liveness_ticks_total");
   for (auto& [server_id, peer] : peers_) {
-    if (peer.is_reachable) peer.connection.SendHeartbeat();
+    const bool may_suspect =
+        peer.is_monitor || now >= peer.connection.last_sent_time() + common_timeout_;
+    if (peer.is_reachable && may_suspect) peer.connection.SendHeartbeat();
   }
 }
 
@@ -99,7 +101,7 @@ void Liveness::RunPeriodicChecks(MonotonicTime now) {
   const MonotonicTime redial_time = now - options.max_suspicion_timeout;
   for (auto& [server_id, peer] : peers_) {
     // Returns the credit that was withheld while this server was over its memory limit.
-    peer.connection.Flush();
+    if (!peer.connection.has_queued_messages()) peer.connection.Flush();
     byte_count += peer.connection.GetSentMessageBytes();
     // TCP backs off exponentially, so a new connection notices the end of a partition sooner.
     if (peer.state == PeerState::kDown && peer.connection.last_received_time() < redial_time) {

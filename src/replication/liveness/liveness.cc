@@ -11,10 +11,10 @@ namespace nyala::replication {
 namespace {
 
 // A failover waits in the same queues about this many times, so an earlier one would gain little.
-constexpr int kTimeoutPerQueueingDelay = 5;
-// A batch waits for the slowest of all servers, so each may be suspected less often if there are
-// many.
-constexpr Duration kFalseSuspicionDecayTimePerServer = 500ms;
+constexpr int kTimeoutPerQueueingDelay = 4;
+constexpr Duration kMaxTimeoutDecayTime = 20s;
+// The others inherit the timeouts of two peers up to this multiple of the least timeout.
+constexpr int kMaxInheritedTimeoutFactor = 5;
 
 using DurationList = absl::InlinedVector<Duration, 64>;
 
@@ -167,11 +167,11 @@ void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   Peer& peer = peers_.at(server_id);
   if (std::exchange(peer.state, PeerState::kLive) == PeerState::kSuspect) {
     environment_.runtime.metrics.CountEvent("peer_false_suspicions_total");
-    false_suspicion_peak_.RecordDelay(
-        server_id, 2 * std::max(common_timeout_, environment_.options.suspicion_timeout));
+    timeout_peak_.RecordDelay(server_id, 2 * common_timeout_);
   }
   peer.monitor.OnFrameReceived(frame, last_poll_time_);
   peer.sync_latency = frame.sync_latency;
+  peer.frame_interval = frame.frame_interval;
   peer.is_serving = frame.announcement.is_serving;
   UpdateReachability(peer);
   ScheduleDeadlineCheck(peer);
@@ -200,18 +200,25 @@ void Liveness::UpdateCommonDelays(MonotonicTime now) {
   DurationList round_trip_times;
   DurationList queueing_delays;
   DurationList sync_latencies;
+  DurationList frame_intervals = {transport_.frame_pacer().GetInterval()};
   for (const auto& [server_id, peer] : peers_) {
     if (peer.state != PeerState::kLive) continue;
     round_trip_times.push_back(peer.monitor.mean_round_trip_time());
     queueing_delays.push_back(peer.monitor.GetQueueingDelay());
+    timeout_peak_.RecordDelay(
+        server_id, std::min(peer.monitor.GetLinkTimeout(),
+                            kMaxInheritedTimeoutFactor * environment_.options.suspicion_timeout));
     sync_latencies.push_back(peer.sync_latency);
+    frame_intervals.push_back(peer.frame_interval);
   }
-  typical_response_time_ = ComputeMedian(round_trip_times) + ComputeMedian(sync_latencies);
-  false_suspicion_peak_.ApplyDecay(now - std::exchange(common_delay_update_time_, now),
-                                   kFalseSuspicionDecayTimePerServer * (peers_.size() + 1));
-  common_timeout_ = std::min(std::max(kTimeoutPerQueueingDelay * ComputeMedian(queueing_delays),
-                                      false_suspicion_peak_.GetDelay()),
-                             environment_.options.down_timeout);
+  typical_response_time_ = ComputeMedian(round_trip_times) + ComputeMedian(sync_latencies) +
+                           std::ranges::max(frame_intervals) / 2;
+  median_frame_interval_ = ComputeMedian(frame_intervals);
+  timeout_peak_.ApplyDecay(now - std::exchange(common_delay_update_time_, now),
+                           kMaxTimeoutDecayTime, peers_.size());
+  common_timeout_ = std::min(
+      std::max(kTimeoutPerQueueingDelay * ComputeMedian(queueing_delays), timeout_peak_.GetDelay()),
+      environment_.options.down_timeout);
 }
 
 // What stops this server, such as a pause of the whole machine, may stop its peers too. A loop that

@@ -54,8 +54,11 @@ class Liveness {
   // The recent mean, with the waits for both loops. Zero unless `server_id` is a live peer.
   Duration GetRoundTripTime(ServerId server_id) const;
 
-  // A round trip and a sync, each of the median peer.
+  // A round trip and a sync, each of the median peer, and the longest mean wait for a paced frame.
   Duration typical_response_time() const { return typical_response_time_; }
+
+  // Of this server and its peers. Non-zero if most of their machines are saturated.
+  Duration median_frame_interval() const { return median_frame_interval_; }
 
   // See Replica::ProbeLeader().
   void ProbeServer(ServerId server_id);
@@ -76,6 +79,7 @@ class Liveness {
     PeerMonitor monitor;
     PeerState state = PeerState::kLive;
     Duration sync_latency{};
+    Duration frame_interval{};
     bool is_monitor = true;  // Of this server, while reachable.
     bool is_serving = false;
     bool is_reachable = false;
@@ -120,10 +124,11 @@ class Liveness {
   MonotonicTime last_poll_time_;   // What had arrived by then has been read.
   FailureDetector loop_detector_;  // Measures how late this server's own heartbeats are.
   std::optional<MonotonicTime> overdue_heartbeat_time_;  // Only with traffic.
-  CommonPeak false_suspicion_peak_;  // Twice the common timeouts that proved too short.
+  CommonPeak timeout_peak_;
   MonotonicTime common_delay_update_time_;
   Duration common_timeout_{};  // No peer's timeout is lower.
   Duration typical_response_time_{};
+  Duration median_frame_interval_{};
   MonotonicTime min_suspicion_time_;
   uint64_t traffic_byte_count_ = 0;
   std::bitset<kTrafficPeriodCount>

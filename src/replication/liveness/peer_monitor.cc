@@ -56,9 +56,9 @@ void PeerMonitor::RecordReport(ServerId reporter_id, MonotonicTime now) {
   }
 }
 
-Duration PeerMonitor::GetTimeout() const {
-  return std::max({detector_.GetTimeout(), common_timeout_,
-                   std::min(announcement_.min_timeout, options_.max_suspicion_timeout)});
+Duration PeerMonitor::GetLinkTimeout() const {
+  return std::max(detector_.GetTimeout(),
+                  std::min(announcement_.min_timeout, options_.max_suspicion_timeout));
 }
 
 MonotonicTime PeerMonitor::GetDeadline(PeerState state) const {

@@ -1,6 +1,7 @@
 // What one server knows about the liveness of one peer. It does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -59,7 +60,9 @@ class PeerMonitor {
   Duration GetQueueingDelay() const {
     return detector_.mean_round_trip_time() - detector_.min_round_trip_time();
   }
-  Duration GetTimeout() const;
+  // What the delays of this peer alone call for.
+  Duration GetLinkTimeout() const;
+  Duration GetTimeout() const { return std::max(GetLinkTimeout(), common_timeout_); }
 
  private:
   struct Report {

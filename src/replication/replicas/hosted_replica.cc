@@ -371,11 +371,14 @@ proto::TabletError HostedReplica::MakeNotLeaderError() const {
 }
 
 // An election takes four syncs in a row: the candidate's, the voter's, its witnesses' and the first
-// entry's. It also takes up to three round trips.
+// entry's. It also takes up to three round trips, to the nearest live peer.
 Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
   Duration round_trip_time{};
   for (const ServerId server_id : peer_ids_) {
-    round_trip_time = std::max(round_trip_time, dependencies_.liveness.GetRoundTripTime(server_id));
+    const Duration peer_time = dependencies_.liveness.GetRoundTripTime(server_id);
+    if (round_trip_time == 0s || (peer_time != 0s && peer_time < round_trip_time)) {
+      round_trip_time = peer_time;
+    }
   }
   return environment_.runtime.random.AddJitter(mean) + 5 * dependencies_.log.GetPeakSyncLatency() +
          3 * round_trip_time;

@@ -10,9 +10,8 @@ namespace nyala::replication {
 namespace {
 
 constexpr Duration kLeaderCheckInterval = 30s;
-// The time by which a voter may follow the majority, in units of what is normal among the peers.
-constexpr int kStragglerResponseTimeCount = 4;
-constexpr int kStragglerFrameIntervalCount = 2;
+// The time by which a voter may follow the majority, in typical response times.
+constexpr int kStragglerResponseTimeCount = 5;
 constexpr size_t kReadAheadMessageCount = 16;
 constexpr size_t kPrefetchedReplicaCount = 16;
 
@@ -336,9 +335,8 @@ void ReplicaSet::ScheduleDeadlineTimer() {
 }
 
 void ReplicaSet::UpdateStragglerTimer() {
-  stragglers_.SetTimeout(
-      kStragglerResponseTimeCount * dependencies_.liveness.typical_response_time() +
-      kStragglerFrameIntervalCount * dependencies_.transport.frame_pacer().GetInterval());
+  stragglers_.SetTimeout(kStragglerResponseTimeCount *
+                         dependencies_.liveness.typical_response_time());
   const std::optional<MonotonicTime> deadline = stragglers_.GetDeadline();
   if (!deadline) return straggler_timer_.Cancel();
   if (straggler_timer_.is_pending()) return;

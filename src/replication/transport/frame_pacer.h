@@ -46,14 +46,14 @@ class FramePacer {
   // that their number is the cost.
   Duration GetInterval() const {
     if (mean_delay_ < kMinMeanDelay || mean_byte_count_ > kMaxMeanByteCount) return {};
-    return std::min(mean_delay_ * kIntervalPerDelay, kMaxInterval);
+    return std::min((mean_delay_ - kMinMeanDelay / 2) * kIntervalPerDelay, kMaxInterval);
   }
 
  private:
   static constexpr int64_t kFrameCount = 1024;  // The time constant of the averages.
   static constexpr Duration kMaxSampleDelay = 50ms;
   static constexpr Duration kMinMeanDelay = 1ms;
-  static constexpr int64_t kIntervalPerDelay = 4;
+  static constexpr int64_t kIntervalPerDelay = 8;
   static constexpr Duration kMaxInterval = 20ms;
   static constexpr double kMaxMeanByteCount = 2048;
 

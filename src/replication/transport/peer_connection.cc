@@ -24,7 +24,8 @@ struct FrameHeader {
   static constexpr uint32_t kHasTraffic = 32;
 
   uint16_t flags = 0;
-  uint16_t channel = 0;
+  uint8_t channel = 0;
+  uint8_t frame_interval_millis = 0;
   uint32_t heartbeat_interval_millis = 0;
   uint32_t min_timeout_millis = 0;
   uint32_t sync_latency_micros = 0;
@@ -47,6 +48,7 @@ ReceivedFrame DecodeFrame(const FrameHeader& header, MonotonicTime now) {
                        .heartbeat_interval = header.heartbeat_interval_millis * 1ms,
                        .min_timeout = header.min_timeout_millis * 1ms},
       .sync_latency = header.sync_latency_micros * 1us,
+      .frame_interval = header.frame_interval_millis * 1ms,
       .is_sender_busy = (header.flags & FrameHeader::kIsBusy) != 0};
   if (header.echo_time_nanos != 0) {
     frame.round_trip_time = Duration(ToNanos(now) - std::min(header.echo_time_nanos, ToNanos(now)));
@@ -176,7 +178,7 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   ByteReader reader(body.view());
   const auto header = reader.ReadFixed<FrameHeader>();
   if (!reader.ok() || header.synced_bytes > session_->sent_bytes ||
-      header.channel >= static_cast<uint16_t>(Channel::kCount)) {
+      header.channel >= static_cast<uint8_t>(Channel::kCount)) {
     return Disconnect(false);
   }
   const auto channel = static_cast<Channel>(header.channel);
@@ -196,6 +198,7 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   const bool were_raft_messages_enabled = are_raft_messages_enabled_;
   ReceivedFrame frame = DecodeFrame(header, now);
   frame.boot_id = boot_id_;
+  peer_frame_interval_ = frame.frame_interval;
   if (frame.round_trip_time) session_->first_unechoed_time.reset();
   frame.unechoed_duration = now - session_->first_unechoed_time.value_or(now);
   callbacks.on_frame_received(server_id_, frame);
@@ -264,16 +267,18 @@ void PeerConnection::QueueRaftFrame() {
 
 void PeerConnection::QueueFrame(Channel channel, std::vector<SharedBuffer> pieces) {
   announced_interval_ = announcement_.heartbeat_interval;
-  FrameHeader header{.channel = static_cast<uint16_t>(channel),
-                     .heartbeat_interval_millis = static_cast<uint32_t>(announced_interval_ / 1ms),
-                     .min_timeout_millis = static_cast<uint32_t>(announcement_.min_timeout / 1ms),
-                     .sync_latency_micros = static_cast<uint32_t>(
-                         std::min<Duration>(transport_.log_.GetSyncLatency(), 1h) / 1us),
-                     .send_time_nanos = ToNanos(environment_.GetTime()),
-                     .timestamp = environment_.hybrid_clock.GetLatestTimestamp(),
-                     .wall_time_nanos = environment_.runtime.clock.GetWallTimeNanos(),
-                     .witnessed_offset = transport_.server_state_.witnessed_offset(),
-                     .synced_bytes = session_->synced_bytes};
+  FrameHeader header{
+      .channel = static_cast<uint8_t>(channel),
+      .frame_interval_millis = static_cast<uint8_t>(transport_.frame_pacer_.GetInterval() / 1ms),
+      .heartbeat_interval_millis = static_cast<uint32_t>(announced_interval_ / 1ms),
+      .min_timeout_millis = static_cast<uint32_t>(announcement_.min_timeout / 1ms),
+      .sync_latency_micros =
+          static_cast<uint32_t>(std::min<Duration>(transport_.log_.GetSyncLatency(), 1h) / 1us),
+      .send_time_nanos = ToNanos(environment_.GetTime()),
+      .timestamp = environment_.hybrid_clock.GetLatestTimestamp(),
+      .wall_time_nanos = environment_.runtime.clock.GetWallTimeNanos(),
+      .witnessed_offset = transport_.server_state_.witnessed_offset(),
+      .synced_bytes = session_->synced_bytes};
   if (const std::optional<Duration> offset = std::exchange(session_->echo_offset, std::nullopt)) {
     header.echo_time_nanos = header.send_time_nanos + offset->count();
   }

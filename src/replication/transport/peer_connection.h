@@ -60,6 +60,13 @@ class PeerConnection {
   // Writes the queued messages, and returns credit for received bytes that are now synced.
   void Flush();
 
+  // When the peer's own frame interval allows the queued Raft messages. In the past if there are
+  // none.
+  MonotonicTime GetNextFrameTime() const {
+    return last_sent_time_ + (has_queued_messages() ? peer_frame_interval_ : Duration());
+  }
+  bool has_queued_messages() const { return session_ && session_->outgoing.size() > 0; }
+
   // Applies to the frames from now on.
   void SetAnnouncement(const LivenessAnnouncement& announcement) { announcement_ = announcement; }
   const LivenessAnnouncement& announcement() const { return announcement_; }
@@ -67,6 +74,8 @@ class PeerConnection {
   // When the interval that was last announced ends, or the current one if that is shorter.
   MonotonicTime GetHeartbeatDeadline() const;
   void SendHeartbeat();
+
+  MonotonicTime last_sent_time() const { return last_sent_time_; }
 
   // When a hello, a frame or part of a frame last arrived.
   MonotonicTime last_received_time() const { return last_received_time_; }
@@ -122,6 +131,7 @@ class PeerConnection {
   MonotonicTime last_used_time_;
   LivenessAnnouncement announcement_;
   Duration announced_interval_{};
+  Duration peer_frame_interval_{};
   Duration clock_offset_{};
   QueueingDelayEstimator delay_estimator_;
 

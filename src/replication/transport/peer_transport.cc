@@ -7,14 +7,21 @@ namespace {
 
 // The frames of a round wait for its sync for at most this fraction of the interval.
 constexpr int kSyncWaitDivisor = 3;
+// An election and the witnessed commits after it have many serial steps, so for a while their
+// messages get extra rounds.
+constexpr int kUrgentRoundsPerInterval = 5;
+constexpr Duration kFailoverDuration = 200ms;
 
-// An election and a witnessed commit each have several serial steps, which pacing would all delay.
-bool IsUrgent(const raft::Message& message) {
-  return std::holds_alternative<raft::VoteRequest>(message) ||
-         std::holds_alternative<raft::VoteGrant>(message) ||
-         std::holds_alternative<raft::ElectionPrompt>(message) ||
-         std::holds_alternative<raft::TimeoutNow>(message) ||
-         std::holds_alternative<raft::WitnessRequest>(message) ||
+bool StartsFailover(const raft::Message& message) {
+  const auto* request = std::get_if<raft::VoteRequest>(&message);
+  const auto* grant = std::get_if<raft::VoteGrant>(&message);
+  return (request != nullptr && !request->expects_all_votes) ||
+         (grant != nullptr && (grant->is_pre_vote || grant->is_witnessed)) ||
+         std::holds_alternative<raft::ElectionPrompt>(message);
+}
+
+bool IsWitnessMessage(const raft::Message& message) {
+  return std::holds_alternative<raft::WitnessRequest>(message) ||
          std::holds_alternative<raft::WitnessAck>(message);
 }
 
@@ -88,7 +95,12 @@ void PeerTransport::Send(ServerId server_id, const MessageHeader& header,
   PeerConnection* connection = FindConnection(server_id);
   if (connection == nullptr) return;
   connection->Send(header, message);
-  if (IsUrgent(message)) urgent_server_ids_.insert(server_id);
+  if (StartsFailover(message)) {
+    failover_end_time_ = environment_.GetTime() + kFailoverDuration;
+    urgent_server_ids_.insert(server_id);
+  } else if (IsWitnessMessage(message) && environment_.GetTime() < failover_end_time_) {
+    urgent_server_ids_.insert(server_id);
+  }
 }
 
 bool PeerTransport::SendControlMessage(ServerId server_id, Channel channel,
@@ -96,15 +108,15 @@ bool PeerTransport::SendControlMessage(ServerId server_id, Channel channel,
   PeerConnection* connection = FindConnection(server_id);
   if (connection == nullptr || !connection->has_session()) return false;
   connection->SendControlMessage(channel, message);
-  if (urgent_server_ids_.empty()) {
-    environment_.runtime.executor.RunAfterIo([this] { FlushUrgentConnections(); });
+  if (unflushed_control_ids_.empty()) {
+    environment_.runtime.executor.RunAfterIo([this] { FlushConnections(unflushed_control_ids_); });
   }
-  urgent_server_ids_.insert(server_id);
+  unflushed_control_ids_.insert(server_id);
   return true;
 }
 
-void PeerTransport::FlushUrgentConnections() {
-  for (const ServerId server_id : std::exchange(urgent_server_ids_, {})) {
+void PeerTransport::FlushConnections(absl::btree_set<ServerId>& server_ids) {
+  for (const ServerId server_id : std::exchange(server_ids, {})) {
     if (PeerConnection* connection = FindConnection(server_id)) connection->Flush();
   }
 }
@@ -130,27 +142,52 @@ bool PeerTransport::IsDiskFull(ServerId server_id) const {
 // that sync. An earlier sync would release none of them sooner.
 void PeerTransport::SyncAndFlush() {
   const MonotonicTime now = environment_.GetTime();
-  const Duration interval = frame_pacer_.GetInterval();
-  if (!round_ticket_ && now >= round_start_time_ + interval) {
-    is_sync_due_ = true;
-    round_start_time_ = now;
-    round_ticket_ = log_.GetSyncTicket();
+  is_sync_urgent_ &= now < failover_end_time_;
+  if (!round_ && now >= GetNextRoundTime()) {
+    const Duration interval = frame_pacer_.GetInterval();
+    round_ = Round{.is_full = now >= next_full_round_time_, .deadline = now};
+    next_urgent_round_time_ = now + interval / kUrgentRoundsPerInterval;
+    if (round_->is_full) next_full_round_time_ = now + interval;
+    if (std::exchange(is_sync_urgent_, false) || round_->is_full) {
+      log_.StartSync();
+      round_->ticket = log_.GetSyncTicket();
+      round_->deadline +=
+          interval / (round_->is_full ? kSyncWaitDivisor : kUrgentRoundsPerInterval);
+    }
   }
-  if (std::exchange(is_sync_due_, false)) log_.StartSync();
-  const MonotonicTime sync_deadline = round_start_time_ + interval / kSyncWaitDivisor;
-  if (round_ticket_ && (now >= sync_deadline || log_.IsSynced(*round_ticket_))) {
-    round_ticket_.reset();
-    flush_timer_.Cancel();
-    urgent_server_ids_.clear();
-    for (const auto& [server_id, connection] : connections_) connection->Flush();
-    if (interval == 0s) log_.StartSync();
-    if (interval == 0s || log_.IsSynced(log_.GetSyncTicket())) return;
+  MonotonicTime next_work_time = now;
+  if (round_ && (now >= round_->deadline || log_.IsSynced(round_->ticket))) {
+    const Round round = *std::exchange(round_, std::nullopt);
+    FlushConnections(urgent_server_ids_);
+    if (round.is_full) next_work_time = FlushDueConnections(now);
+    if (round.ticket != log_.GetSyncTicket()) next_work_time = now;
   }
-  FlushUrgentConnections();
-  const MonotonicTime deadline = round_ticket_ ? sync_deadline : round_start_time_ + interval;
-  if (flush_timer_.is_pending()) return;
-  if (!round_ticket_) environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
+  if (next_work_time == MonotonicTime::max()) return flush_timer_.Cancel();
+  const MonotonicTime deadline =
+      round_ ? round_->deadline : std::max(next_work_time, GetNextRoundTime());
+  if (flush_timer_.is_pending() && flush_timer_.deadline() == deadline) return;
+  if (!round_) environment_.runtime.metrics.CountEvent("peer_delayed_flushes_total");
   flush_timer_.Start(deadline, [this] { SyncAndFlush(); });
+}
+
+// A peer whose frames queue longer than this server's is left out of some rounds.
+MonotonicTime PeerTransport::FlushDueConnections(MonotonicTime now) {
+  const Duration interval = frame_pacer_.GetInterval();
+  MonotonicTime next_due_time = MonotonicTime::max();
+  for (const auto& [server_id, connection] : connections_) {
+    const MonotonicTime due_time = connection->GetNextFrameTime() - interval;
+    if (now >= due_time) {
+      connection->Flush();
+    } else {
+      next_due_time = std::min(next_due_time, due_time);
+    }
+  }
+  return next_due_time;
+}
+
+MonotonicTime PeerTransport::GetNextRoundTime() const {
+  if (!is_sync_urgent_ && urgent_server_ids_.empty()) return next_full_round_time_;
+  return std::min(next_full_round_time_, next_urgent_round_time_);
 }
 
 }  // namespace nyala::replication

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -70,18 +71,28 @@ class PeerTransport {
 
   // Starts the log's sync and writes the queued messages, at once or with the pacer's next round.
   void SyncAndFlush();
-  // The next SyncAndFlush() starts the sync at once.
-  void ExpediteSync() { is_sync_due_ = true; }
+  // A step of a failover may wait for the next sync.
+  void ExpediteSync() { is_sync_urgent_ = true; }
   const FramePacer& frame_pacer() const { return frame_pacer_; }
 
  private:
   friend class PeerConnection;
   using ControlHandler = absl::AnyInvocable<bool(ServerId, std::string_view)>;
 
+  struct Round {
+    bool is_full = false;  // Otherwise it flushes only the connections with urgent messages.
+    MonotonicTime deadline;
+    wal::LogOffset ticket = 0;
+  };
+
   PeerConnection& GetOrAddConnection(ServerId server_id);
   void OnIncomingConnection(std::unique_ptr<rpc::FrameConnection> connection,
                             const SharedBuffer& hello_bytes);
-  void FlushUrgentConnections();
+  // Clears `server_ids`.
+  void FlushConnections(absl::btree_set<ServerId>& server_ids);
+  // Returns when the first of the other connections is due, or the maximum if there is none.
+  MonotonicTime FlushDueConnections(MonotonicTime now);
+  MonotonicTime GetNextRoundTime() const;
   // Returns false if the message is malformed.
   bool DeliverControlMessage(ServerId sender_id, Channel channel, std::string_view bytes);
 
@@ -91,13 +102,16 @@ class PeerTransport {
   TransportCallbacks callbacks_;
   std::array<ControlHandler, static_cast<size_t>(Channel::kCount)> control_handlers_;
   ConnectionMap connections_;
-  absl::btree_set<ServerId> urgent_server_ids_;  // Their queued messages are not paced.
+  absl::btree_set<ServerId> urgent_server_ids_;  // The servers with queued messages of a failover.
+  absl::btree_set<ServerId> unflushed_control_ids_;  // Those with queued control messages.
   FramePacer frame_pacer_;
   Metric& sent_frame_counter_ = environment_.runtime.metrics.GetMetric("peer_frames_sent_total");
   Timer flush_timer_;
-  MonotonicTime round_start_time_;
-  std::optional<wal::LogOffset> round_ticket_;  // Set while the round's frames wait for its sync.
-  bool is_sync_due_ = false;
+  std::optional<Round> round_;  // Set while its frames wait for its sync.
+  MonotonicTime next_full_round_time_;
+  MonotonicTime next_urgent_round_time_;
+  MonotonicTime failover_end_time_;
+  bool is_sync_urgent_ = false;
   bool is_disk_full_ = false;
 };
 

@@ -14,7 +14,7 @@ namespace nyala::replication {
 
 // What a frame's body holds. Each channel but kRaft carries one Protobuf message type between two
 // servers, whether or not they serve or share a tablet. The values are on the wire.
-enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCount };
+enum class Channel : uint8_t { kRaft, kLiveness, kHealth, kCopyProgress, kCount };
 
 // What every frame says about its sender's liveness.
 struct LivenessAnnouncement {
@@ -30,6 +30,7 @@ struct ReceivedFrame {
   uint64_t witnessed_offset = 0;  // The sender's ServerState::witnessed_offset().
   LivenessAnnouncement announcement;
   Duration sync_latency{};      // The sender's SharedLog::GetSyncLatency().
+  Duration frame_interval{};    // Its FramePacer::GetInterval().
   bool is_sender_busy = false;  // Its loop has recently spent a notable share of its time on work.
   // This frame's delay, plus that of the slowest frame that its sender had received since its
   // previous one, if there was any. Both include the wait for the receiver's loop.

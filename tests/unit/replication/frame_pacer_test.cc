@@ -14,7 +14,7 @@ Duration GetSteadyInterval(Duration queueing_delay, size_t byte_count) {
 }
 
 TEST(FramePacerTest, OnlySmallFramesThatQueueArePaced) {
-  EXPECT_EQ(GetSteadyInterval(3ms, 400), 12ms);
+  EXPECT_EQ(GetSteadyInterval(2ms, 400), 12ms);
   EXPECT_EQ(GetSteadyInterval(10s, 400), 20ms);
   EXPECT_EQ(GetSteadyInterval(900us, 400), 0ms);
   EXPECT_EQ(GetSteadyInterval(5ms, 8 * kKiB), 0ms);

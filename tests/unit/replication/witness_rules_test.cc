@@ -145,7 +145,7 @@ TEST(StragglerTrackerTest, ExpiresOnlyOpenWaitsAfterTheBoundedTimeout) {
   tracker.SetTimeout(0s);
   EXPECT_EQ(tracker.GetDeadline(), now + 5ms);
   tracker.SetTimeout(1h);
-  EXPECT_EQ(tracker.GetDeadline(), now + 100ms);
+  EXPECT_EQ(tracker.GetDeadline(), now + 200ms);
   tracker.SetTimeout(8ms);
   EXPECT_FALSE(tracker.TakeExpiredWait(now + 7ms).has_value());
   EXPECT_EQ(tracker.TakeExpiredWait(now + 8ms).value().tablet_id, TabletId(1));
