@@ -159,10 +159,14 @@ ReplacementTarget Placer::ChooseReplacementTarget(TabletId tablet_id, ServerId o
       return std::nullopt;
     }
     const bool is_above_ceiling = !space_.StaysBelowCeiling(candidate.node_index, data_bytes);
+    // The target with the most bytes ends the repair, so smaller copies count as fractions of this.
+    const uint64_t queued_copy_count = std::min<uint64_t>(
+        node.incoming_count,
+        data_bytes == 0 ? UINT64_MAX : space_.GetIncomingBytes(candidate.node_index) / data_bytes);
     return Cost(
         PackCounts(node.server->id == avoided_id ? 1 : 0,
                    2 * candidate.conflict_score + (is_above_ceiling ? 1 : 0),
-                   node.incoming_count + candidate.excess_peer_count * kCopiesPerExcessPeer),
+                   queued_copy_count + candidate.excess_peer_count * kCopiesPerExcessPeer),
         PackCounts(0, table.counts[candidate.node_index].replica_count, node.counts.replica_count));
   };
   const std::optional<Candidate> target = FindCheapestNode(

@@ -48,6 +48,7 @@ SpaceLedger::SpaceLedger(const ClusterView& view) {
 }
 
 void SpaceLedger::AddIncomingBytes(size_t server_index, uint64_t byte_count) {
+  accounts_[server_index].incoming_bytes += byte_count;
   accounts_[server_index].spare_bytes -= static_cast<int64_t>(byte_count);
   accounts_[server_index].bytes_below_ceiling -= static_cast<int64_t>(byte_count);
 }

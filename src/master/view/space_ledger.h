@@ -31,6 +31,10 @@ class SpaceLedger {
     return accounts_[server_index].excess_bytes > 0;
   }
 
+  uint64_t GetIncomingBytes(size_t server_index) const {
+    return accounts_[server_index].incoming_bytes;
+  }
+
   void AddIncomingBytes(size_t server_index, uint64_t byte_count);
   // Makes no room, since the bytes are freed only after the copy.
   void AddOutgoingBytes(size_t server_index, uint64_t byte_count);
@@ -40,6 +44,7 @@ class SpaceLedger {
     int64_t spare_bytes = INT64_MAX;
     int64_t bytes_below_ceiling = INT64_MAX;
     int64_t excess_bytes = 0;
+    uint64_t incoming_bytes = 0;
   };
 
   std::vector<Account> accounts_;

@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <ranges>
+
 #include "unit/master/model/cluster_model.h"
 
 namespace nyala::master {
@@ -102,6 +105,24 @@ TEST_F(SpacePlacementTest, ClusterOfLowServersMovesNothingAndRefusesNewTables) {
       std::string(
           model_.BeginOperation(MakeCreateRequest("shipments", 1, 1, 3)).status().message()),
       HasSubstr("4 are low on disk space"));
+}
+
+TEST(RepairPlacementTest, SpreadsTheBytesOfAFewLargeTabletsEvenly) {
+  ClusterModel model;
+  model.AddServers(9);
+  for (const TabletId tablet_id :
+       model.catalog.GetTable(model.CreateTable("events", 2400)).tablet_ids) {
+    SetTabletBytes(model, tablet_id, model.random.GenerateBelow(10) == 0 ? kGiB : kMiB);
+  }
+  RepairPlanner planner(model.catalog, model.view, model.pending, model.options, model.random);
+  LoseServer(model, 9);
+  std::map<ServerId, uint64_t> bytes_by_target;
+  for (const Replacement& repair : PlanAllRepairs(model, planner)) {
+    bytes_by_target[repair.new_server_id] += model.tablet_bytes[repair.tablet_id];
+  }
+  ASSERT_EQ(bytes_by_target.size(), 8);
+  const auto [min_bytes, max_bytes] = std::ranges::minmax(std::views::values(bytes_by_target));
+  EXPECT_LT(max_bytes - min_bytes, 2 * kGiB);
 }
 
 void AddHost(ClusterModel& model, const std::string& host, int server_count) {
