@@ -25,7 +25,7 @@ enum class WorkQueue {
   kCopy,        // The reads and writes of replica copies, likewise.
 };
 
-// Only Post() is thread-safe; the other methods are called on the loop.
+// Post() and SleepOnWorker() are thread-safe; the other methods are called on the loop.
 //
 // An executor is stopped before the components that use it are destroyed. Stopping waits for the
 // work that is running, and no task or callback runs afterwards, so long-lived components may
@@ -52,6 +52,9 @@ class Executor {
   // Runs `work` on a thread of `queue`, then `on_done` (which may be null) on the loop. Both are
   // destroyed on the loop. `work` may block on the file system, but never on other work.
   virtual void RunOnWorker(WorkQueue queue, Task work, Task on_done) = 0;
+
+  // Blocks the calling worker.
+  virtual void SleepOnWorker(Duration duration) = 0;
 
   // Whether the loop has recently had almost no idle time. Only then is moving its work to other
   // threads worth their wake-ups and cache misses.

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <deque>
-#include <optional>
+#include <mutex>
 #include <utility>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "runtime/adaptive_rate_limiter.h"
 #include "runtime/worker_limit.h"
 
 namespace nyala {
@@ -19,20 +20,24 @@ struct GroupOptions {
   const char* name;
   int loop_share;  // Relative to those of the other groups.
   WorkQueue work_queue;
-  double min_worker_limit;
-  double initial_worker_limit;
+  WorkerLimit::Bounds worker_bounds;
 };
 
 // By SchedulingGroup. Work for which a caller waits starts without a limit.
 constexpr std::array<GroupOptions, 7> kGroupOptions = {{
-    {"lookup", 4, WorkQueue::kRead, 1, WorkerLimit::kMaxLimit},
-    {"control", 8, WorkQueue::kBackground, 1, WorkerLimit::kMaxLimit},
-    {"scan", 4, WorkQueue::kScan, 1, WorkerLimit::kMaxLimit},
-    {"repair", 4, WorkQueue::kCopy, 0.25, 0.5},
-    {"balancing", 1, WorkQueue::kBackground, 0.05, 0.5},
-    {"compaction", 2, WorkQueue::kBackground, 0.05, 0.5},
-    {"verification", 1, WorkQueue::kScan, 0.25, WorkerLimit::kMaxLimit},
+    {"lookup", 4, WorkQueue::kRead, {.min = 1}},
+    {"control", 8, WorkQueue::kBackground, {.min = 1}},
+    {"scan", 4, WorkQueue::kScan, {.min = 1}},
+    {"repair", 4, WorkQueue::kCopy, {.min = 0.25, .initial = 0.5}},
+    {"compaction", 2, WorkQueue::kBackground, {.min = 0.05, .initial = 0.5}},
+    {"verification", 1, WorkQueue::kScan, {.min = 0.25}},
+    {"scrub", 1, WorkQueue::kScan, {.min = 0.001, .initial = 0.005, .max = 0.005}},
 }};
+
+// By PacedResource.
+constexpr std::array kRateMetricNames = {"scheduler_disk_read_bytes_per_second",
+                                         "scheduler_disk_write_bytes_per_second",
+                                         "scheduler_catch_up_bytes_per_second"};
 
 // A slice is half as long as the foreground's work since the last one, within these bounds.
 constexpr Duration kMinSliceDuration = 1ms;
@@ -47,8 +52,7 @@ struct Work {
 
 struct Group {
   explicit Group(const GroupOptions& group_options)
-      : options(group_options),
-        worker_limit(options.min_worker_limit, options.initial_worker_limit) {}
+      : options(group_options), worker_limit(options.worker_bounds) {}
 
   double GetWorkerLimit() const { return std::max(worker_limit.value(), raised_min_worker_limit); }
 
@@ -101,11 +105,36 @@ class GroupScheduler final : public Scheduler {
     StartDueWork();
   }
 
-  void RecordLogSync(Duration latency) override {
-    const double seconds = Seconds(latency).count();
-    state_.sync_seconds += seconds;
-    state_.squared_sync_seconds += seconds * seconds;
+  MonotonicTime ReserveBytes(PacedResource resource, uint64_t byte_count) override {
+    const std::lock_guard lock(rate_mutex_);
+    AdaptiveRateLimiter& limiter = GetRateLimiter(resource);
+    metrics_.GetMetric(kRateMetricNames.at(static_cast<size_t>(resource)))
+        .Set(static_cast<int64_t>(limiter.bytes_per_second()));
+    return limiter.Reserve(byte_count, clock_.GetMonotonicTime());
+  }
+
+  void WaitForBytes(PacedResource resource, uint64_t byte_count) override {
+    const MonotonicTime start_time = ReserveBytes(resource, byte_count);
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    if (start_time > now) executor_.SleepOnWorker(start_time - now);
+  }
+
+  void RecordLogSync(Duration latency, uint64_t byte_count) override {
+    for (Group& group : state_.groups) group.worker_limit.RecordForegroundLatency(latency);
     UpdateWorkerLimits();
+    const std::lock_guard lock(rate_mutex_);
+    const MonotonicTime now = clock_.GetMonotonicTime();
+    for (AdaptiveRateLimiter& limiter : rate_limiters_) {
+      limiter.RecordForegroundBytes(byte_count, now);
+    }
+    GetRateLimiter(PacedResource::kDiskReads).RecordForegroundLatency(latency, now);
+    GetRateLimiter(PacedResource::kDiskWrites).RecordForegroundLatency(latency, now);
+  }
+
+  void RecordPeerRoundTrip(Duration latency) override {
+    const std::lock_guard lock(rate_mutex_);
+    GetRateLimiter(PacedResource::kPeerLinks)
+        .RecordForegroundLatency(latency, clock_.GetMonotonicTime());
   }
 
   void Reset() override {
@@ -117,6 +146,7 @@ class GroupScheduler final : public Scheduler {
       });
     }
     pause_timer_.Cancel();
+    rate_limiters_ = {};
   }
 
  private:
@@ -126,11 +156,13 @@ class GroupScheduler final : public Scheduler {
     MonotonicTime slice_end_time;
     Duration virtual_time{};  // Of the group that ran last.
     MonotonicTime period_start_time;
-    double sync_seconds = 0;
-    double squared_sync_seconds = 0;
   };
 
   Group& GetGroup(SchedulingGroup group_id) { return state_.groups[static_cast<size_t>(group_id)]; }
+
+  AdaptiveRateLimiter& GetRateLimiter(PacedResource resource) {
+    return rate_limiters_.at(static_cast<size_t>(resource));
+  }
 
   Metric& GetMetric(const char* name, const Group& group) {
     return metrics_.GetMetric(absl::StrCat("scheduler_", group.options.name, "_", name));
@@ -176,15 +208,10 @@ class GroupScheduler final : public Scheduler {
     const MonotonicTime now = clock_.GetMonotonicTime();
     if (now - state_.period_start_time < WorkerLimit::kPeriod) return;
     WorkerLimit::Period period{.duration = now - std::exchange(state_.period_start_time, now)};
-    if (state_.sync_seconds > 0) {
-      // Each sync counts by its duration, as does the number of writes that wait for it.
-      period.foreground_latency = std::chrono::duration_cast<Duration>(Seconds(
-          std::exchange(state_.squared_sync_seconds, 0) / std::exchange(state_.sync_seconds, 0)));
-    }
     for (Group& group : state_.groups) {
       period.peak_running_count = std::exchange(group.peak_running_count, group.running_count);
       period.has_queued_work = !group.queued_work.empty();
-      group.worker_limit.RecordPeriod(period);
+      group.worker_limit.EndPeriod(period);
     }
   }
 
@@ -241,6 +268,8 @@ class GroupScheduler final : public Scheduler {
   Metrics& metrics_;
   Timer pause_timer_;
   State state_;
+  std::mutex rate_mutex_;
+  std::array<AdaptiveRateLimiter, kRateMetricNames.size()> rate_limiters_;
 };
 
 }  // namespace

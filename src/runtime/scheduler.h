@@ -15,15 +15,18 @@ enum class SchedulingGroup {
   kLookup,        // A master's answers to reads of the catalog.
   kControl,       // Reports, DDL, and the creation and deletion of replicas.
   kScan,          // Scans and aggregations.
-  kRepair,        // Repair planning, copies and catch-up.
-  kBalancing,     // The planning of replica moves and of leadership transfers.
+  kRepair,        // Copies for repair and rebalancing, and catch-up.
   kCompaction,    // Merges and relocations of segments.
-  kVerification,  // Scrubs and checksum checks.
+  kVerification,  // Checksum checks.
+  kScrub,         // The search for damaged extents, which never ends.
 };
 
+// What the background work of all groups, and flushes, use at a paced byte rate.
+enum class PacedResource { kDiskReads, kDiskWrites, kPeerLinks };
+
 // Each group has a guaranteed share of the loop and of the workers, and so of CPU and disk. It gets
-// more for as long as that does not delay the foreground. Used on the loop only. Like those of the
-// Executor, queued tasks are destroyed before the components that posted them.
+// more for as long as that does not delay the foreground. Used on the loop, except where noted.
+// Like those of the Executor, queued tasks are destroyed before the components that posted them.
 class Scheduler {
  public:
   static std::unique_ptr<Scheduler> Create(const Clock& clock, Executor& executor,
@@ -41,12 +44,9 @@ class Scheduler {
   // Like Executor::RunOnWorker(), once the group's worker limit allows it. Work starts in order.
   virtual void RunOnWorker(SchedulingGroup group, Task work, Task on_done) = 0;
 
-  // The number of the group's tasks and pieces of work that have not started.
+  // The number of the group's tasks and pieces of work that have not started. Whoever queues work
+  // for a remote caller bounds this, and refuses further calls.
   virtual size_t GetQueueLength(SchedulingGroup group) const = 0;
-
-  // Whoever queues work for a remote caller refuses the call while this is true. Other producers
-  // keep a bounded number of tasks queued.
-  bool IsQueueFull(SchedulingGroup group) const { return GetQueueLength(group) >= kMaxQueueLength; }
 
   // The mean number of workers that the group may keep busy. Below 1, its work alternates with
   // pauses.
@@ -56,15 +56,21 @@ class Scheduler {
   // the foreground. Each call replaces the last.
   virtual void SetMinWorkerLimit(SchedulingGroup group, double worker_limit) = 0;
 
-  // The worker limits follow this latency. Measured on the loop, it includes the queues of the
-  // disk, of the CPUs and of the loop itself.
-  virtual void RecordLogSync(Duration latency) = 0;
+  // Returns the time at which a background transfer of `byte_count` bytes may start. Thread-safe.
+  virtual MonotonicTime ReserveBytes(PacedResource resource, uint64_t byte_count) = 0;
+
+  // Blocks the calling worker until that time.
+  virtual void WaitForBytes(PacedResource resource, uint64_t byte_count) = 0;
+
+  // The worker limits and the disk's rates follow this latency. Measured on the loop, it includes
+  // the queues of the disk, of the CPUs and of the loop itself.
+  virtual void RecordLogSync(Duration latency, uint64_t byte_count) = 0;
+
+  // The rate of PacedResource::kPeerLinks follows this latency.
+  virtual void RecordPeerRoundTrip(Duration latency) = 0;
 
   // For the owner of the executor, once that has stopped. Destroys the queued tasks.
   virtual void Reset() = 0;
-
- private:
-  static constexpr size_t kMaxQueueLength = 1024;
 };
 
 }  // namespace nyala

@@ -2,45 +2,41 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/units.h"
+#include "runtime/interference_estimator.h"
 
 namespace nyala {
 
-// Compares the foreground's latency while the group works with that while it does not. So a disk
-// that is slow, or a loop that is busy, for another reason does not hold the group back.
 class WorkerLimit {
  public:
   static constexpr Duration kPeriod = 20ms;
   static constexpr double kMaxLimit = 256;
 
-  // A group that has no work returns to `initial_limit`.
-  WorkerLimit(double min_limit, double initial_limit)
-      : min_limit_(min_limit), initial_limit_(initial_limit), limit_(initial_limit) {}
+  struct Bounds {
+    double min;
+    double initial = kMaxLimit;  // A group that has no work returns to it.
+    double max = kMaxLimit;
+  };
 
   struct Period {
     Duration duration = kPeriod;
-    std::optional<Duration> foreground_latency;  // Absent if the foreground was idle.
     uint32_t peak_running_count = 0;
     bool has_queued_work = false;
   };
 
-  void RecordPeriod(const Period& period);
+  explicit WorkerLimit(const Bounds& bounds) : bounds_(bounds), limit_(bounds.initial) {}
+
+  void RecordForegroundLatency(Duration latency) { interference_.RecordLatency(latency); }
+  void EndPeriod(const Period& period);
 
   double value() const { return limit_; }
 
  private:
-  void UpdateBaseLatency(Duration latency, bool was_running);
-
-  double min_limit_;
-  double initial_limit_;
+  Bounds bounds_;
   double limit_;
   Duration idle_duration_{};
-  Duration base_latency_{};  // The mean while no work of the group ran.
-  Duration mean_latency_{};
-  int64_t base_sample_count_ = 0;
-  int64_t sample_count_ = 0;
+  InterferenceEstimator interference_;
 };
 
 }  // namespace nyala

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "runtime/read_retry.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::storage {
 namespace {
@@ -31,6 +32,7 @@ class Directory : public std::enable_shared_from_this<Directory> {
   Directory(const Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
 
   FileSystem& file_system() const { return runtime_.file_system; }
+  Scheduler& scheduler() const { return runtime_.scheduler; }
   const std::string& path() const { return path_; }
 
   std::string GetFilePath(uint64_t file_id) const {
@@ -205,6 +207,9 @@ class PackedExtent final : public Extent {
           absl::StrFormat("Read of %d bytes at offset %d exceeds extent size %d", target.size(),
                           offset, location_.size));
     }
+    if (mode == CacheMode::kBypass) {
+      file_->directory->scheduler().WaitForBytes(PacedResource::kDiskReads, target.size());
+    }
     const auto file = file_->directory->OpenForReading(location_.file_id, mode);
     absl::Status status =
         file.ok() ? ReadWithRetries(**file, location_.offset + offset, target) : file.status();
@@ -287,6 +292,8 @@ class PackedFileWriter final : public ExtentFileWriter {
       packed_file_ = std::make_shared<PackedFile>(directory_, file_id_);
     }
     if (buffer_.empty() && suffix.empty()) return absl::OkStatus();
+    directory_->scheduler().WaitForBytes(PacedResource::kDiskWrites,
+                                         buffer_.size() + suffix.size());
     file_->SetCacheMode(mode);
     const std::string_view pieces[] = {buffer_, suffix};
     NYALA_RETURN_IF_ERROR(file_->Write(written_bytes_, pieces));

@@ -199,7 +199,7 @@ void FileLog::WriteSyncingBatches() {
 void FileLog::FinishSync(Batch last_batch) {
   const LogOffset end_offset = last_batch.offset + last_batch.bytes.size();
   sync_count_.Add();
-  runtime_.scheduler.RecordLogSync(GetSyncDuration());
+  runtime_.scheduler.RecordLogSync(GetSyncDuration(), end_offset - synced_offset_);
   synced_byte_count_.Add(static_cast<int64_t>(end_offset - synced_offset_));
   sync_microseconds_.Add(GetSyncDuration() / 1us);
   sync_durations_.RecordDuration(GetSyncDuration());

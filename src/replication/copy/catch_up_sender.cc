@@ -10,7 +10,7 @@
 namespace nyala::replication {
 namespace {
 
-constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
+constexpr uint64_t kMaxRoundBytes = 1 * kMiB;
 // A learner that stalls holds writes back for no longer than this.
 constexpr Duration kThrottleTimeout = 200ms;
 
@@ -37,8 +37,10 @@ void CatchUpSender::Resume(ServerId server_id) {
     });
   } else if (transport_.GetSendWindow(server_id) > 0) {
     found->second.is_busy = true;
-    environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
-                                        [this, server_id] { StartRound(server_id); });
+    environment_.runtime.executor.ScheduleTimer(found->second.next_round_time, [this, server_id] {
+      environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
+                                          [this, server_id] { StartRound(server_id); });
+    });
   }
 }
 
@@ -53,7 +55,8 @@ void CatchUpSender::StartRound(ServerId server_id) {
   std::deque<TabletId>& tablet_ids = queues_.at(server_id).tablet_ids;
   std::vector<Batch> batches;
   std::vector<wal::RecordLocation> locations;
-  for (uint64_t bytes = 0; bytes < budget && !tablet_ids.empty(); tablet_ids.pop_front()) {
+  uint64_t bytes = 0;
+  for (; bytes < budget && !tablet_ids.empty(); tablet_ids.pop_front()) {
     const HostedReplica* replica = replicas_.FindReplica(tablet_ids.front());
     if (replica == nullptr || !replica->group().is_leader()) continue;
     const raft::Group& group = replica->group();
@@ -73,6 +76,9 @@ void CatchUpSender::StartRound(ServerId server_id) {
     return;
   }
 
+  // Entries that are still in memory only waited for the window, and writes may wait for them.
+  queues_.at(server_id).next_round_time =
+      environment_.runtime.scheduler.ReserveBytes(PacedResource::kPeerLinks, bytes);
   environment_.runtime.metrics.GetMetric("entries_read_from_log_total")
       .Add(static_cast<int64_t>(locations.size()));
   log_.file_log().ReadRecords(

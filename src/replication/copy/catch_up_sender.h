@@ -32,6 +32,7 @@ class CatchUpSender {
   struct PeerQueue {
     std::deque<TabletId> tablet_ids;
     bool is_busy = false;  // A round is scheduled, or is reading.
+    MonotonicTime next_round_time;
   };
 
   struct Batch {

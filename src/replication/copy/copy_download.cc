@@ -23,7 +23,7 @@ constexpr uint64_t kMinWindowChunkCount = 2;
 class Download : public std::enable_shared_from_this<Download> {
  public:
   Download(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
-           ByteRateLimiter& rate_limiter, ServerId source_id, DownloadCallback on_done)
+           ByteRateLimiter& rate_limiter, ServerId source_id, DownloadCallbacks callbacks)
       : environment_(dependencies.environment),
         transport_(dependencies.transport),
         extent_store_(extent_store),
@@ -37,7 +37,7 @@ class Download : public std::enable_shared_from_this<Download> {
         chunk_bytes_(
             std::clamp<uint64_t>(environment_.options.copy_bytes_per_second / kMaxWindowChunkCount,
                                  1, environment_.options.copy_chunk_bytes)),
-        on_done_(std::move(on_done)) {}
+        callbacks_(std::move(callbacks)) {}
 
   void Begin(const proto::BeginCopyRequest& request, HeldExtents held_extents) {
     held_extents_ = std::move(held_extents);
@@ -49,12 +49,14 @@ class Download : public std::enable_shared_from_this<Download> {
  private:
   void OnBegun(absl::StatusOr<rpc::Reply<proto::BeginCopyResponse>> reply) {
     if (!reply.ok()) {
-      on_done_(absl::IsResourceExhausted(reply.status())
-                   ? absl::AbortedError(reply.status().message())
-                   : reply.status());
+      callbacks_.on_done(absl::IsResourceExhausted(reply.status())
+                             ? absl::AbortedError(reply.status().message())
+                             : reply.status());
       return;
     }
     manifest_ = std::move(reply->message);
+    callbacks_.on_postponed(std::vector<TabletId>(manifest_.postponed_tablet_ids().begin(),
+                                                  manifest_.postponed_tablet_ids().end()));
     for (const proto::Checkpoint& checkpoint : manifest_.checkpoints()) {
       for (const proto::Checkpoint::Extent& extent : checkpoint.extents()) {
         if (held_extents_.contains({checkpoint.tablet_id(), extent.checksum()})) continue;
@@ -84,7 +86,7 @@ class Download : public std::enable_shared_from_this<Download> {
   }
 
   void FetchChunk(uint64_t size) {
-    if (!on_done_) return;
+    if (!callbacks_.on_done) return;
     is_fetch_scheduled_ = false;
     proto::FetchCopyRequest request;
     request.set_copy_id(manifest_.copy_id());
@@ -100,7 +102,7 @@ class Download : public std::enable_shared_from_this<Download> {
 
   void OnChunkFetched(uint64_t offset, uint64_t size, MonotonicTime request_time,
                       absl::StatusOr<rpc::Reply<proto::FetchCopyResponse>> reply) {
-    if (!on_done_) return;
+    if (!callbacks_.on_done) return;
     if (!reply.ok() || reply->attachment.size() != size) {
       Finish(reply.ok() ? absl::InternalError("a chunk has the wrong size") : reply.status());
       return;
@@ -126,7 +128,7 @@ class Download : public std::enable_shared_from_this<Download> {
   }
 
   void OnChunkWritten(uint64_t end_offset, const absl::Status& status) {
-    if (!on_done_) return;
+    if (!callbacks_.on_done) return;
     is_writing_ = false;
     written_bytes_ = end_offset;
     if (!status.ok()) {
@@ -167,7 +169,7 @@ class Download : public std::enable_shared_from_this<Download> {
     for (const proto::ServerAddress& address : manifest_.addresses()) {
       transport_.SetAddressIfUnknown(address);
     }
-    std::exchange(on_done_, nullptr)(std::move(result));
+    std::exchange(callbacks_.on_done, nullptr)(std::move(result));
   }
 
   // Compares the checksums of what was written here with those from when the source wrote it.
@@ -176,9 +178,6 @@ class Download : public std::enable_shared_from_this<Download> {
     DownloadedCopy copy{.shared_state = std::move(*manifest_.mutable_shared_state())};
     for (std::string& bytes : *manifest_.mutable_common_states()) {
       copy.common_states.push_back(std::make_shared<const CommonState>(std::move(bytes)));
-    }
-    for (const uint64_t tablet_id : manifest_.postponed_tablet_ids()) {
-      copy.postponed_tablet_ids.emplace_back(tablet_id);
     }
     auto extent = extents.begin();
     for (proto::Checkpoint& record : *manifest_.mutable_checkpoints()) {
@@ -207,7 +206,7 @@ class Download : public std::enable_shared_from_this<Download> {
   ByteRateLimiter& rate_limiter_;
   const rpc::CallOptions call_options_;
   const uint64_t chunk_bytes_;
-  DownloadCallback on_done_;  // Null once the download has finished.
+  DownloadCallbacks callbacks_;  // `on_done` is null once the download has finished.
   HeldExtents held_extents_;
   proto::BeginCopyResponse manifest_;
   std::unique_ptr<storage::ExtentFileWriter> writer_;
@@ -227,9 +226,9 @@ class Download : public std::enable_shared_from_this<Download> {
 void DownloadCopy(const ReplicaDependencies& dependencies, storage::ExtentStore& extent_store,
                   ByteRateLimiter& rate_limiter, ServerId source_id,
                   const proto::BeginCopyRequest& request, HeldExtents held_extents,
-                  DownloadCallback on_done) {
+                  DownloadCallbacks callbacks) {
   std::make_shared<Download>(dependencies, extent_store, rate_limiter, source_id,
-                             std::move(on_done))
+                             std::move(callbacks))
       ->Begin(request, std::move(held_extents));
 }
 

@@ -128,7 +128,7 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
       } else if (const std::vector<ServerId> source_ids = ListSources(tablet_id, request);
                  !source_ids.empty() && !environment_.space->is_full()) {
         tablets_by_source[source_ids[0]].push_back(tablet_id);
-        if (FindReplica(tablet_id, request) == nullptr && request.attempt_count == 0 &&
+        if (FindReplica(tablet_id, request) == nullptr && !request.first_failure_time &&
             source_ids.size() > 1 && source_ids[1] != source_ids[0] &&
             active_source_ids_.contains(source_ids[0])) {
           alternatives.emplace_back(source_ids[1], tablet_id);
@@ -195,10 +195,19 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
   }
   active_source_ids_.insert(source_id);
   environment_.runtime.metrics.CountEvent("copies_started_total");
-  DownloadCopy(
-      replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
-      std::move(held_extents),
-      std::bind_front(&CopyReceiver::OnDownloaded, this, source_id, std::move(tablet_ids)));
+  const auto copied_ids = std::make_shared<std::vector<TabletId>>(std::move(tablet_ids));
+  const auto on_postponed = [this, copied_ids](const std::vector<TabletId>& postponed_ids) {
+    for (const TabletId tablet_id : postponed_ids) {
+      if (std::erase(*copied_ids, tablet_id) == 0) continue;
+      requests_.at(tablet_id).is_running = false;
+      ScheduleStart(environment_.GetTime());
+    }
+  };
+  const auto on_done = [this, source_id, copied_ids](absl::StatusOr<DownloadedCopy> copy) {
+    OnDownloaded(source_id, *copied_ids, std::move(copy));
+  };
+  DownloadCopy(replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
+               std::move(held_extents), {on_postponed, on_done});
 }
 
 void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
@@ -232,10 +241,7 @@ void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>&
       RetryLater(tablet_id, request, !absl::IsAborted(status));
       continue;
     }
-    if (!IsNeeded(tablet_id, request) ||
-        std::ranges::count(copy->postponed_tablet_ids, tablet_id) > 0) {
-      continue;
-    }
+    if (!IsNeeded(tablet_id, request)) continue;
     const auto checkpoint =
         std::ranges::find(copy->checkpoints, tablet_id.value(),
                           [](const StoredCheckpoint& stored) { return stored.record.tablet_id(); });

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
-#include "replication/copy/byte_rate_limiter.h"
 #include "replication/copy/copy_download.h"
 #include "replication/replicas/replica_set.h"
+#include "runtime/byte_rate_limiter.h"
 
 namespace nyala::replication {
 

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "proto/replica_storage.pb.h"
-#include "replication/copy/byte_rate_limiter.h"
 #include "replication/replicas/checkpointer.h"
 #include "replication/replicas/replica_set.h"
+#include "runtime/byte_rate_limiter.h"
 
 namespace nyala::replication {
 

@@ -1,13 +1,34 @@
 #pragma once
 
+#include <cstdint>
+
 #include "absl/status/status.h"
+#include "base/checksum.h"
 #include "storage/extent_store.h"
 
 namespace nyala::replication {
 
-// Reads all of `extent`, and gives DataLoss unless it matches its checksum. Appends the bytes to
-// `copy_writer`, unless that is null. Blocks.
-absl::Status VerifyExtent(const storage::Extent& extent,
-                          storage::ExtentFileWriter* copy_writer = nullptr);
+// Reads an extent from the device, in one or several steps.
+class ExtentVerifier {
+ public:
+  // `extent` must outlive the verifier.
+  explicit ExtentVerifier(const storage::Extent& extent) : extent_(extent) {}
+
+  // Reads the next `max_bytes`, and appends them to `copy_writer`, unless that is null. The step
+  // that reaches the end gives DataLoss unless the extent matches its checksum. Blocks.
+  absl::Status ReadNextBytes(uint64_t max_bytes, storage::ExtentFileWriter* copy_writer = nullptr);
+
+  uint64_t GetRemainingBytes() const { return extent_.location().size - offset_; }
+
+ private:
+  const storage::Extent& extent_;
+  uint64_t offset_ = 0;
+  ChecksumBuilder checksum_;
+};
+
+inline absl::Status VerifyExtent(const storage::Extent& extent,
+                                 storage::ExtentFileWriter* copy_writer = nullptr) {
+  return ExtentVerifier(extent).ReadNextBytes(UINT64_MAX, copy_writer);
+}
 
 }  // namespace nyala::replication

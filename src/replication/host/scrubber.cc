@@ -1,9 +1,9 @@
 #include "replication/host/scrubber.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
-#include "replication/host/extent_verification.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
@@ -12,67 +12,68 @@ namespace {
 constexpr Duration kRoundInterval = 1s;
 constexpr uint64_t kMinExtentCostBytes = 16 * kKiB;
 
-struct ScrubItem {
-  TabletId tablet_id;
-  storage::ExtentRef extent;
-  absl::Status status;
-};
-
 }  // namespace
 
 Scrubber::Scrubber(HostEnvironment& environment, ReplicaSet& replicas)
     : environment_(environment), replicas_(replicas), timer_(environment.runtime.executor) {}
 
-void Scrubber::ScheduleRound(uint64_t verified_bytes) {
-  const auto interval_count =
-      std::max<uint64_t>(verified_bytes / environment_.options.scrub_bytes_per_second, 1);
-  timer_.Start(environment_.GetTime() + kRoundInterval * interval_count, [this] { RunRound(); });
+void Scrubber::ScheduleRound() {
+  tablet_id_ = {};
+  extent_index_ = 0;
+  timer_.Start(environment_.GetTime() + kRoundInterval, [this] { RunStep(); });
 }
 
-void Scrubber::RunRound() {
+void Scrubber::SelectItems() {
   const ReplicaSet::ReplicaMap& replicas = replicas_.replicas();
-  std::vector<ScrubItem> items;
-  uint64_t bytes = 0;
-  auto position = replicas.lower_bound(tablet_id_);
-  while (position != replicas.end() && bytes < environment_.options.scrub_bytes_per_second) {
-    const std::vector<storage::ExtentRef>& extents = position->second->recovery().extents;
-    if (extent_index_ < extents.size() && !position->second->is_corrupt()) {
-      items.push_back({position->first, extents[extent_index_++]});
-      bytes += std::max(items.back().extent->location().size, kMinExtentCostBytes);
-    } else {
-      ++position;
-      extent_index_ = 0;
+  uint64_t byte_count = 0;
+  for (auto entry = replicas.lower_bound(tablet_id_); entry != replicas.end(); ++entry) {
+    if (std::exchange(tablet_id_, entry->first) != entry->first) extent_index_ = 0;
+    if (entry->second->is_corrupt()) continue;
+    const std::vector<storage::ExtentRef>& extents = entry->second->recovery().extents;
+    while (extent_index_ < extents.size()) {
+      items_.push_back({tablet_id_, extents[extent_index_++]});
+      byte_count += std::max(items_.back().extent->location().size, kMinExtentCostBytes);
+      if (byte_count >= environment_.options.scrub_bytes_per_second) return;
     }
   }
-  tablet_id_ = position == replicas.end() ? TabletId() : position->first;
-  if (items.empty()) {
-    ScheduleRound();
-    return;
-  }
+}
 
-  ComputeOnWorker(
-      environment_.runtime.scheduler, SchedulingGroup::kVerification,
-      [items = std::move(items)]() mutable {
-        for (ScrubItem& item : items) item.status = VerifyExtent(*item.extent);
-        return std::move(items);
+void Scrubber::RunStep() {
+  if (items_.empty()) SelectItems();
+  if (items_.empty()) return ScheduleRound();
+  environment_.runtime.scheduler.RunOnWorker(
+      SchedulingGroup::kScrub,
+      [this, max_bytes = environment_.options.scrub_bytes_per_second] {
+        for (Item& item : items_) item.status = item.verifier.ReadNextBytes(max_bytes);
       },
-      [this, bytes](const std::vector<ScrubItem>& items) {
-        for (const ScrubItem& item : items) {
-          HostedReplica* replica = replicas_.FindReplica(item.tablet_id);
-          if (item.status.ok() || replica == nullptr ||
-              std::ranges::count(replica->recovery().extents, item.extent) == 0) {
-            continue;
-          }
-          if (absl::IsDataLoss(item.status)) {
-            replica->ReportCorruption(item.status);
-          } else {
-            // Such as a lack of file descriptors, which may affect all replicas of a tablet at
-            // once.
-            environment_.runtime.metrics.CountEvent("scrub_read_failures_total");
-          }
+      [this] {
+        for (const Item& item : items_) {
+          if (!item.status.ok()) ReportFailure(item);
         }
-        ScheduleRound(bytes);
+        items_.remove_if([this](const Item& item) {
+          return !item.status.ok() || item.verifier.GetRemainingBytes() == 0 ||
+                 FindOwner(item) == nullptr;
+        });
+        RunStep();
       });
+}
+
+HostedReplica* Scrubber::FindOwner(const Item& item) const {
+  HostedReplica* replica = replicas_.FindReplica(item.tablet_id);
+  return replica != nullptr && std::ranges::count(replica->recovery().extents, item.extent) > 0
+             ? replica
+             : nullptr;
+}
+
+void Scrubber::ReportFailure(const Item& item) {
+  HostedReplica* replica = FindOwner(item);
+  if (replica == nullptr) return;
+  if (absl::IsDataLoss(item.status)) {
+    replica->ReportCorruption(item.status);
+  } else {
+    // Such as a lack of file descriptors, which may affect all replicas of a tablet at once.
+    environment_.runtime.metrics.CountEvent("scrub_read_failures_total");
+  }
 }
 
 }  // namespace nyala::replication

@@ -1,6 +1,10 @@
-// Reads every replica's extents back at a slow rate, in order to find damage in cold data.
+// Reads every replica's extents back, in order to find damage in cold data. Its scheduling group
+// sets the rate.
 #pragma once
 
+#include <list>
+
+#include "replication/host/extent_verification.h"
 #include "replication/replicas/replica_set.h"
 
 namespace nyala::replication {
@@ -9,15 +13,28 @@ class Scrubber {
  public:
   Scrubber(HostEnvironment& environment, ReplicaSet& replicas);
 
-  void ScheduleRound(uint64_t verified_bytes = 0);
+  // A round reads all extents, and schedules the next one.
+  void ScheduleRound();
 
  private:
-  void RunRound();
+  struct Item {
+    TabletId tablet_id;
+    storage::ExtentRef extent;
+    ExtentVerifier verifier{*extent};
+    absl::Status status;
+  };
+
+  void SelectItems();
+  void RunStep();
+  // Returns null once the extent has been replaced.
+  HostedReplica* FindOwner(const Item& item) const;
+  void ReportFailure(const Item& item);
 
   HostEnvironment& environment_;
   ReplicaSet& replicas_;
   Timer timer_;
-  // The next extent to verify.
+  std::list<Item> items_;  // Of the current step. A large extent stays for several steps.
+  // The next extent to select.
   TabletId tablet_id_;
   size_t extent_index_ = 0;
 };

@@ -87,6 +87,8 @@ void EventLoop::RunOnWorker(WorkQueue queue, Task work, Task on_done) {
   worker_pools_.at(static_cast<size_t>(queue)).Submit(std::move(work), std::move(on_done));
 }
 
+void EventLoop::SleepOnWorker(Duration duration) { std::this_thread::sleep_for(duration); }
+
 void EventLoop::RunInParallel(uint32_t task_count, uint32_t max_thread_count,
                               absl::FunctionRef<void(size_t)> task) {
   const uint32_t thread_count =

@@ -37,6 +37,7 @@ class EventLoop final : public Executor {
                      absl::FunctionRef<void(size_t)> task) override;
 
   bool IsSaturated() const override { return is_saturated_; }
+  void SleepOnWorker(Duration duration) override;
   double GetBusyPercent() const override { return mean_busy_percent_; }
 
   void ExpectReply() override { is_reply_expected_ = true; }

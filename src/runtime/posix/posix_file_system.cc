@@ -22,6 +22,8 @@
 namespace nyala::posix {
 namespace {
 
+constexpr size_t kMinWritebackBytes = 512 * kKiB;
+
 absl::Status MakeError(int error_number, const char* operation, const std::string& path) {
   return absl::ErrnoToStatus(error_number, absl::StrFormat("cannot %s %s", operation, path));
 }
@@ -80,9 +82,17 @@ class PosixFile final : public File {
   }
 
   absl::Status Write(uint64_t offset, std::span<const std::string_view> pieces) override {
-    if (!is_direct_) return WritePieces(offset, pieces);
     size_t remaining_bytes = 0;
     for (const std::string_view piece : pieces) remaining_bytes += piece.size();
+    if (!is_direct_) {
+      NYALA_RETURN_IF_ERROR(WritePieces(offset, pieces));
+      // Otherwise Sync() writes the whole file in one burst. It also reports the errors of this.
+      if (remaining_bytes >= kMinWritebackBytes) {
+        sync_file_range(descriptor_, static_cast<off_t>(offset),
+                        static_cast<off_t>(remaining_bytes), SYNC_FILE_RANGE_WRITE);
+      }
+      return absl::OkStatus();
+    }
     const AlignedBuffer buffer(remaining_bytes);
     size_t filled_bytes = 0;
     for (std::string_view piece : pieces) {

@@ -30,6 +30,7 @@ class SimulatedExecutor final : public Executor {
   TimerId ScheduleTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId timer_id) override;
   void RunOnWorker(WorkQueue queue, Task work, Task on_done) override;
+  void SleepOnWorker(Duration duration) override { ChargeTime(duration); }
   bool IsSaturated() const override { return true; }  // Options decide what runs in parallel.
   double GetBusyPercent() const override { return 0; }
   void RunInParallel(uint32_t task_count, uint32_t max_thread_count,

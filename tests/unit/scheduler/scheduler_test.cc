@@ -50,7 +50,7 @@ class SchedulerTest : public testing::Test {
     const auto run_syncs = [&](Duration duration) {
       for (const Duration end_time = world_.now() + duration; world_.now() < end_time;) {
         world_.RunFor(2ms);
-        scheduler_.RecordLogSync(running_count_ > 0 ? busy_sync_latency : idle_sync_latency);
+        scheduler_.RecordLogSync(running_count_ > 0 ? busy_sync_latency : idle_sync_latency, kKiB);
       }
     };
     run_syncs(5s);
@@ -72,15 +72,15 @@ class SchedulerTest : public testing::Test {
 
 TEST_F(SchedulerTest, GroupsDivideTheLoopByTheirShares) {
   int control_step_count = 0;
-  int balancing_step_count = 0;
+  int verification_step_count = 0;
   RunSteps(SchedulingGroup::kControl, control_step_count);
   // A group earns no credit while it is idle.
   world_.RunFor(1s);
   control_step_count = 0;
-  RunSteps(SchedulingGroup::kBalancing, balancing_step_count);
+  RunSteps(SchedulingGroup::kVerification, verification_step_count);
   world_.RunFor(1s);
-  EXPECT_GT(control_step_count + balancing_step_count, 9000);
-  EXPECT_NEAR(static_cast<double>(control_step_count) / balancing_step_count, 8, 0.5);
+  EXPECT_GT(control_step_count + verification_step_count, 9000);
+  EXPECT_NEAR(static_cast<double>(control_step_count) / verification_step_count, 8, 0.5);
 }
 
 TEST_F(SchedulerTest, SaturatedLoopLeavesAShareInShortSlices) {
@@ -105,17 +105,17 @@ TEST_F(SchedulerTest, BacklogRaisesTheGuaranteedShare) {
   EXPECT_NEAR(MeasureRepairWorkers(200us, 5ms), 2, 0.1);
 }
 
-TEST_F(SchedulerTest, QueueIsFullUntilItsTasksRun) {
-  int queued_count = 0;
+TEST_F(SchedulerTest, TasksAreCountedUntilTheyRunInOrder) {
   int run_count = 0;
-  for (; !scheduler_.IsQueueFull(SchedulingGroup::kLookup); ++queued_count) {
+  for (int queued_count = 0; queued_count < 1024; ++queued_count) {
     scheduler_.Post(SchedulingGroup::kLookup,
                     [&run_count, queued_count] { EXPECT_EQ(run_count++, queued_count); });
   }
-  EXPECT_FALSE(scheduler_.IsQueueFull(SchedulingGroup::kControl));
+  EXPECT_EQ(scheduler_.GetQueueLength(SchedulingGroup::kLookup), 1024);
+  EXPECT_EQ(scheduler_.GetQueueLength(SchedulingGroup::kControl), 0);
   world_.RunFor(1s);
   EXPECT_EQ(run_count, 1024);
-  EXPECT_FALSE(scheduler_.IsQueueFull(SchedulingGroup::kLookup));
+  EXPECT_EQ(scheduler_.GetQueueLength(SchedulingGroup::kLookup), 0);
 }
 
 TEST_F(SchedulerTest, TerminationDestroysTheQueuedTasksWithoutRunningThem) {

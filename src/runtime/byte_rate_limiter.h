@@ -6,11 +6,13 @@
 
 #include "base/units.h"
 
-namespace nyala::replication {
+namespace nyala {
 
 class ByteRateLimiter {
  public:
   explicit ByteRateLimiter(uint64_t bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+
+  void SetRate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
   // Returns the time at which a transfer of `byte_count` bytes may start.
   MonotonicTime Reserve(uint64_t byte_count, MonotonicTime now) {
@@ -29,4 +31,4 @@ class ByteRateLimiter {
   MonotonicTime next_free_time_;
 };
 
-}  // namespace nyala::replication
+}  // namespace nyala
