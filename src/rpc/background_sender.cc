@@ -4,27 +4,47 @@
 #include <utility>
 
 namespace nyala::rpc {
+namespace {
 
-void BackgroundSender::QueueBuffers(std::vector<SharedBuffer> buffers) {
+// A write that is due sooner does not justify a timer.
+constexpr Duration kMinPacingDelay = 500us;
+
+}  // namespace
+
+void BackgroundSender::SendBuffers(std::vector<SharedBuffer> buffers) {
   for (SharedBuffer& buffer : buffers) {
     queued_bytes_ += buffer.size();
     queue_.push_back(std::move(buffer));
   }
+  WriteDueBytes();
 }
 
-std::vector<SharedBuffer> BackgroundSender::TakeDueBuffers() {
+// A window that is sent as one burst is also acknowledged as one, which leaves the link idle for
+// the rest of the round trip. Each write costs a packet and a receipt, so the window has only two.
+void BackgroundSender::WriteDueBytes() {
+  window_.StartProbeIfDue();
   const uint64_t window_bytes = window_.GetByteCount();
-  const uint64_t free_bytes = window_bytes - std::min(window_bytes, sent_bytes_ - received_bytes_);
-  if (queued_bytes_ <= free_bytes) return TakeAllBuffers();
-  window_.RecordBlockedSend();
-  // Each write costs a packet and a receipt, so it waits for a quarter of the window.
-  if (free_bytes < window_bytes / 4) return {};
-  return TakeBuffers(free_bytes);
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  while (queued_bytes_ > 0) {
+    const uint64_t used_bytes = std::min(window_bytes, sent_bytes_ - received_bytes_);
+    const uint64_t byte_count =
+        std::min({queued_bytes_, window_bytes - used_bytes, window_bytes / 2});
+    if (byte_count < std::min(queued_bytes_, window_bytes / 3)) return window_.RecordBlockedSend();
+    if (next_write_time_ > now + kMinPacingDelay) {
+      window_.RecordBlockedSend();
+      if (!pacing_timer_.is_pending()) {
+        pacing_timer_.Start(next_write_time_, [this] { WriteDueBytes(); });
+      }
+      return;
+    }
+    next_write_time_ = std::max(next_write_time_, now) + window_.GetPacingInterval(byte_count);
+    WriteBytes(byte_count);
+  }
 }
 
-std::vector<SharedBuffer> BackgroundSender::TakeBuffers(uint64_t byte_count) {
+void BackgroundSender::WriteBytes(uint64_t byte_count) {
+  if (byte_count == 0) return;
   std::vector<SharedBuffer> buffers;
-  if (byte_count == 0) return buffers;
   queued_bytes_ -= byte_count;
   sent_bytes_ += byte_count;
   writes_in_flight_.push_back({sent_bytes_, clock_.GetMonotonicTime()});
@@ -36,7 +56,7 @@ std::vector<SharedBuffer> BackgroundSender::TakeBuffers(uint64_t byte_count) {
     buffers.push_back(buffer.Slice(buffer.view().substr(0, byte_count)));
     buffer = buffer.Slice(buffer.view().substr(byte_count));
   }
-  return buffers;
+  stream_.Write(std::move(buffers));
 }
 
 bool BackgroundSender::RecordReceipt(uint64_t received_bytes) {
@@ -44,6 +64,7 @@ bool BackgroundSender::RecordReceipt(uint64_t received_bytes) {
   received_bytes_ = received_bytes;
   while (writes_in_flight_.front().end_offset < received_bytes) writes_in_flight_.pop_front();
   window_.RecordRoundTrip(writes_in_flight_.front().time);
+  WriteDueBytes();
   return true;
 }
 

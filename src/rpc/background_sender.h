@@ -18,13 +18,14 @@ class BackgroundSender {
   // The receiver sends a receipt once this many bytes have arrived since its last one.
   static constexpr uint64_t kReceiptIntervalBytes = DelayWindow::kMinBytes / 2;
 
-  explicit BackgroundSender(const Clock& clock) : clock_(clock) {}
+  // `stream` must outlive the sender.
+  BackgroundSender(const Clock& clock, Executor& executor, Stream& stream)
+      : clock_(clock), stream_(stream), pacing_timer_(executor) {}
 
-  void QueueBuffers(std::vector<SharedBuffer> buffers);
+  void SendBuffers(std::vector<SharedBuffer> buffers);
 
-  // Returns the queued bytes that may be sent now.
-  std::vector<SharedBuffer> TakeDueBuffers();
-  std::vector<SharedBuffer> TakeAllBuffers() { return TakeBuffers(queued_bytes_); }
+  // Ignores the window, for a caller that cannot read receipts.
+  void WriteQueuedBytes() { WriteBytes(queued_bytes_); }
 
   // Returns false if `received_bytes`, a total, is not possible.
   [[nodiscard]] bool RecordReceipt(uint64_t received_bytes);
@@ -37,10 +38,14 @@ class BackgroundSender {
     MonotonicTime time;
   };
 
-  std::vector<SharedBuffer> TakeBuffers(uint64_t byte_count);
+  void WriteDueBytes();
+  void WriteBytes(uint64_t byte_count);
 
   const Clock& clock_;
+  Stream& stream_;
   DelayWindow window_{clock_};
+  Timer pacing_timer_;
+  MonotonicTime next_write_time_;
   std::deque<SharedBuffer> queue_;
   uint64_t queued_bytes_ = 0;
   uint64_t sent_bytes_ = 0;

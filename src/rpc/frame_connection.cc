@@ -36,18 +36,12 @@ void FrameConnection::Flush() {
   if (encoder_.GetByteCount() == 0) return;
   flushed_byte_count_ += encoder_.GetByteCount();
   if (background_sender_) {
-    background_sender_->QueueBuffers(encoder_.TakeBuffers());
-    WriteBackgroundBytes();
+    background_sender_->SendBuffers(encoder_.TakeBuffers());
+    // No receipt can open the window while reading is paused.
+    if (is_reading_paused_) background_sender_->WriteQueuedBytes();
   } else {
     stream_->Write(encoder_.TakeBuffers());
   }
-}
-
-// No receipt can open the window while reading is paused.
-void FrameConnection::WriteBackgroundBytes() {
-  std::vector<SharedBuffer> buffers = is_reading_paused_ ? background_sender_->TakeAllBuffers()
-                                                         : background_sender_->TakeDueBuffers();
-  if (!buffers.empty()) stream_->Write(std::move(buffers));
 }
 
 void FrameConnection::SetReadingPaused(bool is_paused) {
@@ -68,10 +62,9 @@ absl::Status FrameConnection::HandleReceipt(std::string_view body) {
   ByteReader reader(body);
   const auto byte_count = reader.ReadFixed<uint64_t>();
   if (reader.ok() && byte_count == 0 && flushed_byte_count_ == 0) {
-    background_sender_ = std::make_unique<BackgroundSender>(clock_);
-  } else if (reader.ok() && background_sender_ && background_sender_->RecordReceipt(byte_count)) {
-    WriteBackgroundBytes();
-  } else {
+    background_sender_ = std::make_unique<BackgroundSender>(clock_, executor_, *stream_);
+  } else if (!reader.ok() || !background_sender_ ||
+             !background_sender_->RecordReceipt(byte_count)) {
     return absl::DataLossError("a receipt does not match the bytes that were sent");
   }
   return absl::OkStatus();

@@ -82,7 +82,6 @@ class FrameConnection final : private StreamHandler {
 
   void QueueReceipt();
   absl::Status HandleReceipt(std::string_view body);
-  void WriteBackgroundBytes();
 
   const Clock& clock_;
   Executor& executor_;

@@ -10,24 +10,34 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint64_t kMaxBytes = 64 * kMiB;
-// The transfer may lengthen round trips by this delay, or by this fraction of the base.
+// The transfer may lengthen round trips by twice the shortest one, within these bounds. Longer
+// paths have more jitter, which would otherwise count as a queue.
 constexpr Duration kMinTargetDelay = 1ms;
-constexpr int kTargetDelayDivisor = 3;
+constexpr Duration kMaxTargetDelay = 3ms;
+// Each round makes this share of the change that would bring the round trip to the target.
+constexpr double kGain = 0.25;
 constexpr uint32_t kSamplesPerRound = 4;
 // Added in each round, which evens out the windows of the transfers that share a link.
-constexpr uint64_t kMaxIncrementBytes = 6 * kKiB;
-constexpr uint64_t kIncrementDivisor = 6;
+constexpr uint64_t kMaxIncrementBytes = 32 * kKiB;
+constexpr uint64_t kIncrementDivisor = 16;
 constexpr Duration kMinProbeDuration = 40ms;
 constexpr int kRoundTripsPerProbe = 4;
 constexpr int kRoundTripsPerProbeInterval = 32;
 
 }  // namespace
 
+Duration DelayWindow::GetPacingInterval(uint64_t byte_count) const {
+  if (probe_ || is_slow_start_) return {};
+  // A pause of either process lengthens one round arbitrarily.
+  const Duration round_trip = std::min(last_round_trip_, 4 * (GetBase() + kMaxTargetDelay));
+  return std::chrono::duration_cast<Duration>(round_trip * 0.8 * static_cast<double>(byte_count) /
+                                              static_cast<double>(byte_count_));
+}
+
 void DelayWindow::RecordRoundTrip(MonotonicTime send_time) {
   const MonotonicTime now = clock_.GetMonotonicTime();
   const Duration round_trip = std::max<Duration>(now - send_time, 1us);
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  StartProbeIfDue(round_trip, now);
   if (send_time < round_.start_time) return;
   round_.min_round_trip = std::min(round_.min_round_trip, round_trip);
   // One short round trip already shows that there is no queue.
@@ -37,21 +47,23 @@ void DelayWindow::RecordRoundTrip(MonotonicTime send_time) {
   const Round round = std::exchange(round_, {now});
   if (probe_) return ContinueProbe(round.min_round_trip, now);
   is_slow_start_ = may_double;
+  last_round_trip_ = round.min_round_trip;
   Resize(round);
   if (round.was_blocked) blocked_duration_ += round.min_round_trip;
 }
 
 // The interval is a power of two seconds, so the probes of a long path coincide with those of short
 // ones.
-void DelayWindow::StartProbeIfDue(Duration round_trip, MonotonicTime now) {
+void DelayWindow::StartProbeIfDue() {
   if (probe_ || blocked_duration_ < kMinProbeDuration) return;
-  const auto second_count =
-      static_cast<uint32_t>(kRoundTripsPerProbeInterval * std::min<Duration>(round_trip, 1s) / 1s);
+  const auto second_count = static_cast<uint32_t>(kRoundTripsPerProbeInterval *
+                                                  std::min<Duration>(last_round_trip_, 1s) / 1s);
   const Duration phase =
       Duration(clock_.GetWallTimeNanos()) % (std::bit_ceil(second_count + 1) * 1s);
   const Duration duration =
-      std::max(kMinProbeDuration, kRoundTripsPerProbe * std::min(round_trip, 2 * GetBase()));
-  if (phase > duration / 2) return;
+      std::max(kMinProbeDuration, kRoundTripsPerProbe * std::min(last_round_trip_, 2 * GetBase()));
+  if (phase > duration * 3 / 4) return;
+  const MonotonicTime now = clock_.GetMonotonicTime();
   probe_ = Probe{now - phase + duration};
   round_ = {now};
   blocked_duration_ = {};
@@ -59,8 +71,10 @@ void DelayWindow::StartProbeIfDue(Duration round_trip, MonotonicTime now) {
 }
 
 void DelayWindow::ContinueProbe(Duration round_trip, MonotonicTime now) {
+  // The first round includes the queue that was still draining, so later ones replace it.
+  if (probe_->round_count == 1) probe_->round_trip_sum = {};
   probe_->round_trip_sum += round_trip;
-  const Duration mean = probe_->round_trip_sum / ++probe_->round_count;
+  const Duration mean = probe_->round_trip_sum / std::max(probe_->round_count++, 1);
   if (now < probe_->end_time) return;
   // The base falls faster than it rises. A process may have been paused during the probe.
   probed_round_trip_ = std::min({(probed_round_trip_.value_or(mean) + mean) / 2, mean * 5 / 4,
@@ -69,10 +83,10 @@ void DelayWindow::ContinueProbe(Duration round_trip, MonotonicTime now) {
 }
 
 void DelayWindow::Resize(const Round& round) {
-  const Duration base = GetBase();
-  const Seconds target = base + std::max(kMinTargetDelay, base / kTargetDelayDivisor);
-  // Half of the change that would bring the round trip to the target.
-  const double factor = is_slow_start_ ? 2 : std::min((1 + target / round.min_round_trip) / 2, 2.0);
+  const Seconds target =
+      GetBase() + std::clamp(2 * min_round_trip_, kMinTargetDelay, kMaxTargetDelay);
+  const double factor =
+      is_slow_start_ ? 2 : std::min(1 + kGain * (target / round.min_round_trip - 1), 2.0);
   const uint64_t byte_count = static_cast<uint64_t>(static_cast<double>(byte_count_) * factor) +
                               std::min(byte_count_ / kIncrementDivisor, kMaxIncrementBytes);
   if (round.was_blocked || byte_count < byte_count_) {

@@ -24,6 +24,12 @@ class DelayWindow {
 
   uint64_t GetByteCount() const { return probe_ ? kMinBytes : byte_count_; }
 
+  // The time over which `byte_count` bytes are spread, so that a window takes most of a round trip.
+  Duration GetPacingInterval(uint64_t byte_count) const;
+
+  // Called before each send.
+  void StartProbeIfDue();
+
   // The window grows only while it holds bytes back.
   void RecordBlockedSend() { round_.was_blocked = true; }
 
@@ -47,7 +53,6 @@ class DelayWindow {
   };
 
   Duration GetBase() const { return probed_round_trip_.value_or(min_round_trip_); }
-  void StartProbeIfDue(Duration round_trip, MonotonicTime now);
   void ContinueProbe(Duration round_trip, MonotonicTime now);
   void Resize(const Round& round);
 
@@ -56,6 +61,7 @@ class DelayWindow {
   bool is_slow_start_ = true;
   Round round_;
   Duration min_round_trip_ = Duration::max();  // The base until the first probe.
+  Duration last_round_trip_{};                 // Of the last round outside a probe.
   std::optional<Duration> probed_round_trip_;
   std::optional<Probe> probe_;
   // How long the window has held bytes back since the last probe. Short transfers need none.
