@@ -29,6 +29,7 @@
 #include "replication/transport/peer_transport.h"
 #include "replication/witness/activation.h"
 #include "replication/witness/witness_service.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -284,6 +285,9 @@ class AssembledHost final : public Host {
               history_checker_.OnFrameReceived(server_id, frame);
               liveness_.OnFrameReceived(server_id, frame);
               health_.OnFrameReceived(server_id, frame);
+              if (frame.round_trip_time) {
+                environment_.runtime.scheduler.RecordPeerRoundTrip(*frame.round_trip_time);
+              }
               activation_.OnFrameReceived(server_id);
             },
         .on_raft_messages =
