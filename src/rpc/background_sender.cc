@@ -8,6 +8,7 @@ namespace {
 
 // A write that is due sooner does not justify a timer.
 constexpr Duration kMinPacingDelay = 500us;
+constexpr uint64_t kPreferredWriteBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -20,16 +21,21 @@ void BackgroundSender::SendBuffers(std::vector<SharedBuffer> buffers) {
 }
 
 // A window that is sent as one burst is also acknowledged as one, which leaves the link idle for
-// the rest of the round trip. Each write costs a packet and a receipt, so the window has only two.
+// the rest of the round trip. Each write costs a packet and a receipt, so a window has two to
+// eight.
 void BackgroundSender::WriteDueBytes() {
   window_.StartProbeIfDue();
   const uint64_t window_bytes = window_.GetByteCount();
+  const uint64_t max_write_bytes =
+      std::clamp(kPreferredWriteBytes, window_bytes / 8, window_bytes / 2);
   const MonotonicTime now = clock_.GetMonotonicTime();
   while (queued_bytes_ > 0) {
     const uint64_t used_bytes = std::min(window_bytes, sent_bytes_ - received_bytes_);
     const uint64_t byte_count =
-        std::min({queued_bytes_, window_bytes - used_bytes, window_bytes / 2});
-    if (byte_count < std::min(queued_bytes_, window_bytes / 3)) return window_.RecordBlockedSend();
+        std::min({queued_bytes_, window_bytes - used_bytes, max_write_bytes});
+    if (byte_count < std::min(queued_bytes_, max_write_bytes * 2 / 3)) {
+      return window_.RecordBlockedSend();
+    }
     if (next_write_time_ > now + kMinPacingDelay) {
       window_.RecordBlockedSend();
       if (!pacing_timer_.is_pending()) {

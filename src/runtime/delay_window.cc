@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 namespace nyala {
@@ -17,9 +18,10 @@ constexpr Duration kMaxTargetDelay = 3ms;
 // Each round makes this share of the change that would bring the round trip to the target.
 constexpr double kGain = 0.25;
 constexpr uint32_t kSamplesPerRound = 4;
-// Added in each round, which evens out the windows of the transfers that share a link.
-constexpr uint64_t kMaxIncrementBytes = 32 * kKiB;
-constexpr uint64_t kIncrementDivisor = 16;
+// Each round adds the geometric mean of this and the window. So a smaller window tolerates a longer
+// queue, which evens out the transfers that share a link.
+constexpr double kIncrementScaleBytes = 256;
+constexpr uint64_t kMinIncrementDivisor = 8;
 constexpr Duration kMinProbeDuration = 40ms;
 constexpr int kRoundTripsPerProbe = 4;
 constexpr int kRoundTripsPerProbeInterval = 32;
@@ -58,8 +60,8 @@ void DelayWindow::StartProbeIfDue() {
   if (probe_ || blocked_duration_ < kMinProbeDuration) return;
   const auto second_count = static_cast<uint32_t>(kRoundTripsPerProbeInterval *
                                                   std::min<Duration>(last_round_trip_, 1s) / 1s);
-  const Duration phase =
-      Duration(clock_.GetWallTimeNanos()) % (std::bit_ceil(second_count + 1) * 1s);
+  const Duration phase = Duration(clock_.GetWallTimeNanos()) %
+                         (std::bit_ceil(second_count + (probed_round_trip_ ? 2 : 1)) * 1s);
   const Duration duration =
       std::max(kMinProbeDuration, kRoundTripsPerProbe * std::min(last_round_trip_, 2 * GetBase()));
   if (phase > duration * 3 / 4) return;
@@ -87,8 +89,10 @@ void DelayWindow::Resize(const Round& round) {
       GetBase() + std::clamp(2 * min_round_trip_, kMinTargetDelay, kMaxTargetDelay);
   const double factor =
       is_slow_start_ ? 2 : std::min(1 + kGain * (target / round.min_round_trip - 1), 2.0);
+  const auto increment =
+      static_cast<uint64_t>(std::sqrt(kIncrementScaleBytes * static_cast<double>(byte_count_)));
   const uint64_t byte_count = static_cast<uint64_t>(static_cast<double>(byte_count_) * factor) +
-                              std::min(byte_count_ / kIncrementDivisor, kMaxIncrementBytes);
+                              std::min(increment, byte_count_ / kMinIncrementDivisor);
   if (round.was_blocked || byte_count < byte_count_) {
     byte_count_ = std::clamp(byte_count, kMinBytes, kMaxBytes);
   }
