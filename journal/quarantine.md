@@ -19,6 +19,15 @@ survivor, which made the cluster healthy, which deleted the only copies of 1,000
 | Two IDs at one address | The last heartbeat won, the loser was retired, and it rejoined and won again. Now the master asks the address. |
 | Garbage collection, copies, log release, `nyala local` | Already safe. |
 
+A second model went through the same places later, with more faults in the simulator:
+
+| Place | Finding |
+|---|---|
+| The proof for a quarantined directory | It covered only the replicas that could be read. A destroyed checkpoint, or a read error while the directory was listed, let it go after a forced recovery. Now the remains need a proof too, and a read error keeps the directory. |
+| Two IDs at one address | A master that had just started believed the first heartbeat. Now the catalog's record counts as a claim. |
+| `cluster recover` | It skipped a tablet whose uncommitted joint configuration had lost its majority, which then had no leader for good. The survivors now report that configuration. |
+| Catalog rebuild, garbage collection, renewed master identities, log recycling, export, backup, `bench`, `demo` | Nothing |
+
 ## Keep the identity, or take a new one?
 
 A quarantined server could keep its ID and its replicas, without votes. But the masters would have to
@@ -53,5 +62,5 @@ the copy, and avoids the question whether the survivor was rolled back.
 ## Limits
 
 A salvaged replica ends at its first missing index. If the lost record replaced an uncommitted entry at
-the same index, the gap is invisible, and a forced recovery applies the replaced entry instead. Replicas
+the same index, a forced recovery may apply the replaced entry instead. Replicas
 are not merged across servers, so two logs that each lost an entry of one tablet give the longer prefix.

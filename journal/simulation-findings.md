@@ -202,7 +202,7 @@ At `ca31182`: 6,000 seeds from each of 70000000, 70010000, ... 70160000.
 | `f337ab5` | 3,150 from each of 100300000, 100310000, ... 100610000 | 4 of 100,800 |
 | `a9406f1` | 3,150 from each of 110300000, 110310000, ... 110610000 | None of 100,800 |
 | `d8a5a43` | 3,450 from each of 120620000, 120630000, ... 120900000 | None of 100,050 |
-| `5f0cb9a` | 3,150 from each of 130910000, 130920000, ... 131220000 | 1 of 100,800, still open |
+| `5f0cb9a` | 3,150 from each of 130910000, 130920000, ... 131220000 | 1 of 100,800 |
 
 **Found: a client reported that the masters belong to no cluster** (seeds 100352266, 100401929, 100480990
 and 100521158). It counted consecutive answers of that kind, which had meant one from each master until a
@@ -215,6 +215,8 @@ faults. Their learner is streaming, but takes about three entries for every four
 That seed's peer window is 289 bytes, against 8 MiB by default, so a catch-up round carries one or two
 entries. Nothing slows the writers for a learner, because the two voters commit without it. The first guess
 was frame pacing, but the seed fails the same way with pacing off after 60 s. No answer was wrong.
+The throttle changes nothing until it acts, so it was later added to 5f0cb9a alone: the seed fails without it, and
+passes with it after 77 refused writes.
 
 ## With witnesses, demotion and quarantine
 
@@ -228,10 +230,36 @@ was frame pacing, but the seed fails the same way with pacing off after 60 s. No
 - **203003778 and 203005541,** "a candidate's clock is below the fence", were the checker's mistake. A trace of the messages
   showed delayed votes of terms 9 and 8, which it compared with fences of terms 11 and 12. Both pass on that commit with
   only the checker corrected.
-- **203006364,** "has removed what may be a last copy", is open. By its log, the damaged server never quarantined anything, so
-  the tablets kept their majority and were repaired. The scenario assumes that its damage always causes a quarantine.
-- **203001170** is open. Bit 4385 of a master's log file was flipped, and the master quarantined its data instead of
-  repairing the bit in place.
+- **203006364** and **203001170** are in the next table, as are the 2 failures of 8,000 seeds at `776e850`.
 
-At `776e850`, 2 of 8,000 fresh seeds fail, and neither is diagnosed: 204003498 has the message of 203006364, and in 204006804
-a tablet server never becomes active.
+## With log rebuilds, read errors and duplicate addresses
+
+No seed gave a wrong answer or lost a write.
+
+| Seeds | Symptom | Cause | Change |
+|---|---|---|---|
+| 203001170 (by its position; not replayed), and 162 on a branch | One flipped bit quarantines a server | The bit was in the only batch header of a file whose marker a power loss had dropped. Without a valid header, the file counted as a spare, and was never searched. | The first header is corrected too. `FlippedBitInTheOnlyBatchHeaderOfAFileIsRepaired` |
+| 300000575 | A server never becomes active | Two of its three witnesses were wiped, one after the other. Only half may be waived, and a replaced master was never declared lost. | Its successor reports the replacement. |
+| 310004170, 310013653 | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](quarantine.md) |
+| 310005177, 310012810, 310013330 | A server with a duplicate address quarantines its empty directory | A master that had just started accepted it. | The same |
+| 310007571 | A tablet has no leader after a forced recovery | An uncommitted joint configuration | The same. `TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIsRecovered` |
+
+These were the simulator's:
+
+| Seeds | Symptom | Mistake | Change |
+|---|---|---|---|
+| 204003498; probably 203006364 | "has removed what may be a last copy" | The scenario destroyed the parity by inverting bits, and its second damage inverted them back. The log was repaired. | It overwrites instead. |
+| 204006804 | A server never becomes active | Three of its five witnesses were gone, and the simulated operator named only two in `--lost-witnesses`. | It names all lost machines. |
+| 310001717, 310014199 | A group with a live majority never commits | Two machines were lost while a server was down, or within 80 ms, and then a third of its five witnesses. No safe rule survives that. | After a lost machine, the next loss waits until no server has two silent witnesses. The server now logs the cause. |
+| 300000843 | A server never becomes active | Every start of a crash loop queued work on a disk that was 4,000 times slower, until minutes were queued (inferred from the log). | A start waits for the end of the one before. |
+
+## Speed
+
+A seed's profile is flat: no function has over 5%, and the checkers take 4%. CPU time for the same seeds, with equal
+trace hashes, on a saturated machine whose noise is about 5%:
+
+| Change | Gain |
+|---|---|
+| Free lists instead of the C library's allocator | 17% |
+| Profile-guided and link-time optimization, on top of that | 13% |
+| Link-time optimization alone; huge pages; two heaps of 128-bit keys as the event queue | None |

@@ -12,8 +12,25 @@ rolled back. B and C elected a leader, and the rows were gone although two disks
 | 2. A fourth, metadata-only voter per tablet | The slower follower, or a message per entry to the fourth | The same round trip, but with state and messages per tablet, and a third more replicas to place and repair | Nothing | No |
 | 3. A restarted replica waits for all other voters | Nothing | Nothing | Blocks during any other outage, so a power loss with one machine gone never recovers | As option 1 with two witnesses |
 
-Options 2 and 3 were compared by reasoning only. Option 3 has the write path of fd4dc8a, so that commit is its
-figure.
+Option 3 has the write path of fd4dc8a, so that commit gives its latency below. The next table counts the work of
+one single-row write, on six tablet servers with 4,000 tablets: 5,000 sequential upserts at 7fda248, twice, on a
+busy machine.
+
+| Per write | Option 3 | Option 1 | Option 2, sent every entry | Option 2, asked only for a late replica |
+|---|---|---|---|---|
+| Source | Option 1 without its witness calls | Measured | Halfway between measured runs with 3 and 5 replicas | Counted from the protocol |
+| Messages | 4.9 to 5.1 | 5.0 to 5.3 | 6.8 to 6.9 | As option 3 |
+| Syncs | 3.0 to 3.1 | 3.0 to 3.1 | 4.0 | As option 3 |
+| CPU time, us | | 450 to 570 | 550 to 590 | |
+| With one server dead: messages | 4.9 to 5.0 | 14.4 | About 6.8 (counted) | About 6 |
+| Syncs | 2.5 (counted) | 6.0 | 3.5 (counted) | 3.0 |
+| Memory of a server with 2,000 replicas | Nothing | Five records (counted) | 1.6 MiB, at 2.4 KiB a replica | The same |
+
+A voter without rows costs about what a replica of these empty tables does, which is why five replicas stand in for
+it. With a dead server, half of the tablets take the witnessed path. There option 2 is far cheaper for single
+writes, because each of two servers calls all five of its witnesses. Under load the order reverses: `freight` had
+101,000 entries a second, each of which option 2 must position and acknowledge, and 5,000 witness calls. Option 2
+also blocks a tablet after two failures of any kind among four servers, and adds a third to placement and repair.
 
 ## Cost
 
@@ -82,7 +99,48 @@ entries, if answers count as witnessed once they are synced.
 | Two servers waited for ever after one of their four witnesses died and, 1.5 s later, another was wiped | Three of four were needed. A wiped witness now leaves a set of three, and its successor checks the history too. That is outside the model: the position that only the wiped and the dead witness had is unprotected until the server has reached a third. |
 | Two of three servers started 339 elections in 60 s, and won too few | One had been paused at the start, so the other had only the server that died as its witness. A silent peer now makes a second. |
 
-## Not built
+## Lost witnesses in the model
 
-A long pause does not count as a new boot. A resumed memory image need not show one, since its clock resumes too.
+The model lets each boot learn of a loss at any time, and then uses the smallest quorums of any waiver. Modelling
+the four kinds of waiver separately took over 9 million states for four witnesses.
+
+| Lost witnesses | Rollback at any time | Rollback after the server has reached the others |
+|---|---|---|
+| 1 of 2 | Violation | Holds, 8,000 states |
+| 1 of 3 | Holds, 51,000 | |
+| 2 of 3 | | Holds, 99,000 |
+| 1 of 4; 2 of 4 | Violation | Holds, 261,000; 557,000 |
+| 1 of 5; 2 of 5 | Holds, 1,900,000; 4,300,000 | |
+| With a pair of the same role: one of it; two of the others | Holds, 1,800,000; 4,300,000 | |
+| Both of that pair | | Holds, 3,200,000 |
+| 1 of 3, which answers again | Violation | |
+
+The last row is why a dead machine is never waived by a timeout, even after its replicas were replaced.
+
+## A split of three against five
+
+The quorums for a position and for a boot must intersect, so what a partition gains, a restart loses. The table
+gives the tablets that commit on the larger side, of 40,000 sampled placements and splits. 71% have their majority
+there.
+
+| Witnesses, position quorum | 3 masters and 5 tablet servers | 8 tablet servers | Price |
+|---|---|---|---|
+| 5, 3 (kept) | 48% | 45% | |
+| 5, 2 | All | All | A restart waits if two witnesses are down, as after the loss of a location |
+| 4, 2 | 66% | 60% | The same |
+| 7, 4 | All | All | 40% more calls, and no writes without the masters and one tablet server |
+
+With 30 of 300 servers cut off, all four keep 97%. None helps a call that spans all tablets, since 29% of them have
+no majority on that side; that is the likely reason for the audit's 2% of write calls.
+
+## Old memory images
+
+| After a pause or clock jump of 3 s | Result |
+|---|---|
+| Restart the process | Rejected: the replay of up to 768 MiB delays the catch-up. |
+| A new boot ID in the same process | Rejected: the history grows with each pause, and a master's new ID makes every server send a full report. |
+| Step down, and have the position at the resumption confirmed again | Built. In one run of `dense-light/pause`, the server had caught up 0.2 s after its 15 s pause. |
+
+The position is frozen until then, because a log that grows would hide the difference. An image whose clocks
+resume too shows no gap.
 A witness returns its highest offset of the boot instead, which exposes most such images within 2.5 s.

@@ -34,17 +34,21 @@ class EventQueue {
   void DropAllEvents();
 
  private:
-  // From the high bits down: the time, a sequence number, and an index in `tasks_`.
-  using Event = unsigned __int128;
-  using Heap = std::priority_queue<Event, std::vector<Event>, std::greater<>>;
+  struct Event {
+    Duration time;
+    uint64_t sequence_number;
+    size_t task_index;
+
+    bool operator>(const Event& other) const {
+      return time != other.time ? time > other.time : sequence_number > other.sequence_number;
+    }
+  };
 
   Duration now_{0};
   uint64_t next_sequence_number_ = 0;
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;
-  // Most events are due soon, and most pending ones are not, so the busy heap stays small.
-  Heap near_events_;
-  Heap far_events_;
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::vector<Task> tasks_;
   std::vector<size_t> free_task_indexes_;
 };
