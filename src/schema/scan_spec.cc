@@ -44,6 +44,7 @@ std::string ScanSpec::Encode() const {
                  predicate.operands.size());
     for (const std::string& operand : predicate.operands) AppendLengthPrefixed(bytes, operand);
   }
+  if (max_page_row_count != 0) AppendVarint(bytes, max_page_row_count);
   return bytes;
 }
 
@@ -68,6 +69,7 @@ absl::StatusOr<ScanSpec> ScanSpec::Decode(std::string_view bytes) {
     predicate.operands.resize(operand_count);
     for (std::string& operand : predicate.operands) operand = reader.ReadLengthPrefixed();
   }
+  if (!reader.empty()) spec.max_page_row_count = reader.ReadVarint();
   if (!reader.ok() || !reader.empty()) {
     return absl::InvalidArgumentError("malformed scan specification");
   }

@@ -52,6 +52,37 @@ uint64_t SumRowHashes(const VectorSink& sink) {
   return std::reduce(hashes.begin(), hashes.end());
 }
 
+ScanContext MakeScanContext(Timestamp timestamp, const ScanPageRequest& request, RowSink& sink) {
+  const CompiledScan& scan = request.scan;
+  ScanContext context{timestamp, scan.projection, scan.filters,
+                      std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
+  return context;
+}
+
+// Lists the keys first, so that only the returned rows of a block are projected.
+absl::StatusOr<std::optional<std::string>> ScanFirstRows(const TabletContents& contents,
+                                                         Timestamp timestamp,
+                                                         const ScanPageRequest& request,
+                                                         RowSink& sink) {
+  constexpr uint64_t kTypicalKeyBytes = 32;
+  const uint64_t row_count = request.scan.max_page_row_count;
+  const std::string& end_key = request.scan.key_range.upper;
+  VectorSink keys({}, true);
+  ScanContext key_context = MakeScanContext(timestamp, request, keys);
+  key_context.projection = {};
+  NYALA_ASSIGN_OR_RETURN(
+      std::optional<std::string> next_key,
+      ScanKeyRange(contents, key_context, end_key, row_count * kTypicalKeyBytes));
+  if (keys.row_count() == 0) return next_key;
+  if (keys.row_count() > row_count)
+    next_key = keys.columns()[0].GetEntry(keys.SortRows()[row_count]);
+  ScanContext context = MakeScanContext(timestamp, request, sink);
+  NYALA_ASSIGN_OR_RETURN(
+      const std::optional<std::string> resume_key,
+      ScanKeyRange(contents, context, next_key.value_or(end_key), request.max_bytes));
+  return resume_key ? resume_key : next_key;
+}
+
 }  // namespace
 
 const schema::SchemaRef& TabletView::schema() const { return contents_->schema; }
@@ -71,7 +102,10 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
     return ScanIntoSink(request, sink);
   }
   VectorSink sink(request.scan.projection, true);
-  absl::StatusOr<std::optional<std::string>> resume_key = ScanIntoSink(request, sink);
+  absl::StatusOr<std::optional<std::string>> resume_key =
+      request.scan.max_page_row_count == 0
+          ? ScanIntoSink(request, sink)
+          : ReportIfDataLoss(*contents_, ScanFirstRows(*contents_, timestamp_, request, sink));
   if (resume_key.ok()) GatherInKeyOrder(sink, output);
   return resume_key;
 }
@@ -79,8 +113,7 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanPage(
 absl::StatusOr<std::optional<std::string>> TabletView::ScanIntoSink(const ScanPageRequest& request,
                                                                     RowSink& sink) const {
   const CompiledScan& scan = request.scan;
-  ScanContext context{timestamp_, scan.projection, scan.filters,
-                      std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
+  ScanContext context = MakeScanContext(timestamp_, request, sink);
   return ReportIfDataLoss(
       *contents_, ScanKeyRange(*contents_, context, scan.key_range.upper, request.max_bytes));
 }

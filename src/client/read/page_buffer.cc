@@ -163,18 +163,22 @@ class UnorderedPageBuffer : public PageBuffer {
 // the pages of later ones cannot leave before its own.
 class SequentialPageBuffer : public PageBuffer {
  public:
-  SequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t page_bytes)
+  SequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes, uint64_t first_page_bytes,
+                       uint64_t page_bytes, bool is_on_demand)
       : space_(buffer_bytes),
-        page_bytes_(std::min(page_bytes, buffer_bytes)),
+        page_bytes_(page_bytes),
+        is_on_demand_(is_on_demand),
         tablets_(tablet_count) {
-    const uint64_t first_page_bytes =
-        DividePageBytes(buffer_bytes, tablet_count, kMinOrderedPageBytes, page_bytes_);
     for (size_t index = 0; index < tablet_count; ++index) request_bytes_[index] = first_page_bytes;
   }
 
   std::optional<PageRequest> TakeRequest() override {
     if (request_bytes_.empty()) return std::nullopt;
     const PageRequest request{request_bytes_.begin()->first, request_bytes_.begin()->second};
+    if (is_on_demand_ && (request.tablet_index > 2 * current_index_ ||
+                          !tablets_[request.tablet_index].pages.empty())) {
+      return std::nullopt;
+    }
     const bool is_needed_next =
         request.tablet_index == current_index_ && tablets_[current_index_].pages.size() < 2;
     if (!is_needed_next && !space_.CheckRoom(request.byte_count)) return std::nullopt;
@@ -225,6 +229,7 @@ class SequentialPageBuffer : public PageBuffer {
 
   BufferSpace space_;
   const uint64_t page_bytes_;
+  const bool is_on_demand_;
   std::vector<TabletPages> tablets_;
   absl::btree_map<size_t, uint64_t> request_bytes_;  // Of each tablet that needs a request.
   size_t current_index_ = 0;
@@ -346,7 +351,19 @@ std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint6
 
 std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
                                                        uint64_t page_bytes) {
-  return std::make_unique<SequentialPageBuffer>(tablet_count, buffer_bytes, page_bytes);
+  page_bytes = std::min(page_bytes, buffer_bytes);
+  return std::make_unique<SequentialPageBuffer>(
+      tablet_count, buffer_bytes,
+      DividePageBytes(buffer_bytes, tablet_count, kMinOrderedPageBytes, page_bytes), page_bytes,
+      /*is_on_demand=*/false);
+}
+
+std::unique_ptr<PageBuffer> CreateOnDemandPageBuffer(size_t tablet_count, uint64_t first_page_bytes,
+                                                     uint64_t page_bytes) {
+  return std::make_unique<SequentialPageBuffer>(
+      tablet_count, page_bytes,
+      DividePageBytes(first_page_bytes, 1, kMinOrderedPageBytes, page_bytes), page_bytes,
+      /*is_on_demand=*/true);
 }
 
 std::unique_ptr<PageBuffer> CreateMergingPageBuffer(size_t tablet_count, uint64_t buffer_bytes,

@@ -41,6 +41,11 @@ std::unique_ptr<PageBuffer> CreateUnorderedPageBuffer(size_t tablet_count, uint6
 std::unique_ptr<PageBuffer> CreateSequentialPageBuffer(size_t tablet_count, uint64_t buffer_bytes,
                                                        uint64_t page_bytes);
 
+// Likewise, for a scan that probably needs only `first_page_bytes`. Fetches a tablet's next page
+// once the previous one is read, and reads ahead by as many tablets as it has finished.
+std::unique_ptr<PageBuffer> CreateOnDemandPageBuffer(size_t tablet_count, uint64_t first_page_bytes,
+                                                     uint64_t page_bytes);
+
 // Merges pages that are in primary key order, so it holds up to two of every tablet. The pages have
 // the columns of `output_types`, followed by whichever key columns those lack. `key_positions` has
 // the position in a page of each key column, in key order.

@@ -16,6 +16,18 @@ namespace {
 
 using proto::TabletError;
 
+// Up to this limit, an ordered scan would discard most of a page of whole blocks.
+constexpr uint64_t kMaxShortScanRowCount = 512;
+
+// Whether each planned tablet has only higher primary keys than the previous one.
+bool AreTabletsInKeyOrder(const ScanPlan& plan) {
+  if (plan.tablets.size() <= 1) return true;
+  const TableDescription& table = *plan.table;
+  const std::vector<uint32_t> indexes = table.partition_schema.GetRangeColumnIndexes(*table.schema);
+  return table.bucket_layout.HasBucketCount({}, 1) &&
+         std::equal(indexes.begin(), indexes.end(), table.schema->key_column_indexes().begin());
+}
+
 // Sizes the buffer of a scan with a limit.
 uint64_t EstimateRowBytes(std::span<const TypeKind> types) {
   constexpr uint64_t kStringBytes = 256;
@@ -88,7 +100,11 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
 
   void StartReading(ScanPlan plan) {
     plan_ = std::move(plan);
-    if (query_.options.is_ordered && plan_.tablets.size() > 1) {
+    if (query_.options.is_ordered && plan_.encoded_query.empty() &&
+        remaining_row_count_ <= kMaxShortScanRowCount) {
+      plan_.spec.max_page_row_count = remaining_row_count_;
+    }
+    if (NeedsMerging()) {
       if (const absl::Status status = AddKeyColumns(plan_); !status.ok()) return Fail(status);
     }
     if (plan_.tablets.ExceedsWindow() && plan_.fences.empty() &&
@@ -116,10 +132,16 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     return candidates[services_.context.runtime().random.GenerateBelow(candidates.size())];
   }
 
+  bool NeedsMerging() const { return query_.options.is_ordered && !AreTabletsInKeyOrder(plan_); }
+
   std::unique_ptr<PageBuffer> CreateBuffer() {
     const CoreOptions& options = services_.context.options();
     uint64_t buffer_bytes = options.scan_buffer_bytes;
     const uint64_t row_bytes = EstimateRowBytes(plan_.page_types);
+    if (plan_.spec.max_page_row_count != 0 && !NeedsMerging()) {
+      return CreateOnDemandPageBuffer(plan_.tablets.size(), remaining_row_count_ * row_bytes,
+                                      options.scan_page_bytes);
+    }
     if (remaining_row_count_ < buffer_bytes / row_bytes) {
       buffer_bytes = std::min(
           buffer_bytes, std::max(remaining_row_count_ * row_bytes, options.scan_page_bytes / 4));
@@ -128,7 +150,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
       return CreateUnorderedPageBuffer(plan_.tablets.size(), buffer_bytes, options.scan_page_bytes,
                                        plan_.query.IsReduction());
     }
-    if (!query_.options.is_ordered) {
+    if (!NeedsMerging()) {
       return CreateSequentialPageBuffer(plan_.tablets.size(), buffer_bytes,
                                         options.scan_page_bytes);
     }

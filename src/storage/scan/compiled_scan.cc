@@ -7,6 +7,7 @@ namespace nyala::storage {
 CompiledScan::CompiledScan(const schema::Schema& schema, const schema::ScanSpec& spec)
     : projected_types(spec.GetProjectedTypes(schema)),
       key_range(spec.DerivePrimaryKeyRange(schema)),
+      max_page_row_count(spec.max_page_row_count),
       change_start(spec.change_start) {
   const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
     const std::optional<size_t> column_index = schema.FindColumnById(id);

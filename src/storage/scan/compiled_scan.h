@@ -17,6 +17,7 @@ struct CompiledScan {
   std::vector<schema::TypeKind> projected_types;
   std::vector<ColumnFilter> filters;
   schema::KeyRange key_range;
+  uint64_t max_page_row_count;
   Timestamp change_start;
 };
 
