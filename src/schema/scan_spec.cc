@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 constexpr uint8_t kChangeScanFormatVersion = 2;
+constexpr uint8_t kDeletionScanFormatVersion = 3;
 constexpr size_t kMaxPredicateCount = 10'000;
 constexpr size_t kMaxOperandCount = 1'000'000;  // In all predicates together.
 
@@ -17,25 +18,36 @@ absl::Status MakeLimitError() {
                    " predicates and ", kMaxOperandCount, " predicate values"));
 }
 
-// Returns ScanSpec::change_start.
-Timestamp ReadHeader(ByteReader& reader) {
+ScanSpec ReadHeader(ByteReader& reader) {
   const uint64_t format_version = reader.ReadVarint();
-  if (format_version == kChangeScanFormatVersion) return reader.ReadFixed<Timestamp>();
+  if (format_version == kChangeScanFormatVersion) {
+    return {.change_start = reader.ReadFixed<Timestamp>()};
+  }
+  if (format_version == kDeletionScanFormatVersion) {
+    return {.deletion_start = reader.ReadFixed<Timestamp>()};
+  }
   if (format_version != kFormatVersion) reader.MarkFailed();
-  return 0;
+  return {};
+}
+
+void AppendHeader(const ScanSpec& spec, std::string& bytes) {
+  const Timestamp start = spec.change_start != 0 ? spec.change_start : spec.deletion_start;
+  if (start == 0) return AppendVarint(bytes, kFormatVersion);
+  AppendVarint(bytes,
+               spec.change_start != 0 ? kChangeScanFormatVersion : kDeletionScanFormatVersion);
+  AppendFixed(bytes, start);
 }
 
 }  // namespace
 
 Timestamp ScanSpec::DecodeChangeStart(std::string_view bytes) {
   ByteReader reader(bytes);
-  return ReadHeader(reader);
+  return ReadHeader(reader).change_start;
 }
 
 std::string ScanSpec::Encode() const {
   std::string bytes;
-  AppendVarint(bytes, change_start != 0 ? kChangeScanFormatVersion : kFormatVersion);
-  if (change_start != 0) AppendFixed(bytes, change_start);
+  AppendHeader(*this, bytes);
   AppendVarint(bytes, projection.size());
   for (const ColumnId id : projection) AppendVarint(bytes, id);
   AppendVarint(bytes, predicates.size());
@@ -50,7 +62,7 @@ std::string ScanSpec::Encode() const {
 
 absl::StatusOr<ScanSpec> ScanSpec::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
-  ScanSpec spec{.change_start = ReadHeader(reader)};
+  ScanSpec spec = ReadHeader(reader);
   const size_t column_count = reader.ReadCount();
   if (column_count > kMaxColumnCount) return MakeLimitError();
   spec.projection.resize(column_count);
@@ -79,6 +91,10 @@ absl::StatusOr<ScanSpec> ScanSpec::Decode(std::string_view bytes) {
 absl::Status ScanSpec::Validate(const Schema& schema) const {
   if (change_start != 0 && !predicates.empty()) {
     return absl::InvalidArgumentError("a scan of changes cannot have a filter");
+  }
+  if (deletion_start != 0 && (change_start != 0 || !schema.version_column_index())) {
+    return absl::InvalidArgumentError(
+        "a scan of deletes needs a version column, and cannot be a scan of changes");
   }
   for (const ColumnId id : projection) {
     if (!schema.FindColumnById(id)) {

@@ -56,6 +56,10 @@ ScanContext MakeScanContext(Timestamp timestamp, const ScanPageRequest& request,
   const CompiledScan& scan = request.scan;
   ScanContext context{timestamp, scan.projection, scan.filters,
                       std::max<std::string_view>(request.start_key, scan.key_range.lower), sink};
+  if (scan.deletion_start != 0) {
+    context.change_start = scan.deletion_start;
+    context.selects_every_change = context.selects_only_tombstones = true;
+  }
   return context;
 }
 

@@ -8,7 +8,8 @@ CompiledScan::CompiledScan(const schema::Schema& schema, const schema::ScanSpec&
     : projected_types(spec.GetProjectedTypes(schema)),
       key_range(spec.DerivePrimaryKeyRange(schema)),
       max_page_row_count(spec.max_page_row_count),
-      change_start(spec.change_start) {
+      change_start(spec.change_start),
+      deletion_start(spec.deletion_start) {
   const auto get_column = [&](schema::ColumnId id) -> const schema::Column& {
     const std::optional<size_t> column_index = schema.FindColumnById(id);
     NYALA_CHECK(column_index.has_value(), "scan of column ID ", id, ", which is not in its schema");

@@ -135,7 +135,8 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
   }
   // Without a filter, every row of a memtable would be compared with the bounds of a key range.
   const bool has_key_range = !context.start_key.empty() || !end_key.empty();
-  const bool needs_key_order = (has_key_range && context.filters.empty()) ||
+  const bool needs_key_order = context.selects_only_tombstones ||
+                               (has_key_range && context.filters.empty()) ||
                                (context.sink.NeedsKeys() && context.change_start == 0);
   const uint64_t max_unsorted_bytes =
       context.sink.RetainsCells() || has_key_range ? max_bytes : UINT64_MAX;
@@ -167,9 +168,14 @@ absl::StatusOr<std::optional<std::string>> ScanFewerRows(const TabletContents& c
                                                          std::string_view end_key,
                                                          uint64_t max_bytes) {
   VectorSink keys({}, true);
-  ScanContext key_context{context.timestamp,           {},   context.filters,
-                          context.start_key,           keys, context.change_start,
-                          context.selects_every_change};
+  ScanContext key_context{context.timestamp,
+                          {},
+                          context.filters,
+                          context.start_key,
+                          keys,
+                          context.change_start,
+                          context.selects_every_change,
+                          context.selects_only_tombstones};
   NYALA_ASSIGN_OR_RETURN(std::optional<std::string> next_key,
                          TryScanKeyRange(contents, key_context, end_key, 1));
   const std::vector<uint32_t> order = keys.SortRows();

@@ -101,6 +101,7 @@ bool SegmentScanSource::IsCountOnly() const {
 }
 
 bool SegmentScanSource::MaySelectRows(const BlockEntry& block) const {
+  if (context_.selects_only_tombstones && !block.has_tombstones) return false;
   return context_.MaySelectRows(block.min_timestamp, block.max_timestamp) &&
          (!is_history() || context_.selects_every_change ||
           block.max_timestamp > context_.timestamp);
@@ -247,6 +248,12 @@ absl::Status SegmentScanSource::MaskByFilter(const BlockDirectory& directory,
 
 absl::Status SegmentScanSource::MaskUnchangedRows(const BlockDirectory& directory) {
   NYALA_ASSIGN_OR_RETURN(const auto begins, reader_.GetSystemPage(directory, kBeginColumn));
+  if (context_.selects_only_tombstones) {
+    NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
+    for (size_t row = 0; row < flags->row_count; ++row)
+      context_.mask[row] &= flags->GetInteger(row);
+    KeepRowsAtMost(*begins, context_.timestamp, context_.mask.data());
+  }
   NYALA_ASSIGN_OR_RETURN(const auto spans, reader_.GetSystemPage(directory, kSpanColumn));
   for (size_t row = 0; row < begins->row_count; ++row) {
     const Timestamp begin = begins->GetInteger(row);
