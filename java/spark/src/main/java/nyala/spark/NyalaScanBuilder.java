@@ -66,7 +66,7 @@ final class NyalaScanBuilder
     return true;
   }
 
-  /** One task merges all groups in memory, so only the user can allow a GROUP BY. */
+  /** One task merges all groups, however many, so only the user can allow a GROUP BY. */
   @Override
   public boolean supportCompletePushDown(Aggregation aggregation) {
     return (aggregation.groupByExpressions().length == 0
