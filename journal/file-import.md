@@ -110,3 +110,16 @@ file's header is its first row that is no title, and a file whose rows are wider
 `$19.99`, `5%` and `1 234` made a column text, and `1,234,567` made it a float. They are now numbers, with the same
 replacements in the inference and in the parser. Dropping the sign loses nothing only if the whole column has one
 currency, so each block reports its signs along with its types.
+
+## Other programs' Parquet files
+
+152 files were imported and printed: those of Apache's parquet-testing repository, one for each of DuckDB's
+`test_all_types()`, and eight from pandas. 132 loaded at first, and 137 after these changes:
+
+- A column with nanoseconds, such as one with `pandas.Timestamp.max`, lost rows to rejection. A new one is now text.
+- Spark writes negative INT96 days for extreme years, and pyarrow reads them as unsigned. The comparison of two units
+  rejected such a row for the wrong reason. The value is now rebuilt from readings in seconds and nanoseconds.
+- An interval was stored as 12 opaque bytes, and the time 24:00 as an error text.
+
+pyarrow refuses the other 15: two with wrong checksums, one invalid map, four with a logical type that it does not
+know, a 12-byte timestamp, and seven of DuckDB's files with a null fixed-size array. A pandas period is stored as its ordinal.

@@ -2,6 +2,7 @@
 
 import json
 import re
+import struct
 import uuid
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
@@ -18,6 +19,7 @@ from nyala.files.partitions import list_data_files
 from nyala.files.source import GENERATED_KEY, ReadOptions
 from support.tables import list_rows
 
+TIME_SCHEMA = pa.schema({"id": pa.int64(), "at": pa.timestamp("us")})
 UUID = uuid.UUID("0f8fad5b-d9cb-469f-a165-70867728950e")
 
 
@@ -95,7 +97,7 @@ def test_int96_timestamps_are_exact_or_rejected(tmp_path):
     assert read_path(path) == (rows, {})
     values = pa.array([1000, 1001], pa.timestamp("ns"))
     pq.write_table(pa.table({"id": [1, 2], "at": values}), path, flavor="spark")
-    rows, rejections = read_path(path)
+    rows, rejections = read_path(path, TIME_SCHEMA)
     assert rows == [{"id": 1, "at": datetime(1970, 1, 1, microsecond=1)}]
     assert "microsecond" in rejections[2]
 
@@ -164,7 +166,12 @@ def test_sql_finds_rows_of_a_partitioned_directory(run_nyala, client, table_name
 def test_nanoseconds_are_dropped_only_on_request(tmp_path, flavor):
     values = pa.array([1000, 1001, -1], pa.timestamp("ns"))
     pq.write_table(pa.table({"id": [1, 2, 3], "at": values}), tmp_path / "a.parquet", flavor=flavor)
-    rejections = read_path(tmp_path)[1]
+    assert [row["at"][11:] for row in read_path(tmp_path)[0]] == [
+        "00:00:00.000001000",
+        "00:00:00.000001001",
+        "23:59:59.999999999",
+    ]
+    rejections = read_path(tmp_path, TIME_SCHEMA)[1]
     assert list(rejections) == [2, 3] and "--truncate-nanoseconds" in rejections[2]
     rows, rejections = read_path(tmp_path, truncate_nanoseconds=True)
     assert [row["at"] for row in rows] == pa.array([1, 1, -1], pa.timestamp("us")).to_pylist()
@@ -206,3 +213,37 @@ def test_files_without_a_key_keep_equal_rows_and_load_once(
     run_nyala("table", "import", table_name, paths[0], "--upsert")
     rows = client.open_table(table_name).scan(["city", "pieces"]).to_arrow().to_pylist()
     assert rows == [{"city": "Oslo", "pieces": 3}] * 6
+
+
+@pytest.mark.parametrize(
+    "microseconds", [9089380393200000000, 2**63 - 2, -(10**18) - 1, -86400 * 10**13]
+)
+def test_int96_with_a_negative_day_as_spark_writes_it(tmp_path, microseconds):
+    julian_microseconds = (microseconds + 2440588 * 86400 * 10**6 + 2**63) % 2**64 - 2**63
+    day, time_of_day = divmod(-julian_microseconds, 86400 * 10**6)
+    path = tmp_path / "rows.parquet"
+    rows = pa.table({"id": [1], "at": [0]}, TIME_SCHEMA)
+    pq.write_table(rows, path, flavor="spark", compression="none")
+    epoch, value = struct.pack("<qi", 0, 2440588), struct.pack("<qi", -1000 * time_of_day, -day)
+    path.write_bytes(path.read_bytes().replace(epoch, value))
+    (chunk,) = open_source(path, ReadOptions(), ["id"]).read_chunks(TIME_SCHEMA, {})
+    assert chunk.batch["at"].cast(pa.int64()).to_pylist() == [microseconds]
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("INTERVAL '14 months 2 days 3 seconds'", "14 months, 2 days, 0:00:03"),
+        ("TIME '24:00:00'", "24:00:00"),
+    ],
+)
+def test_duckdb_type_becomes_legible_text(tmp_path, expression, expected):
+    rows = f"FROM (VALUES (1, {expression}), (2, NULL)) rows(id, value)"
+    duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/rows.parquet'")
+    assert read_path(tmp_path) == ([{"id": 1, "value": expected}, {"id": 2, "value": None}], {})
+
+
+def test_csv_timestamps_keep_their_nanoseconds(tmp_path):
+    (tmp_path / "rows.csv").write_text("id,at\n1,2027-01-02 03:04:05.000006007\n")
+    assert read_path(tmp_path)[0][0]["at"] == "2027-01-02 03:04:05.000006007"
+    assert read_path(tmp_path, truncate_nanoseconds=True)[0][0]["at"].microsecond == 6

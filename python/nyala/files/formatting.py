@@ -64,6 +64,8 @@ def format_as_text(values: pa.Array) -> pa.Array:
     if pa.types.is_nested(data_type):
         return pc.if_else(values.is_valid(), _format_nested_values(values), None)
     texts = values.cast(pa.string())
+    if pa.types.is_time(data_type):
+        return pc.replace_substring_regex(texts, "^<value out of range: 8640+>$", "24:00:00")
     if pa.types.is_decimal(data_type) or pa.types.is_floating(data_type):
         # pyarrow writes the decimal 0 as 0E-10, and the float 12345678901.5 as 1.23456789015e+10.
         pattern = "E" if pa.types.is_decimal(data_type) else r"e\+1[0-4]$"

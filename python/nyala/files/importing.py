@@ -87,6 +87,8 @@ def infer_schema(
 
 
 def _unify_types(name: str, data_types: set[pa.DataType]) -> pa.DataType:
+    if pa.string() in data_types:  # Every value has a text.
+        return pa.string()
     try:
         schemas = [pa.schema([(name, each)]) for each in data_types]
         unified_type = pa.unify_schemas(schemas, promote_options="permissive").types[0]

@@ -10,7 +10,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from nyala.errors import InvalidArgument
-from nyala.files.parquet_types import convert_stored_values, select_column_type
+from nyala.files.parquet_timestamps import format_split_times, split_int96, split_nanoseconds
+from nyala.files.parquet_types import convert_stored_values, decode_intervals, select_column_type
 from nyala.files.source import (
     CHUNK_BYTES,
     Chunk,
@@ -31,9 +32,21 @@ class ParquetSource(Source):
         try:
             with self._open_file() as file:
                 self._schema = file.schema_arrow
+                self._int96_names = {
+                    column.path for column in file.schema if column.physical_type == "INT96"
+                }.intersection(self._schema.names)
+                self._interval_names = {
+                    column.path for column in file.schema if column.converted_type == "INTERVAL"
+                }.intersection(self._schema.names)
         except pa.ArrowException as error:
             raise InvalidArgument(f"{path} is not a Parquet file: {error}") from None
         self.check_unique_names(self._schema.names)
+        # The chunks of _read_columns() have these columns as parquet_timestamps splits them.
+        self._split_names = self._int96_names | {
+            field.name
+            for field in self._schema
+            if pa.types.is_timestamp(field.type) and field.type.unit == "ns"
+        }
         # pandas stores an index of evenly spaced integers as its bounds only.
         self._index_ranges = {
             index["name"]: range(index["start"], index["stop"], index["step"])
@@ -41,7 +54,9 @@ class ParquetSource(Source):
             if isinstance(index, dict) and index["name"] not in (None, *self._schema.names)
         }
         self._column_types = dict.fromkeys(self._index_ranges, pa.int64()) | {
-            field.name: select_column_type(field.type)
+            field.name: pa.string()
+            if field.name in self._interval_names
+            else select_column_type(field.type)
             for field in self._schema
             # An unnamed integer index holds the row numbers of a filtered DataFrame.
             if not (field.name.startswith("__index_level_") and pa.types.is_integer(field.type))
@@ -59,38 +74,40 @@ class ParquetSource(Source):
         fields = self.match_columns(self.list_stored_names(), schema)
 
         def convert_chunk(chunk: Chunk) -> Chunk:
+            errors: dict[int, str] = {}
             for name, field in fields.items():
-                if pa.types.is_timestamp(field.type) and _has_nanosecond_unit(
-                    chunk.batch[name].type
-                ):
-                    self._convert_to_microseconds(chunk, name)
-                values = convert_stored_values(chunk.batch[name], field.type)
+                values = chunk.batch[name]
+                if name in self._split_names and field.type == pa.string():
+                    errors |= _list_timestamp_errors(name, values, allows_nanoseconds=True)
+                    values = format_split_times(values)
+                elif name in self._split_names:
+                    errors |= _list_timestamp_errors(
+                        name, values, self.options.truncate_nanoseconds
+                    )
+                    values = values.field("time")
+                elif name in self._interval_names:
+                    values = decode_intervals(values)
+                values = convert_stored_values(values, field.type)
                 index = chunk.batch.schema.get_field_index(name)
                 chunk.batch = chunk.batch.set_column(index, name, values)
+            chunk.reject_rows(errors)
             return self.convert_chunk(chunk, fields)
 
         return map_in_parallel(convert_chunk, self._read_columns(list(fields)))
 
     def list_stored_types(self) -> Iterator[dict[str, Any]]:
-        yield self._column_types
+        """A column of timestamps becomes text if it would otherwise lose nanoseconds."""
+        types = dict(self._column_types)
+        if self._split_names and not self.options.truncate_nanoseconds:
+            for chunk in self._read_columns(list(self._split_names)):
+                for name in self._split_names:
+                    if pc.max(chunk.batch[name].field("nanoseconds")).as_py():
+                        types[name] = pa.string()
+        yield types
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         chunks = self._read_columns([name])
         return (convert_stored_values(chunk.batch[name], pa.string()) for chunk in chunks)
-
-    def _convert_to_microseconds(self, chunk: Chunk, name: str) -> None:
-        nanosecond_batch = chunk.batch.select([name])
-        values = nanosecond_batch[name]
-        nanoseconds = values.cast(pa.int64())
-        quotients = pc.divide(nanoseconds, 1000)  # Rounds toward 0.
-        was_rounded_up = pc.greater(pc.multiply(quotients, 1000), nanoseconds)
-        floors = pc.subtract(quotients, was_rounded_up.cast(pa.int64()))
-        index = chunk.batch.schema.get_field_index(name)
-        chunk.batch = chunk.batch.set_column(
-            index, name, floors.cast(pa.timestamp("us", values.type.tz))
-        )
-        if not self.options.truncate_nanoseconds:
-            _reject_truncated_timestamps(chunk, nanosecond_batch)
 
     def _open_file(self, int96_unit: str = "us") -> pyarrow.parquet.ParquetFile:
         return pyarrow.parquet.ParquetFile(
@@ -101,17 +118,19 @@ class ParquetSource(Source):
         )
 
     def _read_columns(self, names: list[str]) -> Iterator[Chunk]:
-        with self._open_file() as file, self._open_file("ns") as nanosecond_file:
+        with self._open_file() as file:
             groups = list(map(file.metadata.row_group, range(file.num_row_groups)))
             row_count = sum(group.num_rows for group in groups)  # Some footers have a total of 0.
             row_bytes = sum(group.total_byte_size for group in groups) // max(1, row_count)
             batch_row_count = min(MAX_BATCH_ROW_COUNT, CHUNK_BYTES // (row_bytes + 1) + 1)
-            int96_names = [
-                column.path
-                for column in file.schema
-                if column.physical_type == "INT96" and column.path in names
-            ]
-            nanosecond_batches = nanosecond_file.iter_batches(batch_row_count, columns=int96_names)
+            int96_names = list(self._int96_names.intersection(names))
+            int96_batches = zip(
+                *(
+                    self._read_int96_columns(int96_names, unit, batch_row_count)
+                    for unit in ("s", "ns")
+                ),
+                strict=True,
+            )
             if any(len(values) != row_count for values in self._index_ranges.values()):
                 raise InvalidArgument(
                     f"the pandas index of {self.path} does not describe its {row_count} rows; "
@@ -123,23 +142,31 @@ class ParquetSource(Source):
                 start, end = end, end + batch.num_rows
                 for name, values in self._index_ranges.items():
                     batch = batch.append_column(name, pa.array(values[start:end], pa.int64()))
-                chunk = Chunk(batch, range(start + 1, end + 1), end / row_count)
-                if int96_names and not self.options.truncate_nanoseconds:
-                    _reject_truncated_timestamps(chunk, next(nanosecond_batches))
-                yield chunk
+                int96_readings = next(int96_batches) if int96_names else ()
+                for name in self._split_names.intersection(names):
+                    if name in int96_names:
+                        times = split_int96(*(reading[name] for reading in int96_readings))
+                    else:
+                        times = split_nanoseconds(batch[name])
+                    batch = batch.set_column(batch.schema.get_field_index(name), name, times)
+                yield Chunk(batch, range(start + 1, end + 1), end / row_count)
+
+    def _read_int96_columns(
+        self, names: list[str], unit: str, batch_row_count: int
+    ) -> Iterator[pa.RecordBatch]:
+        with self._open_file(unit) as file:
+            yield from file.iter_batches(batch_row_count, columns=names)
 
 
-def _has_nanosecond_unit(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_timestamp(data_type) and data_type.unit == "ns")
-
-
-def _reject_truncated_timestamps(chunk: Chunk, nanosecond_batch: pa.RecordBatch) -> None:
-    """pyarrow truncates an INT96 to microseconds, and wraps its nanoseconds outside the years 1677
-    to 2262. The two readings are equal modulo 2^64 only if nothing was truncated."""
-    errors: dict[int, str] = {}
-    for name in nanosecond_batch.schema.names:
-        scaled_values = pc.multiply(chunk.batch[name].cast(pa.int64()), 1000)
-        is_truncated = pc.not_equal(scaled_values, nanosecond_batch[name].cast(pa.int64()))
-        message = f"the timestamp in column {name!r} is {NANOSECONDS_PROBLEM}"
-        errors |= dict.fromkeys(list_true_indexes(is_truncated), message)
-    chunk.reject_rows(errors)
+def _list_timestamp_errors(
+    name: str, values: pa.StructArray, allows_nanoseconds: bool
+) -> dict[int, str]:
+    times, nanoseconds = values.flatten()
+    masks = {"out of range": pc.and_(times.is_null(), nanoseconds.is_valid())}
+    if not allows_nanoseconds:
+        masks = {NANOSECONDS_PROBLEM: pc.not_equal(nanoseconds, 0)} | masks
+    return {
+        index: f"the timestamp in column {name!r} is {problem}"
+        for problem, mask in masks.items()
+        for index in list_true_indexes(mask)
+    }

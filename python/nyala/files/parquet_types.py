@@ -1,5 +1,7 @@
 """Maps the types of Parquet files to column types, without loss."""
 
+import struct
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -57,3 +59,14 @@ def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Arra
     lossless_type = select_column_type(values.type)
     is_text = pa.string() in (lossless_type, column_type)
     return format_as_text(values) if is_text else values.cast(lossless_type)
+
+
+def decode_intervals(values: pa.Array) -> pa.Array:
+    """pyarrow reads Parquet's INTERVAL as its 12 bytes."""
+
+    def decode_interval(data: bytes) -> tuple[int, int, int]:
+        months, days, milliseconds = struct.unpack("<III", data)
+        return months, days, milliseconds * 1_000_000
+
+    intervals = [each and decode_interval(each) for each in values.to_pylist()]
+    return pa.array(intervals, pa.month_day_nano_interval())

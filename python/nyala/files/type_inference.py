@@ -49,6 +49,7 @@ DATE = "(?:{})".format(
         ]
     )
 )
+NANOSECOND_TIME = r".*:\d\d[.,]\d{6}0*[1-9].*"
 # In order of preference.
 TYPE_PATTERNS = {
     pa.bool_(): "true|false",
@@ -116,6 +117,13 @@ def _select_types(
         for each in candidates
         if each not in NUMBER_TYPES and _match_all(texts, TYPE_PATTERNS[each])
     }
+    has_timestamps = any(map(pa.types.is_timestamp, types))
+    if (
+        has_timestamps
+        and not conventions.truncate_nanoseconds
+        and match_texts(texts, NANOSECOND_TIME).true_count
+    ):
+        return frozenset()
     number_types = NUMBER_TYPES.intersection(candidates)
     if not number_types or (len(texts) and _match_all(texts, GROUPED_IDENTIFIER)):
         return frozenset(types)
