@@ -237,11 +237,8 @@ void Liveness::DiscountLocalPause(MonotonicTime now) {
 // Later deadlines are left to the next tick.
 void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
   if (peer.state == PeerState::kDown) return;
-  MonotonicTime deadline = peer.monitor.GetDeadline(PeerState::kDown);
-  if (peer.state == PeerState::kLive && peer.is_reachable) {
-    deadline = std::min(
-        deadline, std::max(peer.monitor.GetDeadline(PeerState::kSuspect), min_suspicion_time_));
-  }
+  const MonotonicTime deadline = peer.monitor.GetDeadline(
+      peer.state == PeerState::kLive && peer.is_reachable ? PeerState::kSuspect : PeerState::kDown);
   if (deadline >= tick_timer_.deadline() ||
       (deadline_timer_.is_pending() && deadline_timer_.deadline() <= deadline)) {
     return;
@@ -253,32 +250,15 @@ void Liveness::ScheduleDeadlineCheck(const Peer& peer) {
   });
 }
 
-// If several peers owe a frame and none of any peer arrives, this server's own link has stalled.
-bool Liveness::AreAllPeersSilent(MonotonicTime poll_time) const {
-  int overdue_count = 0;
-  for (const auto& [server_id, peer] : peers_) {
-    if (peer.state != PeerState::kLive) continue;
-    const Duration silence = poll_time - peer.connection.last_received_time();
-    if (silence < environment_.options.suspicion_timeout / 2) return false;
-    if (peer.monitor.IsFrameOverdue(poll_time)) ++overdue_count;
-  }
-  return overdue_count >= 2;
-}
-
 // Whatever had arrived by `poll_time` has been read.
 void Liveness::CheckDeadlines(MonotonicTime poll_time) {
   last_poll_time_ = std::max(last_poll_time_, poll_time);
-  // The delayed frames of the peers do not all arrive at the same moment.
-  if (AreAllPeersSilent(poll_time)) {
-    min_suspicion_time_ = poll_time + environment_.options.suspicion_timeout / 2;
-  }
   proto::LivenessMessage report;
   for (auto& [server_id, peer] : peers_) {
     PeerMonitor& monitor = peer.monitor;
     monitor.OnBytesReceived(peer.connection.last_received_time());
     const bool is_down = poll_time >= monitor.GetDeadline(PeerState::kDown);
     const bool is_new_suspect = peer.state == PeerState::kLive && peer.is_reachable &&
-                                poll_time >= min_suspicion_time_ &&
                                 poll_time >= monitor.GetDeadline(PeerState::kSuspect);
     // A report is not passed on. The election messages that it causes reach those who missed it.
     if (is_new_suspect && !monitor.ReliesOnReport()) report.add_suspect_ids(server_id.value());

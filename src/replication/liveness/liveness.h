@@ -97,7 +97,6 @@ class Liveness {
   void UpdateCommonDelays(MonotonicTime now);
   void DiscountLocalPause(MonotonicTime now);
   void ScheduleDeadlineCheck(const Peer& peer);
-  bool AreAllPeersSilent(MonotonicTime poll_time) const;
   void CheckDeadlines(MonotonicTime poll_time);
 
   // heartbeats.cc
@@ -129,7 +128,6 @@ class Liveness {
   Duration common_timeout_{};  // No peer's timeout is lower.
   Duration typical_response_time_{};
   Duration median_frame_interval_{};
-  MonotonicTime min_suspicion_time_;
   uint64_t traffic_byte_count_ = 0;
   std::bitset<kTrafficPeriodCount>
       traffic_periods_;  // The recent heartbeat intervals with traffic.

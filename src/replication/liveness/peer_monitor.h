@@ -41,10 +41,6 @@ class PeerMonitor {
            announcement_.has_traffic;
   }
 
-  bool IsFrameOverdue(MonotonicTime now) const {
-    return HasFrequentHeartbeats() && now > last_received_time_ + announcement_.heartbeat_interval;
-  }
-
   // Whether a suspicion would rest on a report, and not on this server's own monitoring.
   bool ReliesOnReport() const { return report_ && !HasFrequentHeartbeats(); }
 
