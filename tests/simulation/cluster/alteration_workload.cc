@@ -28,7 +28,10 @@ void AlterationWorkload::Alter(ClientSession& session, const client::TableHandle
     size_t index = random.GenerateBelow(has_range.size());
     if (has_range[index]) index = random.GenerateBelow(has_range.size());  // Favors additions.
     const auto start_key = static_cast<int64_t>(index * WorkloadTable::kRangeKeyCount);
-    const Range range{{start_key}, {start_key + int64_t{WorkloadTable::kRangeKeyCount}}};
+    Range range{{start_key}, {start_key + int64_t{WorkloadTable::kRangeKeyCount}}};
+    if (handle.GetDescription()->partition_schema.bucket_count() > 1) {
+      range.hash_bucket_count = random.GenerateInRange(1, 4);
+    }
     (has_range[index] ? alteration.drop_ranges : alteration.add_ranges).push_back(range);
     has_range[index] = !has_range[index];
   }
