@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxRoundBytes = 1 * kMiB;
 // A learner that stalls holds writes back for no longer than this.
 constexpr Duration kThrottleTimeout = 200ms;
+constexpr LogIndex kSampledEntryCount = 64;
 
 }  // namespace
 
@@ -20,7 +21,10 @@ CatchUpSender::CatchUpSender(ReplicaSet& replicas)
     : environment_(replicas.dependencies().environment),
       log_(replicas.dependencies().log),
       transport_(replicas.dependencies().transport),
-      replicas_(replicas) {}
+      replicas_(replicas) {
+  transport_.SetControlHandler<proto::CopyProgress>(
+      Channel::kCopyProgress, std::bind_front(&CatchUpSender::OnCopyProgress, this));
+}
 
 void CatchUpSender::AddTablet(ServerId server_id, TabletId tablet_id) {
   queues_[server_id].tablet_ids.push_back(tablet_id);
@@ -145,6 +149,25 @@ void CatchUpSender::ThrottleWrites(ServerId server_id, HostedReplica& replica,
     environment_.runtime.metrics.CountEvent("catch_up_throttled_rounds_total");
     replica.ThrottleProposals(*max_index, now + kThrottleTimeout);
   }
+}
+
+void CatchUpSender::OnCopyProgress(ServerId /*sender_id*/, const proto::CopyProgress& progress) {
+  HostedReplica* replica = replicas_.FindReplica(TabletId(progress.tablet_id()));
+  if (replica == nullptr || !replica->group().HasCopyInProgress()) return;
+  const raft::Log& log = replica->group().log();
+  const LogIndex sampled_count = std::min<LogIndex>(log.size(), kSampledEntryCount);
+  uint64_t sampled_bytes = 0;
+  for (const raft::Entry& entry : log.GetEntriesFrom(log.last_index() + 1 - sampled_count)) {
+    sampled_bytes += entry.stored_size;
+  }
+  if (sampled_bytes == 0) return;
+  const double entry_count = static_cast<double>(progress.byte_count() * sampled_count) /
+                             static_cast<double>(sampled_bytes);
+  const MonotonicTime now = environment_.GetTime();
+  environment_.runtime.metrics.CountEvent("copy_throttled_chunks_total");
+  replica->ThrottleProposals(
+      throttles_[replica->GetTabletId()].RecordCopyProgress(entry_count, log.last_index(), now),
+      now + kThrottleTimeout);
 }
 
 }  // namespace nyala::replication

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "proto/replica_storage.pb.h"
 #include "raft/log.h"
 #include "replication/copy/learner_throttle.h"
 #include "replication/replicas/replica_set.h"
@@ -45,6 +46,7 @@ class CatchUpSender {
   void StartRound(ServerId server_id);
   void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
   void ThrottleWrites(ServerId server_id, HostedReplica& replica, LogIndex sent_index);
+  void OnCopyProgress(ServerId sender_id, const proto::CopyProgress& progress);
   void FinishRound(ServerId server_id, std::vector<Batch> batches,
                    const std::vector<SharedBuffer>& records);
 

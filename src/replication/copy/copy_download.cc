@@ -58,10 +58,14 @@ class Download : public std::enable_shared_from_this<Download> {
     callbacks_.on_postponed(std::vector<TabletId>(manifest_.postponed_tablet_ids().begin(),
                                                   manifest_.postponed_tablet_ids().end()));
     for (const proto::Checkpoint& checkpoint : manifest_.checkpoints()) {
+      const uint64_t start_offset = total_bytes_;
       for (const proto::Checkpoint::Extent& extent : checkpoint.extents()) {
         if (held_extents_.contains({checkpoint.tablet_id(), extent.checksum()})) continue;
         extent_sizes_.push_back(extent.size());
         total_bytes_ += extent.size();
+      }
+      if (total_bytes_ - start_offset > environment_.options.max_bytes_per_copy) {
+        large_tablet_id_ = TabletId(checkpoint.tablet_id());
       }
     }
     if (extent_sizes_.empty()) {
@@ -109,6 +113,9 @@ class Download : public std::enable_shared_from_this<Download> {
     }
     environment_.runtime.metrics.GetMetric("copy_bytes_received_total")
         .Add(static_cast<int64_t>(size));
+    if (large_tablet_id_) {
+      callbacks_.on_large_tablet_progress(large_tablet_id_, static_cast<uint32_t>(size));
+    }
     const bool is_slow = environment_.GetTime() - request_time > kSlowFetchDuration;
     window_chunk_count_ = std::clamp(is_slow ? window_chunk_count_ - 1 : window_chunk_count_ + 1,
                                      kMinWindowChunkCount, kMaxWindowChunkCount);
@@ -212,6 +219,7 @@ class Download : public std::enable_shared_from_this<Download> {
   std::unique_ptr<storage::ExtentFileWriter> writer_;
   std::vector<uint64_t> extent_sizes_;  // What is still to be written of each.
   size_t extent_index_ = 0;
+  TabletId large_tablet_id_;
   uint64_t window_chunk_count_ = kMinWindowChunkCount;
   uint64_t total_bytes_ = 0;
   uint64_t requested_bytes_ = 0;

@@ -26,6 +26,8 @@ using HeldExtents = std::map<std::pair<uint64_t, uint64_t>, storage::ExtentRef>;
 struct DownloadCallbacks {
   // The source has left these tablets out of the copy, because it is large enough without them.
   absl::AnyInvocable<void(const std::vector<TabletId>&)> on_postponed;
+  // A chunk has arrived of a copy in which this tablet alone exceeds `max_bytes_per_copy`.
+  absl::AnyInvocable<void(TabletId, uint32_t byte_count)> on_large_tablet_progress;
   // Gets Aborted if the source has no free slot.
   absl::AnyInvocable<void(absl::StatusOr<DownloadedCopy>)> on_done;
 };

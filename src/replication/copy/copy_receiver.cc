@@ -6,6 +6,7 @@
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
+#include "replication/transport/peer_transport.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
@@ -207,7 +208,24 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
     OnDownloaded(source_id, *copied_ids, std::move(copy));
   };
   DownloadCopy(replicas_.dependencies(), extent_store_, rate_limiter_, source_id, begin_request,
-               std::move(held_extents), {on_postponed, on_done});
+               std::move(held_extents),
+               {on_postponed, std::bind_front(&CopyReceiver::ReportProgress, this), on_done});
+}
+
+// If an earlier copy ended too late for the log, the leader keeps the writes slower than this one.
+void CopyReceiver::ReportProgress(TabletId tablet_id, uint32_t byte_count) {
+  const auto entry = requests_.find(tablet_id);
+  if (entry == requests_.end() || !entry->second.reuses_extents ||
+      !previous_source_ids_.contains(tablet_id)) {
+    return;
+  }
+  const std::optional<Leader> leader = FindLeader(tablet_id, entry->second);
+  if (!leader) return;
+  proto::CopyProgress progress;
+  progress.set_tablet_id(tablet_id.value());
+  progress.set_byte_count(byte_count);
+  replicas_.dependencies().transport.SendControlMessage(leader->id.server_id,
+                                                        Channel::kCopyProgress, progress);
 }
 
 void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,

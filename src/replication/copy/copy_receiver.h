@@ -57,6 +57,7 @@ class CopyReceiver {
   std::map<ServerId, std::deque<TabletId>> ListDueTabletsBySource();
   void StartDownloads();
   void StartDownload(ServerId source_id, std::vector<TabletId> tablet_ids);
+  void ReportProgress(TabletId tablet_id, uint32_t byte_count);
   void OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                     absl::StatusOr<DownloadedCopy> copy);
   void RetryLater(TabletId tablet_id, Request& request, bool has_failed);

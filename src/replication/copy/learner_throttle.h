@@ -9,11 +9,11 @@
 
 namespace nyala::replication {
 
-// The voters commit without the learner, so nothing else would make a writer wait for it. The
-// arguments describe one round of catch-up.
+// The voters commit without the learner, so nothing else would make a writer wait for it.
 class LearnerThrottle {
  public:
-  // Returns the index up to which the leader may append, or nullopt if there is no limit.
+  // After a round of catch-up, returns the index up to which the leader may append, or nullopt if
+  // there is no limit.
   std::optional<LogIndex> RecordRound(LogIndex sent_index, LogIndex last_index, MonotonicTime now) {
     if (IsExpired(now)) *this = {};
     last_round_time_ = now;
@@ -23,6 +23,16 @@ class LearnerThrottle {
       start_ = {sent_index, last_index, now};
     }
     return is_active_ ? std::optional(GetMaxIndex(sent_index)) : std::nullopt;
+  }
+
+  // A repeated copy has transferred the bytes of `entry_count` more entries. Returns the index up
+  // to which the leader may append, so that the next copy is at most half as large.
+  LogIndex RecordCopyProgress(double entry_count, LogIndex last_index, MonotonicTime now) {
+    if (IsExpired(now) || start_) *this = {};
+    last_round_time_ = now;
+    if (copy_start_index_ == 0) copy_start_index_ = last_index;
+    copied_entry_count_ += entry_count;
+    return copy_start_index_ + static_cast<LogIndex>(copied_entry_count_ / 2) + 1;
   }
 
   bool IsExpired(MonotonicTime now) const { return now - last_round_time_ > kObservationPeriod; }
@@ -45,6 +55,8 @@ class LearnerThrottle {
   std::optional<Round> start_;
   MonotonicTime last_round_time_;
   bool is_active_ = false;
+  LogIndex copy_start_index_ = 0;
+  double copied_entry_count_ = 0;
 };
 
 }  // namespace nyala::replication

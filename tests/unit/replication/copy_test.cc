@@ -51,9 +51,8 @@ TEST(CopyTest, IdleServerCopiesSmallTabletsWithoutPauses) {
   EXPECT_TRUE(WaitForConvergence(cluster, 1s));
 }
 
-TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
-  ListCluster cluster(4, {.peer_window_bytes = 4 * kKiB});
-  cluster.CreateTablets(1);
+// Offers 200 kB/s of writes until the replica on server 2 has moved over a link of 100 kB/s.
+void MoveUnderWritesThatAreFasterThanTheLink(ListCluster& cluster) {
   const TabletId tablet_id = cluster.tablet_ids().front();
   cluster.GetNode(3).SetCapacity({.link = {.per_mib = 10s}});
   StartMoves(cluster, 2, 3);
@@ -67,7 +66,27 @@ TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
     }
     cluster.world().RunFor(1ms);
   }
+}
+
+TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
+  ListCluster cluster(4, {.peer_window_bytes = 4 * kKiB});
+  cluster.CreateTablets(1);
+  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster));
   EXPECT_GT(cluster.GetCounter("catch_up_throttled_rounds_total"), 0);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+}
+
+TEST(CopyTest, RepeatedCopiesGainOnWritesThatOutrunTheLog) {
+  ListCluster cluster(4, {.log_file_bytes = 8 * kKiB,
+                          .max_log_bytes = 64 * kKiB,
+                          .peer_window_bytes = 4 * kKiB,
+                          .copy_chunk_bytes = 4 * kKiB,
+                          .max_bytes_per_copy = 16 * kKiB});
+  cluster.CreateTablets(1);
+  cluster.AppendToAll(1000);
+  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster));
+  EXPECT_GT(cluster.GetCounter("copies_installed_in_place_total"), 0);
+  EXPECT_GT(cluster.GetCounter("copy_throttled_chunks_total"), 0);
   EXPECT_TRUE(WaitForConvergence(cluster));
 }
 
