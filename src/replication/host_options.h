@@ -75,12 +75,13 @@ struct HostOptions {
   // An upper bound, separately for the copies that this server sends and those that it receives.
   uint64_t copy_bytes_per_second = UINT64_MAX;
   uint64_t copy_chunk_bytes = 512 * kKiB;  // A copy has up to 8 chunks in flight.
-  uint32_t max_concurrent_copies = 8;
-  // Small tablets share one copy, up to these limits.
+  // Of those that this server sends. It receives half as many, so sources usually have a free slot.
+  uint32_t max_concurrent_copies = 16;
+  // Small tablets share one copy, up to these limits. Larger copies lengthen the end of a repair.
   uint32_t max_tablets_per_copy = 128;
-  uint64_t max_bytes_per_copy = 64 * kMiB;
+  uint64_t max_bytes_per_copy = 8 * kMiB;
 
-  // The rate at which stored extents are read back and verified.
+  // The scrub reads this much in each step, and its group pauses for at most 1 s between steps.
   uint64_t scrub_bytes_per_second = 2 * kMiB;
 
   raft::GroupOptions group;

@@ -22,6 +22,8 @@ class BackgroundSender {
   BackgroundSender(const Clock& clock, Executor& executor, Stream& stream)
       : clock_(clock), stream_(stream), pacing_timer_(executor) {}
 
+  void SetMaxTargetDelay(Duration delay) { window_.SetMaxTargetDelay(delay); }
+
   void SendBuffers(std::vector<SharedBuffer> buffers);
 
   // Ignores the window, for a caller that cannot read receipts.

@@ -6,6 +6,14 @@
 #include "rpc/background_sender.h"
 
 namespace nyala::rpc {
+namespace {
+
+// Each receipt wakes the sender. One that covers this many bytes shows that the window is large, so
+// the next one can wait for this delay.
+constexpr uint64_t kLargeReceiptBytes = 128 * kKiB;
+constexpr Duration kLargeReceiptInterval = DelayWindow::kMinTargetDelay / 2;
+
+}  // namespace
 
 std::unique_ptr<FrameConnection> FrameConnection::Create(const Runtime& runtime,
                                                          std::unique_ptr<Stream> stream) {
@@ -58,6 +66,22 @@ void FrameConnection::QueueReceipt() {
   QueueFrame(FrameType::kReceipt, body, {});
 }
 
+void FrameConnection::SendReceiptIfDue() {
+  const uint64_t byte_count = received_byte_count_ - reported_byte_count_.value_or(0);
+  if (byte_count < BackgroundSender::kReceiptIntervalBytes || receipt_timer_.is_pending()) return;
+  const MonotonicTime now = clock_.GetMonotonicTime();
+  if (now < next_receipt_time_) {
+    return receipt_timer_.Start(next_receipt_time_, [this] { SendReceiptIfDue(); });
+  }
+  if (byte_count >= kLargeReceiptBytes) next_receipt_time_ = now + kLargeReceiptInterval;
+  QueueReceipt();
+  Flush();
+}
+
+void FrameConnection::SetMaxTargetDelay(Duration delay) {
+  if (background_sender_) background_sender_->SetMaxTargetDelay(delay);
+}
+
 absl::Status FrameConnection::HandleReceipt(std::string_view body) {
   ByteReader reader(body);
   const auto byte_count = reader.ReadFixed<uint64_t>();
@@ -93,11 +117,7 @@ uint64_t FrameConnection::GetSentByteCount() const {
 void FrameConnection::OnBytesRead(size_t byte_count) {
   received_byte_count_ += byte_count;
   decoder_.CommitRead(byte_count);
-  if (reported_byte_count_ &&
-      received_byte_count_ - *reported_byte_count_ >= BackgroundSender::kReceiptIntervalBytes) {
-    QueueReceipt();
-    Flush();
-  }
+  if (reported_byte_count_) SendReceiptIfDue();
   const CancellationToken token = guard_.GetToken();
   while (!token.IsCancelled()) {
     executor_.ReportProgress();

@@ -55,6 +55,9 @@ class FrameConnection final : private StreamHandler {
   // BackgroundSender. Must precede every frame in both directions.
   void RequestBackgroundDelivery();
 
+  // See DelayWindow. Does nothing unless the other end has asked for background delivery.
+  void SetMaxTargetDelay(Duration delay);
+
   size_t GetQueuedWriteBytes() const;
 
   // Counts partial frames too, so a change is a sign of life while a large frame is in transit.
@@ -81,6 +84,7 @@ class FrameConnection final : private StreamHandler {
   void OnClosed(absl::Status status) override;
 
   void QueueReceipt();
+  void SendReceiptIfDue();
   absl::Status HandleReceipt(std::string_view body);
 
   const Clock& clock_;
@@ -96,6 +100,8 @@ class FrameConnection final : private StreamHandler {
   uint64_t flushed_byte_count_ = 0;
   std::unique_ptr<BackgroundSender> background_sender_;  // If the other end has asked for one.
   std::optional<uint64_t> reported_byte_count_;  // In the last receipt, if this end sends them.
+  MonotonicTime next_receipt_time_;
+  Timer receipt_timer_{executor_};
   bool is_reading_paused_ = false;
   bool is_flush_scheduled_ = false;
   bool had_connected_ = false;

@@ -181,6 +181,11 @@ class FrameServerCall final : public ServerCall {
   const SharedBuffer& attachment() const override { return attachment_; }
   MonotonicTime deadline() const override { return deadline_; }
 
+  void SetMaxTargetDelay(Duration delay) override {
+    const std::shared_ptr<Connection> connection = connection_.lock();
+    if (connection && connection->frames) connection->frames->SetMaxTargetDelay(delay);
+  }
+
   void RespondPartially(const google::protobuf::MessageLite& response,
                         std::vector<SharedBuffer> attachment) override {
     SendResponse({EncodeResponse(call_id_, response), std::move(attachment)}, /*is_last=*/false);

@@ -51,6 +51,9 @@ class ServerCall {
   // See Stream::DescribePeer(). For a relayed call, names the relay.
   virtual std::string DescribeCaller() const = 0;
 
+  // Calls FrameConnection::SetMaxTargetDelay() on the connection of this call.
+  virtual void SetMaxTargetDelay(Duration delay) = 0;
+
   // `callback` runs just before the final response, or when the call is destroyed without one.
   virtual void AddCompletionCallback(CompletionCallback callback) = 0;
 

@@ -11,10 +11,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint64_t kMaxBytes = 64 * kMiB;
-// The transfer may lengthen round trips by twice the shortest one, within these bounds. Longer
-// paths have more jitter, which would otherwise count as a queue.
-constexpr Duration kMinTargetDelay = 1ms;
-constexpr Duration kMaxTargetDelay = 3ms;
 // Each round makes this share of the change that would bring the round trip to the target.
 constexpr double kGain = 0.25;
 constexpr uint32_t kSamplesPerRound = 4;
@@ -31,7 +27,7 @@ constexpr int kRoundTripsPerProbeInterval = 32;
 Duration DelayWindow::GetPacingInterval(uint64_t byte_count) const {
   if (probe_ || is_slow_start_) return {};
   // A pause of either process lengthens one round arbitrarily.
-  const Duration round_trip = std::min(last_round_trip_, 4 * (GetBase() + kMaxTargetDelay));
+  const Duration round_trip = std::min(last_round_trip_, 4 * (GetBase() + max_target_delay_));
   return std::chrono::duration_cast<Duration>(round_trip * 0.8 * static_cast<double>(byte_count) /
                                               static_cast<double>(byte_count_));
 }
@@ -85,8 +81,9 @@ void DelayWindow::ContinueProbe(Duration round_trip, MonotonicTime now) {
 }
 
 void DelayWindow::Resize(const Round& round) {
+  // Longer paths have more jitter, which would otherwise count as a queue.
   const Seconds target =
-      GetBase() + std::clamp(2 * min_round_trip_, kMinTargetDelay, kMaxTargetDelay);
+      GetBase() + std::clamp(2 * min_round_trip_, kMinTargetDelay, max_target_delay_);
   const double factor =
       is_slow_start_ ? 2 : std::min(1 + kGain * (target / round.min_round_trip - 1), 2.0);
   const auto increment =

@@ -19,8 +19,13 @@ namespace nyala {
 class DelayWindow {
  public:
   static constexpr uint64_t kMinBytes = 4 * kKiB;
+  static constexpr Duration kMinTargetDelay = 1ms;
 
   explicit DelayWindow(const Clock& clock) : clock_(clock) {}
+
+  // Lets the transfer lengthen round trips by twice the shortest one, up to `delay`, instead of by
+  // kMinTargetDelay. `delay` must not be below that.
+  void SetMaxTargetDelay(Duration delay) { max_target_delay_ = delay; }
 
   uint64_t GetByteCount() const { return probe_ ? kMinBytes : byte_count_; }
 
@@ -57,6 +62,7 @@ class DelayWindow {
   void Resize(const Round& round);
 
   const Clock& clock_;
+  Duration max_target_delay_ = kMinTargetDelay;
   uint64_t byte_count_ = 4 * kMinBytes;
   bool is_slow_start_ = true;
   Round round_;

@@ -148,13 +148,14 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
 
 void CopyReceiver::StartDownloads() {
   const HostOptions& options = environment_.options;
-  if (active_source_ids_.size() >= options.max_concurrent_copies) return;
+  const uint32_t max_download_count = (options.max_concurrent_copies + 1) / 2;
+  if (active_source_ids_.size() >= max_download_count) return;
   std::map<ServerId, std::deque<TabletId>> tablets_by_source = ListDueTabletsBySource();
   const auto max_tablet_count = static_cast<size_t>(std::clamp<double>(
       kTabletsPerCopyPerWorker *
           environment_.runtime.scheduler.GetWorkerLimit(SchedulingGroup::kRepair),
       1, options.max_tablets_per_copy));
-  while (active_source_ids_.size() < options.max_concurrent_copies && !tablets_by_source.empty()) {
+  while (active_source_ids_.size() < max_download_count && !tablets_by_source.empty()) {
     // Ties are broken at random, so that the receivers of one repair do not all choose one source.
     const uint64_t salt = environment_.runtime.random.GenerateUint64();
     const auto source = std::ranges::min_element(tablets_by_source, {}, [&](const auto& entry) {

@@ -13,6 +13,9 @@ namespace {
 // A receiver that has died releases its slot and its pinned extents after this long.
 constexpr Duration kIdleCopyTimeout = 10s;
 constexpr uint64_t kMaxFetchBytes = 16 * kMiB;
+// Both the sources' and the receivers' links are bottlenecks. A shorter queue leaves them idle
+// often.
+constexpr Duration kMaxTargetDelay = 3ms;
 
 // Reads [offset, offset + size) of the concatenation of `extents`.
 absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<storage::ExtentRef>& extents,
@@ -130,6 +133,7 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
     call->RespondWithError(absl::NotFoundError("the copy has expired, or the range is too large"));
     return;
   }
+  call->SetMaxTargetDelay(kMaxTargetDelay);
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
   const Runtime& runtime = environment_.runtime;

@@ -64,7 +64,7 @@ class BackgroundLaneTest : public RpcFixture,
   }
 
   // Twice the idle round trip, the target delay, and the four minimal windows.
-  Duration GetToleratedLatency() const { return 4 * latency_ + 3ms + time_per_mib_ / 16; }
+  Duration GetToleratedLatency() const { return 4 * latency_ + 2ms + time_per_mib_ / 16; }
 
   const Duration time_per_mib_ = std::get<0>(GetParam());
   const Duration latency_ = std::get<1>(GetParam());
