@@ -37,6 +37,11 @@ struct TabletWriteQueue::Batch : WriteBatch {
   void OnApplied(const proto::WriteResponse::TabletResult& result) override {
     queue->HandleApplied(result);
   }
+  void OnDiskFull() override {
+    if (IsAbandoned()) return;
+    queue->VisitRuns(
+        [this](const RowRun& run) { queue->services_.tracker.RecordFullDisk(run.operation); });
+  }
 
   TabletWriteQueue* queue;
 };

@@ -43,6 +43,11 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
   Send<proto::WriteResponse>(
       request, proto::METHOD_WRITE, rpc::Lane::kInteractive, message, {rows.Release()},
       [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {
+        if (result.error().is_disk_full() && result.write_index() < request.calls.size()) {
+          if (const TabletCallRef& call = request.calls[result.write_index()]) {
+            static_cast<WriteBatch&>(*call).OnDiskFull();
+          }
+        }
         const auto batch = AcceptResult<WriteBatch>(request, result.write_index(), result,
                                                     result.was_not_logged());
         if (!batch) return;

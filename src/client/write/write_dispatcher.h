@@ -27,6 +27,8 @@ struct WriteBatch : TabletCall {
   using TabletCall::TabletCall;
 
   virtual void OnApplied(const proto::WriteResponse::TabletResult& result) = 0;
+  // An attempt was refused for lack of disk space, and will be retried.
+  virtual void OnDiskFull() = 0;
 
   RowRuns runs;
   uint64_t sequence_number = 0;

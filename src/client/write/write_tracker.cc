@@ -5,6 +5,11 @@
 #include "client/rows/value_format.h"
 
 namespace nyala::client {
+namespace {
+
+constexpr Duration kFullDiskTimeout = 5s;
+
+}  // namespace
 
 void WriteTracker::FinishIfResolved(const WriteOperationRef& operation) {
   if (operation->is_finished() || operation->has_unresolved_rows()) return;
@@ -38,17 +43,33 @@ void WriteTracker::ReportResult(const WriteOperationRef& operation) {
 
 void WriteTracker::AddWaiter(const WriteOperationRef& operation, Duration timeout,
                              WriteCallback on_done, TimeoutHandler on_timeout) {
-  TaskScheduler& scheduler = context_.scheduler();
   const uint64_t waiter_id = ++last_waiter_id_;
-  const TaskScheduler::TimerKey timer = scheduler.ScheduleTimer(
-      scheduler.ComputeDeadline(timeout),
-      [this, operation, waiter_id, on_timeout = std::move(on_timeout)]() mutable {
-        absl::Status status = on_timeout();
-        if (!operation->is_finished()) ReportTimeout(operation, waiter_id, std::move(status));
-      });
-  waiters_.emplace(waiter_id, Waiter{timer, std::move(on_done)});
+  const TaskScheduler::TimerKey timer =
+      ScheduleTimeout(operation, waiter_id, context_.scheduler().ComputeDeadline(timeout));
+  waiters_.emplace(waiter_id, Waiter{timer, std::move(on_done), std::move(on_timeout)});
   operation->waiter_ids.push_back(waiter_id);
   if (operation->is_finished()) ReportResult(operation);
+}
+
+void WriteTracker::RecordFullDisk(const WriteOperationRef& operation) {
+  const MonotonicTime now = context_.scheduler().GetTime();
+  for (const uint64_t waiter_id : operation->waiter_ids) {
+    Waiter& waiter = waiters_.at(waiter_id);
+    if (!waiter.full_disk_deadline) waiter.full_disk_deadline = now + kFullDiskTimeout;
+    if (now < *waiter.full_disk_deadline) continue;
+    context_.scheduler().CancelTimer(waiter.timer);
+    waiter.timer = ScheduleTimeout(operation, waiter_id, now);
+  }
+}
+
+TaskScheduler::TimerKey WriteTracker::ScheduleTimeout(const WriteOperationRef& operation,
+                                                      uint64_t waiter_id, MonotonicTime deadline) {
+  return context_.scheduler().ScheduleTimer(deadline, [this, operation, waiter_id] {
+    // The handler may erase its waiter.
+    TimeoutHandler on_timeout = std::move(waiters_.at(waiter_id).on_timeout);
+    absl::Status status = on_timeout();
+    if (!operation->is_finished()) ReportTimeout(operation, waiter_id, std::move(status));
+  });
 }
 
 void WriteTracker::ReportTimeout(const WriteOperationRef& operation, uint64_t waiter_id,

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "client/core_context.h"
@@ -31,6 +32,10 @@ class WriteTracker {
   void AddWaiter(const WriteOperationRef& operation, Duration timeout, WriteCallback on_done,
                  TimeoutHandler on_timeout);
 
+  // Rows of `operation` wait for disk space. A flush or a leadership transfer may free it, but if
+  // they still wait after 5 s, the timeouts of the operation's waiters end early.
+  void RecordFullDisk(const WriteOperationRef& operation);
+
  private:
   struct Unresolved {
     WriteOperationRef operation;
@@ -40,8 +45,12 @@ class WriteTracker {
   struct Waiter {
     TaskScheduler::TimerKey timer;
     WriteCallback on_done;
+    TimeoutHandler on_timeout;
+    std::optional<MonotonicTime> full_disk_deadline;
   };
 
+  TaskScheduler::TimerKey ScheduleTimeout(const WriteOperationRef& operation, uint64_t waiter_id,
+                                          MonotonicTime deadline);
   void ReportResult(const WriteOperationRef& operation);
   void ReportTimeout(const WriteOperationRef& operation, uint64_t waiter_id, absl::Status status);
   void ExpireOperation(WriteOperationRef operation);
