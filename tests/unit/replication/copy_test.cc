@@ -52,14 +52,15 @@ TEST(CopyTest, IdleServerCopiesSmallTabletsWithoutPauses) {
 }
 
 // Offers 200 kB/s of writes until the replica on server 2 has moved over a link of 100 kB/s.
-void MoveUnderWritesThatAreFasterThanTheLink(ListCluster& cluster) {
+void MoveUnderWritesThatAreFasterThanTheLink(ListCluster& cluster, Duration timeout,
+                                             const std::string& prefix = "") {
   const TabletId tablet_id = cluster.tablet_ids().front();
   cluster.GetNode(3).SetCapacity({.link = {.per_mib = 10s}});
   StartMoves(cluster, 2, 3);
   while (!cluster.GetHost(2).ListTablets().empty()) {
-    ASSERT_LT(cluster.world().now(), 60s);
+    ASSERT_LT(cluster.world().now(), timeout);
     if (cluster.HasAllLeaders() && !cluster.GetLeader(tablet_id).IsThrottled()) {
-      std::string command;
+      std::string command = prefix;
       while (command.size() < 200)
         absl::StrAppend(&command, cluster.world().random().GenerateUint64());
       ASSERT_TRUE(cluster.GetLeader(tablet_id).Propose(SharedBuffer(command)).ok());
@@ -71,20 +72,23 @@ void MoveUnderWritesThatAreFasterThanTheLink(ListCluster& cluster) {
 TEST(CopyTest, LearnerCatchesUpWithWritesThatAreFasterThanItsLink) {
   ListCluster cluster(4, {.peer_window_bytes = 4 * kKiB});
   cluster.CreateTablets(1);
-  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster));
+  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster, 60s));
   EXPECT_GT(cluster.GetCounter("catch_up_throttled_rounds_total"), 0);
   EXPECT_TRUE(WaitForConvergence(cluster));
 }
 
 TEST(CopyTest, RepeatedCopiesGainOnWritesThatOutrunTheLog) {
   ListCluster cluster(4, {.log_file_bytes = 8 * kKiB,
-                          .max_log_bytes = 64 * kKiB,
+                          .max_log_bytes = 1 * kMiB,
                           .peer_window_bytes = 4 * kKiB,
                           .copy_chunk_bytes = 4 * kKiB,
                           .max_bytes_per_copy = 16 * kKiB});
   cluster.CreateTablets(1);
-  cluster.AppendToAll(1000);
-  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster));
+  const std::string prefix = "<extent only>";
+  ASSERT_TRUE(
+      cluster.GetLeader(kTablet).Propose(SharedBuffer(prefix + std::string(kMiB, 'x'))).ok());
+  cluster.AppendToAll(1);
+  ASSERT_NO_FATAL_FAILURE(MoveUnderWritesThatAreFasterThanTheLink(cluster, 200s, prefix));
   EXPECT_GT(cluster.GetCounter("copies_installed_in_place_total"), 0);
   EXPECT_GT(cluster.GetCounter("copy_throttled_chunks_total"), 0);
   EXPECT_TRUE(WaitForConvergence(cluster));

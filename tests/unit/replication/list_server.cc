@@ -15,7 +15,10 @@ ListStateMachine::ListStateMachine(const Runtime& runtime, Host& host, Snapshot 
 }
 
 void ListStateMachine::Apply(const CommittedCommand& command) {
-  unflushed_bytes_ += commands_.emplace_back(command.payload.view());
+  const std::string_view payload = command.payload.view();
+  // What follows this marker is left out of the list, as a tablet's rows are left out of its state.
+  commands_.emplace_back(payload.substr(0, payload.find("<extent only>")));
+  unflushed_bytes_ += payload;
 }
 
 void ListStateMachine::CreateSnapshot(SnapshotCallback on_done) {
