@@ -9,8 +9,9 @@
 
 namespace nyala::client {
 
-// A token bucket that requests fill. Its lower half is reserved for stalled requests, and also
-// fills with time, so that a client whose requests all wait for one server can still leave it.
+// A token bucket that requests fill. Its lower half is reserved for stalled requests. That half and
+// one more token also fill with time, for a client that sends few requests, or whose requests all
+// wait for one server.
 class HedgeBudget {
  public:
   static constexpr double kHedgesPerRequest = 0.05;
@@ -29,8 +30,8 @@ class HedgeBudget {
   // `now` never decreases.
   bool HasToken(bool is_stalled, MonotonicTime now) {
     const std::chrono::duration<double> elapsed = now - std::exchange(refill_time_, now);
-    tokens_ = std::max(
-        tokens_, std::min(tokens_ + kReservedTokensPerSecond * elapsed.count(), kReservedTokens));
+    tokens_ = std::max(tokens_, std::min(tokens_ + kReservedTokensPerSecond * elapsed.count(),
+                                         kReservedTokens + 1));
     return tokens_ >= 1 + (is_stalled ? 0 : kReservedTokens);
   }
 
@@ -43,7 +44,7 @@ class HedgeBudget {
     return static_cast<double>(request_count) + static_cast<double>(byte_count) / kBytesPerToken;
   }
 
-  double tokens_ = kReservedTokens + 1;  // A client with few requests has earned none.
+  double tokens_ = kReservedTokens + 1;
   MonotonicTime refill_time_;
 };
 

@@ -46,7 +46,8 @@ Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server) {
   if (std::ranges::count(call.attempts, nullptr, &TabletCall::Attempt::request) == 0) return {};
   Server* leader = call.tablet->leader;
   const auto get_rank = [&](const Server* voter) {
-    return std::tuple(voter->is_suspect, voter->is_avoided, voter != leader);
+    return std::tuple(voter == call.last_redirecting_server && voter != leader, voter->is_suspect,
+                      voter->is_avoided, voter != leader);
   };
   Server* best = nullptr;
   for (Server* voter : call.tablet->voters) {

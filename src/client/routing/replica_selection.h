@@ -16,7 +16,8 @@ struct Destination {
 Destination SelectReplica(const TabletCall& call);
 
 // Of the voters that have no attempt of `call`: the cached leader, or else the first in election
-// order. Suspect and avoided ones come last, since those marks may be outdated.
+// order. Suspect and avoided ones come later, since those marks may be outdated, and one that has
+// just redirected the call comes last.
 Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server);
 
 // A voter that may forward requests to `server`, or null. `rotation` selects among several.

@@ -17,6 +17,9 @@ constexpr Duration kMaxBulkCheckDelay = 50ms;
 // In hedge delays. A request that is held for an election is first checked after this time, and any
 // other may then use the reserve of the budget.
 constexpr int kStallDelayFactor = 3;
+// A client without a response for this long may have missed a report, and adds little load, so it
+// hedges sooner.
+constexpr Duration kMinIdleDuration = 500ms;
 
 // A request that is held because of a suspect leader is not sampled at that leader.
 bool IsWorthSampling(const TabletCall& call, Server& overdue_server) {
@@ -32,9 +35,22 @@ Duration TabletDispatcher::GetHedgeDelay() const {
   return std::max(context_.options().min_hedge_delay, kHedgeDelayPerMeanLatency * mean_latency);
 }
 
+void TabletDispatcher::RecordLatency(const Request& request) {
+  const MonotonicTime now = context_.scheduler().GetTime();
+  if (request.destination.suspect == nullptr && request.relay == nullptr &&
+      now >= request.destination.server->report_expiry_time) {
+    // One outage at most quadruples the delay.
+    detector_.RecordRoundTrip(std::min(now - request.send_time, 2 * GetHedgeDelay()), now);
+  }
+}
+
 void TabletDispatcher::WatchRequest(const RequestRef& request) {
   Duration delay = GetHedgeDelay();
-  if (request->destination.suspect != nullptr) delay *= kStallDelayFactor;
+  if (request->destination.suspect != nullptr) {
+    delay *= kStallDelayFactor;
+  } else if (request->send_time - kMinIdleDuration > servers_.prober().last_response_time()) {
+    delay = std::max(context_.options().min_hedge_delay, delay * 2 / 3);
+  }
   request->next_sample_hedge_time = request->send_time + delay;
   if (request->lane != rpc::Lane::kInteractive) {
     delay = std::min(delay, std::max(kMaxBulkCheckDelay, servers_.prober().GetProbeTimeout()));
@@ -84,7 +100,7 @@ void TabletDispatcher::CheckOverdueRequest(Request& request, MonotonicTime now) 
   const bool has_responded =
       server->last_response_time > std::exchange(request.last_check_time, now) &&
       request.lane == rpc::Lane::kInteractive;
-  request.next_check_time = now + prober.GetCheckInterval(elapsed);
+  request.next_check_time = now + prober.GetCheckInterval(elapsed, GetHedgeDelay());
   if (suspect != nullptr && suspect->is_suspect) prober.ProbeServer(*suspect, server);
 
   const Tablet* tablet = nullptr;
@@ -102,7 +118,7 @@ void TabletDispatcher::CheckOverdueRequest(Request& request, MonotonicTime now) 
   if (tablet == nullptr) return;
   if (!has_responded) {
     prober.ProbeServer(*server, SelectRelayCandidate(*tablet, *server, request.check_count++),
-                       request.lane);
+                       request.lane, GetHedgeDelay());
   }
   if (now < server->report_expiry_time) {
     HedgeCalls(request, calls);

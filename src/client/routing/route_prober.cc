@@ -19,7 +19,8 @@ constexpr Duration kBulkProbeAllowance = 75ms;
 
 }  // namespace
 
-void RouteProber::ProbeServer(Server& server, Server* relay_candidate, rpc::Lane lane) {
+void RouteProber::ProbeServer(Server& server, Server* relay_candidate, rpc::Lane lane,
+                              Duration max_timeout) {
   const MonotonicTime now = context_.scheduler().GetTime();
   if (!server.id) relay_candidate = nullptr;
   if (const auto entry = rounds_.find({&server, lane}); entry != rounds_.end()) {
@@ -29,18 +30,20 @@ void RouteProber::ProbeServer(Server& server, Server* relay_candidate, rpc::Lane
     if (now >= round->next_relay_time) SendRelayedProbe(round);
     return;
   }
-  const Duration timeout =
-      GetProbeTimeout() + (lane == rpc::Lane::kBulk ? kBulkProbeAllowance : 0s);
+  const Duration timeout = std::min(GetProbeTimeout(), max_timeout);
+  const MonotonicTime overdue_time =
+      now + timeout + (lane == rpc::Lane::kBulk ? kBulkProbeAllowance : 0s);
   const auto round = std::make_shared<Round>(Round{.server = server,
                                                    .lane = lane,
+                                                   .timeout = timeout,
                                                    .start_time = now,
-                                                   .overdue_time = now + timeout,
+                                                   .overdue_time = overdue_time,
                                                    .relay_candidate = relay_candidate,
-                                                   .next_relay_time = now + timeout});
+                                                   .next_relay_time = overdue_time});
   rounds_[{&server, lane}] = round;
   SendProbe(round, nullptr);
   if (server.relay != nullptr) return SendProbe(round, server.relay);
-  RunAfterDelay(timeout, [this, round] {
+  RunAfterDelay(overdue_time - now, [this, round] {
     if (round->probed_relays.empty()) SendRelayedProbe(round);
   });
   // The address of a suspect server may belong to another one now, which only a response shows.
@@ -120,7 +123,7 @@ void RouteProber::SendProbe(const RoundRef& round, Server* relay) {
     options.lane = round->lane;
   } else {
     round->probed_relays.push_back(relay);
-    round->next_relay_time = send_time + 2 * GetProbeTimeout();
+    round->next_relay_time = send_time + 2 * round->timeout;
   }
   context_.rpc_client().Call<Response>(
       options, proto::METHOD_GET_SERVER_STATUS, proto::GetServerStatusRequest(), {},
@@ -154,7 +157,7 @@ void RouteProber::HandleProbeResponse(const RoundRef& round, Server* relay) {
       (round->server.relay == nullptr || round->has_relayed_response)) {
     RecordDirectWin(*round);
   } else if (is_first) {
-    RunAfterDelay(GetProbeTimeout(), [this, round, relay] { SelectRoute(*round, relay); });
+    RunAfterDelay(round->timeout, [this, round, relay] { SelectRoute(*round, relay); });
   }
 }
 

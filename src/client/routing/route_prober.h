@@ -27,16 +27,18 @@ class RouteProber {
         detector_({.min_timeout = context.options().min_hedge_delay,
                    .max_timeout = context.options().rpc.silence_timeout}) {}
 
-  // Starts a round of probes, unless one is in progress. `relay_candidate` may be null.
+  // Starts a round of probes, unless one is in progress. `relay_candidate` may be null. The late
+  // answers of one degraded server raise the probe timeout, so `max_timeout` can bound it.
   void ProbeServer(Server& server, Server* relay_candidate,
-                   rpc::Lane lane = rpc::Lane::kInteractive);
+                   rpc::Lane lane = rpc::Lane::kInteractive,
+                   Duration max_timeout = Duration::max());
 
   // The time after which a probe is overdue.
   Duration GetProbeTimeout() const;
 
   // The time until the next check of a request that has been in flight for `elapsed`.
-  Duration GetCheckInterval(Duration elapsed) const {
-    return std::max(GetProbeTimeout(), elapsed / 4);
+  Duration GetCheckInterval(Duration elapsed, Duration max_timeout = Duration::max()) const {
+    return std::max(std::min(GetProbeTimeout(), max_timeout), elapsed / 4);
   }
 
   // Whether a probe is overdue on all routes.
@@ -51,6 +53,7 @@ class RouteProber {
   rpc::CallOptions PrepareRequest(Server& server, Duration timeout);
 
   void RecordResponse(Server& server);
+  MonotonicTime last_response_time() const { return last_response_time_; }
 
   // A connection has failed on the route through `relay`, which is null for the direct route.
   void RecordConnectionFailure(Server& server, const Server* relay);
@@ -59,6 +62,7 @@ class RouteProber {
   struct Round {
     Server& server;
     rpc::Lane lane;
+    Duration timeout;
     MonotonicTime start_time;
     MonotonicTime overdue_time;
     Server* relay_candidate = nullptr;

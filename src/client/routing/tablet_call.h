@@ -61,6 +61,7 @@ struct TabletCall {
   uint8_t timeout_count = 0;
   uint8_t denial_count = 0;
   Server* last_server = nullptr;  // Of the last attempt that failed.
+  const Server* last_redirecting_server = nullptr;
   bool avoids_last_server = false;
   bool was_retried_at_once = false;
   RetryState retry;

@@ -179,18 +179,24 @@ bool TabletDispatcher::DropOneOfSeveralAttempts(Request& request, size_t call_in
   return has_other_attempt;
 }
 
-// The other attempts go on, unless this one has found a leader that none of them is at.
+// The other attempts go on, unless this one has found a leader that none of them is at. One that
+// names this server as its suspect would be held if this server were elected again.
 bool TabletDispatcher::DropRedirectedAttempt(Request& request, size_t call_index,
                                              const TabletError& error) {
   if (error.code() != TabletError::NOT_LEADER && error.code() != TabletError::REPLICA_NOT_FOUND) {
     return false;
   }
-  const TabletCall& call = *request.calls[call_index];
+  TabletCall& call = *request.calls[call_index];
   Tablet& tablet = *call.tablet;
   Server* server = request.destination.server;
   if (tablet.leader == server) tablet.leader = nullptr;
   tablet.ApplyHint(error.hint(), servers_);
-  return (tablet.leader == nullptr ||
+  call.last_redirecting_server = server;
+  const bool is_named_as_suspect = std::ranges::any_of(call.attempts, [&](const auto& attempt) {
+    return attempt.request != nullptr && attempt.request->destination.suspect == server;
+  });
+  return !is_named_as_suspect &&
+         (tablet.leader == nullptr ||
           (tablet.leader != server && call.HasAttemptAt(tablet.leader))) &&
          DropOneOfSeveralAttempts(request, call_index);
 }
@@ -207,12 +213,7 @@ TabletCallRef TabletDispatcher::FinishAttempt(Request& request, size_t call_inde
   }
   TabletCallRef call = TakeCall(request, call_index);
   if (!call) return nullptr;
-  if (error == nullptr && request.pending_call_count == 0 &&
-      request.destination.suspect == nullptr) {
-    const MonotonicTime now = context_.scheduler().GetTime();
-    // One outage at most quadruples the delay.
-    detector_.RecordRoundTrip(std::min(now - request.send_time, 2 * GetHedgeDelay()), now);
-  }
+  if (error == nullptr && request.pending_call_count == 0) RecordLatency(request);
   if (call->IsFollowerAttempt(request.destination.server)) {
     if (error == nullptr) return call;
     call->last_server = request.destination.server;

@@ -111,6 +111,7 @@ class TabletDispatcher : private ServerObserver {
   void CheckOverdueRequest(Request& request, MonotonicTime now);
   // Returns the number of requests that it sent.
   size_t HedgeCalls(const Request& request, std::span<const TabletCallRef> calls);
+  void RecordLatency(const Request& request);
   Duration GetHedgeDelay() const;
   bool HasResponsiveAlternative(const TabletCall& call, const Request& request) const;
   void OnServerAvoided(Server& server) override;

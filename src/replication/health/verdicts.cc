@@ -43,6 +43,11 @@ VerdictMap ComputeVerdicts(ServerId self_id, const ReportMap& reports, const Ver
   const VerdictMap candidates = CollectCandidates(self_id, reports, previous);
   const size_t max_count = (reports.size() - 1) / 2;
   VerdictMap verdicts;
+  // A server that has lost most of its peers has a low `max_count`, and needs its own verdict most.
+  if (const auto own = candidates.find(self_id);
+      own != candidates.end() && previous.contains(self_id) && max_count > 0) {
+    verdicts.insert(*own);
+  }
   for (const bool was_degraded : {true, false}) {
     for (const auto& [server_id, verdict] : candidates) {
       if (previous.contains(server_id) == was_degraded && verdicts.size() < max_count) {

@@ -102,8 +102,11 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
   if (verdict == verdicts.end()) {
     // The leaders probe it, and so learn that it accepts leaderships again.
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
-  } else if (verdict->second.has_quorum && are_messages_late) {
-    TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
+  } else if (verdict->second.has_quorum) {
+    if (are_messages_late) {
+      TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
+    }
+    // Whatever the reason: new connections also fail on a congested link, which delays a handover.
     ScheduleTakeover(replicas, verdicts, server_id, kTakeoverTimeout);
   }
 }

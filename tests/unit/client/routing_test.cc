@@ -155,11 +155,43 @@ TEST_F(RoutingTest, UnreachableLeaderIsCalledThroughARelayUntilItsLinkHeals) {
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 500, 3));
   EXPECT_EQ(client().GetCounter("relays_selected_total"), 1);
   world().network().Heal();
-  world().RunFor(5s);
+  const auto write_for_five_seconds = [&] {
+    for (int count = 0; count < 50; ++count) world().RunFor(100ms - TimeWrite(client()));
+  };
+  write_for_five_seconds();
   const int64_t probe_count = client().GetCounter("server_probes_total");
-  world().RunFor(5s);
+  write_for_five_seconds();
   EXPECT_EQ(client().GetCounter("server_probes_total"), probe_count);
   EXPECT_EQ(leader.metrics().GetMetric("server_degradations_total").value(), 0);
+}
+
+// Pauses around the suspicion timeout end while the elections run, so the old leader wins some.
+TEST_F(RoutingTest, HedgeIsNotHeldForALeaderThatIsElectedAgain) {
+  for (int index = 0; index < 40; ++index) {
+    simulation::SimulatedNode& leader = GetNode(LocateId(index).leader_address);
+    for (int count = 0; count < 5; ++count) world().RunFor(50ms - TimeWrite(client()));
+    const auto write = client().StartWrite(Operation::kUpsert, MakeRows(MakePairs(0, 500)), 400ms);
+    leader.Pause();
+    world().RunFor(25ms + index * 500us);
+    leader.Resume();
+    ASSERT_THAT(write.Await(world()), IsOk()) << index;
+    world().RunFor(20s);
+  }
+}
+
+TEST_F(RoutingTest, HedgeLeavesAVoterThatHasBeenRemoved) {
+  TestClient& stale = OpenOtherClient();
+  const TabletLocation tablet = LocateId(0);
+  const std::string& first_follower =
+      tablet.voter_addresses[tablet.voter_addresses[0] == tablet.leader_address ? 1 : 0];
+  GetNode(first_follower).Pause();
+  world().RunFor(kRepairDelay + 10s);
+  GetNode(first_follower).Resume();
+  world().RunFor(2s);
+  TimeWrite(client());
+  GetNode(tablet.leader_address).Crash(CrashKind::kPowerLoss);
+  world().RunFor(2s);
+  EXPECT_LT(TimeWrite(stale), 200ms);
 }
 
 TEST_F(RoutingTest, UnavailableTabletCostsFewRequests) {
