@@ -8,6 +8,8 @@ namespace {
 // The servers' windows do not bound their sum, which can saturate the network of a large cluster.
 // See journal/scale-runs.md.
 constexpr size_t kMaxBalancingTransfersPerRound = 1000;
+// A server that loses leaderships may be failing, which the master learns within this time.
+constexpr Duration kVerdictDelay = 1s;
 
 // The difference between two servers' leader counts that causes no transfer.
 int64_t GetTolerance(size_t tablet_count, size_t server_count) {
@@ -102,7 +104,8 @@ ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView&
           (table_difference <= 0 || leader_counts.second - counts.second <= total_tolerance)) {
         continue;
       }
-      if (!server->leadership_backoff.HasEnded(view_.running_time())) {
+      if (!server->leadership_backoff.HasEnded(view_.running_time()) ||
+          counts_.GetLastLossTime(server->id) > view_.running_time() - kVerdictDelay) {
         changed_server_ids_.insert(server->id);
         continue;
       }

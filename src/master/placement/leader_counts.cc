@@ -14,15 +14,18 @@ void LeaderCounts::CountChangedTablets(size_t max_count, absl::btree_set<ServerI
     if (tablet != nullptr && !catalog_.GetTable(tablet->table_id).IsCreatingTablet(tablet_id)) {
       leader = {tablet->table_id, view_.GetLeader(tablet_id).server_id};
     }
-    const ServerId previous_id = SetLeader(tablet_id, leader);
-    if (previous_id == leader.server_id) return;
-    if (previous_id) server_ids.insert(previous_id);
+    const CountedLeader previous = SetLeader(tablet_id, leader);
+    if (previous.server_id == leader.server_id) return;
+    if (previous.server_id) server_ids.insert(previous.server_id);
+    if (previous.server_id && !previous.is_assumed && tablet != nullptr) {
+      servers_[previous.server_id].last_loss_time = view_.running_time();
+    }
     if (leader.server_id) server_ids.insert(leader.server_id);
   });
 }
 
 void LeaderCounts::AssumeLeader(TabletId tablet_id, TableId table_id, ServerId server_id) {
-  SetLeader(tablet_id, {table_id, server_id});
+  SetLeader(tablet_id, {table_id, server_id, /*is_assumed=*/true});
   assumed_ids_.push_back(tablet_id);
 }
 
@@ -43,7 +46,12 @@ std::pair<int64_t, int64_t> LeaderCounts::GetCounts(TableId table_id, ServerId s
           server->second.total_count};
 }
 
-ServerId LeaderCounts::SetLeader(TabletId tablet_id, CountedLeader leader) {
+std::optional<Duration> LeaderCounts::GetLastLossTime(ServerId server_id) const {
+  const auto server = servers_.find(server_id);
+  return server == servers_.end() ? std::nullopt : server->second.last_loss_time;
+}
+
+LeaderCounts::CountedLeader LeaderCounts::SetLeader(TabletId tablet_id, CountedLeader leader) {
   CountedLeader previous;
   if (leader.server_id) {
     previous = std::exchange(leaders_.FindOrInsert(tablet_id), leader);
@@ -53,14 +61,14 @@ ServerId LeaderCounts::SetLeader(TabletId tablet_id, CountedLeader leader) {
     leaders_.Erase(tablet_id);
   }
   if (previous.server_id) AddToCounts(previous, -1);
-  return previous.server_id;
+  return previous;
 }
 
 void LeaderCounts::AddToCounts(CountedLeader leader, int64_t delta) {
   ServerCounts& counts = servers_[leader.server_id];
   if ((counts.table_counts[leader.table_id] += delta) == 0)
     counts.table_counts.erase(leader.table_id);
-  if ((counts.total_count += delta) == 0) servers_.erase(leader.server_id);
+  counts.total_count += delta;
 }
 
 }  // namespace nyala::master

@@ -1,6 +1,7 @@
 // The number of tablets that each server leads, per table and overall.
 #pragma once
 
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -31,19 +32,24 @@ class LeaderCounts {
   // Of the table, and of all tables.
   std::pair<int64_t, int64_t> GetCounts(TableId table_id, ServerId server_id) const;
 
+  // The running time at which it last lost a leadership without a planned transfer.
+  std::optional<Duration> GetLastLossTime(ServerId server_id) const;
+
  private:
   struct CountedLeader {
     TableId table_id;
     ServerId server_id;
+    bool is_assumed = false;
   };
 
   struct ServerCounts {
     int64_t total_count = 0;
+    std::optional<Duration> last_loss_time;
     absl::flat_hash_map<TableId, int64_t> table_counts;
   };
 
-  // Returns the server that was counted before.
-  ServerId SetLeader(TabletId tablet_id, CountedLeader leader);
+  // Returns what was counted before.
+  CountedLeader SetLeader(TabletId tablet_id, CountedLeader leader);
   void AddToCounts(CountedLeader leader, int64_t delta);
 
   const Catalog& catalog_;
