@@ -11,12 +11,11 @@ constexpr size_t kMaxBalancingTransfersPerRound = 1000;
 // A server that loses leaderships may be failing, which the master learns within this time.
 constexpr Duration kVerdictDelay = 1s;
 
-// The difference between two servers' leader counts that causes no transfer.
-int64_t GetTolerance(size_t tablet_count, size_t server_count) {
-  constexpr size_t kTolerancePercent = 4;
-  return std::max<int64_t>(
-      1, static_cast<int64_t>(tablet_count * kTolerancePercent / 100 / server_count));
-}
+// The difference between two servers' leader counts that causes no transfer, relative to the mean.
+constexpr size_t kTolerancePercent = 4;
+// While a server cannot lead, its peers keep its leaderships. Spreading them further would be
+// undone when it returns.
+constexpr size_t kTolerancePercentDuringFailure = 12;
 
 }  // namespace
 
@@ -32,10 +31,15 @@ void LeaderBalancer::NoteChanges(const ClusterChanges& changes) {
 }
 
 std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
-  const bool is_round_due = !sampler_ && view_.running_time() >= next_round_time_;
+  const bool is_round_due =
+      uncompared_ids_.empty() && !sampler_ && view_.running_time() >= next_round_time_;
   if (is_round_due) counts_.RecountAssumedLeaders();
   counts_.CountChangedTablets(options_.batch_tablet_count, changed_server_ids_);
-  if (is_round_due && counts_.IsCurrent() && !changed_server_ids_.empty()) StartRound();
+  if (is_round_due && counts_.IsCurrent() &&
+      !(changed_server_ids_.empty() && postponed_server_ids_.empty())) {
+    StartRound();
+  }
+  if (!uncompared_ids_.empty()) CompareServers();
   if (!sampler_) return {};
 
   std::vector<LeadershipTransfer> transfers;
@@ -60,7 +64,10 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     changed_server_ids_.insert({leader->id, new_leader_id});
     transfers.push_back({tablet_id, leader->id, new_leader_id});
   }
-  if (sampler_->IsFinished()) {
+  const bool is_at_limit =
+      balancing_transfer_count_ >= kMaxBalancingTransfersPerRound && !has_required_transfers_;
+  if (is_at_limit) changed_server_ids_.merge(source_ids_);
+  if (is_at_limit || sampler_->IsFinished()) {
     sampler_.reset();
     next_round_time_ = view_.running_time() + options_.command_retry_interval;
   }
@@ -70,7 +77,20 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
 void LeaderBalancer::StartRound() {
   balancing_transfer_count_ = 0;
   server_count_ = std::max<size_t>(1, view_.CountServersAcceptingReplicas());
-  sampler_.emplace(catalog_, std::exchange(changed_server_ids_, {}), random_);
+  uncompared_ids_ = std::exchange(changed_server_ids_, {});
+  const bool awaits_return = std::ranges::any_of(view_.servers(), [&](const auto& entry) {
+    const ServerView& server = entry.second;
+    return server.state == ServerState::kSilent ||
+           (server.AcceptsReplicas() && !MayGainLeaderships(server));
+  });
+  tolerance_percent_ = awaits_return ? kTolerancePercentDuringFailure : kTolerancePercent;
+  if (awaits_return) {
+    postponed_server_ids_.insert(uncompared_ids_.begin(), uncompared_ids_.end());
+  } else {
+    uncompared_ids_.merge(std::exchange(postponed_server_ids_, {}));
+  }
+  source_ids_.clear();
+  has_required_transfers_ = false;
   for (const auto& [server_id, window] : std::exchange(windows_, {})) {
     const ServerView* server = view_.FindServer(server_id);
     if (server != nullptr && window.transfer_count == window.limit &&
@@ -80,15 +100,68 @@ void LeaderBalancer::StartRound() {
   }
 }
 
-ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView& leader) {
-  const auto get_counts = [&](ServerId server_id) {
-    return counts_.GetCounts(tablet.table_id, server_id);
-  };
-  const auto leader_counts = get_counts(leader.id);
-  const int64_t table_tolerance =
-      GetTolerance(catalog_.GetTable(tablet.table_id).tablet_ids.size(), server_count_);
-  const int64_t total_tolerance = GetTolerance(catalog_.tablets().size(), server_count_);
+void LeaderBalancer::CompareServers() {
+  for (size_t work_count = 0; work_count < options_.batch_tablet_count && !uncompared_ids_.empty();
+       ++work_count) {
+    const ServerId server_id = uncompared_ids_.extract(uncompared_ids_.begin()).value();
+    if (!view_.IsServerLive(server_id)) continue;
+    const ServerView& server = *view_.FindServer(server_id);
+    if (!server.AcceptsReplicas()) AddRequiredSource(server);
+    const auto& peers = catalog_.load().GetServerLoad(server_id).shared_tablet_counts;
+    for (const auto& [peer_id, tablet_count] : peers) {
+      if (!view_.IsServerLive(peer_id)) continue;
+      CompareServerPair(server, *view_.FindServer(peer_id));
+      CompareServerPair(*view_.FindServer(peer_id), server);
+    }
+    work_count +=
+        peers.size() * std::min<size_t>(catalog_.tables().size(), server.leader_count + 1);
+  }
+  if (uncompared_ids_.empty()) sampler_.emplace(catalog_, source_ids_, random_);
+}
 
+void LeaderBalancer::AddRequiredSource(const ServerView& server) {
+  if (server.leader_count == 0) return;
+  source_ids_.insert(server.id);
+  has_required_transfers_ = true;
+}
+
+void LeaderBalancer::CompareServerPair(const ServerView& source, const ServerView& target) {
+  if (!target.AcceptsReplicas()) return;
+  if (!source.AcceptsReplicas()) return AddRequiredSource(source);
+  if (!counts_.LeadsAnyTable(source.id, [&](TableId table_id) {
+        return catalog_.tables().contains(table_id) &&
+               ImprovesBalance(table_id, source.id, target.id);
+      })) {
+    return;
+  }
+  if (MayGainLeaderships(target)) {
+    source_ids_.insert(source.id);
+  } else {
+    changed_server_ids_.insert(target.id);
+  }
+}
+
+bool LeaderBalancer::MayGainLeaderships(const ServerView& server) const {
+  return server.leadership_backoff.HasEnded(view_.running_time()) &&
+         counts_.GetLastLossTime(server.id) <= view_.running_time() - kVerdictDelay;
+}
+
+int64_t LeaderBalancer::GetTolerance(size_t tablet_count) const {
+  return std::max<int64_t>(
+      1, static_cast<int64_t>(tablet_count * tolerance_percent_ / 100 / server_count_));
+}
+
+bool LeaderBalancer::ImprovesBalance(TableId table_id, ServerId source_id,
+                                     ServerId target_id) const {
+  const auto source_counts = counts_.GetCounts(table_id, source_id);
+  const auto target_counts = counts_.GetCounts(table_id, target_id);
+  const int64_t table_difference = source_counts.first - target_counts.first;
+  return table_difference > 0 &&
+         (table_difference > GetTolerance(catalog_.GetTable(table_id).tablet_ids.size()) ||
+          source_counts.second - target_counts.second > GetTolerance(catalog_.tablets().size()));
+}
+
+ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView& leader) {
   ServerId best_id;
   std::pair<int64_t, int64_t> best_counts;
   for (const Member& member : tablet.configuration.members) {
@@ -97,15 +170,10 @@ ServerId LeaderBalancer::ChooseNewLeader(const Tablet& tablet, const ServerView&
         !server->AcceptsReplicas()) {
       continue;
     }
-    const auto counts = get_counts(server->id);
+    const auto counts = counts_.GetCounts(tablet.table_id, server->id);
     if (leader.AcceptsReplicas()) {
-      const int64_t table_difference = leader_counts.first - counts.first;
-      if (table_difference <= table_tolerance &&
-          (table_difference <= 0 || leader_counts.second - counts.second <= total_tolerance)) {
-        continue;
-      }
-      if (!server->leadership_backoff.HasEnded(view_.running_time()) ||
-          counts_.GetLastLossTime(server->id) > view_.running_time() - kVerdictDelay) {
+      if (!ImprovesBalance(tablet.table_id, leader.id, server->id)) continue;
+      if (!MayGainLeaderships(*server)) {
         changed_server_ids_.insert(server->id);
         continue;
       }

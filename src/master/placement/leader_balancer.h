@@ -18,7 +18,8 @@ struct LeadershipTransfer {
   ServerId new_leader_id;
 };
 
-// A round examines the tablets of the servers whose state or leader count has changed. The next
+// A round compares each server whose state or leader count has changed with its peers, and examines
+// the tablets of those that should give up leaderships. The next
 // round starts after the retry interval, when reports show the transfers. Every transfer for
 // balance lowers (sum of squared per-table counts, sum of squared totals), so the rounds end.
 class LeaderBalancer {
@@ -37,7 +38,7 @@ class LeaderBalancer {
   std::vector<LeadershipTransfer> PlanTransfers();
 
   // Whether PlanTransfers() should be called again at once.
-  bool IsInRound() const { return !counts_.IsCurrent() || sampler_; }
+  bool IsInRound() const { return !counts_.IsCurrent() || !uncompared_ids_.empty() || sampler_; }
   bool IsIdle() const { return changed_server_ids_.empty() && !IsInRound(); }
 
  private:
@@ -50,6 +51,12 @@ class LeaderBalancer {
   };
 
   void StartRound();
+  void CompareServers();
+  void AddRequiredSource(const ServerView& server);
+  void CompareServerPair(const ServerView& source, const ServerView& target);
+  bool MayGainLeaderships(const ServerView& server) const;
+  int64_t GetTolerance(size_t tablet_count) const;
+  bool ImprovesBalance(TableId table_id, ServerId source_id, ServerId target_id) const;
   ServerId ChooseNewLeader(const Tablet& tablet, const ServerView& leader);
 
   const Catalog& catalog_;
@@ -57,11 +64,16 @@ class LeaderBalancer {
   const MasterOptions& options_;
   Random& random_;
   LeaderCounts counts_;
-  absl::btree_set<ServerId> changed_server_ids_;  // For the next round.
+  absl::btree_set<ServerId> changed_server_ids_;    // For the next round.
+  absl::btree_set<ServerId> postponed_server_ids_;  // Compared only with the wider tolerance.
   Duration next_round_time_{};
 
+  absl::btree_set<ServerId> uncompared_ids_;
+  absl::btree_set<ServerId> source_ids_;
+  bool has_required_transfers_ = false;  // A source should lead no tablet.
   std::optional<TabletSampler> sampler_;
   size_t server_count_ = 1;
+  size_t tolerance_percent_ = 0;
   absl::btree_map<ServerId, TransferWindow> windows_;
   size_t balancing_transfer_count_ = 0;  // That this round has found.
 };

@@ -1,5 +1,7 @@
 #include "master/placement/leader_counts.h"
 
+#include <algorithm>
+
 namespace nyala::master {
 
 void LeaderCounts::NoteChanges(const ClusterChanges& changes) {
@@ -49,6 +51,14 @@ std::pair<int64_t, int64_t> LeaderCounts::GetCounts(TableId table_id, ServerId s
 std::optional<Duration> LeaderCounts::GetLastLossTime(ServerId server_id) const {
   const auto server = servers_.find(server_id);
   return server == servers_.end() ? std::nullopt : server->second.last_loss_time;
+}
+
+bool LeaderCounts::LeadsAnyTable(ServerId server_id,
+                                 absl::FunctionRef<bool(TableId)> predicate) const {
+  const auto server = servers_.find(server_id);
+  return server != servers_.end() &&
+         std::ranges::any_of(server->second.table_counts,
+                             [&](const auto& entry) { return predicate(entry.first); });
 }
 
 LeaderCounts::CountedLeader LeaderCounts::SetLeader(TabletId tablet_id, CountedLeader leader) {

@@ -35,6 +35,9 @@ class LeaderCounts {
   // The running time at which it last lost a leadership without a planned transfer.
   std::optional<Duration> GetLastLossTime(ServerId server_id) const;
 
+  // Whether `predicate` holds for a table of which the server leads a tablet. The order varies.
+  bool LeadsAnyTable(ServerId server_id, absl::FunctionRef<bool(TableId)> predicate) const;
+
  private:
   struct CountedLeader {
     TableId table_id;

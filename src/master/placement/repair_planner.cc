@@ -7,8 +7,10 @@ namespace {
 
 // Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
 constexpr size_t kMaxPendingCount = 1024;
-// That limit and the initial repair window are repeated for each of this many servers.
-constexpr size_t kServersPerWindow = 500;
+// From this many servers on, that limit and the initial repair window are larger by the factor, so
+// that they hold the replicas of a machine with a dozen servers.
+constexpr size_t kMinLargeClusterSize = 500;
+constexpr size_t kLargeClusterFactor = 8;
 // The smallest repair window, as a divisor of the initial one.
 constexpr size_t kMinWindowDivisor = 8;
 
@@ -98,7 +100,7 @@ bool RepairPlanner::HasBacklog() const {
 }
 
 size_t RepairPlanner::GetClusterSizeFactor() const {
-  return 1 + view_.servers().size() / kServersPerWindow;
+  return view_.servers().size() >= kMinLargeClusterSize ? kLargeClusterFactor : 1;
 }
 
 size_t RepairPlanner::CountRunningRepairs() const {
