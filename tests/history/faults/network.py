@@ -3,15 +3,25 @@
 The calling process's namespace is the router. It has no route to anywhere else.
 """
 
+import fcntl
 import os
+import select
+import struct
 import subprocess
 import sys
+import threading
 import time
+from collections import deque
+from contextlib import contextmanager
 
 ROUTER_ADDRESS = "192.168.213.254"
 NAMESPACE_VARIABLE = "NYALA_HISTORY_NAMESPACE"
 # Ends a child when this process dies, even by SIGKILL.
 CHILD_PREFIX = ["setpriv", "--pdeathsig", "KILL"]
+TUN_DEVICE_PATH = "/dev/net/tun"
+# From linux/if_tun.h.
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_PACKET_INFO = 0x1001
 
 
 def enter_network_namespace() -> bool:
@@ -32,6 +42,17 @@ def enter_network_namespace() -> bool:
 
 def run_with_input(command: list[str], lines: list[str]) -> None:
     subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)
+
+
+def reflect_packets(descriptor: int, delay_seconds: float, is_stopped: threading.Event) -> None:
+    """Writes each packet of a TUN device back to it, after `delay_seconds`."""
+    packets: deque[tuple[float, bytes]] = deque()
+    while not is_stopped.is_set():
+        timeout = max(0.0, packets[0][0] - time.monotonic()) if packets else delay_seconds
+        if select.select([descriptor], [], [], timeout)[0]:
+            packets.append((time.monotonic() + delay_seconds, os.read(descriptor, 65536)))
+        while packets and packets[0][0] <= time.monotonic():
+            os.write(descriptor, packets.popleft()[1])
 
 
 class LoopbackNetwork:
@@ -75,6 +96,31 @@ class NamespaceNetwork:
     def remove_rule(self, rule: str) -> None:
         self._rules.remove(rule)
         self._install_rules()
+
+    @contextmanager
+    def delay_packets(self, sources: list[str], delay_seconds: float):
+        """Routes what `sources` send through a TUN device, since not every kernel has netem."""
+        with open(TUN_DEVICE_PATH, "r+b", buffering=0) as device:
+            table_id = 1000 + device.fileno()
+            name = f"delay{table_id}"
+            request = struct.pack("16sH22x", name.encode(), IFF_TUN_WITHOUT_PACKET_INFO)
+            fcntl.ioctl(device, TUNSETIFF, request)
+            for interface in ("all", name):
+                with open(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter", "w") as file:
+                    file.write("0")
+            is_stopped = threading.Event()
+            arguments = (device.fileno(), delay_seconds, is_stopped)
+            thread = threading.Thread(target=reflect_packets, args=arguments, daemon=True)
+            rules = [f"iif {source} table {table_id}" for source in sources]
+            commands = [f"link set dev {name} up", f"route add default dev {name} table {table_id}"]
+            run_with_input(["ip", "-batch", "-"], commands + [f"rule add {each}" for each in rules])
+            thread.start()
+            try:
+                yield sources
+            finally:
+                run_with_input(["ip", "-batch", "-"], [f"rule del {each}" for each in rules])
+                is_stopped.set()
+                thread.join()
 
     def _install_rules(self) -> None:
         """Replaces the table in one transaction."""

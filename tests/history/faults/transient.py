@@ -1,13 +1,15 @@
 """Faults that destroy no data. Each is a context manager, and may overlap with another."""
 
+import os
 import signal
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import nyala
 from history.faults.cluster import PORT, Cluster
+from history.faults.network import TUN_DEVICE_PATH
 from history.recording import Recorder, read_clock
-from nyala.bench.interference import Stutter
+from nyala.bench.interference import DiskHang, Stutter
 
 PROCESS_FAULT_NAMES = [
     "kill_tserver",
@@ -18,6 +20,7 @@ PROCESS_FAULT_NAMES = [
     "pause_client",
     "stop_majority",
     "stutter_server",
+    "hang_disk",
 ]
 NETWORK_FAULT_NAMES = [
     "isolate_minority",
@@ -32,9 +35,11 @@ NETWORK_FAULT_NAMES = [
     "drop_replies",
     "lose_packets",
     "limit_bandwidth",
+    "drop_new_connections",
     "block_clients",
     "cut_half_of_peers",
     "degrade_client_link",
+    *(["delay_packets"] if os.access(TUN_DEVICE_PATH, os.W_OK) else []),
 ]
 
 
@@ -155,6 +160,25 @@ class TransientFaults:
                     stack.callback(Stutter(process.pid, 0.3, run_seconds).release)
             yield names
 
+    @contextmanager
+    def hang_disk(self):
+        with self._reserve_servers([self._choose_server()]) as names, ExitStack() as stack:
+            for name in names:
+                # An idle server has no log thread, and a stopped one no process.
+                with suppress(nyala.Error, FileNotFoundError):
+                    stack.callback(DiskHang(self._cluster.get_process(name).pid).release)
+            yield names
+
+    def delay_packets(self):
+        """Several victims stand for a slow location."""
+        victims = sorted({self._choose_server() for _ in range(self._random.randint(1, 3))})
+        return self._network.delay_packets(victims, self._random.choice([0.03, 0.1]))
+
+    def drop_new_connections(self):
+        """As with an expired certificate, established connections still work."""
+        directions = [(self._list_hosts(), [self._choose_server()])]
+        return self._drop_packets(directions, "tcp flags & (syn | ack) == syn")
+
     def lose_packets(self):
         victims = sorted({self._choose_server() for _ in range(self._random.randint(1, 2))})
         condition = f"numgen random mod {self._random.choice([4, 20])} == 0"
@@ -171,7 +195,8 @@ class TransientFaults:
         victim = [self._choose_server()]
         others = self._list_servers_except(victim)
         side = self._random.sample(others, len(others) // 2)
-        return self._drop_packets([(victim, side), (side, victim)])
+        directions = [(victim, side), (side, victim)]
+        return self._drop_packets(self._random.sample(directions, self._random.randint(1, 2)))
 
     def degrade_client_link(self):
         client = [self._random.choice(list(self._client_processes))]

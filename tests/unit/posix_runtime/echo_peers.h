@@ -52,12 +52,16 @@ class EchoClient {
   ~EchoClient() { loop_.Stop(); }
 
   absl::StatusOr<std::string> Call(const std::string& address, const std::string& attachment = "",
-                                   proto::Method method = proto::METHOD_GET) {
+                                   proto::Method method = proto::METHOD_GET,
+                                   const std::string& relay_target = "") {
     std::promise<absl::StatusOr<std::string>> result;
     loop_.RunAndWait([&] {
       client_->Call<proto::LogPosition>(
-          {.address = address, .timeout = 60s}, method, proto::LogPosition(),
-          {SharedBuffer(attachment)}, [&](const auto& reply) {
+          {.address = address,
+           .timeout = 60s,
+           .route = relay_target.empty() ? rpc::Route::kDirect : rpc::Route::kToRelay,
+           .target_address = relay_target},
+          method, proto::LogPosition(), {SharedBuffer(attachment)}, [&](const auto& reply) {
             result.set_value(reply.ok() ? absl::StatusOr<std::string>(reply->attachment.view())
                                         : reply.status());
           });

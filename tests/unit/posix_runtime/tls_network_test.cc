@@ -105,6 +105,9 @@ TEST_F(TlsNetworkTest, EachRoleMayCallOnlyItsMethods) {
       }
     }
     EXPECT_EQ(client.IsAcceptedAsPeer(server_.address()), role == "node") << role;
+    const absl::Status relay_status =
+        client.Call(server_.address(), "", proto::METHOD_GET, server_.address()).status();
+    EXPECT_EQ(absl::IsUnauthenticated(relay_status), role != "node") << role;
     ++allowed_rank_count;
   }
 }
