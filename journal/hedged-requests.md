@@ -42,3 +42,43 @@ change encodes them again, and that needs a second limit of 512 MiB.
 `ClientWithBadLinksDeposesNobody` had passed by the choice of its seed: a request exceeded 300 ms with 17 of 48 seeds.
 A round of probes kept its first relay candidate, or the current relay, even if that link was bad too. A round that lasts
 three probe timeouts now also probes through the next candidate. All of 120 seeds pass.
+
+## The second design
+On real machines, gets took 410 to 504 ms after a silent loss, and writes up to 967 ms with 25% loss. `GrayFailureTest`
+showed neither. With eight seeds, half of them with a round trip of 4 ms and 270 tablets, and with idle and new clients
+that also write and scan, 69 of its 240 cases failed. I printed the attempts of each slow call, there and on real machines.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| An idle client's get took 402 to 420 ms, in 4 of 8 seeds | A mark of avoidance ends only when its server serves a call. With both other voters marked by old reports, the call had no hedge. | Marked voters are hedged to last. No seed fails. |
+| The same risk with a second bad server | A call had one hedge, which nothing watched. | Three attempts, all watched |
+| Read in the code: a lossy leader served one call, and reports about it were then ignored for 1 s | One constant covered avoidance and hedging. | A report always permits hedges. The backoff of avoidance grows from 20 ms. |
+| Read in the code: a stalled scan connection looked healthy | The probe used another connection. | It uses the request's, and any input answers it. |
+| Read in the code: every client with a relay probed up to 20 times per second, for 60 s | Timers | Requests drive the probes, twice per second. |
+| An idle client's get *failed* when one server's certificate had expired | The second refusal was final, even from the same server. | It is final only once all voters are suspect. |
+| A redirect took 17 ms on a 4 ms link | The server merged it with the results of slower tablets. | It is sent at once: 4 ms. |
+| Writes of 630 ms at the onset of 25% loss | Early suspicion moved some leaderships, and the balancer moved others *to* the victim 60 ms later, before its verdict. | No transfer to a server for 1 s after it has lost a leadership: from 3 of 6 failing seeds to 0 of 8. |
+| Up to 2.6 s on a congested link | Address probes timed out first, so the verdict said "new connections fail", for which no follower took over. | Followers take over after any verdict with a quorum: about 0.35 s. |
+
+I had expected TCP's retransmission timeout and the fixed 400 ms to be the causes. They only set the length of a stall
+once no hedge was possible, so both are unchanged.
+
+A hedge of a request that is merely slow gains nothing, since the follower only holds it. Yet one token hedged all its
+calls, at up to eight servers. Now one sample call goes first, and a hedge costs a token per request.
+
+`LatencyEstimator` is gone. The hedge delay is twice the mean that `FailureDetector` keeps anyway. For a client
+with one request per second that mean is its last sample, which may include a connection, so its p99 was 41 to 50 ms against
+a limit of 38. A client that has been idle now hedges after two thirds of the delay.
+
+### What only real machines showed
+One run of 17 faults, 5 s apart, with the changes above.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Writes of 747 and 1,033 ms *without* a fault | My own regression. A suspected leader redirected the call, and was elected again. Only its hedge went on, which the follower held for an election. | That redirect ends all attempts. |
+| 376 to 598 ms | The first hedge went to a replica that had been removed after a full disk, and so did each later one. | The voter that redirected last is chosen last. |
+| 388 ms, with a probe timeout of 160 ms | The late answers of a stuttering server had raised it, to up to 400 ms. | A probe's timeout is at most the hedge delay. |
+| A stuttering server led for 5.6 s | Five servers had been slow in the minute before, which counted as general load. | |
+| 6.2 s with half of the peers cut | The quorum needed the victim of the previous fault, which was still catching up 11 s after its link had recovered. | |
+
+That run's scans say nothing: the analysts read the growing table by mistake.

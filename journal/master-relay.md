@@ -19,3 +19,8 @@ A server with a wrong `--advertise` sends heartbeats, but no path reaches it. Af
 silent, and creation places its tablets again.
 
 Two tests needed a server that only the masters cannot hear. That now takes `relays_heartbeats = false`.
+
+## One relay
+`METHOD_RELAY` and the clients' route in the request header were written at the same time, and did the same. The
+method is gone. The one difference was that a tablet server does not know a master's address by its ID, so the header
+may now name the target's address. Only the role `node` may do that, or any reader could make a server connect anywhere.
