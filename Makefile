@@ -18,7 +18,7 @@ BUILD_PACKAGES := ca-certificates cmake g++ git ninja-build protobuf-compiler py
   libjemalloc-dev libzstd-dev nlohmann-json3-dev
 GO_PACKAGES := $(if $(shell command -v go),,golang-go)
 JAVA_PACKAGES := default-jdk-headless maven
-PYTHON_TEST_PACKAGES := chromium spin
+PYTHON_TEST_PACKAGES := chromium chromium-driver iproute2 libnss3-tools prometheus spin
 HISTORY_PACKAGES := iproute2 nftables $(GO_PACKAGES)
 FUZZ_PACKAGES := clang libclang-rt-dev
 LINT_PACKAGES := clang clang-format clang-tidy $(GO_PACKAGES) $(JAVA_PACKAGES)
@@ -114,7 +114,7 @@ test-threads: export TSAN_OPTIONS := suppressions=$(abspath tests/thread_sanitiz
 test-threads: package python-test-dependencies $(VENV)/requirements-test
 	cmake -S . -B $(THREADS_DIRECTORY) -G Ninja -DNYALA_SANITIZERS=thread $(CMAKE_ARGUMENTS)
 	cmake --build $(THREADS_DIRECTORY) --parallel $(JOB_COUNT) \
-	  --target nyalad client_test posix_runtime_test storage_test
+	  --target nyalad nyalad-previous client_test posix_runtime_test storage_test
 	$(THREADS_DIRECTORY)/bin/client_test --gtest_brief --gtest_filter='PublicApiTest.*'
 	$(THREADS_DIRECTORY)/bin/posix_runtime_test --gtest_brief
 	$(THREADS_DIRECTORY)/bin/storage_test --gtest_brief --gtest_filter='Concurrency*:Memtable*'

@@ -8,6 +8,16 @@ function(nyala_add_library name)
   target_link_libraries(nyala_${name} PUBLIC ${argument_UNPARSED_ARGUMENTS})
 endfunction()
 
+# Lets `target` include each of the remaining arguments, with ".inc" appended, as a string literal.
+function(nyala_embed_files target)
+  foreach(path IN LISTS ARGN)
+    file(READ ${path} contents)
+    file(CONFIGURE OUTPUT embedded/${path}.inc CONTENT "R\"embedded(@contents@)embedded\"\n" @ONLY)
+  endforeach()
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${ARGN})
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/embedded)
+endfunction()
+
 # Builds an executable that needs no shared library other than the C library.
 function(nyala_add_executable name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")

@@ -137,6 +137,26 @@ class Client {
     return RecoverMastersAsync(is_dry_run, timeout).Get();
   }
 
+  // The heaviest running scans and clients of the last few seconds.
+  Future<absl::StatusOr<ClusterActivity>> GetActivityAsync(
+      Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<ClusterActivity> GetActivity(Duration timeout = kDefaultTimeout) const {
+    return GetActivityAsync(timeout).Get();
+  }
+
+  // Makes a scan of any client fail with Cancelled. `scan_id` is from GetActivity().
+  Future<absl::Status> CancelScanAsync(uint64_t scan_id, Duration timeout = kDefaultTimeout) const;
+  absl::Status CancelScan(uint64_t scan_id, Duration timeout = kDefaultTimeout) const {
+    return CancelScanAsync(scan_id, timeout).Get();
+  }
+
+  // Turns on the formats of the release that all servers run, which rules out a rollback. Gives the
+  // cluster's feature level.
+  Future<absl::StatusOr<uint32_t>> FinalizeUpgradeAsync(Duration timeout = kDefaultTimeout) const;
+  absl::StatusOr<uint32_t> FinalizeUpgrade(Duration timeout = kDefaultTimeout) const {
+    return FinalizeUpgradeAsync(timeout).Get();
+  }
+
   // Checks once. A cluster that cannot be reached is reported as unhealthy.
   Future<ClusterHealth> CheckClusterAsync(ClusterCheckOptions options = {}) const;
   ClusterHealth CheckCluster(ClusterCheckOptions options = {}) const {

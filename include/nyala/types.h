@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/status.h"
+#include "base/health_finding.h"
 #include "base/ids.h"
 #include "base/units.h"
 #include "query/query.h"
@@ -268,6 +269,33 @@ struct ClusterStatus {
   uint64_t tablet_count = 0;
   uint64_t under_replicated_count = 0;
   uint64_t unavailable_count = 0;
+  uint32_t feature_level = 0;  // See docs/upgrades.md.
+};
+
+// The heaviest come first. A `caller` is an address, with the certificate's role and name under
+// TLS.
+struct ClusterActivity {
+  struct RunningScan {
+    uint64_t scan_id = 0;  // Its high half is the client ID.
+    std::string table_name;
+    std::string caller;
+    double age_seconds = 0;
+    double busy_seconds = 0;  // The sum of the durations of its requests.
+    uint64_t byte_count = 0;
+  };
+  struct ClientLoad {
+    uint32_t client_id = 0;
+    std::string caller;
+    double concurrency = 0;  // The mean number of its requests in progress.
+    double writes_per_second = 0;
+    double gets_per_second = 0;
+    double scan_requests_per_second = 0;
+    double bytes_per_second = 0;
+  };
+
+  std::vector<RunningScan> scans;
+  std::vector<ClientLoad> clients;
+  uint32_t unanswered_server_count = 0;
 };
 
 struct ClusterCheckOptions {
@@ -284,14 +312,16 @@ struct ClusterHealth {
     std::string reason;
   };
 
-  bool is_healthy = false;
+  bool is_healthy = false;  // `state` is at most a warning.
+  HealthState state = HealthState::kUnavailable;
+  std::vector<HealthFinding> findings;  // The most severe first.
   ClusterStatus status;  // With the liveness and the counts that the servers themselves gave.
   uint64_t tablet_count = 0;
   uint64_t under_replicated_count = 0;  // Has a leader, but not exactly its caught-up voters.
   uint64_t unavailable_count = 0;       // Has no leader with a live majority.
   uint64_t checksum_mismatch_count = 0;
   std::vector<UnhealthyTablet> unhealthy_tablets;
-  std::vector<std::string> problems;  // Those that concern no single user tablet.
+  std::vector<std::string> problems;  // The messages of the findings that are no warnings.
 };
 
 }  // namespace nyala

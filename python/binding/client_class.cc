@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "blocking.h"
 #include "definitions.h"
@@ -58,6 +59,7 @@ nb::dict ExportClusterStatus(const ClusterStatus& status) {
   result["tablet_count"] = status.tablet_count;
   result["under_replicated_count"] = status.under_replicated_count;
   result["unavailable_count"] = status.unavailable_count;
+  result["feature_level"] = status.feature_level;
   return result;
 }
 
@@ -84,6 +86,57 @@ nb::dict ExportMasterRecovery(const MasterRecoveryResult& result) {
   return recovery;
 }
 
+absl::StatusOr<uint64_t> ParseScanId(const std::string& text) {
+  uint64_t scan_id = 0;
+  if (absl::SimpleHexAtoi(text, &scan_id)) return scan_id;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("scan_id is '%s', but must be 16 hexadecimal digits", text));
+}
+
+nb::dict ExportActivity(const ClusterActivity& activity) {
+  nb::list scans;
+  for (const ClusterActivity::RunningScan& running : activity.scans) {
+    nb::dict scan;
+    scan["scan_id"] = FormatId(running.scan_id);
+    scan["table"] = running.table_name;
+    scan["caller"] = running.caller;
+    scan["age_seconds"] = running.age_seconds;
+    scan["busy_seconds"] = running.busy_seconds;
+    scan["byte_count"] = running.byte_count;
+    scans.append(scan);
+  }
+  nb::list clients;
+  for (const ClusterActivity::ClientLoad& load : activity.clients) {
+    nb::dict client;
+    client["client_id"] = absl::StrFormat("%08x", load.client_id);
+    client["caller"] = load.caller;
+    client["concurrency"] = load.concurrency;
+    client["writes_per_second"] = load.writes_per_second;
+    client["gets_per_second"] = load.gets_per_second;
+    client["scan_requests_per_second"] = load.scan_requests_per_second;
+    client["bytes_per_second"] = load.bytes_per_second;
+    clients.append(client);
+  }
+  nb::dict result;
+  result["scans"] = scans;
+  result["clients"] = clients;
+  result["unanswered_server_count"] = activity.unanswered_server_count;
+  return result;
+}
+
+nb::list ExportFindings(const std::vector<HealthFinding>& findings) {
+  nb::list result;
+  for (const HealthFinding& finding : findings) {
+    nb::dict entry;
+    entry["kind"] = finding.kind;
+    entry["severity"] = GetHealthStateName(finding.severity);
+    entry["message"] = finding.message;
+    entry["next_step"] = finding.next_step;
+    result.append(entry);
+  }
+  return result;
+}
+
 nb::dict ExportClusterHealth(const ClusterHealth& health) {
   nb::list unhealthy_tablets;
   for (const ClusterHealth::UnhealthyTablet& unhealthy : health.unhealthy_tablets) {
@@ -95,6 +148,8 @@ nb::dict ExportClusterHealth(const ClusterHealth& health) {
   }
   nb::dict result = ExportClusterStatus(health.status);
   result["healthy"] = health.is_healthy;
+  result["state"] = GetHealthStateName(health.state);
+  result["findings"] = ExportFindings(health.findings);
   result["tablet_count"] = health.tablet_count;
   result["under_replicated_count"] = health.under_replicated_count;
   result["unavailable_count"] = health.unavailable_count;
@@ -174,6 +229,21 @@ void DefineClientClass(nb::module_& module) {
            [](Self self, bool is_dry_run, double timeout) {
              return ExportMasterRecovery(GetValueOrRaise(
                  AwaitResult(self.get().RecoverMastersAsync(is_dry_run, ConvertSeconds(timeout)))));
+           })
+      .def("get_activity",
+           [](Self self, double timeout) {
+             return ExportActivity(GetValueOrRaise(
+                 AwaitResult(self.get().GetActivityAsync(ConvertSeconds(timeout)))));
+           })
+      .def("cancel_scan",
+           [](Self self, const std::string& scan_id, double timeout) {
+             RaiseIfError(AwaitResult(self.get().CancelScanAsync(
+                 GetValueOrRaise(ParseScanId(scan_id)), ConvertSeconds(timeout))));
+           })
+      .def("finalize_upgrade",
+           [](Self self, double timeout) {
+             return GetValueOrRaise(
+                 AwaitResult(self.get().FinalizeUpgradeAsync(ConvertSeconds(timeout))));
            })
       .def("check_cluster",
            [](Self self, bool verify_checksums, double master_timeout) {

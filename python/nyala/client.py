@@ -195,6 +195,21 @@ class Client:
         """
         return self._native.recover_masters(dry_run, timeout)
 
+    def get_activity(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, Any]:
+        """Returns the heaviest running "scans" and "clients" of the whole cluster."""
+        return self._native.get_activity(timeout)
+
+    def cancel_scan(self, scan_id: str, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Makes the scan with a "scan_id" from `get_activity` fail, whichever client runs it."""
+        self._native.cancel_scan(scan_id, timeout)
+
+    def finalize_upgrade(self, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Turns on the formats of the release that all servers run, which rules out a rollback.
+
+        Returns the cluster's feature level.
+        """
+        return self._native.finalize_upgrade(timeout)
+
     def check_cluster(self, checksum: bool = False, timeout: float = 5.0) -> dict[str, Any]:
         """Asks every server, and returns the document of `nyala cluster check --json`.
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/admin/catalog_client.h"
+#include "client/admin/cluster_activity.h"
 #include "client/admin/cluster_checker.h"
 #include "client/admin/cluster_initializer.h"
 #include "client/admin/master_recovery.h"
@@ -287,6 +288,36 @@ void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, 
                              tablet.uncommitted_entry_count()});
         }
         on_done(std::move(results));
+      });
+}
+
+void ClientCore::GetActivity(Duration timeout, ResultCallback<ClusterActivity> on_done) {
+  Components& core = *components_;
+  core.masters.Call<proto::GetActivityResponse>(
+      proto::METHOD_GET_ACTIVITY, proto::GetActivityRequest(), core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        response.ok() ? on_done(ConvertActivity(*response)) : on_done(response.status());
+      });
+}
+
+void ClientCore::CancelScan(uint64_t scan_id, Duration timeout, StatusCallback on_done) {
+  Components& core = *components_;
+  proto::CancelScanRequest request;
+  request.set_scan_id(scan_id);
+  core.masters.Call<proto::CancelScanResponse>(
+      proto::METHOD_CANCEL_SCAN, std::move(request), core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        on_done(response.status());
+      });
+}
+
+void ClientCore::FinalizeUpgrade(Duration timeout, ResultCallback<uint32_t> on_done) {
+  Components& core = *components_;
+  core.masters.Call<proto::FinalizeUpgradeResponse>(
+      proto::METHOD_FINALIZE_UPGRADE, proto::FinalizeUpgradeRequest(),
+      core.ComputeDeadline(timeout),
+      [on_done = core.Defer(std::move(on_done))](const auto& response) mutable {
+        response.ok() ? on_done(response->feature_level()) : on_done(response.status());
       });
 }
 

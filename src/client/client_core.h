@@ -67,6 +67,9 @@ class ClientCore {
                       ResultCallback<MasterRecoveryResult> on_done);
   void RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,
                       Duration timeout, ResultCallback<std::vector<TabletRecoveryResult>> on_done);
+  void GetActivity(Duration timeout, ResultCallback<ClusterActivity> on_done);
+  void CancelScan(uint64_t scan_id, Duration timeout, StatusCallback on_done);
+  void FinalizeUpgrade(Duration timeout, ResultCallback<uint32_t> on_done);
   void CheckCluster(const ClusterCheckOptions& options,
                     absl::AnyInvocable<void(ClusterHealth)> on_done);
 

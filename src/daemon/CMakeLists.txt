@@ -1,8 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
 add_library(nyala_daemon STATIC ${sources})
-target_link_libraries(nyala_daemon PUBLIC nyala_posix_runtime nyala_rpc)
-target_compile_definitions(nyala_daemon PRIVATE NYALA_VERSION="${PROJECT_VERSION}")
+target_link_libraries(nyala_daemon PUBLIC nyala_posix_runtime nyala_master nyala_tserver)
+nyala_embed_files(nyala_daemon metric_descriptions.tsv)
 
 if(NYALA_SANITIZERS)
   target_compile_definitions(nyala_daemon PRIVATE NYALA_USES_SANITIZERS)
@@ -11,4 +11,6 @@ else()
   target_link_libraries(nyala_daemon PRIVATE -l:libjemalloc_pic.a)
 endif()
 
-nyala_add_executable(nyalad SOURCES main.cc LIBRARIES nyala_daemon nyala_master nyala_tserver)
+add_library(nyala_daemon_main OBJECT main.cc)
+target_link_libraries(nyala_daemon_main PUBLIC nyala_daemon)
+nyala_add_executable(nyalad LIBRARIES nyala_daemon_main)

@@ -16,6 +16,8 @@
 #include "absl/strings/str_split.h"
 #include "absl/time/time.h"
 #include "base/check.h"
+#include "base/host_name.h"
+#include "base/release.h"
 #include "runtime/posix/address.h"
 
 namespace nyala::daemon {
@@ -176,6 +178,42 @@ absl::StatusOr<std::vector<std::string>> ParseAddressList(const std::string& tex
   return addresses;
 }
 
+// Others cannot connect to an address that names no interface. The flags have been validated.
+std::string GetAdvertisedHttpAddress(const Flags& flags) {
+  if (flags.http_address.empty() ||
+      posix::GetAddressScope(flags.http_address).value() != posix::AddressScope::kAllInterfaces) {
+    return flags.http_address;
+  }
+  posix::HostAndPort address = posix::ParseAddress(flags.http_address).value();
+  address.host = posix::ParseAddress(flags.advertised_address.empty() ? flags.listen_address
+                                                                      : flags.advertised_address)
+                     .value()
+                     .host;
+  return address.ToString();
+}
+
+// Debian maps the machine's own name to 127.0.1.1, which no other machine can reach.
+absl::Status CheckListenName(const Flags& flags, const std::vector<std::string>& master_addresses) {
+  const auto has_scope = [](const std::string& address, posix::AddressScope expected_scope) {
+    const absl::StatusOr<posix::AddressScope> scope = posix::GetAddressScope(address);
+    return scope.ok() && *scope == expected_scope;
+  };
+  if (GetHostName(flags.listen_address).empty() ||
+      !has_scope(flags.listen_address, posix::AddressScope::kLoopback)) {
+    return absl::OkStatus();
+  }
+  for (const std::string& master_address : master_addresses) {
+    if (!has_scope(master_address, posix::AddressScope::kExternal)) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "--listen %s resolves to a loopback address here (see /etc/hosts), so master %s could not "
+        "reach this "
+        "server. Pass --listen 0.0.0.0:%d --advertise %s",
+        flags.listen_address, master_address,
+        posix::ParseAddress(flags.listen_address).value().port, flags.listen_address));
+  }
+  return absl::OkStatus();
+}
+
 // Sets the fields that MasterOptions and TabletServerOptions have in common.
 template <typename RoleOptions>
 absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
@@ -183,7 +221,9 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   options.listen_address = flags.listen_address;
   NYALA_ASSIGN_OR_RETURN(options.master_addresses,
                          AnnotateWithFlag("--masters", ParseAddressList(flags.masters)));
+  NYALA_RETURN_IF_ERROR(CheckListenName(flags, options.master_addresses));
   replication::HostOptions& host = options.host;
+  host.http_address = GetAdvertisedHttpAddress(flags);
   host.data_directory = flags.data_directory;
   host.advertised_address = flags.advertised_address;
   if (flags.copy_rate) {
@@ -228,20 +268,6 @@ absl::StatusOr<master::MasterOptions> BuildMasterOptions(const Flags& flags) {
   return options;
 }
 
-// Others cannot connect to an address that names no interface. The flags have been validated.
-std::string GetAdvertisedHttpAddress(const Flags& flags) {
-  if (flags.http_address.empty() ||
-      posix::GetAddressScope(flags.http_address).value() != posix::AddressScope::kAllInterfaces) {
-    return flags.http_address;
-  }
-  posix::HostAndPort address = posix::ParseAddress(flags.http_address).value();
-  address.host = posix::ParseAddress(flags.advertised_address.empty() ? flags.listen_address
-                                                                      : flags.advertised_address)
-                     .value()
-                     .host;
-  return address.ToString();
-}
-
 // The log and the flushes keep a second core busy, so offloading starts at three cores. See
 // journal/one-event-loop.md.
 int GetOffloadThreadCount(const Flags& flags, int core_count) {
@@ -254,8 +280,6 @@ absl::StatusOr<tserver::TabletServerOptions> BuildTabletServerOptions(const Flag
   options.master_heartbeat_interval =
       std::max(options.master_heartbeat_interval, 2 * options.host.heartbeat_interval);
   options.location = flags.location;
-  options.version = NYALA_VERSION;
-  options.http_address = GetAdvertisedHttpAddress(flags);
   NYALA_ASSIGN_OR_RETURN(options.memory_limit_bytes,
                          AnnotateWithFlag("--memory-limit", ParseByteSize(flags.memory_limit)));
   if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
@@ -299,7 +323,7 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argum
                                                                        const char* const* arguments,
                                                                        const CgroupLimits& limits) {
   CLI::App program("The server of Nyala, a replicated table store", "nyalad");
-  program.set_version_flag("--version", "nyalad " NYALA_VERSION);
+  program.set_version_flag("--version", absl::StrCat("nyalad ", GetRelease().version));
   program.require_subcommand(1);
 
   Flags master_flags{.listen_address = "127.0.0.1:7051", .core_count = GetDefaultCoreCount(limits)};

@@ -8,7 +8,9 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "base/callback_guard.h"
 #include "base/check.h"
+#include "daemon/request_target.h"
 
 namespace nyala::daemon {
 namespace {
@@ -52,17 +54,17 @@ class BeastHttpServer final : public HttpServer {
     std::span<char> GetReadBuffer() override { return std::span(input_).subspan(input_bytes_); }
 
     void OnBytesRead(size_t byte_count) override {
-      if (has_responded_) return;
+      if (has_request_) return;
       input_bytes_ += byte_count;
       http::request_parser<http::empty_body> parser;
       parser.header_limit(server_.options_.max_header_bytes);
       boost::beast::error_code error;
       parser.put(boost::asio::buffer(input_.data(), input_bytes_), error);
       if (error == http::error::need_more && input_bytes_ < input_.size()) return;
-      const bool is_head = !error && parser.get().method() == http::verb::head;
-      SendResponse(error ? HttpResponse{400, "malformed or oversized request header\n"}
-                         : HandleRequest(parser.get()),
-                   is_head);
+      has_request_ = true;
+      input_bytes_ = 0;
+      if (error) return SendResponse({400, "malformed or oversized request header\n"});
+      HandleRequest(parser.get());
     }
 
     void OnWriteQueueEmpty() override {
@@ -71,17 +73,23 @@ class BeastHttpServer final : public HttpServer {
 
     void OnClosed(absl::Status) override { Close(); }
 
-    HttpResponse HandleRequest(const http::request<http::empty_body>& request) {
-      if (stream_->GetPeerRole() < PeerRole::kReader) return {403, "the certificate has no role\n"};
-      if (request.method() != http::verb::get && request.method() != http::verb::head) {
-        return {405, "only GET and HEAD are supported\n"};
+    void HandleRequest(const http::request<http::empty_body>& header) {
+      is_head_ = header.method() == http::verb::head;
+      if (stream_->GetPeerRole() < PeerRole::kReader) {
+        return SendResponse({403, "the certificate has no role\n"});
       }
-      return server_.handler_(request.target().substr(0, request.target().find('?')));
+      if (header.method() != http::verb::get && !is_head_) {
+        return SendResponse({405, "only GET and HEAD are supported\n"});
+      }
+      const std::optional<HttpRequest> request = ParseRequestTarget(header.target());
+      if (!request) return SendResponse({400, "malformed path or query\n"});
+      server_.handler_(*request, [this, token = guard_.GetToken()](HttpResponse response) {
+        if (!token.IsCancelled()) SendResponse(std::move(response));
+      });
     }
 
-    void SendResponse(HttpResponse response, bool is_head) {
+    void SendResponse(HttpResponse response) {
       has_responded_ = true;
-      input_bytes_ = 0;
       http::response<http::empty_body> header;
       header.result(response.status_code);
       header.keep_alive(false);
@@ -93,7 +101,7 @@ class BeastHttpServer final : public HttpServer {
       std::ostringstream output;
       output << header.base();
       stream_->Write({SharedBuffer(output.str()),
-                      is_head ? SharedBuffer() : SharedBuffer(std::move(response.body))});
+                      is_head_ ? SharedBuffer() : SharedBuffer(std::move(response.body))});
       if (stream_->GetQueuedWriteBytes() == 0) Close();
     }
 
@@ -104,7 +112,10 @@ class BeastHttpServer final : public HttpServer {
     const uint64_t id_;
     std::string input_;
     size_t input_bytes_ = 0;
+    bool has_request_ = false;
+    bool is_head_ = false;
     bool has_responded_ = false;
+    CallbackGuard guard_;
     Timer timer_;
     std::unique_ptr<Stream> stream_;
   };

@@ -6,15 +6,10 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "base/http_message.h"
 #include "runtime/runtime.h"
 
 namespace nyala::daemon {
-
-struct HttpResponse {
-  unsigned status_code = 200;
-  std::string body;
-  std::string content_type = "text/plain; charset=utf-8";
-};
 
 struct HttpServerOptions {
   size_t max_connection_count = 64;  // A further connection replaces the oldest.
@@ -25,8 +20,7 @@ struct HttpServerOptions {
 // Used on the loop only. Answers one GET or HEAD request per connection, from any role.
 class HttpServer {
  public:
-  // `path` is without the query.
-  using Handler = absl::AnyInvocable<HttpResponse(const std::string& path)>;
+  using Handler = absl::AnyInvocable<void(const HttpRequest&, HttpResponder)>;
 
   static absl::StatusOr<std::unique_ptr<HttpServer>> Listen(const Runtime& runtime,
                                                             const std::string& address,

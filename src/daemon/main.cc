@@ -1,6 +1,7 @@
 // nyalad: runs one master or tablet server.
 #include <csignal>
 #include <cstdio>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,11 +12,11 @@
 #include "base/check.h"
 #include "daemon/allocator.h"
 #include "daemon/daemon_options.h"
+#include "daemon/http_endpoint.h"
 #include "daemon/http_server.h"
 #include "daemon/memory_limiter.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_usage.h"
-#include "daemon/prometheus_text.h"
 #include "master/master.h"
 #include "runtime/posix/descriptor_limit.h"
 #include "runtime/posix/posix_file_system.h"
@@ -29,22 +30,6 @@ constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 constexpr Duration kDirectoryLockTimeout = 2s;
 
-// Exactly one member is set.
-struct Server {
-  std::unique_ptr<master::Master> master;
-  std::unique_ptr<tserver::TabletServer> tablet_server;
-
-  replication::Host& GetHost() const {
-    return master ? master->GetHost() : tablet_server->GetHost();
-  }
-  std::string GetAddress() const {
-    return master ? master->GetAddress() : tablet_server->GetAddress();
-  }
-  MetricValues GetTableMetrics() const {
-    return master ? master->GetTableMetrics() : tablet_server->GetTableMetrics();
-  }
-};
-
 absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& options) {
   Server server;
   if (const auto* master_options = std::get_if<master::MasterOptions>(&options.role)) {
@@ -57,36 +42,13 @@ absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& 
   return server;
 }
 
-HttpResponse ServePage(const Runtime& runtime, const Server& server, uint64_t start_wall_time_nanos,
-                       const std::string& path) {
-  if (path == "/metrics") {
-    // A rejoin restarts the server, which resets every counter, so alerts need this gauge.
-    runtime.metrics.GetMetric("has_discarded_data")
-        .Set(server.GetHost().HasQuarantinedData() ? 1 : 0);
-    return {200,
-            FormatMetrics(runtime.metrics.GetValues()) + FormatMetrics(server.GetTableMetrics()) +
-                FormatProcessMetrics(start_wall_time_nanos),
-            "text/plain; version=0.0.4; charset=utf-8"};
-  }
-  if (path == "/healthz") return {200, "ok\n"};
-  if (path == "/readyz") {
-    if (!server.GetHost().GetClusterId()) return {503, "not yet a member of a cluster\n"};
-    if (!server.GetHost().IsActive()) return {503, server.GetHost().DescribeInactivity() + "\n"};
-    return {200, "ok\n"};
-  }
-  if (path == "/" && server.master) {
-    return {200, server.master->RenderStatusPage(), "text/html; charset=utf-8"};
-  }
-  return {404, "the pages are /metrics, /healthz, /readyz and, on a master, /\n"};
-}
-
 // Returns whether the server asked to be started again.
 absl::StatusOr<bool> RunServer(const DaemonOptions& options) {
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<posix::PosixRuntime> posix_runtime,
                          posix::PosixRuntime::Create(options.runtime));
   const Runtime& runtime = posix_runtime->GetRuntime();
-  const uint64_t start_wall_time_nanos = runtime.clock.GetWallTimeNanos();
   Server server;
+  const HttpEndpoint http_endpoint(runtime, server);
   bool is_stopping = false;
   posix_runtime->HandleTerminationSignals([&] {
     if (std::exchange(is_stopping, true)) {
@@ -100,9 +62,8 @@ absl::StatusOr<bool> RunServer(const DaemonOptions& options) {
   if (!options.http_address.empty()) {
     NYALA_ASSIGN_OR_RETURN(
         http_server,
-        HttpServer::Listen(runtime, options.http_address, [&](const std::string& path) {
-          return ServePage(runtime, server, start_wall_time_nanos, path);
-        }));
+        HttpServer::Listen(runtime, options.http_address,
+                           std::bind_front(&HttpEndpoint::HandleRequest, &http_endpoint)));
   }
   NYALA_ASSIGN_OR_RETURN(server, StartServer(runtime, options));
   const IdleMemoryReleaser memory_releaser(runtime);

@@ -73,6 +73,11 @@ double GetConcurrency(const proto::RequestTraffic& traffic) {
          traffic.scans().concurrency();
 }
 
+double GetBytesPerSecond(const proto::RequestTraffic& traffic) {
+  return traffic.writes().bytes_per_second() + traffic.gets().bytes_per_second() +
+         traffic.scans().bytes_per_second();
+}
+
 void KeepHeaviestEntries(proto::GetActivityResponse& activity, size_t max_entry_count) {
   KeepHeaviest(*activity.mutable_scans(), max_entry_count);
   KeepHeaviest(*activity.mutable_clients(), max_entry_count);

@@ -10,6 +10,7 @@ namespace nyala::diagnosis {
 
 // The mean number of requests in progress, by which clients are ranked.
 double GetConcurrency(const proto::RequestTraffic& traffic);
+double GetBytesPerSecond(const proto::RequestTraffic& traffic);
 
 // Sorts the scans and the clients, and keeps the `max_entry_count` heaviest of each.
 void KeepHeaviestEntries(proto::GetActivityResponse& activity, size_t max_entry_count);

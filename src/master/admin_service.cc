@@ -1,6 +1,7 @@
 #include "master/admin_service.h"
 
 #include "absl/strings/str_format.h"
+#include "master/status/master_monitor.h"
 #include "rpc/degradation.h"
 
 namespace nyala::master {
@@ -34,16 +35,20 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   for (const auto& [server_id, server] : context_.view.servers()) {
     if (!context_.view.IsServerListed(server)) continue;
     const ServerLoad& load = context_.catalog.load().GetServerLoad(server_id);
-    proto::GetClusterStatusResponse::TabletServer& output = *response.add_tservers();
+    proto::ServerStatus& output = *response.add_tservers();
     *output.mutable_server() = context_.GetTabletServerAddress(server_id);
     output.set_location(server.location);
-    output.set_http_address(server.http_address);
+    *output.mutable_info() = server.info;
+    output.set_is_lost(server.state == ServerState::kLost);
     output.set_is_live(server.IsLive());
     output.set_replica_count(load.member_count);
     output.set_leader_count(server.IsLive() ? server.leader_count : 0);
     output.set_mode(server.mode);
     if (server.IsDegraded()) *output.mutable_degradation() = server.degradation;
-    output.set_version(server.version);
+    if (server.IsLive()) {
+      response.set_lagging_count(response.lagging_count() + server.info.lagging_tablet_count() +
+                                 server.info.corrupt_replica_count());
+    }
     if (server.disk) *output.mutable_disk() = *server.disk;
     output.set_peer_count(static_cast<uint32_t>(load.shared_tablet_counts.size()));
   }
@@ -54,6 +59,14 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
   for (const auto& [table_id, problem] : range_roller_.problems()) {
     response.add_delayed_operations(problem);
   }
+  for (const auto& [master_id, status] : context_.master_statuses) {
+    *response.add_master_statuses() = status;
+  }
+  response.set_master_group_problem(DescribeMasterGroupProblem(context_));
+  response.set_feature_level(context_.catalog.feature_level());
+  response.set_wall_time_seconds(Duration(context_.runtime.clock.GetWallTimeNanos()) / 1s);
+  response.set_moving_count(repair_planner_.CountTablets(TabletCondition::kMoveQueued) +
+                            repair_planner_.CountTablets(TabletCondition::kMoving));
   response.set_tablet_count(context_.catalog.tablets().size());
   response.set_under_replicated_count(repair_planner_.under_replicated_count());
   response.set_unavailable_count(repair_planner_.CountUnavailableTablets());

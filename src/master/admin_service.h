@@ -21,6 +21,8 @@ class AdminService {
         catalog_writer_(catalog_writer),
         repair_planner_(repair_planner) {}
 
+  proto::GetClusterStatusResponse DescribeCluster() const;
+
   void HandleGetClusterStatus(rpc::ServerCallPtr call);
   void HandleSetServerMode(const proto::SetServerModeRequest& request, rpc::ServerCallPtr call);
 
@@ -33,7 +35,6 @@ class AdminService {
   template <typename Response, typename Answer>
   replication::Replica::IndexCallback AnswerOnSuccess(rpc::ServerCallPtr call, Answer answer);
 
-  proto::GetClusterStatusResponse DescribeCluster() const;
   proto::SetServerModeResponse DescribeProgress(ServerId server_id) const;
   absl::StatusOr<const ServerView*> ValidateModeChange(
       const proto::SetServerModeRequest& request) const;

@@ -5,6 +5,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "base/checksum.h"
+#include "master/audit_log.h"
 
 namespace nyala::master {
 namespace {
@@ -35,6 +36,7 @@ ClusterInitializer::ClusterInitializer(MasterContext& context, rpc::RpcServer& r
   rpc_server.RegisterMethod<proto::InitializeClusterRequest>(
       proto::METHOD_INITIALIZE_CLUSTER,
       [this](proto::InitializeClusterRequest request, rpc::ServerCallPtr call) {
+        LogAction(context_.runtime.logger, *call, "initialize the cluster");
         if (const absl::Status status = InitializeCluster(std::move(request)); !status.ok()) {
           call->RespondWithError(status);
           return;

@@ -9,6 +9,7 @@
 #include "master/master_membership.h"
 #include "master/placement/replica_manager.h"
 #include "master/recovery/tablet_recovery.h"
+#include "master/upgrade_service.h"
 
 namespace nyala::master {
 
@@ -23,6 +24,7 @@ struct Leader {
         replica_manager(context),
         garbage_collector(context),
         master_membership(context),
+        upgrade_service(context),
         tablet_recovery(context, replica_manager.repair_planner()),
         admin_service(context, operation_driver, ddl_service.range_roller(), catalog_writer,
                       replica_manager.repair_planner()) {}
@@ -39,6 +41,7 @@ struct Leader {
     replica_manager.RunStep();
     garbage_collector.RunStep();
     master_membership.RunStep();
+    upgrade_service.RunStep();
     admin_service.DrainDegradedServer();
   }
 
@@ -49,6 +52,7 @@ struct Leader {
   ReplicaManager replica_manager;
   GarbageCollector garbage_collector;
   MasterMembership master_membership;
+  UpgradeService upgrade_service;
   TabletRecovery tablet_recovery;
   AdminService admin_service;
 };

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "master/audit_log.h"
 #include "master/catalog/catalog_state_machine.h"
 #include "master/cluster_initializer.h"
 #include "master/command_router.h"
@@ -10,8 +11,7 @@
 #include "master/metadata_service.h"
 #include "master/recovery/catalog_recovery.h"
 #include "master/recovery/quarantine_review.h"
-#include "master/status/master_metrics.h"
-#include "master/status/status_page.h"
+#include "master/status/status_service.h"
 #include "master/view/heartbeat_service.h"
 #include "master/view/server_state_logger.h"
 
@@ -43,6 +43,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
         cluster_initializer_(context_, *rpc_server_),
         heartbeat_service_(context_, *rpc_server_),
         metadata_service_(context_, *rpc_server_),
+        status_service_(context_, leader_, *rpc_server_),
         tick_timer_(runtime.executor),
         step_timer_(runtime.executor),
         host_(std::move(host)) {
@@ -62,19 +63,17 @@ class MasterServer final : public Master, public replication::HostDelegate {
   std::string GetAddress() const override { return rpc_server_->GetAddress(); }
   replication::Host& GetHost() override { return *host_; }
 
-  std::string RenderStatusPage() override {
-    return master::RenderStatusPage(context_, leader_ ? &leader_->replica_manager : nullptr);
+  bool ServePage(const HttpRequest& request, HttpResponder& respond) override {
+    return status_service_.ServePage(request, respond);
   }
 
-  MetricValues GetTableMetrics() override {
-    if (!leader_) return {};
-    return master::GetTableMetrics(catalog_, leader_->replica_manager.repair_planner());
-  }
+  MetricValues GetLeaderMetrics() override { return status_service_.GetLeaderMetrics(); }
 
   absl::StatusOr<std::unique_ptr<replication::StateMachine>> CreateStateMachine(
       replication::Replica& replica, replication::Snapshot snapshot) override {
     UpdateLeader();
     NYALA_RETURN_IF_ERROR(catalog_.RestoreSnapshot(snapshot.state));
+    host_->RaiseFeatureLevel(catalog_.feature_level());
     return std::make_unique<CatalogStateMachine>(context_, catalog_, replica,
                                                  [this] { UpdateLeader(); });
   }
@@ -85,15 +84,15 @@ class MasterServer final : public Master, public replication::HostDelegate {
   // Registers `handler` to be called as handler(leader, request, call) while this master leads.
   template <typename Request, typename Response, typename Handler>
   void RegisterLeaderMethod(proto::Method method, Handler handler) {
-    rpc_server_->RegisterMethod<Request>(method,
-                                         [this, handler](Request request, rpc::ServerCallPtr call) {
-                                           UpdateLeader();
-                                           if (leader_) {
-                                             handler(*leader_, std::move(request), std::move(call));
-                                           } else {
-                                             context_.RedirectCall<Response>(*call);
-                                           }
-                                         });
+    rpc_server_->RegisterMethod<Request>(
+        method, [this, handler](Request request, rpc::ServerCallPtr call) {
+          UpdateLeader();
+          if (!leader_) return context_.RedirectCall<Response>(*call);
+          audit_log_.RecordRequest(request, *call);
+          const absl::Status status = leader_->upgrade_service.CheckRequest(request);
+          if (!status.ok()) return call->RespondWithError(status);
+          handler(*leader_, std::move(request), std::move(call));
+        });
   }
 
   void RegisterLeaderMethods() {
@@ -124,6 +123,18 @@ class MasterServer final : public Master, public replication::HostDelegate {
         proto::METHOD_CHECK_QUARANTINE,
         [this](Leader&, const auto& request, rpc::ServerCallPtr call) {
           call->Respond(ReviewQuarantine(catalog_, host_->GetClusterId(), request));
+        });
+    RegisterLeaderMethod<proto::FinalizeUpgradeRequest, proto::FinalizeUpgradeResponse>(
+        proto::METHOD_FINALIZE_UPGRADE, [](Leader& leader, const auto&, rpc::ServerCallPtr call) {
+          leader.upgrade_service.HandleFinalizeUpgrade(std::move(call));
+        });
+    RegisterLeaderMethod<proto::GetActivityRequest, proto::GetActivityResponse>(
+        proto::METHOD_GET_ACTIVITY, [this](Leader&, const auto&, rpc::ServerCallPtr call) {
+          status_service_.surveyor().HandleGetActivity(std::move(call));
+        });
+    RegisterLeaderMethod<proto::CancelScanRequest, proto::CancelScanResponse>(
+        proto::METHOD_CANCEL_SCAN, [this](Leader&, const auto& request, rpc::ServerCallPtr call) {
+          status_service_.surveyor().HandleCancelScan(request, std::move(call));
         });
     RegisterLeaderMethod<proto::ChangeMastersRequest, proto::ChangeMastersResponse>(
         proto::METHOD_CHANGE_MASTERS,
@@ -184,7 +195,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
     heartbeat_service_.UpdateLeavingServers();
     cluster_initializer_.SearchForCluster();
     RunStep();
-    UpdateGauges(context_, leader_ ? &leader_->replica_manager.repair_planner() : nullptr);
+    status_service_.RunTick();
     server_state_logger_.LogChanges(view_, runtime_.logger);
     RemoveSupersededCatalogs(context_);
     tick_timer_.Start(now + options_.tick_interval, [this] { RunTick(); });
@@ -202,6 +213,8 @@ class MasterServer final : public Master, public replication::HostDelegate {
   HeartbeatService heartbeat_service_;
   MetadataService metadata_service_;
   std::optional<Leader> leader_;
+  StatusService status_service_;
+  AuditLog audit_log_{runtime_.logger, catalog_};
   ServerStateLogger server_state_logger_;
 
   Timer tick_timer_;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "absl/status/statusor.h"
+#include "base/http_message.h"
 #include "master/master_options.h"
 #include "replication/host.h"
 #include "runtime/runtime.h"
@@ -25,11 +26,11 @@ class Master {
 
   virtual replication::Host& GetHost() = 0;
 
-  // The status page, a complete HTML document without outside assets.
-  virtual std::string RenderStatusPage() = 0;
+  // Returns false, and leaves `respond` as it is, if the path is not that of a status page.
+  virtual bool ServePage(const HttpRequest& request, HttpResponder& respond) = 0;
 
   // Empty unless this master leads, so that a sum over the masters is right.
-  virtual MetricValues GetTableMetrics() = 0;
+  virtual MetricValues GetLeaderMetrics() = 0;
 };
 
 }  // namespace nyala::master

@@ -1,6 +1,7 @@
 // What the components of one master share.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -75,6 +76,7 @@ struct MasterContext {
   std::optional<Duration> healthy_since_time;
   // Of the tablet servers that sent heartbeats while this master had no cluster.
   absl::btree_set<std::string> unregistered_addresses;
+  std::map<ServerId, proto::ServerStatus> master_statuses;  // From MasterMonitor, with this master.
 };
 
 absl::Status MakeUnknownAddressError(const std::string& address);

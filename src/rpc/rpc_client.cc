@@ -54,9 +54,16 @@ class FrameRpcClient final : public RpcClient {
       if (on_input) std::exchange(on_input, nullptr)();
     }
 
+    // Names the cause if the connection has got no further than its host name.
+    std::string ExplainDelay(std::string reason) const {
+      return stream->IsResolving() ? "no name server has resolved the host name yet"
+                                   : std::move(reason);
+    }
+
     std::string address;
     Lane lane = Lane::kInteractive;
     std::unique_ptr<FrameConnection> frames;  // Null once closed.
+    const Stream* stream = nullptr;           // Owned by `frames`.
     absl::btree_map<uint64_t, PendingCall> calls;
     absl::btree_set<std::pair<MonotonicTime, uint64_t>> deadlines;
     Timer timer;
@@ -129,7 +136,9 @@ FrameRpcClient::Connection& FrameRpcClient::GetConnection(const std::string& add
   Connection* connection = entry.get();
   connection->address = address;
   connection->lane = lane;
-  connection->frames = FrameConnection::Create(runtime_, runtime_.network.Connect(address));
+  std::unique_ptr<Stream> stream = runtime_.network.Connect(address);
+  connection->stream = stream.get();
+  connection->frames = FrameConnection::Create(runtime_, std::move(stream));
   connection->frames->SetCallbacks({
       .on_frame =
           [this, connection](FrameType type, const SharedBuffer& body) {
@@ -242,9 +251,9 @@ void FrameRpcClient::CheckConnection(Connection& connection, MonotonicTime sched
   }
   if (connection.silence >= options_.silence_timeout) {
     runtime_.metrics.CountEvent("rpc_silent_servers_total");
-    CloseConnection(
-        connection, absl::StatusCode::kUnavailable,
-        absl::StrFormat("the server was silent for %d ms", options_.silence_timeout / 1ms));
+    CloseConnection(connection, absl::StatusCode::kUnavailable,
+                    connection.ExplainDelay(absl::StrFormat("the server was silent for %d ms",
+                                                            options_.silence_timeout / 1ms)));
     return;
   }
   if (connection.silence >= options_.ping_interval && !connection.is_ping_sent) {
@@ -262,8 +271,8 @@ void FrameRpcClient::CheckConnection(Connection& connection, MonotonicTime sched
   ScheduleCheck(connection);
   for (RawCallback& on_reply : expired_callbacks) {
     if (!connection.frames) return;
-    on_reply(absl::DeadlineExceededError(
-        absl::StrFormat("%s: no response before the deadline", connection.address)));
+    on_reply(absl::DeadlineExceededError(absl::StrFormat(
+        "%s: %s", connection.address, connection.ExplainDelay("no response before the deadline"))));
   }
 }
 

@@ -311,6 +311,17 @@ void SegmentedStore::ReportCorruption(const absl::Status& cause) {
   listener_.ReportCorruption(cause);
 }
 
+uint64_t SegmentedStore::EstimateRowCount() const {
+  uint64_t row_count = memtable_ ? memtable_->version_count() : 0;
+  for (const auto& memtable : frozen_memtables_) row_count += memtable->version_count();
+  uint64_t tombstone_count = 0;
+  for (const SegmentRef& segment : segments_->live) {
+    row_count += segment->summary.row_count - segment->summary.tombstone_count;
+    if (segment != segments_->live.front()) tombstone_count += segment->summary.tombstone_count;
+  }
+  return row_count - std::min(row_count, tombstone_count);
+}
+
 TabletStoreStatistics SegmentedStore::GetStatistics() const {
   TabletStoreStatistics statistics{.memtable_bytes = unflushed_bytes_};
   for (size_t index = 0; is_flushing() && index < flushing_count_; ++index) {

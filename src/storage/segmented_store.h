@@ -37,6 +37,7 @@ class SegmentedStore final : public TabletStore {
   void PrefetchState() const override;
   void PrefetchForStaging(int depth) const override;
   TabletStoreStatistics GetStatistics() const override;
+  uint64_t EstimateRowCount() const override;
 
   // The methods below are for the scheduler. Those that call the listener or a snapshot callback do
   // so last, since that may destroy the store.

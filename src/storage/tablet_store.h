@@ -107,6 +107,9 @@ class TabletStore {
   virtual void PrefetchForStaging(int depth) const = 0;
 
   virtual TabletStoreStatistics GetStatistics() const = 0;
+
+  // Reads no data. Exact if no row was overwritten or deleted, and after a full compaction.
+  virtual uint64_t EstimateRowCount() const = 0;
 };
 
 }  // namespace nyala::storage

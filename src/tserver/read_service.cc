@@ -242,6 +242,7 @@ void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
       proto::METHOD_GET,
       [&context, &get_counter](proto::GetRequest request, rpc::ServerCallPtr call) {
         get_counter.Add();
+        context.activity->TrackRequest(RequestKind::kGet, *call, request.reads());
         ObserveHeader(context, request.header());
         std::make_shared<GetCall>(context, std::move(request), std::move(call))->Start();
       });

@@ -8,6 +8,7 @@
 #include "replication/host.h"
 #include "runtime/runtime.h"
 #include "storage/storage_engine.h"
+#include "tserver/activity/activity_service.h"
 #include "tserver/memory_budget.h"
 #include "tserver/suspect_list.h"
 #include "tserver/table_metadata.h"
@@ -43,6 +44,7 @@ struct ServerContext {
   const TabletServerOptions options;
   replication::Host* host = nullptr;
   std::unique_ptr<storage::StorageEngine> storage;
+  std::unique_ptr<ActivityService> activity;
   TableRegistry tables;
   WriterRegistry writers;
   TabletDirectory tablets;

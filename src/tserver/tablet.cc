@@ -156,6 +156,7 @@ void Tablet::FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentit
   retry_records_.AddRecord(identity, timestamp, row_errors);
   context_.applied_write_counter.Add();
   context_.applied_row_counter.Add(*row_count);
+  if (replica_.IsReadyLeader()) written_row_count_ += *row_count;
   pipeline_.OnApplied(index, timestamp, row_errors);
 }
 

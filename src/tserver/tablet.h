@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "absl/status/statusor.h"
 #include "replication/replica.h"
@@ -33,6 +34,9 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   Tablet& operator=(const Tablet&) = delete;
   ~Tablet() override;
 
+  bool IsKnownCommand(std::string_view payload) const override {
+    return TabletCommand::IsKnown(payload);
+  }
   void Apply(const replication::CommittedCommand& command) override;
   void PrefetchForApply(int depth, std::string_view payload) const override;
   Task StageCommand(const replication::CommittedCommand& command) override;
@@ -61,6 +65,9 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   void RecordScan(Timestamp timestamp) {
     max_scan_timestamp_ = std::max(max_scan_timestamp_, timestamp);
   }
+
+  // The rows that this replica has applied as the leader since the last call.
+  uint64_t TakeWrittenRowCount() { return std::exchange(written_row_count_, 0); }
 
   TabletId id() const { return id_; }
   ServerContext& context() const { return context_; }
@@ -93,6 +100,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   std::unique_ptr<storage::TabletStore> store_;
   bool is_sealed_ = false;
   Timestamp max_scan_timestamp_ = 0;
+  uint64_t written_row_count_ = 0;
   RetryRecords retry_records_;
   WritePipeline pipeline_;
   schema::KeyRange partition_;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/coding.h"
+#include "base/release.h"
 
 namespace nyala::tserver {
 namespace {
@@ -35,7 +36,7 @@ SharedBuffer TabletCommand::Encode() const {
 
 absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
   ByteReader reader(payload);
-  const auto format_version = reader.ReadFixed<uint8_t>();
+  reader.ReadFixed<uint8_t>();
   TabletCommand command{reader.ReadFixed<Kind>()};
   WriteIdentity& identity = command.identity;
   if (command.kind == Kind::kWrite) {
@@ -49,11 +50,19 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
     command.history_retention_ms = reader.ReadVarint();
   }
   command.body = reader.remaining();
-  if (!reader.ok() || format_version != kFormatVersion || command.kind < Kind::kWrite ||
-      command.kind > Kind::kPatchTable || identity.watermark > identity.sequence_number) {
+  if (!reader.ok() || !IsKnown(payload) || identity.watermark > identity.sequence_number) {
     return absl::DataLossError("a tablet command is malformed or has an unknown format version");
   }
   return command;
+}
+
+bool TabletCommand::IsKnown(std::string_view payload) {
+  ByteReader reader(payload);
+  if (reader.ReadFixed<uint8_t>() != kFormatVersion) return false;
+  const Kind kind = reader.ReadFixed<Kind>();
+  return (kind >= Kind::kWrite && kind <= Kind::kPatchSchema) ||
+         (kind == Kind::kPatchTable &&
+          GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel);
 }
 
 WriterId TabletCommand::PeekWriterId(std::string_view payload) {

@@ -22,7 +22,8 @@ struct WriteIdentity {
 
 // A view of a log entry's payload.
 struct TabletCommand {
-  // Only the logs of earlier releases have kAlterSchema and kPatchSchema.
+  // Only the logs of earlier releases have kAlterSchema. kPatchTable needs
+  // kRangeOptionsFeatureLevel.
   enum class Kind : uint8_t {
     kWrite = 1,
     kAlterSchema = 2,
@@ -33,6 +34,8 @@ struct TabletCommand {
 
   SharedBuffer Encode() const;
   static absl::StatusOr<TabletCommand> Decode(std::string_view payload);
+  // Whether this program supports the format version and the kind of `payload`.
+  static bool IsKnown(std::string_view payload);
   // Validates nothing. Zero unless `payload` begins like a write.
   static WriterId PeekWriterId(std::string_view payload);
   bool HasPatch() const { return kind == Kind::kPatchSchema || kind == Kind::kPatchTable; }

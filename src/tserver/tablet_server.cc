@@ -1,11 +1,11 @@
 #include "tserver/tablet_server.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "tserver/activity/replica_totals.h"
 #include "tserver/admin_service.h"
 #include "tserver/checksum_service.h"
 #include "tserver/description_service.h"
@@ -24,21 +24,6 @@ constexpr uint64_t kMinMemoryLimitBytes = 64 * kKiB;
 constexpr Duration kMaxMaintenanceInterval = 2s;
 // While the retry records exceed their budget, their lifetime is divided by this.
 constexpr int kLifetimeDivisorOverBudget = 20;
-
-struct ReplicaTotals {
-  void AddTablet(Tablet& tablet) {
-    const storage::TabletStoreStatistics statistics = tablet.store().GetStatistics();
-    ++replica_count;
-    leader_count += tablet.replica().IsReadyLeader() ? 1 : 0;
-    stored_bytes += static_cast<int64_t>(statistics.stored_bytes);
-    segment_count += static_cast<int64_t>(statistics.segment_count);
-  }
-
-  int64_t replica_count = 0;
-  int64_t leader_count = 0;
-  int64_t stored_bytes = 0;
-  int64_t segment_count = 0;
-};
 
 class TabletServerImpl final : public TabletServer, private replication::HostDelegate {
  public:
@@ -63,6 +48,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.storage = storage::StorageEngine::Create(
         runtime, context_.options.storage, host_->GetExtentStore(),
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });
+    context_.activity = ActivityService::Create(context_, *rpc_server_, *rpc_client_);
     write_service_.Start();
     reporter_ =
         std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
@@ -83,19 +69,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.storage->SetBudgetPercent(percent);
   }
 
-  MetricValues GetTableMetrics() override {
-    std::map<TableId, ReplicaTotals> totals_by_table;
-    context_.tablets.VisitTablets(
-        [&](Tablet& tablet) { totals_by_table[tablet.table().table_id()].AddTablet(tablet); });
-    MetricValues values;
-    for (const auto& [table_id, totals] : totals_by_table) {
-      const std::string labels = absl::StrCat("{table_id=\"", table_id.value(), "\"}");
-      values["table_replicas" + labels] = totals.replica_count;
-      values["table_leaders" + labels] = totals.leader_count;
-      values["table_stored_bytes" + labels] = totals.stored_bytes;
-      values["table_segments" + labels] = totals.segment_count;
-    }
-    return values;
+  void CollectTableMetrics(absl::AnyInvocable<void(MetricValues)> on_done) override {
+    context_.activity->CollectTableMetrics(reporter_->FindReachableMaster(), std::move(on_done));
   }
 
  private:
@@ -137,6 +112,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
                           is_over_budget ? short_lifetime : context_.options.retry_record_lifetime);
     ObserveRetryFloor();
     UpdateGauges();
+    context_.activity->PerformMaintenance();
     maintenance_timer_.Start(now + std::min(kMaxMaintenanceInterval, short_lifetime),
                              [this] { RunMaintenance(); });
   }

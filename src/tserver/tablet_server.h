@@ -23,8 +23,8 @@ class TabletServer {
   virtual std::string GetAddress() const = 0;  // With the actual port.
   virtual replication::Host& GetHost() = 0;
 
-  // Sums over the replicas of each table, with the label `table_id`.
-  virtual MetricValues GetTableMetrics() = 0;
+  // Sums over the replicas of each table. May call `on_done` inside this call.
+  virtual void CollectTableMetrics(absl::AnyInvocable<void(MetricValues)> on_done) = 0;
 
   // Shrinks the memtables and the cache to a share of their budgets, between 1 and 100.
   virtual void SetMemoryBudgetPercent(uint32_t percent) = 0;

@@ -22,9 +22,7 @@ struct TabletServerOptions {
   rpc::RpcClientOptions rpc_client;
   std::string listen_address;
   std::vector<std::string> master_addresses;
-  std::string location;      // The failure domain.
-  std::string http_address;  // Only reported to the masters.
-  std::string version;       // Likewise.
+  std::string location;  // The failure domain.
 
   // Divided among memtables, caches, writes in flight, scans and retry records.
   uint64_t memory_limit_bytes = 4 * kGiB;

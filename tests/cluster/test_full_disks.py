@@ -12,7 +12,7 @@ import pytest
 import nyala
 from nyala.local import LocalCluster, LocalClusterOptions
 from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
-from support.pages import read_metrics
+from support.pages import read_metrics, wait_for_verdict
 from support.tables import SIMPLE_SCHEMA
 
 DISK_MIB = 80
@@ -84,6 +84,7 @@ def test_full_tserver_gives_its_replicas_away_and_fails_no_write(cluster, disks)
         wait_until(lambda: get_victim_status()["replica_count"] == 0)
         assert get_victim_status()["disk"] == "full"
         assert f"the disk of tablet server {address} is full" in client.check_cluster()["problems"]
+        wait_for_verdict(cluster, "degraded", "disk_full")
         load.wait_for_rounds()
         (disks["tserver-0"] / "foreign").unlink()
         wait_until(lambda: get_victim_status()["replica_count"] > 0)

@@ -1,7 +1,5 @@
-"""Drain, maintenance mode, changes to the master group and the status page, on real processes."""
+"""Drain, maintenance mode and changes to the master group, on real processes."""
 
-import os
-import subprocess
 import threading
 import time
 from contextlib import contextmanager
@@ -80,28 +78,6 @@ def test_leader_master_is_removed_and_added_again_under_load(start_cluster, run_
         run_nyala("master", "add", leader, masters=cluster.masters)
         assert leader in client.get_cluster_status()["masters"]
     run_nyala("cluster", "check", "--wait", 60, masters=cluster.masters)
-
-
-def render_page_in_browser(url, profile_directory):
-    """Returns the document as Chromium holds it after loading `url`."""
-    command = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]
-    command += ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
-    command += ["--no-sandbox"] if os.geteuid() == 0 else []
-    command += [f"--user-data-dir={profile_directory}", "--dump-dom", url]
-    return subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stdout
-
-
-def test_status_page_shows_names_as_text(shared_cluster, client, tmp_path, table_name):
-    name = f"<script>{table_name}</script>"
-    create_table(client, name)
-    leader = shared_cluster.find_process(client.get_cluster_status()["leader_master"])
-    try:
-        page = render_page_in_browser(f"http://{leader.http_address}/", tmp_path)
-    finally:
-        client.drop_table(name)
-    assert f"<td>&lt;script&gt;{table_name}&lt;/script&gt;</td>" in page
-    assert "<script" not in page
-    assert "Live tablet servers" in page
 
 
 def test_tablets_without_a_majority_are_recovered_on_request(start_cluster, run_nyala):

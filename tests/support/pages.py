@@ -1,7 +1,12 @@
 """Reads a server's HTTP endpoint."""
 
+import json
 import urllib.error
 import urllib.request
+
+from support.load import wait_until
+
+HEALTH_STATES = ["healthy", "warning", "rebalancing", "degraded", "unavailable"]
 
 
 def fetch_page(address, path):
@@ -19,3 +24,41 @@ def read_metrics(address):
     lines = fetch_page(address, "/metrics")[1].splitlines()
     pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     return {name.removeprefix("nyala_"): float(value) for name, value in pairs}
+
+
+def read_document(address, path="/"):
+    """Returns the data of a master's page."""
+    return json.loads(fetch_page(address, f"{path}?format=json")[1])
+
+
+def find_leader_master(cluster):
+    with cluster.connect() as client:
+        return cluster.find_process(client.get_cluster_status()["leader_master"])
+
+
+def wait_for_verdict(cluster, state, *kinds):
+    """Waits until the check, the page and the metrics all give `state`, with findings of exactly
+    `kinds`. Returns the check's findings by kind."""
+    verdicts = []
+
+    def check_verdicts():
+        health = client.check_cluster()
+        address = find_leader_master(cluster).http_address
+        metrics = read_metrics(address)
+        verdicts[:] = [health, read_document(address)["health"]]
+        return (
+            all(each and each["state"] == state for each in verdicts)
+            and all({f["kind"] for f in each["findings"]} == set(kinds) for each in verdicts)
+            and metrics.get("cluster_health_state") == HEALTH_STATES.index(state)
+            and {name for name, count in metrics.items() if "cluster_findings" in name and count}
+            == {f'cluster_findings{{kind="{kind}"}}' for kind in kinds}
+        )
+
+    with cluster.connect() as client:
+        try:
+            wait_until(check_verdicts)
+        except AssertionError as error:
+            error.add_note(f"the check and the page gave {verdicts}")
+            raise
+    assert verdicts[0]["healthy"] == (state in ("healthy", "warning"))
+    return {finding["kind"]: finding for finding in verdicts[0]["findings"]}

@@ -5,6 +5,7 @@ from typing import Any
 
 import click
 
+from nyala.cli.activity import cancel_scan, list_activity
 from nyala.cli.options import client_option, json_option
 from nyala.cli.output import escape_control_characters, print_json, print_table
 from nyala.cli.recovery import recover_tablets
@@ -20,6 +21,8 @@ def cluster() -> None:
     """Initialize, check and operate a cluster."""
 
 
+cluster.add_command(cancel_scan)
+cluster.add_command(list_activity)
 cluster.add_command(drain_server)
 cluster.add_command(maintenance)
 cluster.add_command(recover_tablets)
@@ -37,6 +40,13 @@ def initialize_cluster(client: Client, as_json: bool) -> None:
         click.echo(f"Cluster {cluster_id} is initialized.")
 
 
+@cluster.command("finalize-upgrade")
+@client_option
+def finalize_upgrade(client: Client) -> None:
+    """Turn on the formats of the release that all servers run. This rules out a rollback."""
+    click.echo(f"The cluster is at feature level {client.finalize_upgrade()}.")
+
+
 @cluster.command("check")
 @client_option
 @json_option
@@ -52,7 +62,7 @@ def initialize_cluster(client: Client, as_json: bool) -> None:
 def check_cluster(client: Client, as_json: bool, checksum: bool, wait_seconds: float) -> None:
     """Ask every server whether all tablets have a leader and all of their voters.
 
-    Exits with 0 only if the cluster is healthy.
+    Exits with 0 only if the verdict is "healthy" or "warning".
     """
     deadline = time.monotonic() + wait_seconds
     while True:
@@ -117,10 +127,8 @@ def _print_health(health: dict[str, Any]) -> None:
         )
         if len(tablets) > MAX_PRINTED_TABLET_COUNT:
             click.echo(f"... and {len(tablets) - MAX_PRINTED_TABLET_COUNT} more; --json lists all.")
-    problems, blocked_reason = health["problems"], health["repair_blocked_reason"]
-    if blocked_reason and not any(blocked_reason in problem for problem in problems):
-        problems = [*problems, blocked_reason]
-    for problem in problems:
-        click.echo(escape_control_characters(problem))
-    if health["healthy"]:
-        click.echo(f"Healthy: {_format_tablet_counts(health)}.")
+        click.echo()
+    click.echo(f"{health['state'].capitalize()}: {_format_tablet_counts(health)}.")
+    for finding in health["findings"]:
+        click.echo(escape_control_characters(f"- {finding['message']}"))
+        click.echo(escape_control_characters(f"  Next step: {finding['next_step']}"))

@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "client/admin/checksum_verifier.h"
 #include "client/admin/tablet_health.h"
+#include "diagnosis/verdict.h"
 #include "rpc/degradation.h"
 
 namespace nyala::client {
@@ -15,8 +16,6 @@ namespace {
 
 // The responses in flight must not saturate this client's link, or servers would seem silent.
 constexpr size_t kMaxSurveyCallCount = 48;
-// One stall makes a server degraded for a few seconds, which needs no operator.
-constexpr Duration kMinReportedDegradation = 10s;
 
 class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
  public:
@@ -54,6 +53,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
 
   struct SurveyCall {
     const proto::ServerAddress* server = nullptr;
+    proto::ServerStatus* facts = nullptr;   // Null for a master that the leader has not polled.
     TabletServerStatus* tserver = nullptr;  // Null for a master.
     bool may_retry = false;
   };
@@ -78,25 +78,23 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   }
 
   void SurveyServers() {
-    for (const proto::ServerAddress& master : cluster_.masters()) queue_.push_back({&master});
+    auto& statuses = *cluster_.mutable_master_statuses();
+    for (const proto::ServerAddress& master : cluster_.masters()) {
+      const auto facts = std::find_if(statuses.begin(), statuses.end(), [&](const auto& status) {
+        return status.server().server_id() == master.server_id();
+      });
+      queue_.push_back({&master, facts == statuses.end() ? nullptr : &*facts});
+    }
     // Where calls are queued, the survey lasts long enough to meet a live server's brief stall.
     const bool is_paced = std::cmp_greater(cluster_.tservers_size(), kMaxSurveyCallCount);
     for (int index = 0; index < cluster_.tservers_size(); ++index) {
       TabletServerStatus& tserver = health_.status.tservers[index];
-      const SurveyCall call{&cluster_.tservers(index).server(), &tserver,
-                            is_paced && tserver.is_live};
-      ReportDegradation("tablet server " + tserver.address, cluster_.tservers(index).degradation());
+      const SurveyCall call{&cluster_.tservers(index).server(), cluster_.mutable_tservers(index),
+                            &tserver, is_paced && tserver.is_live};
       // The wait for a silent server overlaps the other calls.
       tserver.is_live ? queue_.push_back(call) : queue_.push_front(call);
     }
     ContinueSurvey();
-  }
-
-  void ReportDegradation(const std::string& server, const proto::Degradation& degradation) {
-    const Duration duration = std::chrono::milliseconds(degradation.duration_ms());
-    if (duration < kMinReportedDegradation) return;
-    health_.problems.push_back(absl::StrCat(server, " has been degraded for ", duration / 1s,
-                                            " s: ", rpc::DescribeDegradation(degradation)));
   }
 
   void ContinueSurvey() {
@@ -121,24 +119,25 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
         [self = shared_from_this(), server_id, call](const auto& reply) mutable {
           if (reply.ok()) {
             self->survey_.AddReplicas(server_id, reply->message);
-            if (call.tserver == nullptr) {
-              self->ReportDegradation("master " + call.server->address(),
-                                      reply->message.degradation());
-            }
-            if (reply->message.disk().level() == proto::DiskStatus::FULL) {
-              self->health_.problems.push_back(absl::StrCat(
-                  "the disk of ", call.tserver != nullptr ? "tablet server " : "master ",
-                  call.server->address(), " is full"));
-            }
+            if (call.facts != nullptr) UpdateFacts(reply->message, *call.facts);
           } else if (std::exchange(call.may_retry, false)) {
             self->queue_.push_back(call);
           }
           if (call.tserver != nullptr) {
             UpdateServerStatus(reply.ok() ? &reply->message : nullptr, *call.tserver);
+            // A server that either this client or the leader master cannot reach is a finding.
+            if (!call.tserver->is_live) call.facts->set_is_live(false);
           }
           --self->pending_call_count_;
           self->ContinueSurvey();
         });
+  }
+
+  static void UpdateFacts(const proto::GetServerStatusResponse& response,
+                          proto::ServerStatus& facts) {
+    *facts.mutable_info() = response.info();
+    *facts.mutable_disk() = response.disk();
+    *facts.mutable_degradation() = response.degradation();
   }
 
   // A server without a `response` keeps the master's count of its replicas.
@@ -155,7 +154,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   void AssessTablets() {
     using State = TabletHealth::State;
     const TabletHealth catalog = survey_.AssessTablet(kCatalogTabletId, cluster_.masters_size());
-    if (catalog.state != State::kHealthy) health_.problems.push_back("masters: " + catalog.reason);
+    cluster_.set_master_group_problem(catalog.reason);
     health_.tablet_count = tablets_.size();
     std::vector<ChecksumTarget> targets;
     std::vector<CheckedTablet> target_tablets;
@@ -205,23 +204,48 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   }
 
   void Finish() {
+    using State = TabletHealth::State;
+    const auto count_findings = [&](State state) -> uint64_t {
+      return std::ranges::count(findings_, state, &Finding::state);
+    };
+    health_.unavailable_count = count_findings(State::kUnavailable);
+    health_.under_replicated_count = count_findings(State::kUnderReplicated);
     for (Finding& finding : findings_) {
-      if (finding.state == TabletHealth::State::kUnavailable) ++health_.unavailable_count;
-      if (finding.state == TabletHealth::State::kUnderReplicated) ++health_.under_replicated_count;
       if (finding.is_mismatch) ++health_.checksum_mismatch_count;
       health_.unhealthy_tablets.push_back(
           {finding.tablet.id.value(), finding.tablet.table->name, std::move(finding.reason)});
     }
-    if (!health_.unhealthy_tablets.empty() && !cluster_.repair_blocked_reason().empty()) {
-      health_.problems.push_back("repair waits: " + cluster_.repair_blocked_reason());
+    // The servers' own answers replace the leader's view. Only the leader knows of queued moves.
+    cluster_.set_unavailable_count(health_.unavailable_count);
+    cluster_.set_under_replicated_count(health_.under_replicated_count + health_.unavailable_count);
+    cluster_.clear_lagging_count();
+    cluster_.set_moving_count(std::max(cluster_.moving_count(), count_findings(State::kMoving)));
+    diagnosis::Verdict verdict = diagnosis::AssessCluster(cluster_);
+    if (const uint64_t count = health_.checksum_mismatch_count; count != 0) {
+      verdict.AddFinding(diagnosis::FindingKind::kChecksumMismatch,
+                         absl::StrCat("the replicas of ", count, " tablets differ"));
     }
-    for (const std::string& line : cluster_.delayed_operations()) health_.problems.push_back(line);
-    health_.is_healthy = health_.problems.empty() && health_.unhealthy_tablets.empty();
-    on_done_(std::move(health_));
+    if (const uint64_t count = count_findings(State::kHealthy) - health_.checksum_mismatch_count;
+        count != 0) {
+      verdict.AddFinding(diagnosis::FindingKind::kUnverifiedChecksum,
+                         absl::StrCat("the replicas of ", count, " tablets could not be compared"));
+    }
+    ReportVerdict(verdict);
   }
 
   void Fail(const absl::Status& status) {
-    health_.problems.emplace_back(status.message());
+    diagnosis::Verdict verdict;
+    verdict.AddFinding(diagnosis::FindingKind::kNoLeaderMaster, std::string(status.message()));
+    ReportVerdict(verdict);
+  }
+
+  void ReportVerdict(const diagnosis::Verdict& verdict) {
+    health_.state = verdict.GetState();
+    health_.is_healthy = health_.state <= HealthState::kWarning;
+    health_.findings = verdict.ListFindings();
+    for (const HealthFinding& finding : health_.findings) {
+      if (finding.severity > HealthState::kWarning) health_.problems.push_back(finding.message);
+    }
     on_done_(std::move(health_));
   }
 
@@ -247,7 +271,8 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
                        .repair_blocked_reason = response.repair_blocked_reason(),
                        .tablet_count = response.tablet_count(),
                        .under_replicated_count = response.under_replicated_count(),
-                       .unavailable_count = response.unavailable_count()};
+                       .unavailable_count = response.unavailable_count(),
+                       .feature_level = response.feature_level()};
   for (const proto::ServerAddress& master : response.masters()) {
     status.masters.push_back(master.address());
     if (master.server_id() == response.leader_master_id()) status.leader_master = master.address();
@@ -255,13 +280,13 @@ ClusterStatus ConvertClusterStatus(const proto::GetClusterStatusResponse& respon
   for (const auto& tserver : response.tservers()) {
     status.tservers.push_back({.server_id = tserver.server().server_id(),
                                .address = tserver.server().address(),
-                               .http_address = tserver.http_address(),
+                               .http_address = tserver.info().http_address(),
                                .location = tserver.location(),
                                .is_live = tserver.is_live(),
                                .replica_count = tserver.replica_count(),
                                .leader_count = tserver.leader_count(),
                                .mode = static_cast<ServerMode>(tserver.mode()),
-                               .version = tserver.version(),
+                               .version = tserver.info().version(),
                                .stored_bytes = tserver.disk().stored_bytes(),
                                .free_bytes = tserver.disk().free_bytes(),
                                .disk_level = static_cast<DiskLevel>(tserver.disk().level()),

@@ -102,8 +102,9 @@ TabletHealth ReplicaSurvey::AssessTablet(TabletId tablet_id, size_t replication_
   if (voter_count != replication_factor) {
     reasons.push_back(absl::StrCat(voter_count, " voters instead of ", replication_factor));
   }
-  if (tablet.has_pending_change) reasons.emplace_back("a membership change is pending");
+  if (tablet.has_pending_change) health.state = State::kMoving;
   if (!reasons.empty()) health.state = State::kUnderReplicated;
+  if (tablet.has_pending_change) reasons.emplace_back("a membership change is pending");
   if (2 * health.live_voters.size() <= voter_count) {
     health.state = State::kUnavailable;
     reasons.push_back("no majority; " + ListSurvivors(tablet));

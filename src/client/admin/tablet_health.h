@@ -16,7 +16,7 @@ namespace nyala::client {
 using ServerIds = absl::InlinedVector<ServerId, 3>;
 
 struct TabletHealth {
-  enum class State { kHealthy, kUnderReplicated, kUnavailable };
+  enum class State { kHealthy, kMoving, kUnderReplicated, kUnavailable };
 
   State state = State::kHealthy;
   std::string reason;

@@ -148,6 +148,23 @@ Future<absl::StatusOr<MasterRecoveryResult>> Client::RecoverMastersAsync(bool is
       });
 }
 
+Future<absl::StatusOr<ClusterActivity>> Client::GetActivityAsync(Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<ClusterActivity>>(
+      [timeout](ClientCore& core, auto promise) { core.GetActivity(timeout, std::move(promise)); });
+}
+
+Future<absl::Status> Client::CancelScanAsync(uint64_t scan_id, Duration timeout) const {
+  return host_->StartOperation<absl::Status>([scan_id, timeout](ClientCore& core, auto promise) {
+    core.CancelScan(scan_id, timeout, std::move(promise));
+  });
+}
+
+Future<absl::StatusOr<uint32_t>> Client::FinalizeUpgradeAsync(Duration timeout) const {
+  return host_->StartOperation<absl::StatusOr<uint32_t>>([timeout](ClientCore& core, auto promise) {
+    core.FinalizeUpgrade(timeout, std::move(promise));
+  });
+}
+
 Future<ClusterHealth> Client::CheckClusterAsync(ClusterCheckOptions options) const {
   return host_->StartOperation<ClusterHealth>([options](ClientCore& core, auto promise) {
     core.CheckCluster(options, std::move(promise));

@@ -34,6 +34,7 @@ void AddSpecification(const Server& server, bool is_retry, ScanParameters& param
 proto::ScanRequest MakeScanRequest(ScanParameters& parameters, const Server& server,
                                    uint64_t byte_count, bool is_retry) {
   proto::ScanRequest message;
+  message.set_scan_number(parameters.scan_number);
   message.set_timestamp(parameters.timestamp);
   message.set_planning_timestamp(parameters.planning_timestamp);
   message.set_is_timestamp_from_user(parameters.is_timestamp_from_user);

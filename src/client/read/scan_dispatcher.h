@@ -25,6 +25,7 @@ struct ScanParameters {
   bool is_reduction = false;
   bool is_ordered = false;
   bool merges_batches = false;  // As in ScanRequest.
+  uint32_t scan_number = 0;     // Likewise.
 
   // The dispatcher maintains the rest, for large specifications only.
   uint64_t spec_id = 0;

@@ -173,7 +173,8 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
                        .types = plan_.page_types,
                        .is_reduction = plan_.query.IsReduction(),
                        .is_ordered = query_.options.IsOrderedWithinTablets(),
-                       .merges_batches = !query_.options.IsOrderedWithinTablets()});
+                       .merges_batches = !query_.options.IsOrderedWithinTablets(),
+                       .scan_number = static_cast<uint32_t>(group_id_)});
   }
 
   size_t GetPlanIndex(const PageRequest& request) const {

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "base/release.h"
 #include "proto/replication.pb.h"
 
 namespace nyala::client {
@@ -12,6 +13,16 @@ namespace {
 std::string JoinAddresses(const std::deque<Server>& servers) {
   return absl::StrJoin(
       servers, ",", [](std::string* text, const Server& server) { text->append(server.address); });
+}
+
+absl::Status CheckCommonFeatureLevel(const proto::ServerInfo& server) {
+  const Release client = GetRelease();
+  if (client.feature_levels.Overlaps({server.min_feature_level(), server.max_feature_level()})) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("a client of release ", client.version, " cannot use servers of release ",
+                   server.version(), "; upgrade the older of the two"));
 }
 
 }  // namespace
@@ -141,7 +152,9 @@ void MasterClient::DiscoverCluster(const Attempt& attempt, const rpc::CallOption
         }
         if (!is_accepted) return;
         const Response& status = reply->message;
-        if (status.is_master() && status.cluster_id() != 0) {
+        if (absl::Status support = CheckCommonFeatureLevel(status.info()); !support.ok()) {
+          FailCall(*attempt.call, std::move(support));
+        } else if (status.is_master() && status.cluster_id() != 0) {
           if (!context_.cluster_id()) context_.set_cluster_id(ClusterId(status.cluster_id()));
           EndAttempt(*attempt.call);
           StartAttempt(attempt.call);

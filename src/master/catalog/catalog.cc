@@ -144,6 +144,9 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
         if (lost_server_ids_.contains(server_id)) observer_->OnServerRecordChanged(server_id);
       }
       break;
+    case proto::CatalogCommand::kRaiseFeatureLevel:
+      feature_level_ = std::max(feature_level_, command.raise_feature_level());
+      break;
     case proto::CatalogCommand::COMMAND_NOT_SET:
       return absl::DataLossError("catalog command has an unknown type");
   }

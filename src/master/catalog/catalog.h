@@ -14,6 +14,7 @@
 #include "absl/functional/any_invocable.h"
 #include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
+#include "base/release.h"
 #include "master/catalog/configuration.h"
 #include "master/catalog/replica_load.h"
 #include "master/catalog/slot_layout.h"
@@ -96,6 +97,7 @@ class Catalog {
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
+  FeatureLevel feature_level() const { return feature_level_; }  // See CatalogSnapshot.
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
@@ -142,6 +144,7 @@ class Catalog {
   Table* FindTableInStage(uint64_t table_id, proto::TableOperation::Stage stage);
 
   CatalogObserver* observer_ = nullptr;
+  FeatureLevel feature_level_ = 0;
   uint64_t next_table_id_ = 1;
   uint64_t next_tablet_id_ = kCatalogTabletId.value() + 1;
   std::map<TableId, Table> tables_;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "base/check.h"
 #include "master/catalog/catalog.h"
 
 namespace nyala::master {
@@ -47,6 +48,7 @@ std::string EncodeTablets(TabletMap<Tablet>::Snapshot tablets) {
 absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
   proto::CatalogSnapshot snapshot;
   snapshot.set_format_version(kCatalogFormatVersion);
+  snapshot.set_feature_level(feature_level_);
   snapshot.set_next_table_id(next_table_id_);
   snapshot.set_next_tablet_id(next_tablet_id_);
   for (const auto& [server_id, record] : servers_) *snapshot.add_servers() = record;
@@ -100,8 +102,11 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
                      ", but this program reads version ", kCatalogFormatVersion));
   }
 
+  NYALA_RETURN_IF_ERROR(CheckFeatureLevel(snapshot.feature_level(), GetRelease()));
+
   Catalog restored;
   restored.observer_ = observer_;
+  restored.feature_level_ = snapshot.feature_level();
   restored.next_table_id_ = snapshot.next_table_id();
   restored.next_tablet_id_ = snapshot.next_tablet_id();
   restored.unknown_tablet_id_bounds_.assign(snapshot.unknown_tablet_id_bounds().begin(),

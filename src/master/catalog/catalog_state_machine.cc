@@ -2,6 +2,14 @@
 
 namespace nyala::master {
 
+bool CatalogStateMachine::IsKnownCommand(std::string_view payload) const {
+  proto::CatalogCommand command;
+  return command.ParseFromArray(payload.data(), static_cast<int>(payload.size())) &&
+         command.format_version() <= kCatalogFormatVersion &&
+         command.command_case() != proto::CatalogCommand::COMMAND_NOT_SET &&
+         command.raise_feature_level() <= GetRelease().feature_levels.max;
+}
+
 void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
   const absl::Status status =
       catalog_.ApplyEncodedCommand(command.payload.view(), command.timestamp);
@@ -11,6 +19,7 @@ void CatalogStateMachine::Apply(const replication::CommittedCommand& command) {
     return;
   }
   context_.applied_index = command.index;
+  context_.host.RaiseFeatureLevel(catalog_.feature_level());
   context_.request_step();
 
   bytes_since_checkpoint_ += command.payload.size();

@@ -16,6 +16,7 @@ class CatalogStateMachine final : public replication::StateMachine {
         replica_(replica),
         on_leadership_changed_(std::move(on_leadership_changed)) {}
 
+  bool IsKnownCommand(std::string_view payload) const override;
   void Apply(const replication::CommittedCommand& command) override;
   void OnLeadershipChanged() override { on_leadership_changed_(); }
   void CreateSnapshot(SnapshotCallback on_done) override;

@@ -3,12 +3,6 @@
 #include <map>
 
 namespace nyala::master {
-namespace {
-
-constexpr Duration kProgressInterval = 1s;
-constexpr size_t kMaxProgressSampleCount = 900;
-
-}  // namespace
 
 ReplicaManager::ReplicaManager(MasterContext& context)
     : context_(context),
@@ -138,17 +132,6 @@ void ReplicaManager::RecordProgress() {
   if (!std::exchange(was_repair_blocked_, is_blocked) && is_blocked) {
     logger.LogWarning("%s", repair_planner_.DescribeBlockedRepair());
   }
-
-  const ProgressSample sample{context_.view.running_time(), repair_planner_.CountChangingTablets()};
-  const bool was_changing = !progress_.empty() && progress_.back().remaining_count != 0;
-  if (!was_changing) {
-    if (sample.remaining_count == 0) return;
-    progress_.clear();
-  } else if (sample.time - progress_.back().time < kProgressInterval) {
-    return;
-  }
-  progress_.push_back(sample);
-  if (progress_.size() > kMaxProgressSampleCount) progress_.pop_front();
 }
 
 }  // namespace nyala::master

@@ -1,7 +1,6 @@
 // Runs the repair planner and the balancers on the leader, and sends what they plan.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "master/master_context.h"
@@ -13,21 +12,12 @@ namespace nyala::master {
 
 class ReplicaManager {
  public:
-  // The number of tablets with a repair or a move ahead of them, at one running time.
-  struct ProgressSample {
-    Duration time{};
-    size_t remaining_count = 0;
-  };
-
   explicit ReplicaManager(MasterContext& context);
 
   void NoteChanges(const ClusterChanges& changes);
   void RunStep();
 
   const RepairPlanner& repair_planner() const { return repair_planner_; }
-
-  // One sample per second of the current or the last period of changes, oldest first.
-  const std::deque<ProgressSample>& progress() const { return progress_; }
 
  private:
   void SendReplacements(const std::vector<Replacement>& replacements);
@@ -44,7 +34,6 @@ class ReplicaManager {
   ReplicaBalancer replica_balancer_;
   LeaderBalancer leader_balancer_;
   Duration next_expiry_time_{};
-  std::deque<ProgressSample> progress_;
   bool was_repair_active_ = false;
   bool was_repair_blocked_ = false;
   CallbackGuard guard_;

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "master/audit_log.h"
 #include "master/recovery/catalog_reconciliation.h"
 #include "replication/quarantine.h"
 
@@ -179,6 +180,8 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
 };
 
 void HandleRecoverCatalog(MasterContext& context, Request request, rpc::ServerCallPtr call) {
+  LogAction(context.runtime.logger, *call,
+            "recover the catalog, step " + Request::Step_Name(request.step()));
   absl::StatusOr<Response> survey = SurveyCopies(context.host);
   if (!survey.ok()) return call->RespondWithError(survey.status());
   if (request.step() == Request::SURVEY || request.step() == Request::QUARANTINE) {

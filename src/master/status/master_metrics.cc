@@ -3,23 +3,25 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
-#include "absl/strings/str_replace.h"
 
 namespace nyala::master {
-namespace {
 
-std::string EscapeLabelValue(const std::string& value) {
-  return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+MetricValues GetVerdictMetrics(const diagnosis::Verdict& verdict) {
+  MetricValues values = {{"cluster_health_state", static_cast<int64_t>(verdict.GetState())}};
+  for (size_t index = 0; index < diagnosis::kFindingKindCount; ++index) {
+    const auto kind = static_cast<diagnosis::FindingKind>(index);
+    values["cluster_findings" + FormatLabels({{"kind", diagnosis::GetFindingKindName(kind)}})] =
+        static_cast<int64_t>(verdict.CountFindings(kind));
+  }
+  return values;
 }
-
-}  // namespace
 
 MetricValues GetTableMetrics(const Catalog& catalog, const RepairPlanner& planner) {
   MetricValues values;
   for (const auto& [table_id, table] : catalog.tables()) {
     if (!table.IsVisible()) continue;
-    const std::string labels = absl::StrCat("{table_id=\"", table_id.value(), "\",table=\"",
-                                            EscapeLabelValue(table.info.name()), "\"}");
+    const std::string labels =
+        FormatLabels({{"table_id", absl::StrCat(table_id.value())}, {"table", table.info.name()}});
     const ProblemCounts counts = planner.GetProblemCounts(table_id);
     values["table_tablets" + labels] = std::ssize(table.tablet_ids);
     values["table_under_replicated_tablets" + labels] = counts.under_replicated_count;

@@ -1,18 +1,43 @@
-// The masters' web page.
+// The masters' web pages. Each is a JSON document, which web/status.js renders and refreshes.
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/http_message.h"
+#include "diagnosis/verdict.h"
 #include "master/master_context.h"
-#include "master/placement/replica_manager.h"
+#include "master/placement/repair_planner.h"
+#include "master/status/activity_surveyor.h"
+#include "master/status/copy_progress.h"
 
 namespace nyala::master {
 
-// Takes time in proportion to the number of servers, tables and unhealthy tablets.
-// `replica_manager` is null on a master that does not lead; that page omits the health of tablets.
-std::string RenderStatusPage(const MasterContext& context, const ReplicaManager* replica_manager);
+struct PageInput {
+  const MasterContext& context;
+  const RepairPlanner* planner;               // Null unless this master leads.
+  std::optional<diagnosis::Verdict> verdict;  // Unset on a follower of a leader.
+  const CopyProgress& copy_progress;
+  const HttpRequest& request;
+  const Survey* survey;  // Of GetSurveyScope(). May be null.
+};
 
-// Makes `text` safe as element content and inside a quoted attribute.
-std::string EscapeHtml(std::string_view text);
+std::optional<HttpResponse> FindAsset(const std::string& path);
+
+bool IsPagePath(const std::string& path);
+
+// Unset if the page needs nothing from the tablet servers.
+std::optional<SurveyScope> GetSurveyScope(const MasterContext& context, const HttpRequest& request);
+
+// Takes time in proportion to the number of servers and tables. Requires IsPagePath().
+HttpResponse RenderPage(const PageInput& input);
+
+// Null unless a live master is known to lead.
+const proto::ServerStatus* FindLeaderMaster(const MasterContext& context);
+
+// A table that is being created has only its target.
+inline const proto::TableInfo& GetShownInfo(const Table& table) {
+  return table.IsVisible() ? table.info : table.GetLatestInfo();
+}
 
 }  // namespace nyala::master

@@ -91,8 +91,7 @@ void ClusterView::UpdateAddress(ServerView& server, const proto::HeartbeatReques
     server.location = request.location();
     RecordServerChange(server.id);
   }
-  server.http_address = request.http_address();
-  server.version = request.version();
+  server.info = request.info();
   server.memory_limit_bytes = request.memory_limit_bytes();
   server.wall_time_ms = request.wall_time_ms();
   address_holders_[address] = server.id;
@@ -313,6 +312,8 @@ bool ClusterView::HasSeveralHosts() const {
   const std::string* first_host = nullptr;
   for (const auto& [server_id, server] : servers_) {
     if (server.address.empty() || !IsServerListed(server)) continue;
+    // A server that was never live, such as one at an unreachable address, adds no host.
+    if (!server.IsLive() && !catalog_.servers().contains(server_id)) continue;
     if (first_host == nullptr) first_host = &server.host;
     if (server.host != *first_host) return true;
   }

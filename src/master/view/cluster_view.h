@@ -42,8 +42,7 @@ struct ServerView {
   std::string address;
   std::string host;  // GetHostName() of `address`.
   std::string location;
-  std::string http_address;
-  std::string version;
+  proto::ServerInfo info;
   uint64_t memory_limit_bytes = 0;
   int64_t wall_time_ms = 0;  // In its last heartbeat.
   proto::ServerMode mode = proto::SERVER_MODE_NORMAL;

@@ -86,6 +86,11 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
         cluster_id.value()));
   }
   response.set_cluster_id(cluster_id.value());
+  const proto::ServerInfo& info = request.info();
+  NYALA_RETURN_IF_ERROR(CheckFeatureLevel(
+      context_.catalog.feature_level(),
+      {info.version().c_str(), {info.min_feature_level(), info.max_feature_level()}}));
+  response.set_feature_level(context_.catalog.feature_level());
 
   const uint64_t boot_id = context_.host.GetBootId().value();
   if (request.rolled_back_master_boot_id() == boot_id) {

@@ -53,7 +53,7 @@ void LogSummarizer::AppendSummary() {
   log.AppendServerRecord(record);
   summary_ticket_ = log.GetSyncTicket();
   summary_bytes_ = log.file_log().GetAppendedOffset() - summary.start_offset();
-  dependencies_.environment.runtime.metrics.GetMetric("log_summary_bytes_total")
+  dependencies_.environment.runtime.metrics.GetMetric("log_summaries_bytes_total")
       .Add(static_cast<int64_t>(summary_bytes_));
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/release.h"
 #include "replication/command_compression.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/replica_set.h"
@@ -112,18 +113,19 @@ void HostedReplica::PrefetchForApply(int depth) const {
 
 void HostedReplica::ApplyCommittedEntries() {
   while (HasUnappliedEntries() && !is_apply_paused_) {
-    raft::Entry entry = group_.TakeNextCommittedEntry();
-    if (entry.is_compressed) {
-      std::optional<SharedBuffer> command = DecompressCommand(entry.payload.view());
-      if (!command) {
-        is_apply_paused_ = true;
-        environment_.runtime.process.Terminate(
-            absl::DataLossError(absl::StrCat("entry ", group_.applied_index(), " of tablet ",
-                                             tablet_id_.value(), " cannot be decompressed")));
-        return;
-      }
-      entry.payload = *std::move(command);
+    const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
+    std::optional<SharedBuffer> decompressed;
+    if (next.is_compressed) decompressed = DecompressCommand(next.payload.view());
+    if (next.type == raft::EntryType::kCommand &&
+        (next.is_compressed != decompressed.has_value() ||
+         !state_machine_->IsKnownCommand((decompressed ? *decompressed : next.payload).view()))) {
+      // Skipping it would make this replica differ from the others.
+      return ReportCorruption(absl::UnimplementedError(
+          absl::StrCat("entry ", group_.applied_index() + 1, " is a command that release ",
+                       GetRelease().version, " does not know")));
     }
+    raft::Entry entry = group_.TakeNextCommittedEntry();
+    if (decompressed) entry.payload = *std::move(decompressed);
     RecordAppliedEntry(entry);
     if (entry.type == raft::EntryType::kCommand) {
       state_machine_->Apply(

@@ -48,6 +48,11 @@ void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
   ScheduleReport();
 }
 
+std::string MasterReporter::FindReachableMaster() const {
+  const auto link = std::ranges::find(links_, Link::State::kConfirmed, &Link::state);
+  return link == links_.end() ? "" : (*link)->address;
+}
+
 // One timer serves all masters, so an idle server wakes once per interval.
 void MasterReporter::OnHeartbeatTimer() {
   for (const LinkRef& link : links_) link->is_heartbeat_due = true;
@@ -122,8 +127,7 @@ void MasterReporter::SendHeartbeat(const LinkRef& link) {
   request.set_wall_time_ms(static_cast<int64_t>(runtime_.clock.GetWallTimeNanos() / 1'000'000));
   request.set_location(options_.location);
   *request.mutable_degradation() = host_.GetDegradation(host_.GetServerId());
-  request.set_http_address(options_.http_address);
-  request.set_version(options_.version);
+  *request.mutable_info() = host_.GetServerInfo();
   *request.mutable_disk() = space::ToProto(host_.GetSpaceStatus());
   request.set_memory_limit_bytes(std::max(options_.memory_limit_bytes, kMinProcessMemoryBytes));
   request.set_is_active(link->has_reported_active = host_.IsActive());
@@ -213,6 +217,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
   }
   host_.GetHybridClock().ObserveTimestamp(response.timestamp());
+  host_.RaiseFeatureLevel(response.feature_level());
   if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);
   for (const uint64_t master_id : response.retired_master_ids()) {
     if (banned_master_ids_.insert(master_id).second) host_.BanServer(ServerId(master_id));

@@ -32,6 +32,8 @@ class MasterReporter {
   // Reports the replica's status, or its deletion, with the next heartbeat and brings that forward.
   void OnReplicaChanged(TabletId tablet_id);
 
+  std::string FindReachableMaster() const;  // Empty if there is none.
+
  private:
   // The connection to one master address.
   struct Link {

@@ -104,7 +104,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
     reserved_bytes_ = max_bytes / (HasQuery() ? kBudgetShareCount : 1);
   }
 
-  void Start() {
+  void Start(std::shared_ptr<const std::atomic<bool>> is_cancelled) {
+    is_cancelled_ = std::move(is_cancelled);
     const std::optional<proto::TabletError> refusal = CheckAdmission();
     for (const auto& scan : request_.scans()) {
       context_.tablets.PrefetchTablet(TabletId(scan.tablet_id()));
@@ -247,7 +248,8 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
 
   // This method and the next two run on a worker thread.
   void ReadPages(ScanTask& task) {
-    if (context_.runtime.clock.GetMonotonicTime() > deadline()) shared_.remaining_bytes = 0;
+    if (context_.runtime.clock.GetMonotonicTime() > deadline() || *is_cancelled_)
+      shared_.remaining_bytes = 0;
     const auto add_result = [&](PageResult result) { AddPageResult(task, std::move(result)); };
     if (const absl::Status& status = shared_.prepared->Compile(); !status.ok()) {
       for (const Page& page : task.pages) add_result({{page.scan_index}, status});
@@ -301,6 +303,7 @@ class ScanCall : public TabletCall<proto::ScanResponse> {
   PageReaderContext shared_;
   const proto::ScanRequest& request_ = shared_.request;
   const std::unique_ptr<PageReader> reader_;
+  std::shared_ptr<const std::atomic<bool>> is_cancelled_;
 
   int64_t reserved_bytes_ = 0;                     // For the responses of each task.
   std::atomic<size_t> unfinished_task_count_ = 0;  // Plus 1 while `is_adding_pages_`.
@@ -316,10 +319,13 @@ void RegisterScanService(ServerContext& context, rpc::RpcServer& rpc_server) {
       proto::METHOD_SCAN, [&context, service = std::make_unique<ScanService>(context)](
                               proto::ScanRequest request, rpc::ServerCallPtr call) {
         service->metrics.requests.Add();
+        auto is_cancelled =
+            context.activity->TrackScan(*call, request.scan_number(), request.scans());
+        if (!is_cancelled) return;
         std::shared_ptr<PreparedScan> prepared = service->prepared_scans.ResolveScan(request);
         std::make_shared<ScanCall>(context, *service, std::move(request), std::move(prepared),
                                    std::move(call))
-            ->Start();
+            ->Start(std::move(is_cancelled));
       });
 }
 

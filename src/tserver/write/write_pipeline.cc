@@ -88,7 +88,13 @@ void WritePipeline::ProcessAlteration() {
     const absl::StatusOr<std::string_view> patch =
         schema ? tablet_.table().EncodePatch(schema) : std::string_view();
     if (patch.ok()) {
-      TabletCommand command{schema ? TabletCommand::Kind::kPatchTable : TabletCommand::Kind::kSeal};
+      TabletCommand command{schema ? TabletCommand::Kind::kPatchSchema
+                                   : TabletCommand::Kind::kSeal};
+      // The masters accept a new retention only at the feature level that has this kind.
+      const std::chrono::milliseconds retention(alteration.history_retention_ms);
+      if (schema && retention != 0ms && retention != tablet_.table().GetHistoryRetention()) {
+        command.kind = TabletCommand::Kind::kPatchTable;
+      }
       command.body = *patch;
       command.history_retention_ms = alteration.history_retention_ms;
       if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {

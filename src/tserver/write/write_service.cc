@@ -45,6 +45,7 @@ WriteService::WriteService(ServerContext& context, rpc::RpcServer& rpc_server)
 
 void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCallPtr rpc_call) {
   request_counter_.Add();
+  context_.activity->TrackRequest(RequestKind::kWrite, *rpc_call, request.writes());
   const std::string_view attachment = rpc_call->attachment().view();
   if (const absl::Status status = ValidateRequest(request, attachment.size()); !status.ok()) {
     return rpc_call->RespondWithError(status);

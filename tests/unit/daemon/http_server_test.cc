@@ -48,10 +48,14 @@ class HttpServerTest : public testing::Test {
   simulation::SimulatedWorld world_{1};
   simulation::SimulatedNode& client_node_ = world_.AddNode("client");
   const std::unique_ptr<HttpServer> server_ = *HttpServer::Listen(
-      world_.AddNode("server").runtime(), kAddress, [](const std::string& path) {
-        return HttpResponse{200, path == "/large" ? std::string(4 * kMiB, 'x') + "end" : path};
+      world_.AddNode("server").runtime(), kAddress,
+      [this](const HttpRequest& request, HttpResponder respond) {
+        if (request.path == "/deferred") return deferred_responders_.push_back(std::move(respond));
+        respond({200, request.path == "/large" ? std::string(4 * kMiB, 'x') + "end"
+                                               : request.path + request.GetParameter("q")});
       });
   std::deque<HttpConnection> connections_;
+  std::vector<HttpResponder> deferred_responders_;
 };
 
 TEST_F(HttpServerTest, AnswersGetAndHead) {
@@ -72,7 +76,23 @@ TEST_F(HttpServerTest, WaitsForARequestThatArrivesInPieces) {
   EXPECT_THAT(connection.response, EndsWith("/healthz"));
 }
 
+TEST_F(HttpServerTest, DecodesTheQueryOfAForm) {
+  EXPECT_THAT(Fetch("GET /?page=2&q=a+b%2B%26 HTTP/1.1\r\n\r\n"), EndsWith("/a b+&"));
+}
+
+TEST_F(HttpServerTest, DeferredResponseIsSentUnlessItsConnectionHasClosed) {
+  for (const Duration delay : {HttpServerOptions().connection_timeout + 1s, Duration(1s)}) {
+    Connect().stream->Write({SharedBuffer(std::string("GET /deferred HTTP/1.1\r\n\r\n"))});
+    world_.RunFor(delay);
+    deferred_responders_.back()({200, "late"});
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(connections_[0].response, "");
+  EXPECT_THAT(connections_[1].response, EndsWith("late"));
+}
+
 TEST_F(HttpServerTest, RefusesBadRequests) {
+  EXPECT_THAT(Fetch("GET /?q=%zz HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(Fetch("DELETE / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 405"));
   EXPECT_THAT(Fetch("\x16\x03\x01 not HTTP\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(Fetch("GET /" + std::string(17 * kKiB, 'x')), StartsWith("HTTP/1.1 400"));
@@ -90,17 +110,33 @@ TEST_F(HttpServerTest, IdleConnectionsAreBoundedAndBlockNoRequest) {
   EXPECT_EQ(count_open_connections(), 0);
 }
 
+TEST(PrometheusTextTest, WritesCumulativeBuckets) {
+  Metrics metrics;
+  Histogram& histogram = metrics.GetHistogram("wait_seconds" + FormatLabels({{"a", "\""}}));
+  for (const Duration duration : {0ms, 3ms, 3ms, 60'000ms}) histogram.RecordDuration(duration);
+  const std::string text = FormatHistograms(metrics.ListHistograms());
+  for (const char* line :
+       {R"(_bucket{a="\"",le="0.000125"} 1)", R"(le="0.002"} 1)", R"(le="0.004"} 3)",
+        R"(le="16.384"} 3)", R"(le="+Inf"} 4)", R"(_sum{a="\""} 60.006)", R"(_count{a="\""} 4)"}) {
+    EXPECT_THAT(text, HasSubstr(std::string(line) + "\n"));
+  }
+  EXPECT_NEAR(Histogram::EstimateQuantileSeconds(histogram.GetCounts(), 0.5), 0.003, 1e-9);
+}
+
 TEST(PrometheusTextTest, WritesOneTypeLinePerFamily) {
   Metrics metrics;
   metrics.GetMetric("replicas").Set(3);
   metrics.CountEvent("rows_total{table=\"a\"}");
   metrics.CountEvent("rows_total{table=\"b\"}");
-  EXPECT_EQ(FormatMetrics(metrics.GetValues()),
-            "# TYPE nyala_replicas gauge\n"
-            "nyala_replicas 3\n"
-            "# TYPE nyala_rows_total counter\n"
-            "nyala_rows_total{table=\"a\"} 1\n"
-            "nyala_rows_total{table=\"b\"} 1\n");
+  metrics.GetMetric("wait_microseconds").Set(1500);
+  const std::string text = FormatMetrics(metrics.GetValues(), "master");
+  EXPECT_THAT(text, HasSubstr("\nnyala_wait_seconds 0.0015\n"));
+  EXPECT_THAT(text, HasSubstr("\nnyala_master_requested_moves_total 0\n"));
+  EXPECT_THAT(text, HasSubstr("# TYPE nyala_replicas gauge\n"
+                              "nyala_replicas 3\n"));
+  EXPECT_THAT(text, HasSubstr("# TYPE nyala_rows_total counter\n"
+                              "nyala_rows_total{table=\"a\"} 1\n"
+                              "nyala_rows_total{table=\"b\"} 1\n"));
   EXPECT_THAT(FormatProcessMetrics(1'800'000'000'500'000'000),
               HasSubstr("\nnyala_process_start_time_seconds 1800000000.5\n"));
 }

@@ -47,9 +47,11 @@ TEST_F(RepairTest, LostReplicasAreReplacedSoonAfterTheDelayAndDeletedOnReturn) {
   cluster_.world.RunFor(29s);
   EXPECT_EQ(CountReplacements(), 0);
   EXPECT_EQ(cluster_.GetClusterStatus().under_replicated_count(), lost_count_);
-  const std::string page = cluster_.WaitForLeaderMaster().master->RenderStatusPage();
-  EXPECT_THAT(page, HasSubstr(absl::StrCat("Degraded: ", lost_count_, " tablets")));
-  EXPECT_THAT(page, HasSubstr("&lt;b&gt;events"));
+  std::string page;
+  HttpResponder respond = [&](HttpResponse response) { page = std::move(response.body); };
+  ASSERT_TRUE(cluster_.WaitForLeaderMaster().master->ServePage({"/"}, respond));
+  EXPECT_THAT(page, HasSubstr(absl::StrCat(lost_count_, " tablets are under-replicated")));
+  EXPECT_THAT(page, HasSubstr("\\u003cb>events"));
   EXPECT_THAT(page, ::testing::Not(HasSubstr("<b>")));
 
   EXPECT_TRUE(WaitUntilHealthy(4s));

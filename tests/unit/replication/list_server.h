@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,11 @@ class ListStateMachine final : public StateMachine {
   const std::vector<std::string>& commands() const { return commands_; }
   const std::vector<storage::ExtentRef>& extents() const { return *extents_; }
 
+  void SetUnknownCommand(std::string payload) { unknown_command_ = std::move(payload); }
+
+  bool IsKnownCommand(std::string_view payload) const override {
+    return payload != unknown_command_;
+  }
   void Apply(const CommittedCommand& command) override;
   void OnLeadershipChanged() override {}
   void CreateSnapshot(SnapshotCallback on_done) override;
@@ -27,6 +33,7 @@ class ListStateMachine final : public StateMachine {
   Host& host_;
   std::vector<std::string> commands_;
   std::string unflushed_bytes_;
+  std::optional<std::string> unknown_command_;
   std::shared_ptr<std::vector<storage::ExtentRef>> extents_;
 };
 

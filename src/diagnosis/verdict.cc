@@ -1,0 +1,216 @@
+#include "diagnosis/verdict.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_replace.h"
+#include "absl/time/time.h"
+#include "base/units.h"
+#include "rpc/degradation.h"
+
+namespace nyala::diagnosis {
+namespace {
+
+using enum FindingKind;
+using enum HealthState;
+
+constexpr size_t kMaxListedCountPerKind = 5;
+// One stall makes a server degraded for a few seconds, which needs no operator.
+constexpr Duration kMinReportedDegradation = 10s;
+constexpr std::chrono::seconds kCertificateWarningPeriod = 30 * 24h;
+
+struct KindDescription {
+  const char* name;
+  HealthState severity;
+  const char* next_step;
+};
+
+constexpr char kDiskStep[] =
+    "Free disk space, drop tables or ranges, enlarge the disk, or add tablet servers.";
+constexpr char kCertificateStep[] =
+    "Run `nyala cert issue --replace` for that server, and restart it. If ca.crt is what expires, "
+    "replace the authority first.";
+
+// By FindingKind.
+constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
+    {"no_leader_master", kUnavailable,
+     "Start a majority of the masters, and check their logs and `/readyz`. A new cluster needs "
+     "`nyala cluster init`. If a majority is lost for good, see `nyala master recover --dry-run`."},
+    {"unavailable_tablets", kUnavailable,
+     "Start their tablet servers. If those are lost for good, see "
+     "`nyala cluster recover --dry-run ADDRESS...`."},
+    {"checksum_mismatch", kDegraded,
+     "Keep copies of the listed servers' data directories and logs, and check their hardware."},
+    {"unverified_checksum", kDegraded, "Repeat `nyala cluster check --checksum`."},
+    {"master_group", kDegraded,
+     "Start any master that is down. If it is lost for good, run `nyala master remove ADDRESS`, "
+     "and "
+     "`nyala master add` for its replacement."},
+    {"disk_full", kDegraded, kDiskStep},
+    {"certificate_expired", kDegraded, kCertificateStep},
+    {"under_replicated_tablets", kDegraded,
+     "Start any tablet server that is down, or wait for the repair. Stop no other server "
+     "meanwhile."},
+    {"lagging_replicas", kDegraded,
+     "They are restored from other replicas. If that does not end, read the servers' logs."},
+    {"degraded_server", kDegraded,
+     "Check that server's disk, network, CPU load and --advertise address."},
+    {"stuck_ddl", kDegraded,
+     "Provide what it needs; the operation then finishes by itself. Dropping a table ends its "
+     "creation."},
+    {"moving_tablets", kRebalancing, "None is needed. `nyala cluster check --wait SECONDS` waits."},
+    {"blocked_repair", kWarning,
+     "Add a tablet server with free disk space, or start one that is down."},
+    {"unreachable_server", kWarning,
+     "Start it, or check its log and network. If it is gone for good, run "
+     "`nyala cluster drain ADDRESS`."},
+    {"disk_low", kWarning, kDiskStep},
+    {"certificate_expiring", kWarning, kCertificateStep},
+    {"quarantined_data", kWarning,
+     "Read the cause in its log, and check the disk. Delete any `discarded-*` directory that "
+     "remains once the cluster is repaired."},
+    {"unfinished_upgrade", kWarning,
+     "Bring all servers to one release. When no rollback is planned, run "
+     "`nyala cluster finalize-upgrade`."},
+}};
+
+void AddTabletFinding(FindingKind kind, uint64_t count, const char* condition, Verdict& verdict) {
+  if (count == 0) return;
+  verdict.AddFinding(kind,
+                     absl::StrCat(count, count == 1 ? " tablet is " : " tablets are ", condition));
+}
+
+void AssessServer(const char* role, const proto::ServerStatus& server, int64_t wall_time_seconds,
+                  Verdict& verdict) {
+  const std::string& address = server.server().address();
+  const auto add_finding = [&](FindingKind kind, const char* prefix, const auto&... suffix) {
+    verdict.AddFinding(kind, absl::StrCat(prefix, role, " ", address, " ", suffix...), address);
+  };
+  // An expired certificate may be why the server is unreachable.
+  const int64_t expiry_time = server.info().certificate_expiry_time();
+  if (expiry_time != 0 && expiry_time < wall_time_seconds + kCertificateWarningPeriod.count()) {
+    const bool has_expired = expiry_time <= wall_time_seconds;
+    add_finding(has_expired ? kCertificateExpired : kCertificateExpiring, "the certificate of ",
+                has_expired ? "expired at " : "expires at ",
+                absl::FormatTime("%Y-%m-%d %H:%M UTC", absl::FromUnixSeconds(expiry_time),
+                                 absl::UTCTimeZone()));
+  }
+  if (!server.is_live()) return;
+  if (server.disk().level() == proto::DiskStatus::FULL) {
+    add_finding(kDiskFull, "the disk of ", "is full");
+  } else if (server.disk().level() == proto::DiskStatus::LOW) {
+    add_finding(kDiskLow, "the disk of ", "has only ", server.disk().free_bytes() / kMiB,
+                " MiB free");
+  }
+  const Duration degraded_duration = std::chrono::milliseconds(server.degradation().duration_ms());
+  if (degraded_duration >= kMinReportedDegradation) {
+    add_finding(kDegradedServer, "", "has been degraded for ", degraded_duration / 1s,
+                " s: ", rpc::DescribeDegradation(server.degradation()));
+  }
+  if (server.info().has_quarantined_data()) {
+    add_finding(kQuarantinedData, "", "has quarantined the data of a damaged or outdated disk");
+  }
+}
+
+void AssessReleases(const proto::GetClusterStatusResponse& cluster, Verdict& verdict) {
+  std::set<std::string> versions;
+  uint32_t common_level = std::numeric_limits<uint32_t>::max();
+  for (const auto* servers : {&cluster.master_statuses(), &cluster.tservers()}) {
+    for (const proto::ServerStatus& server : *servers) {
+      if (!server.is_live() || server.info().version().empty()) continue;
+      versions.insert(server.info().version());
+      common_level = std::min(common_level, server.info().max_feature_level());
+    }
+  }
+  if (versions.size() > 1) {
+    verdict.AddFinding(kUnfinishedUpgrade,
+                       "the servers run different releases: " + absl::StrJoin(versions, ", "));
+  } else if (!versions.empty() && cluster.feature_level() != 0 &&
+             common_level > cluster.feature_level()) {
+    verdict.AddFinding(kUnfinishedUpgrade,
+                       absl::StrCat("all live servers support feature level ", common_level,
+                                    ", but the cluster is at level ", cluster.feature_level()));
+  }
+}
+
+}  // namespace
+
+const char* GetFindingKindName(FindingKind kind) {
+  return kDescriptions[static_cast<size_t>(kind)].name;
+}
+
+void Verdict::AddFinding(FindingKind kind, std::string message, const std::string& address) {
+  const auto index = static_cast<size_t>(kind);
+  if (++counts_[index] > kMaxListedCountPerKind) return;
+  const KindDescription& description = kDescriptions[index];
+  findings_[index].push_back({description.name, description.severity, std::move(message),
+                              absl::StrReplaceAll(description.next_step, {{"ADDRESS", address}})});
+}
+
+HealthState Verdict::GetState() const {
+  for (size_t index = 0; index < kFindingKindCount; ++index) {
+    if (counts_[index] != 0) return kDescriptions[index].severity;
+  }
+  return kHealthy;
+}
+
+std::vector<HealthFinding> Verdict::ListFindings() const {
+  std::vector<HealthFinding> findings;
+  for (size_t index = 0; index < kFindingKindCount; ++index) {
+    findings.insert(findings.end(), findings_[index].begin(), findings_[index].end());
+    if (const size_t omitted_count = counts_[index] - findings_[index].size(); omitted_count != 0) {
+      const KindDescription& description = kDescriptions[index];
+      findings.push_back(
+          {description.name, description.severity,
+           absl::StrCat("and ", omitted_count, " more of the kind ", description.name),
+           description.next_step});
+    }
+  }
+  return findings;
+}
+
+bool IsRetired(const proto::ServerStatus& server) {
+  return !server.is_live() && server.mode() == proto::SERVER_MODE_DRAINING &&
+         server.replica_count() == 0;
+}
+
+Verdict AssessCluster(const proto::GetClusterStatusResponse& cluster) {
+  Verdict verdict;
+  AddTabletFinding(kUnavailableTablets, cluster.unavailable_count(), "unavailable", verdict);
+  // That count includes the unavailable tablets, which have their own finding.
+  const uint64_t incomplete_count =
+      std::max(cluster.under_replicated_count(), cluster.unavailable_count());
+  AddTabletFinding(kUnderReplicatedTablets, incomplete_count - cluster.unavailable_count(),
+                   "under-replicated", verdict);
+  AddTabletFinding(kLaggingReplicas, cluster.lagging_count(),
+                   "waiting for a replica that is behind or corrupt", verdict);
+  AddTabletFinding(kMovingTablets, cluster.moving_count(), "being moved", verdict);
+  if (!cluster.master_group_problem().empty()) {
+    verdict.AddFinding(kMasterGroup, "masters: " + cluster.master_group_problem());
+  }
+  if (!cluster.repair_blocked_reason().empty()) {
+    verdict.AddFinding(kBlockedRepair, "repair waits: " + cluster.repair_blocked_reason());
+  }
+  for (const std::string& line : cluster.delayed_operations()) verdict.AddFinding(kStuckDdl, line);
+  for (const proto::ServerStatus& master : cluster.master_statuses()) {
+    AssessServer("master", master, cluster.wall_time_seconds(), verdict);
+  }
+  for (const proto::ServerStatus& server : cluster.tservers()) {
+    if (IsRetired(server)) continue;
+    AssessServer("tablet server", server, cluster.wall_time_seconds(), verdict);
+    if (server.is_live() || server.is_lost()) continue;
+    const std::string& address = server.server().address();
+    verdict.AddFinding(kUnreachableServer,
+                       absl::StrCat("tablet server ", address, " is unreachable, and holds ",
+                                    server.replica_count(), " replicas"),
+                       address);
+  }
+  AssessReleases(cluster, verdict);
+  return verdict;
+}
+
+}  // namespace nyala::diagnosis

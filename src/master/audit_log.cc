@@ -1,0 +1,112 @@
+#include "master/audit_log.h"
+
+#include <utility>
+#include <vector>
+
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "schema/schema_alteration.h"
+
+namespace nyala::master {
+namespace {
+
+std::string DescribeDdl(const char* verb, const std::string& table_name, uint64_t request_id) {
+  return absl::StrFormat("%s table %s (request %016x)", verb, table_name, request_id);
+}
+
+// A name may hold any character, and must not end the line or the quotation.
+std::string QuoteName(const std::string& name) {
+  return absl::StrCat("'", absl::Utf8SafeCEscape(name.substr(0, schema::kMaxNameBytes)), "'");
+}
+
+void ListColumnChanges(const std::string& encoded_alteration, std::vector<std::string>& changes) {
+  const auto alteration = schema::SchemaAlteration::Decode(encoded_alteration);
+  if (!alteration.ok()) return;
+  for (const std::string& name : alteration->drop_columns) {
+    changes.push_back("drop column " + QuoteName(name));
+  }
+  for (const auto& [old_name, new_name] : alteration->rename_columns) {
+    changes.push_back(
+        absl::StrCat("rename column ", QuoteName(old_name), " to ", QuoteName(new_name)));
+  }
+  for (const schema::Column& column : alteration->add_columns) {
+    changes.push_back("add column " + QuoteName(column.name));
+  }
+}
+
+}  // namespace
+
+void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action) {
+  std::string line = absl::StrFormat("Audit: client %08x at %s: %s", call.caller_id(),
+                                     call.DescribeCaller(), action);
+  logger.LogInfo("%s", line);
+  call.AddCompletionCallback([&logger, line = std::move(line)](const rpc::CallOutcome& outcome) {
+    const absl::Status& status = outcome.status;
+    if (status.ok() || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) return;
+    logger.LogInfo("%s: refused: %s", line, absl::Utf8SafeCEscape(status.message()));
+  });
+}
+
+void AuditLog::RecordAction(std::string action, rpc::ServerCall& call) {
+  if (call.caller_id() == last_caller_id_ && action == last_action_) return;
+  last_caller_id_ = call.caller_id();
+  last_action_ = std::move(action);
+  LogAction(logger_, call, last_action_);
+}
+
+std::string AuditLog::DescribeAction(const proto::CreateTableRequest& request) {
+  return DescribeDdl("create", QuoteName(request.name()), request.request_id());
+}
+
+std::string AuditLog::DescribeAction(const proto::AlterTableRequest& request) const {
+  std::vector<std::string> changes;
+  if (!request.new_name().empty()) changes.push_back("rename to " + QuoteName(request.new_name()));
+  ListColumnChanges(request.schema_alteration(), changes);
+  const auto add_change = [&](const char* prefix, uint64_t number, const char* suffix) {
+    if (number != 0) changes.push_back(absl::StrCat(prefix, number, suffix));
+  };
+  add_change("drop ", request.drop_ranges_size(), " ranges");
+  add_change("add ", request.add_ranges_size(), " ranges");
+  add_change("give new ranges ", request.bucket_count(), " buckets");
+  add_change("keep history for ", request.history_retention_ms(), " ms");
+  add_change("roll ranges of ", request.rolling_ranges().interval_ms(), " ms");
+  if (request.stops_rolling()) changes.emplace_back("stop rolling ranges");
+  const proto::TableInfo* table = catalog_.FindLastTableInfo(TableId(request.table_id()));
+  const std::string name =
+      table != nullptr ? QuoteName(table->name()) : absl::StrCat(request.table_id());
+  return absl::StrCat(DescribeDdl("alter", name, request.request_id()), ": ",
+                      absl::StrJoin(changes, ", "));
+}
+
+std::string AuditLog::DescribeAction(const proto::DropTableRequest& request) {
+  return DescribeDdl("drop", QuoteName(request.name()), request.request_id());
+}
+
+std::string AuditLog::DescribeAction(const proto::SetServerModeRequest& request) {
+  return absl::StrCat("set tablet server ", QuoteName(request.address()), " to ",
+                      proto::ServerMode_Name(request.mode()));
+}
+
+std::string AuditLog::DescribeAction(const proto::ChangeMastersRequest& request) {
+  return request.has_add_address() ? "add master " + QuoteName(request.add_address())
+                                   : "remove master " + QuoteName(request.remove_address());
+}
+
+std::string AuditLog::DescribeAction(const proto::RecoverTabletsRequest& request) {
+  std::string action = request.is_dry_run() ? "plan to recover" : "recover";
+  action += " the tablets of";
+  for (const std::string& address : request.lost_addresses()) action += " " + QuoteName(address);
+  return action;
+}
+
+std::string AuditLog::DescribeAction(const proto::CancelScanRequest& request) {
+  return absl::StrFormat("cancel scan %016x", request.scan_id());
+}
+
+std::string AuditLog::DescribeAction(const proto::FinalizeUpgradeRequest& /*request*/) {
+  return "finalize the upgrade";
+}
+
+}  // namespace nyala::master

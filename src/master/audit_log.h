@@ -1,0 +1,44 @@
+// Logs each DDL and admin action with its caller. See docs/monitoring.md.
+#pragma once
+
+#include <string>
+
+#include "master/catalog/catalog.h"
+#include "proto/activity.pb.h"
+#include "rpc/rpc_server.h"
+
+namespace nyala::master {
+
+// Logs `action` before it has any effect, and once more if `call` is then refused.
+void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action);
+
+class AuditLog {
+ public:
+  AuditLog(Logger& logger, const Catalog& catalog) : logger_(logger), catalog_(catalog) {}
+
+  // Ignores a request that changes nothing, and a direct repetition, since clients poll and retry.
+  template <typename Request>
+  void RecordRequest(const Request& request, rpc::ServerCall& call) {
+    if constexpr (requires { DescribeAction(request); })
+      RecordAction(DescribeAction(request), call);
+  }
+
+ private:
+  static std::string DescribeAction(const proto::CreateTableRequest& request);
+  std::string DescribeAction(const proto::AlterTableRequest& request) const;
+  static std::string DescribeAction(const proto::DropTableRequest& request);
+  static std::string DescribeAction(const proto::SetServerModeRequest& request);
+  static std::string DescribeAction(const proto::ChangeMastersRequest& request);
+  static std::string DescribeAction(const proto::RecoverTabletsRequest& request);
+  static std::string DescribeAction(const proto::CancelScanRequest& request);
+  static std::string DescribeAction(const proto::FinalizeUpgradeRequest& request);
+
+  void RecordAction(std::string action, rpc::ServerCall& call);
+
+  Logger& logger_;
+  const Catalog& catalog_;
+  uint32_t last_caller_id_ = 0;
+  std::string last_action_;
+};
+
+}  // namespace nyala::master

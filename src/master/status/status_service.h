@@ -1,0 +1,40 @@
+// What a master tells operators: the verdict, the pages, the metrics and proto/activity.proto.
+#pragma once
+
+#include "base/http_message.h"
+#include "diagnosis/verdict.h"
+#include "master/leader.h"
+#include "master/status/activity_surveyor.h"
+#include "master/status/copy_progress.h"
+#include "master/status/master_monitor.h"
+
+namespace nyala::master {
+
+class StatusService {
+ public:
+  StatusService(MasterContext& context, const std::optional<Leader>& leader,
+                rpc::RpcServer& rpc_server);
+
+  void RunTick();
+
+  // Returns false, without a call of `respond`, if the path is not that of a status page.
+  bool ServePage(const HttpRequest& request, HttpResponder& respond);
+
+  // Empty unless this master leads, so that a sum over the masters is right.
+  MetricValues GetLeaderMetrics() const;
+
+  ActivitySurveyor& surveyor() { return surveyor_; }
+
+ private:
+  // Unset on a follower of a leader.
+  std::optional<diagnosis::Verdict> ComputeVerdict() const;
+
+  MasterContext& context_;
+  const std::optional<Leader>& leader_;
+  MasterMonitor master_monitor_{context_};
+  ActivitySurveyor surveyor_{context_};
+  CopyProgress copy_progress_;
+  Duration next_progress_time_{};
+};
+
+}  // namespace nyala::master

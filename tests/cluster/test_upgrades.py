@@ -1,0 +1,89 @@
+"""A rolling upgrade and a rollback under load, between two executables.
+
+`nyalad-previous` supports only feature level 1, and cannot apply the commands of level 2.
+NYALA_PREVIOUS_SERVER replaces it with the path of another build.
+"""
+
+import os
+import signal
+from datetime import timedelta
+
+import pyarrow as pa
+import pytest
+
+import nyala
+from nyala.executables import find_executable
+from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
+from support.pages import read_metrics, wait_for_verdict
+
+
+def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, monkeypatch):
+    new_server = find_executable("nyalad")
+    old_server = os.environ.get("NYALA_PREVIOUS_SERVER") or find_executable("nyalad-previous")
+    monkeypatch.setattr("nyala.local.cluster.find_executable", lambda name: old_server)
+    cluster = start_cluster(tserver_count=4)
+    client = cluster.connect()
+    masters, tservers = cluster.list_processes("master"), cluster.list_processes("tserver")
+
+    def start_executable(process, executable):
+        process.send_signal(signal.SIGTERM)
+        assert process.wait_for_exit(TIMEOUT)
+        process.spawn(executable, cluster.masters)
+
+    def restart_in_turn(processes, executable):
+        for process in processes:
+            start_executable(process, executable)
+            wait_until_healthy(client)
+            load.table.alter(add_columns=[pa.field("note", pa.string())])
+            load.wait_for_rounds()
+            load.table.alter(drop_columns=["note"])
+
+    def finalize_upgrade(exit_code):
+        arguments = ("cluster", "finalize-upgrade")
+        result = run_nyala(*arguments, masters=cluster.masters, exit_code=exit_code)
+        return result.stdout + result.stderr
+
+    with Load(client) as load:
+        assert client.get_cluster_status()["feature_level"] == 1
+        restart_in_turn(masters + tservers, new_server)
+        findings = wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+        assert "support feature level 2" in findings["unfinished_upgrade"]["message"]
+        with pytest.raises(nyala.Error, match="need feature level 2"):
+            load.table.alter(history_retention=timedelta(hours=2))
+
+        restart_in_turn(masters + tservers, old_server)
+        wait_for_verdict(cluster, "healthy")
+
+        restart_in_turn(tservers[1:] + masters, new_server)
+        findings = wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+        assert "different releases" in findings["unfinished_upgrade"]["message"]
+        assert f"{tservers[0].address} supports only feature level 1" in finalize_upgrade(1)
+        cluster.kill(tservers[0].name)
+        wait_until(lambda: "its release is unknown" in finalize_upgrade(1))
+        restart_in_turn(tservers[:1], new_server)
+        wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+        assert "feature level 2" in finalize_upgrade(0)
+        load.table.alter(history_retention=timedelta(hours=2))
+
+        for process in (masters[0], tservers[0]):
+            wait_until(lambda each=process: read_metrics(each.http_address)["feature_level"] == 2)
+            start_executable(process, old_server)
+            assert process.wait_for_exit(TIMEOUT)
+            assert "supports at most level 1" in process.read_log_tail(1)
+            restart_in_turn([process], new_server)
+    wait_for_verdict(cluster, "healthy")
+    load.check_rows(client)
+    for process in masters + tservers:
+        assert "is corrupt" not in process.log_path.read_text()
+
+
+def test_new_cluster_refuses_a_server_of_an_earlier_level(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=1)
+    client = cluster.connect()
+    wait_until(lambda: client.get_cluster_status()["feature_level"] > 1)
+    process = cluster.find_process("tserver-0")
+    cluster.kill(process.name)
+    process.data_directory.rename(cluster.directory / "removed")
+    process.spawn(find_executable("nyalad-previous"), cluster.masters)
+    wait_until(lambda: "supports at most level 1" in process.read_log_tail())
+    wait_until(lambda: not any(each["live"] for each in client.get_cluster_status()["tservers"]))

@@ -1,0 +1,1 @@
+nyala_add_test(diagnosis nyala_diagnosis)
