@@ -116,7 +116,8 @@ TEST(DdlTest, RetryGetsTheFirstOutcome) {
 }
 
 TEST(DdlTest, CreationSurvivesTheLossOfTwoServersAndLeavesNoGarbage) {
-  TestCluster cluster(6);
+  // ReadTablet() does not retry, so no leadership transfer may be in progress.
+  TestCluster cluster(6, /*seed=*/1, {.leader_balance_delay = 1h});
   cluster.InitializeCluster();
   cluster.world.RunFor(100ms);
   cluster.on_catalog_command = [&](TestServer&) {
