@@ -40,6 +40,19 @@ absl::Status MakeReadError(int error_number, const char* operation, const std::s
   return IsDamage(error_number) ? absl::DataLossError(status.message()) : status;
 }
 
+// A larger write takes huge pages for the page cache. A virtual machine has usually returned the
+// free ones to its host, so they cost four times as much. See journal/merge-on-write.md.
+constexpr size_t kMaxWriteBytes = 1 * kMiB;
+
+int CountVectorsOfOneWrite(std::span<const iovec> vectors) {
+  int count = 0;
+  for (size_t byte_count = 0; count < std::ssize(vectors) && count < IOV_MAX; ++count) {
+    byte_count += vectors[count].iov_len;
+    if (byte_count > kMaxWriteBytes) break;
+  }
+  return count;
+}
+
 size_t RoundUpToBlock(size_t byte_count) {
   return (byte_count + kDeviceBlockBytes - 1) / kDeviceBlockBytes * kDeviceBlockBytes;
 }
@@ -158,10 +171,13 @@ class PosixFile final : public File {
   absl::Status WritePieces(uint64_t offset, std::span<const std::string_view> pieces) {
     absl::InlinedVector<iovec, 8> vectors;
     for (const std::string_view piece : pieces) {
-      if (!piece.empty()) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
+      for (size_t start = 0; start < piece.size(); start += kMaxWriteBytes) {
+        vectors.push_back({const_cast<char*>(piece.data()) + start,
+                           std::min(piece.size() - start, kMaxWriteBytes)});
+      }
     }
     for (std::span<iovec> remaining(vectors); !remaining.empty();) {
-      const int vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
+      const int vector_count = CountVectorsOfOneWrite(remaining);
       const ssize_t count = RunTransfer([&] {
         return pwritev(descriptor_, remaining.data(), vector_count, static_cast<off_t>(offset));
       });
