@@ -97,25 +97,20 @@ inline std::string_view AsStringView(const PodBuffer<char>& buffer) {
 
 inline constexpr size_t kCacheLineBytes = 64;
 
-// Starts to load the first KiB of a range. Its addresses need not be valid.
-inline void PrefetchBytes(const void* start, size_t size, ptrdiff_t offset = 0) {
-  constexpr size_t kMaxPrefetchedBytes = 1024;
+// Starts to load the first `kMaxBytes` of a range. Its addresses need not be valid.
+template <size_t kMaxBytes = 1024>
+void PrefetchBytes(const void* start, size_t size, ptrdiff_t offset = 0) {
   const uintptr_t begin = reinterpret_cast<uintptr_t>(start) + offset;
-  const uintptr_t end = begin + std::min(size, kMaxPrefetchedBytes);
+  const uintptr_t end = begin + std::min(size, kMaxBytes);
   for (uintptr_t line = begin / kCacheLineBytes * kCacheLineBytes; line < end;
        line += kCacheLineBytes) {
     __builtin_prefetch(reinterpret_cast<const void*>(line));
   }
 }
 
-// Starts to load the first 16 KiB of a range. The hardware prefetches the lines that this skips.
+// For a column of a block, which is too short for the hardware's own prefetching.
 inline void PrefetchLargeArray(const void* start, size_t size) {
-  constexpr size_t kMaxPrefetchedBytes = 16'384;
-  const auto begin = reinterpret_cast<uintptr_t>(start);
-  const uintptr_t end = begin + std::min(size, kMaxPrefetchedBytes);
-  for (uintptr_t address = begin; address < end; address += 2 * kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const void*>(address));
-  }
+  PrefetchBytes<16'384>(start, size);
 }
 
 // Both `source` and `target` are followed by kPaddingBytes of accessible memory, and the padded

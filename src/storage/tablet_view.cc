@@ -122,7 +122,19 @@ absl::StatusOr<std::optional<std::string>> TabletView::ScanIntoSink(const ScanPa
       *contents_, ScanKeyRange(*contents_, context, scan.key_range.upper, request.max_bytes));
 }
 
-void TabletView::PrefetchIndexes() const { storage::PrefetchIndexes(contents_->segments->live); }
+void TabletView::PrefetchForScan(int depth) const {
+  if (depth == 0) return PrefetchBytes(contents_.get(), sizeof(TabletContents));
+  const std::span<const MemtablePrefix> memtables = contents_->memtables;
+  if (depth == 1) {
+    PrefetchBytes(contents_->segments.get(), sizeof(SegmentSet));
+    return PrefetchBytes(memtables.data(), memtables.size_bytes());
+  }
+  for (const MemtablePrefix& prefix : memtables) prefix.memtable->PrefetchScanIndex(depth - 2);
+  const std::span<const SegmentRef> segments = contents_->segments->live;
+  if (depth == 2) return PrefetchBytes(segments.data(), segments.size_bytes());
+  if (depth == 4) return storage::PrefetchIndexes(segments);
+  for (const SegmentRef& segment : segments) PrefetchBytes(segment.get(), sizeof(Segment));
+}
 
 absl::StatusOr<RowChecksum> TabletView::ComputeRowChecksum(const schema::Schema& schema) const {
   std::vector<const schema::Column*> projection;

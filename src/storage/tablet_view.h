@@ -69,8 +69,10 @@ class TabletView {
   absl::StatusOr<std::optional<std::string>> ScanIntoSink(const ScanPageRequest& request,
                                                           RowSink& sink) const;
 
-  // Prepares for a read. The cache misses of consecutive calls for several tablets overlap.
-  void PrefetchIndexes() const;
+  // Prepares for a scan, with each `depth` below kPrefetchDepthCount in order. A call dereferences
+  // only what the previous one loaded, so the cache misses of several tablets overlap.
+  static constexpr int kPrefetchDepthCount = 5;
+  void PrefetchForScan(int depth) const;
 
   // Digests all rows as read through `schema`. The result depends only on their cells.
   absl::StatusOr<RowChecksum> ComputeRowChecksum(const schema::Schema& schema) const;

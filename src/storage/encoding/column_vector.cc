@@ -75,6 +75,7 @@ void GatherEntries(const ColumnVector& source, size_t count, GetEntry get_entry,
   size_t end = start;
   for (size_t index = 0; index < count; ++index) {
     const size_t entry = get_entry(index);
+    __builtin_prefetch(bytes + offsets[entry]);
     end += offsets[entry + 1] - offsets[entry];
     StoreFixed(ends + index * sizeof(int32_t), static_cast<int32_t>(end));
   }

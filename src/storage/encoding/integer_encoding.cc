@@ -191,6 +191,23 @@ void EncodeRunLength(std::span<const int64_t> values, size_t run_count, int dept
   EncodeSequence(run_lengths, kMaxDepth, output);
 }
 
+// Returns whether the runs fill `values` exactly.
+NYALA_VECTORIZED bool ExpandRuns(std::span<const int64_t> run_values, const int64_t* run_lengths,
+                                 std::span<int64_t> values) {
+  for (const int64_t value : run_values) {
+    const auto length = static_cast<uint64_t>(*run_lengths++);
+    if (length > values.size()) return false;
+    // A loop of constant length is not mispredicted. The next run overwrites the excess.
+    if (length <= kShortRunLength && kShortRunLength <= values.size()) {
+      std::fill_n(values.data(), kShortRunLength, value);
+    } else {
+      std::fill_n(values.data(), length, value);
+    }
+    values = values.subspan(length);
+  }
+  return values.empty();
+}
+
 void DecodeRunLength(ByteReader& reader, int depth, std::span<int64_t> values) {
   const uint64_t run_count = reader.ReadVarint();
   if (run_count == 0 || run_count > values.size()) return reader.MarkFailed();
@@ -199,18 +216,7 @@ void DecodeRunLength(ByteReader& reader, int depth, std::span<int64_t> values) {
   DecodeSequence(reader, depth + 1, run_values);
   DecodeSequence(reader, kMaxDepth, run_lengths);
   if (!reader.ok()) return;
-  for (size_t run = 0; run < run_count; ++run) {
-    const auto length = static_cast<uint64_t>(run_lengths[run]);
-    if (length > values.size()) return reader.MarkFailed();
-    // A loop of constant length is not mispredicted. The next run overwrites the excess.
-    if (length <= kShortRunLength && kShortRunLength <= values.size()) {
-      std::fill_n(values.data(), kShortRunLength, run_values[run]);
-    } else {
-      std::fill_n(values.data(), length, run_values[run]);
-    }
-    values = values.subspan(length);
-  }
-  if (!values.empty()) reader.MarkFailed();
+  if (!ExpandRuns(run_values, run_lengths.data(), values)) reader.MarkFailed();
 }
 
 bool TryEncodeDictionary(std::span<const int64_t> values, PodBuffer<char>& output) {

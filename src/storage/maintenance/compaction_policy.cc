@@ -103,10 +103,12 @@ uint64_t CompactionPlan::GetInputBytes() const {
 
 bool IsMergeAmortized(const SegmentSet& segments, uint64_t extra_visit_count,
                       const StorageOptions& options) {
-  if (segments.live.size() < 2 || extra_visit_count == 0) return false;
+  const uint64_t visit_bytes = extra_visit_count * options.segment_visit_bytes;
+  if (segments.live.size() < 2 || visit_bytes == 0 || visit_bytes < options.min_tier_bytes)
+    return false;
   uint64_t bytes = 0;
   for (const SegmentRef& segment : segments.live) bytes += segment->GetSize();
-  return extra_visit_count * options.segment_visit_bytes >= std::max(bytes, options.min_tier_bytes);
+  return visit_bytes >= bytes;
 }
 
 CompactionPlan PlanCompaction(const SegmentSet& segments, const schema::Schema& schema,

@@ -54,6 +54,7 @@ class ColumnCopies {
     const std::optional<ColumnCopy>& copy = copies_[block_index * column_count_ + column_index];
     return copy ? &*copy : nullptr;
   }
+  std::span<const std::optional<ColumnCopy>> copies() const { return copies_; }
   // Returns the range of the column in all blocks, or nullopt if one has no copy of it.
   std::optional<ValueRange> FindValueRange(size_t column_index) const;
 

@@ -15,7 +15,7 @@ namespace {
 // Below malloc's mmap threshold, so that chunks are recycled without page faults.
 constexpr size_t kMaxChunkBytes = 64 * kKiB;
 constexpr size_t kMinChunkBytes = 256;
-constexpr ptrdiff_t kReadAheadBytes = 1024;
+constexpr ptrdiff_t kReadAheadBytes = 4096;
 constexpr size_t kMaxCopiedBytes = 128;
 constexpr size_t kMinValueBytesPerCopiedByte = 4;
 
@@ -65,6 +65,7 @@ struct Memtable::Chunk {
 };
 
 Memtable::~Memtable() {
+  delete scan_state_.load();
   if (memory_counter_) *memory_counter_ -= memory_bytes_;
   while (first_chunk_ != nullptr)
     ::operator delete(std::exchange(first_chunk_, first_chunk_->next.load()));
@@ -125,16 +126,21 @@ void Memtable::AppendVersion(Timestamp timestamp, std::string_view key, std::str
 }
 
 const Version* Memtable::ReadNextVersion(Cursor& cursor) const {
-  if (cursor.chunk == nullptr) {
-    cursor.chunk = first_chunk_;
-  } else if (cursor.offset == cursor.chunk->record_bytes.load(std::memory_order_relaxed)) {
-    cursor.chunk = cursor.chunk->next.load(std::memory_order_relaxed);
+  if (cursor.chunk == nullptr ||
+      cursor.offset == cursor.chunk->record_bytes.load(std::memory_order_relaxed)) {
+    cursor.chunk =
+        cursor.chunk == nullptr ? first_chunk_ : cursor.chunk->next.load(std::memory_order_relaxed);
     cursor.offset = 0;
-    PrefetchBytes(cursor.chunk->next.load(std::memory_order_relaxed), kReadAheadBytes);
+    PrefetchBytes<kReadAheadBytes>(cursor.chunk + 1,
+                                   cursor.chunk->record_bytes.load(std::memory_order_relaxed));
+    PrefetchBytes(cursor.chunk->next.load(std::memory_order_relaxed), 8 * kCacheLineBytes);
   }
   const auto* version = reinterpret_cast<const Version*>(
       reinterpret_cast<const char*>(cursor.chunk + 1) + cursor.offset);
-  PrefetchBytes(version, 1, kReadAheadBytes);
+  if (cursor.offset + kReadAheadBytes <
+      cursor.chunk->record_bytes.load(std::memory_order_relaxed)) {
+    PrefetchBytes(version, version->GetRecordSize(), kReadAheadBytes);
+  }
   cursor.offset += version->GetRecordSize();
   ++cursor.count;
   return version;
@@ -165,9 +171,25 @@ std::shared_ptr<const Memtable::SortedIndex> Memtable::GetSortedVersions(
   return sorted_index_ = std::move(index);
 }
 
+Memtable::ScanState& Memtable::GetScanState() const {
+  ScanState* state = scan_state_;
+  if (state != nullptr) return *state;
+  auto created = std::make_unique<ScanState>(*schema_, block_row_count_);
+  return scan_state_.compare_exchange_strong(state, created.get()) ? *created.release() : *state;
+}
+
+void Memtable::PrefetchScanIndex(int depth) const {
+  if (depth == 0) {
+    __builtin_prefetch(&schema_);
+    __builtin_prefetch(&scan_state_);
+  } else if (const ScanState* state = scan_state_) {
+    depth == 1 ? PrefetchBytes(state, sizeof(*state)) : state->copies_hint.PrefetchArray();
+  }
+}
+
 // Adds one batch, which stays in the processor's cache while its columns are transposed.
 void Memtable::ExtendScanState(uint32_t version_count) const {
-  ScanState& state = *scan_state_;
+  ScanState& state = GetScanState();
   const std::lock_guard lock(state.mutex);
   if (state.cursor.count >= version_count) return;
   std::array<const Version*, VersionIndex::kMaxAddedVersionCount> buffer;
@@ -180,12 +202,11 @@ void Memtable::ExtendScanState(uint32_t version_count) const {
   state.keys.Reserve(version_count);
   state.keys.AddVersions(versions);
   state.columns.AddVersions(versions);
+  state.copies_hint.RecordArray(state.columns.copies());
 }
 
 Memtable::LockedScanIndex Memtable::LockScanIndex(uint32_t version_count) const {
-  std::call_once(scan_state_flag_,
-                 [this] { scan_state_ = std::make_unique<ScanState>(*schema_, block_row_count_); });
-  for (ScanState& state = *scan_state_;; ExtendScanState(version_count)) {
+  for (ScanState& state = GetScanState();; ExtendScanState(version_count)) {
     std::shared_lock lock(state.mutex);
     if (state.cursor.count >= version_count) return {std::move(lock), state.keys, state.columns};
   }

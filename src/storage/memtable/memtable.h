@@ -16,6 +16,7 @@
 #include "storage/memtable/version.h"
 #include "storage/memtable/version_index.h"
 #include "storage/pod_buffer.h"
+#include "storage/segment/cache_hint.h"
 
 namespace nyala::storage {
 
@@ -89,6 +90,9 @@ class Memtable {
   // newer memtables.
   LockedScanIndex LockScanIndex(uint32_t version_count) const;
 
+  // Prepares for that, with `depth` 0, 1 and then 2. Thread-safe.
+  void PrefetchScanIndex(int depth) const;
+
   // Adds memory_bytes() to `counter` until this memtable is destroyed. No Append() follows.
   void ChargeMemory(std::shared_ptr<std::atomic<uint64_t>> counter);
 
@@ -114,6 +118,7 @@ class Memtable {
         : columns(schema, block_row_count) {}
 
     std::shared_mutex mutex;
+    CacheHint copies_hint;  // Only its array is used.
     Cursor cursor;
     ColumnCopies columns;
     VersionIndex keys;
@@ -123,6 +128,7 @@ class Memtable {
   void AppendVersion(Timestamp timestamp, std::string_view key, std::string_view value);
   void AddChunk(size_t version_bytes);
   const Version* ReadNextVersion(Cursor& cursor) const;
+  ScanState& GetScanState() const;
   void ExtendScanState(uint32_t version_count) const;
 
   const schema::SchemaRef schema_;
@@ -147,8 +153,7 @@ class Memtable {
   mutable std::mutex sorted_index_mutex_;
   mutable std::shared_ptr<const SortedIndex> sorted_index_;
 
-  mutable std::once_flag scan_state_flag_;
-  mutable std::unique_ptr<ScanState> scan_state_;
+  mutable std::atomic<ScanState*> scan_state_ = nullptr;  // Owned. Set once.
 };
 
 }  // namespace nyala::storage

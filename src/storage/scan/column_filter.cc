@@ -23,16 +23,17 @@ Ordinal GetInfinityOrdinal(TypeKind kind) {
 
 // Returns the lowest numerator whose integer exceeds `ordinal`, or 2^31 if there is none.
 int64_t FindNumeratorAbove(Ordinal ordinal, double divisor) {
-  int64_t begin = std::numeric_limits<int32_t>::min();
-  for (int64_t end = -begin; begin < end;) {
-    const int64_t middle = begin + (end - begin) / 2;
-    if (ConvertFractionToInteger(static_cast<int32_t>(middle), divisor) > ordinal) {
-      end = middle;
-    } else {
-      begin = middle + 1;
-    }
-  }
-  return begin;
+  constexpr int64_t kEnd = int64_t{1} << 31;
+  const auto is_above = [&](int64_t numerator) {
+    return ConvertFractionToInteger(static_cast<int32_t>(numerator), divisor) > ordinal;
+  };
+  if (is_above(-kEnd)) return -kEnd;
+  if (!is_above(kEnd - 1)) return kEnd;
+  // The estimate is off by at most its rounding.
+  const auto number = std::bit_cast<double>(FlipFloatBits(static_cast<int64_t>(ordinal)));
+  int64_t numerator = std::max(static_cast<int64_t>(number * divisor) - 1, -kEnd);
+  while (!is_above(numerator)) ++numerator;
+  return numerator;
 }
 
 // Returns the lowest and the highest integer, those of null rows included.

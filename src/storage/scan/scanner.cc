@@ -133,9 +133,9 @@ absl::StatusOr<std::optional<std::string>> TryScanKeyRange(const TabletContents&
     NYALA_RETURN_IF_ERROR(source->Open(end_key));
     sources.push_back(std::move(source));
   }
-  // Without a filter, every row of a memtable would be compared with the bounds of a key range.
+  // A sorted memtable is better for a range that may be short, or for a later page of all rows.
   const bool has_key_range = !context.start_key.empty() || !end_key.empty();
-  const bool needs_key_order = context.selects_only_tombstones ||
+  const bool needs_key_order = context.selects_only_tombstones || !end_key.empty() ||
                                (has_key_range && context.filters.empty()) ||
                                (context.sink.NeedsKeys() && context.change_start == 0);
   const uint64_t max_unsorted_bytes =

@@ -41,10 +41,12 @@ uint8_t GetScanCount(const BlockDirectory::Column& column) {
   return std::atomic_ref(column.scan_count).load(std::memory_order_relaxed);
 }
 
-// Counts a scan of the column, and starts to load it.
-void PrepareColumn(const BlockDirectory::Column& column) {
-  column.page_hint.PrefetchObject();
-  column.page_hint.PrefetchLargeArray();
+// Counts a scan of the column, and starts to load it if `is_read_likely`.
+void PrepareColumn(const BlockDirectory::Column& column, bool is_read_likely) {
+  if (is_read_likely) {
+    column.page_hint.PrefetchObject();
+    column.page_hint.PrefetchLargeArray();
+  }
   if (const uint8_t count = GetScanCount(column); count <= kMaxScansBeforeCaching) {
     std::atomic_ref(column.scan_count).store(count + 1, std::memory_order_relaxed);
   }
@@ -117,10 +119,11 @@ SegmentScanSource::BlockPlan SegmentScanSource::PlanBlock(
     if (!plan.may_match) return plan;
     if (match == RangeMatch::kSomeRows) plan.undecided_filters.push_back(&bound);
   }
-  for (const BoundFilter* bound : plan.undecided_filters) PrepareColumn(columns[bound->column]);
+  for (const BoundFilter* bound : plan.undecided_filters)
+    PrepareColumn(columns[bound->column], had_matches_ || bound == plan.undecided_filters[0]);
   for (const std::optional<uint32_t>& column : projected_columns_) {
     if (column && std::ranges::count(plan.undecided_filters, *column, &BoundFilter::column) == 0) {
-      PrepareColumn(columns[*column]);
+      PrepareColumn(columns[*column], had_matches_);
     }
   }
   return plan;
@@ -176,7 +179,8 @@ absl::Status SegmentScanSource::ScanBlock(std::string_view end_key) {
     NYALA_RETURN_IF_ERROR(MaskByFilter(*directory, *bound));
   }
   if (context_.change_start != 0) NYALA_RETURN_IF_ERROR(MaskUnchangedRows(*directory));
-  if (!HasSelectedRow(context_.mask)) return absl::OkStatus();
+  had_matches_ = HasSelectedRow(context_.mask);
+  if (!had_matches_) return absl::OkStatus();
   if (!context_.selects_every_change) NYALA_RETURN_IF_ERROR(MaskInvisibleRows(block, *directory));
 
   ListSelectedRows(context_.mask, 0, context_.selected_rows);

@@ -70,6 +70,7 @@ class SegmentScanSource final : public ScanSource {
   const size_t segment_index_;
   std::span<const BlockEntry> blocks_;       // Those that remain.
   BlockPlan next_plan_;                      // Of blocks_.front(), if its directory was cached.
+  bool had_matches_ = true;                  // The last block that was filtered.
   const PageEntry* scratch_page_ = nullptr;  // Of the current block, and in context_.vector.
   absl::InlinedVector<BoundFilter, 4> filters_;
   absl::InlinedVector<std::optional<uint32_t>, 8> projected_columns_;

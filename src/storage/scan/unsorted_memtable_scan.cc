@@ -6,6 +6,7 @@ namespace nyala::storage {
 namespace {
 
 constexpr size_t kSampleRowCount = 16;
+constexpr size_t kMaxPrefetchedRowCount = 256;
 
 // The result is valid while `locked` is.
 VersionBlock GetBlock(const Memtable::LockedScanIndex& locked, size_t block_index) {
@@ -59,6 +60,7 @@ bool UnsortedMemtableScan::FindMatchingRows(uint64_t max_bytes) {
     blocks_.push_back(
         {static_cast<uint32_t>(block.block_index), static_cast<uint32_t>(rows.size())});
     matches_.AppendAll(rows);
+    if (matches_.size() <= kMaxPrefetchedRowCount) reader_.PrefetchSelectedRows(block);
     if (matches_.size() <= max_match_count) continue;
     const std::span<const uint32_t> sample(rows.data(), std::min(rows.size(), kSampleRowCount));
     max_match_count =

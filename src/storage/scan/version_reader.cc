@@ -8,11 +8,24 @@
 
 namespace nyala::storage {
 
+const ColumnCopy* VersionReader::FindCopy(const VersionBlock& block,
+                                          const schema::Column& column) const {
+  const std::optional<size_t> column_index = schema_.FindColumnById(column.id);
+  return column_index ? block.FindCopy(*column_index) : nullptr;
+}
+
 void VersionReader::PrefetchCopies(const VersionBlock& block) const {
   for (const ColumnFilter& filter : context_.filters) {
-    const std::optional<size_t> column_index = schema_.FindColumnById(filter.column().id);
-    const ColumnCopy* copy = column_index ? block.FindCopy(*column_index) : nullptr;
+    const ColumnCopy* copy = FindCopy(block, filter.column());
     if (copy != nullptr) PrefetchLargeArray(copy->vector.codes.data(), copy->vector.codes.size());
+  }
+}
+
+void VersionReader::PrefetchSelectedRows(const VersionBlock& block) const {
+  for (const schema::Column* column : context_.projection) {
+    const ColumnCopy* copy = FindCopy(block, *column);
+    if (copy == nullptr) continue;
+    for (const uint32_t row : context_.selected_rows) copy->vector.PrefetchRow(row);
   }
 }
 
@@ -83,8 +96,7 @@ const ColumnVector& VersionReader::TransposeRows(VersionSpan versions, size_t co
 
 void VersionReader::ProjectRows(const VersionBlock& block, std::span<const uint32_t> rows) {
   const auto has_copy = [&](const schema::Column* column) {
-    const std::optional<size_t> column_index = schema_.FindColumnById(column->id);
-    return column_index && block.FindCopy(*column_index) != nullptr;
+    return FindCopy(block, *column) != nullptr;
   };
   const size_t max_count =
       std::ranges::all_of(context_.projection, has_copy) ? rows.size() : batch_row_count_;

@@ -32,8 +32,9 @@ class VersionReader {
         schema_(*memtables[0].memtable->schema()),
         batch_row_count_(batch_row_count) {}
 
-  // Prepares for SelectMatchingRows().
+  // These prepare for SelectMatchingRows(), and for ProjectRows().
   void PrefetchCopies(const VersionBlock& block) const;
+  void PrefetchSelectedRows(const VersionBlock& block) const;
 
   // Selects the rows that match the filters, among those whose byte of context.mask is 1.
   void SelectMatchingRows(const VersionBlock& block);
@@ -61,6 +62,7 @@ class VersionReader {
   size_t batch_row_count() const { return batch_row_count_; }
 
  private:
+  const ColumnCopy* FindCopy(const VersionBlock& block, const schema::Column& column) const;
   void RemoveUnmatchedRows(const VersionBlock& block, size_t column_index,
                            const ColumnFilter& filter);
   void ProjectSelectedRows(const VersionBlock& block);

@@ -75,7 +75,9 @@ class RowPageReader final : public PageReader {
 void PrefetchNextPages(std::span<const Page> pages, size_t index) {
   if (index % kPrefetchedTabletCount != 0) return;
   const size_t end = std::min(index + kPrefetchedTabletCount, pages.size());
-  for (; index < end; ++index) pages[index].view.PrefetchIndexes();
+  for (int depth = 0; depth < storage::TabletView::kPrefetchDepthCount; ++depth) {
+    for (const Page& page : pages.subspan(index, end - index)) page.view.PrefetchForScan(depth);
+  }
 }
 
 std::unique_ptr<PageReader> CreateRowPageReader(PageReaderContext& context) {
