@@ -70,3 +70,5 @@ allocations, and each is a miss of the cache and the TLB. Even repeated scans st
 `shipments` has overwritten keys in every block, so all key pages are decoded to confirm the matches,
 and its rate counts only live rows although superseded ones are read too. Trusting 64-bit hashes
 without the keys would avoid that, and was rejected because a collision would hide a row.
+
+[merge-on-write.md](merge-on-write.md) replaces this design.
