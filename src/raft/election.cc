@@ -163,7 +163,14 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
   if (std::is_lt(comparison) || (outranks_sender && election_attempt_count_ == 1)) {
     // The sender can win with other votes, unless an election of this replica ends its term first.
     // That election never finishes if this server is cut off from its witnesses.
-    if (avoids_leadership_ && deadline_ != kNoDeadline) return;
+    if (avoids_leadership_ && deadline_ != kNoDeadline) {
+      if (election_attempt_count_ == 0 && !election_.is_candidate) {
+        deadline_ = std::min(
+            deadline_, environment_.GetTime() + environment_.ScaleElectionTimeout(
+                                                    environment_.GetOptions().election_stagger));
+      }
+      return;
+    }
     if (election_.is_pre_candidate) {
       RepeatPreVote(sender);
     } else if (!election_.is_candidate) {
@@ -176,6 +183,9 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     SendPreVoteMessage(sender, VoteGrant{.is_pre_vote = true});
     // The sender may have withdrawn for this replica, and then neither would campaign.
     if (outranks_sender) return;
+    // The retries of a candidate that cannot win must not postpone this replica's own attempt.
+    if (election_.has_granted_vote && !election_.is_pre_candidate && deadline_ != kNoDeadline)
+      return;
   } else if (hard_state_.has_voted) {
     return;
   } else {

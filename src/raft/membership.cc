@@ -165,8 +165,9 @@ bool Group::TransferLeadership(ServerId server_id) {
   Replicate(*progress);
   if (!IsCaughtUp(server_id) || progress->next_index <= log_.last_index()) return false;
   // A server that has gone silent is overdue long before it is down.
-  if (progress->match_index < commit_index_ &&
-      environment_.GetStragglerTracker().IsOverdue(server_id)) {
+  const StragglerTracker& stragglers = environment_.GetStragglerTracker();
+  if (stragglers.IsDegraded(server_id) ||
+      (progress->match_index < commit_index_ && stragglers.IsOverdue(server_id))) {
     return false;
   }
   environment_.CountEvent("leadership_transfers_total");

@@ -35,6 +35,10 @@ class StragglerTracker {
     overdue_servers_[server_id].is_degraded = is_degraded;
   }
 
+  bool IsDegraded(ServerId server_id) const {
+    return IsOverdue(server_id) && overdue_servers_.at(server_id).is_degraded;
+  }
+
   // The server has answered within the timeout. That ends IsOverdue() if it has missed none for
   // several timeouts.
   void RecordTimelyAnswer(ServerId server_id, MonotonicTime now);

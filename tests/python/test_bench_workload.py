@@ -20,6 +20,7 @@ def test_workload_file_has_its_shape(path):
         "wide": 3000,
         "scaling": 3,
         "small": 9,
+        "starved": 48,
     }.get(path.parent.name, 6)
     replica_count = 4000 if "4000-replicas" in path.stem else 2000
     assert tablet_count == 24 or 3 * tablet_count == replica_count * workload.cluster.tserver_count

@@ -16,12 +16,15 @@ constexpr Duration kMaxEvaluationInterval = 1s;
 constexpr Duration kMaxElapsedTime = 50ms;
 // The base round trip follows a permanently longer route by 36 ms per hour.
 constexpr int kBaseRoundTripDivisor = 100'000;
-// A shorter silence is reported as slowness.
-constexpr Duration kMinUnreachableDuration = 500ms;
+// A follower that still hears a suspect leader blocks its election. It gets the verdict when the
+// other elections should have ended, and this verdict ends with the silence.
+constexpr Duration kMinUnreachableDuration = 20ms;
+constexpr int kUnreachableResponseTimeCount = 4;
 constexpr Duration kRecentSlownessWindow = 60s;
 // Among saturated machines, a slightly slower one has a far longer queue. A demotion would only
-// move its load to the next.
-constexpr int kNormalDelayPerFrameInterval = 12;
+// move its load to the next. The normal delay grows with the square of the frame interval, since
+// mere jitter causes a short one too.
+constexpr std::chrono::duration<double> kMaxNormalDelay = 240ms;
 constexpr Duration kAddressProbeInterval = 1s;
 constexpr Duration kMinAddressProbeTimeout = 75ms;
 // A TCP and a TLS handshake and the call take three.
@@ -57,7 +60,9 @@ const std::vector<ServerId>& HealthMonitor::ListSuspectPeers() {
   if (suspect_ids_) return *suspect_ids_;
   if (verdicts_.contains(server_state_.server_id())) return suspect_ids_.emplace();
   suspect_ids_ = liveness_.ListSuspectPeers();
-  for (const auto& [server_id, verdict] : verdicts_) suspect_ids_->push_back(server_id);
+  for (const auto& [server_id, verdict] : verdicts_) {
+    if (std::ranges::count(*suspect_ids_, server_id) == 0) suspect_ids_->push_back(server_id);
+  }
   return *suspect_ids_;
 }
 
@@ -166,7 +171,9 @@ void HealthMonitor::Evaluate() {
   suspect_ids_.reset();
   const MonotonicTime now = environment_.GetTime();
   UpdatePeers(std::min(now - std::exchange(evaluation_time_, now), kMaxElapsedTime));
-  round_trips_.Evaluate(now, kNormalDelayPerFrameInterval * liveness_.median_frame_interval());
+  const double saturation = 1.0 * liveness_.median_frame_interval() / FramePacer::kMaxInterval;
+  round_trips_.Evaluate(now,
+                        std::chrono::round<Duration>(kMaxNormalDelay * saturation * saturation));
   sync_latencies_.Evaluate(now);
 
   const ServerId self_id = server_state_.server_id();
@@ -214,8 +221,8 @@ void HealthMonitor::UpdatePeers(Duration elapsed) {
   }
 }
 
-// Slowness that moves from peer to peer is load, such as the leader master's work, and a demotion
-// only moves it again. See journal/scale-with-witnesses.md.
+// Slowness that moves from master to master is the leader's load, and a demotion only moves it
+// again. See journal/scale-with-witnesses.md.
 bool HealthMonitor::WereMostPeersRecentlySlow() const {
   const size_t slow_peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
     return entry.second.last_slow_time > evaluation_time_ - kRecentSlownessWindow;
@@ -225,7 +232,10 @@ bool HealthMonitor::WereMostPeersRecentlySlow() const {
 
 Degradation::Reason HealthMonitor::ObservePeer(ServerId server_id, const Peer& peer,
                                                bool is_slowness_common) const {
-  if (peer.outage_duration >= kMinUnreachableDuration) return Degradation::UNREACHABLE_FOR_PEERS;
+  if (peer.outage_duration >=
+      kMinUnreachableDuration + kUnreachableResponseTimeCount * liveness_.typical_response_time()) {
+    return Degradation::UNREACHABLE_FOR_PEERS;
+  }
   if (!is_slowness_common && round_trips_.IsOutlier(server_id)) return Degradation::SLOW_RESPONSES;
   if (!peer.address_error.empty()) return Degradation::ADDRESS_UNREACHABLE;
   return sync_latencies_.IsOutlier(server_id) ? Degradation::SLOW_DISK : Degradation::NONE;
@@ -239,7 +249,7 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
     observation->set_reason(reason);
     return observation;
   };
-  const bool is_slowness_common = WereMostPeersRecentlySlow();
+  const bool is_slowness_common = environment_.options.is_master && WereMostPeersRecentlySlow();
   for (const auto& [server_id, peer] : peers_) {
     const Degradation::Reason reason = ObservePeer(server_id, peer, is_slowness_common);
     if (reason == Degradation::NONE) continue;

@@ -8,9 +8,12 @@ namespace {
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
-// The first voter does not take over if it is cut off from the leader, or lacks the verdict.
-constexpr Duration kTakeoverTimeout = 60ms;
-constexpr Duration kMaxTakeoverInterval = 500ms;
+// The first voter does not take over if it is cut off from the leader, or lacks the verdict. It
+// alternates with the others, since two campaigns at once would split the vote.
+constexpr Duration kMinTakeoverInterval = 15ms;
+constexpr int kTakeoverResponseTimeCount = 2;
+constexpr int kFastTakeoverAttemptCount = 12;
+constexpr Duration kSlowTakeoverInterval = 250ms;
 
 void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
                        std::vector<TabletId> tablet_ids, MonotonicTime deadline, Task on_done) {
@@ -33,24 +36,39 @@ void WaitForNewLeaders(HostEnvironment& environment, ReplicaSet& replicas,
       });
 }
 
-// A TimeoutNow from a slow leader would wait in the queue that makes it slow, so the first healthy
-// voter does not wait for one.
+// A TimeoutNow from a slow leader would wait in the queue that makes it slow, so its followers do
+// not wait for one. The first healthy voter makes the even attempts, and the others the odd ones.
 void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
-                         bool is_first_voter_overdue) {
+                         int attempt_index) {
+  // A replica that avoids leadership may be the only link between the leader and the successor. It
+  // then takes over in order to hand over.
+  if (replicas.AvoidsLeaderships() &&
+      verdicts.at(leader_id).degradation.reason() != proto::Degradation::UNREACHABLE_FOR_PEERS) {
+    return;
+  }
+  const Liveness& liveness = replicas.dependencies().liveness;
   const auto is_healthy_voter = [&](const raft::Member& member) {
-    return member.can_vote() && !verdicts.contains(member.id.server_id) &&
-           replicas.dependencies().liveness.IsReachable(member.id.server_id);
+    const ServerId server_id = member.id.server_id;
+    return member.can_vote() && !verdicts.contains(server_id) && liveness.IsReachable(server_id) &&
+           !liveness.IsSuspect(server_id);
   };
   for (const auto& [tablet_id, replica] : replicas.replicas()) {
     const raft::Group& group = replica->group();
-    const auto& members = group.GetActiveConfiguration().members;
+    // A leader that has won with the only complete log must first send it.
+    if (group.leader_id() != leader_id || group.log().last_term() != group.term() ||
+        replica->is_corrupt()) {
+      continue;
+    }
+    const raft::Configuration& configuration = group.GetActiveConfiguration();
+    const auto& members = configuration.members;
     const auto* successor = std::ranges::find_if(members, is_healthy_voter);
-    const bool is_first = successor != members.end() && successor->id == group.self();
-    // A replica that avoids leadership may be the only link between the leader and the successor.
-    // It takes over in order to hand over.
-    const bool may_campaign =
-        !replica->is_corrupt() && (!replicas.AvoidsLeaderships() || successor != members.end());
-    if (group.leader_id() == leader_id && may_campaign && (is_first || is_first_voter_overdue)) {
+    if (successor == members.end()) continue;
+    // A leader with a longer log refuses its vote, so its own handover is quicker then.
+    const bool needs_vote_of_leader = !configuration.HasQuorum([&](size_t member_index) {
+      return members[member_index].id == group.self() || is_healthy_voter(members[member_index]);
+    });
+    if ((successor->id == group.self()) == (attempt_index % 2 == 0) &&
+        (!needs_vote_of_leader || attempt_index >= kFastTakeoverAttemptCount)) {
       replica->GetGroupForInput().Campaign();
     }
   }
@@ -59,15 +77,18 @@ void TakeOverLeaderships(ReplicaSet& replicas, const VerdictMap& verdicts, Serve
 // Repeats while the verdict lasts: a leader that is cut off from its witnesses commits nothing, and
 // its only reachable follower may have been degraded at the first attempt.
 void ScheduleTakeover(ReplicaSet& replicas, const VerdictMap& verdicts, ServerId leader_id,
-                      Duration delay) {
-  const HostEnvironment& environment = replicas.dependencies().environment;
-  environment.runtime.executor.ScheduleTimer(
-      environment.GetTime() + delay,
-      [&replicas, &verdicts, leader_id, delay, start_time = verdicts.at(leader_id).start_time] {
+                      int attempt_index) {
+  const ReplicaDependencies& dependencies = replicas.dependencies();
+  const Duration delay =
+      (attempt_index < kFastTakeoverAttemptCount ? kMinTakeoverInterval : kSlowTakeoverInterval) +
+      kTakeoverResponseTimeCount * dependencies.liveness.typical_response_time();
+  dependencies.environment.runtime.executor.ScheduleTimer(
+      dependencies.environment.GetTime() + delay, [&replicas, &verdicts, leader_id, attempt_index,
+                                                   start_time = verdicts.at(leader_id).start_time] {
         const auto verdict = verdicts.find(leader_id);
         if (verdict == verdicts.end() || verdict->second.start_time != start_time) return;
-        TakeOverLeaderships(replicas, verdicts, leader_id, /*is_first_voter_overdue=*/true);
-        ScheduleTakeover(replicas, verdicts, leader_id, std::min(2 * delay, kMaxTakeoverInterval));
+        TakeOverLeaderships(replicas, verdicts, leader_id, attempt_index);
+        ScheduleTakeover(replicas, verdicts, leader_id, attempt_index + 1);
       });
 }
 
@@ -104,10 +125,10 @@ void ApplyHealthVerdict(ReplicaSet& replicas, const VerdictMap& verdicts, Server
     if (dependencies.liveness.IsReachable(server_id)) replicas.OnServerUp(server_id);
   } else if (verdict->second.has_quorum) {
     if (are_messages_late) {
-      TakeOverLeaderships(replicas, verdicts, server_id, /*is_first_voter_overdue=*/false);
+      TakeOverLeaderships(replicas, verdicts, server_id, /*attempt_index=*/0);
     }
     // Whatever the reason: new connections also fail on a congested link, which delays a handover.
-    ScheduleTakeover(replicas, verdicts, server_id, kTakeoverTimeout);
+    ScheduleTakeover(replicas, verdicts, server_id, /*attempt_index=*/are_messages_late ? 1 : 0);
   }
 }
 

@@ -30,7 +30,8 @@ void Liveness::Tick() {
   UpdateCommonDelays(now);
   if (now + tick_interval_ / 2 >= next_periodic_check_time_) RunPeriodicChecks(now);
 
-  tick_interval_ = options.heartbeat_interval;
+  const bool is_idle = !HasTraffic() && traffic_periods_.none() && disk_stall_duration_ == 0s;
+  tick_interval_ = options.heartbeat_interval * (is_idle ? kSlowIntervalFactor : 1);
   if (HasTraffic()) {
     // Long delays cause a long timeout, for which fewer heartbeats suffice.
     const Duration timeout = std::max(loop_detector_.GetTimeout() / 2, common_timeout_);

@@ -8,6 +8,7 @@ namespace {
 
 // After a report, a probe gets this fraction of the timeout.
 constexpr int kReportedTimeoutDivisor = 3;
+constexpr std::chrono::duration<double> kFrameGapDecayTime = 1s;
 
 }  // namespace
 
@@ -16,7 +17,8 @@ PeerMonitor::PeerMonitor(const HostOptions& options, const Duration& common_time
     : options_(options),
       common_timeout_(common_timeout),
       detector_({options.suspicion_timeout, options.max_suspicion_timeout}),
-      announcement_{.heartbeat_interval = options.heartbeat_interval} {
+      announcement_{.heartbeat_interval = options.heartbeat_interval},
+      peak_frame_gap_(options.heartbeat_interval) {
   EndSilence(now);
 }
 
@@ -24,6 +26,9 @@ void PeerMonitor::OnFrameReceived(const ReceivedFrame& frame, MonotonicTime poll
   detector_.OnMessageReceived(poll_time);
   if (frame.round_trip_time) detector_.RecordRoundTrip(*frame.round_trip_time, frame.arrival_time);
   announcement_ = frame.announcement;
+  const Duration gap = frame.arrival_time - last_received_time_;
+  const double decay = std::max(0.0, 1 - gap / kFrameGapDecayTime);
+  peak_frame_gap_ = std::max(gap, std::chrono::duration_cast<Duration>(peak_frame_gap_ * decay));
   EndSilence(frame.arrival_time);
 }
 
@@ -49,6 +54,10 @@ void PeerMonitor::RecordReport(ServerId reporter_id, MonotonicTime now) {
   if (!report_) {
     report_ = {reporter_id,
                now + detector_.min_round_trip_time() + GetTimeout() / kReportedTimeoutDivisor};
+    // Where frames flow steadily, their absence confirms the report before the probe can.
+    if (announcement_.has_traffic) {
+      report_->deadline = std::min(report_->deadline, last_received_time_ + 2 * peak_frame_gap_);
+    }
   } else if (!report_->reporter_id) {
     report_->reporter_id = reporter_id;
   } else if (reporter_id && reporter_id != report_->reporter_id) {

@@ -73,6 +73,7 @@ class PeerMonitor {
   FailureDetector detector_;
   LivenessAnnouncement announcement_;
   MonotonicTime last_received_time_;
+  Duration peak_frame_gap_;  // The longest recent time between two frames.
   std::optional<Report> report_;
   bool is_probed_ = false;
 };

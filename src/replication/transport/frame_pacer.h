@@ -35,6 +35,8 @@ class QueueingDelayEstimator {
 // Keeps moving averages over the frames from all peers.
 class FramePacer {
  public:
+  static constexpr Duration kMaxInterval = 20ms;
+
   void RecordFrame(Duration queueing_delay, size_t byte_count) {
     // With this bound, the late frames of a minority of the peers barely move the mean.
     const Duration max_delay = std::min(2 * mean_delay_ + kMinMeanDelay, kMaxSampleDelay);
@@ -54,7 +56,6 @@ class FramePacer {
   static constexpr Duration kMaxSampleDelay = 50ms;
   static constexpr Duration kMinMeanDelay = 1ms;
   static constexpr int64_t kIntervalPerDelay = 8;
-  static constexpr Duration kMaxInterval = 20ms;
   static constexpr double kMaxMeanByteCount = 2048;
 
   Duration mean_delay_{};

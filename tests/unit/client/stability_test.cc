@@ -127,11 +127,13 @@ TEST_F(StabilityTest, StepFromIdleToSaturatedProcessorsMovesNoLeadership) {
     const auto slowdown = static_cast<int64_t>(world().random().GenerateInRange(15, 30));
     server->SetCapacity({.task = {5us * slowdown}, .socket_call = {10us * slowdown}});
   }
-  MetricValues counts = CountEventsUnderLoad(5s);
-  EXPECT_EQ(counts["elections_won_total"], 0);
-  EXPECT_EQ(counts["server_degradations_total"], 0);
+  MetricValues onset_counts = CountEventsUnderLoad(2s);
+  MetricValues counts = CountEventsUnderLoad(3s);
+  for (const char* name : {"elections_won_total", "server_degradations_total"}) {
+    EXPECT_EQ(onset_counts[name] + counts[name], 0) << name;
+  }
   // The periodic publication makes ten calls per second.
-  EXPECT_LE(counts["witness_calls_total"], 5 * 60 * kServerCount);
+  EXPECT_LE(counts["witness_calls_total"], 3 * 60 * kServerCount);
 }
 
 TEST_F(StabilityTest, ZonesThatAre30MillisecondsApartMoveNoLeadership) {
