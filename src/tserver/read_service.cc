@@ -5,6 +5,7 @@
 #include <utility>
 #include <variant>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/strings/str_cat.h"
 #include "proto/tserver.pb.h"
 #include "schema/row.h"
@@ -34,6 +35,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   void Start() {
+    if (request_.confirmation() == proto::GetRequest::TERM_ONLY) return AddTerms();
+    if (request_.confirmation() == proto::GetRequest::BY_CLIENT && TryReadUnconfirmed()) return;
     Executor& executor = context_.runtime.executor;
     executor.ExpectReply();  // From a follower.
     for (int index = 0; index < request_.reads_size(); ++index) {
@@ -67,6 +70,42 @@ class GetCall : public TabletCall<proto::GetResponse> {
     if (!request_.accepts_partial_results()) return kMaxResultBytes;
     return context_.options.max_get_response_bytes *
            request_.reads(read_index).encoded_keys_size() / std::max<uint64_t>(key_count_, 1);
+  }
+
+  // Until its boot is confirmed, a server's terms may be those of a rolled-back disk.
+  Tablet* FindActiveTablet(int read_index) const {
+    if (!context_.host->IsActive()) return nullptr;
+    return context_.tablets.FindTablet(TabletId(request_.reads(read_index).tablet_id()));
+  }
+
+  void AddTerms() {
+    for (int index = 0; index < request_.reads_size(); ++index) {
+      Result& result = StartResult();
+      result.set_read_index(index);
+      if (const Tablet* tablet = FindActiveTablet(index))
+        result.set_term(tablet->replica().GetTerm().value());
+      FinishResult();
+    }
+  }
+
+  // A ready leader has applied every write that a client has seen. The next leader needs a majority
+  // of the committed configuration, even if a joint one follows that.
+  bool TryReadUnconfirmed() {
+    Tablet* tablet = request_.reads_size() == 1 ? FindActiveTablet(0) : nullptr;
+    if (tablet == nullptr || !tablet->replica().IsReadyLeader()) return false;
+    const proto::ReplicaStatus status = tablet->replica().GetStatus();
+    const auto& members = status.committed_configuration().members();
+    if (members.size() != 3 ||
+        std::ranges::count(members, proto::Member::VOTER, &proto::Member::role) != 3)
+      return false;
+    unconfirmed_term_ = status.term();
+    for (const proto::Member& member : members) {
+      if (ServerId(member.server_id()) != context_.host->GetServerId())
+        follower_ids_.push_back(member.server_id());
+    }
+    ReadRows(0, tablet,
+             [self = GetSelf()](Outcome outcome) { self->AddOutcome(0, std::move(outcome)); });
+    return true;
   }
 
   void ReadEarly() {
@@ -163,6 +202,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
     }
     Result& result = StartResult();
     result.set_read_index(read_index);
+    result.set_term(unconfirmed_term_);
+    result.mutable_follower_ids()->Add(follower_ids_.begin(), follower_ids_.end());
     for (const std::optional<std::string>& value : values) {
       result.add_row_sizes(value ? static_cast<int32_t>(value->size()) : -1);
     }
@@ -182,6 +223,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   uint64_t key_count_ = 0;  // Of all reads.
   std::optional<EarlyRead> early_read_;
   bool has_round_ended_ = false;
+  uint64_t unconfirmed_term_ = 0;
+  absl::InlinedVector<uint64_t, 2> follower_ids_;
 };
 
 // The leader will not see the pages that its followers serve, so it records their highest possible

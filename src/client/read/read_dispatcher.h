@@ -1,11 +1,13 @@
 // Get calls.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "client/read/term_query.h"
 #include "client/routing/tablet_dispatcher.h"
 
 namespace nyala::client {
@@ -18,6 +20,7 @@ struct ReadCall : TabletCall {
 
   schema::SchemaVersion schema_version = 0;
   std::vector<std::string_view> encoded_keys;  // Valid unless the call is abandoned.
+  bool was_sent = false;
 };
 
 class ReadDispatcher : public TabletDispatcher {
@@ -26,8 +29,12 @@ class ReadDispatcher : public TabletDispatcher {
 
  private:
   void SendRequest(const RequestRef& request) override;
-  void HandleResult(Request& request, const proto::GetResponse::TabletResult& result,
-                    ByteReader& reader);
+  bool CanConfirmByClient(const Request& request);
+  void HandleResult(Request& request, TermQuery* term_query,
+                    const proto::GetResponse::TabletResult& result, ByteReader& reader,
+                    const SharedBuffer& attachment);
+
+  std::weak_ptr<TabletCall> last_call_;
 };
 
 }  // namespace nyala::client
