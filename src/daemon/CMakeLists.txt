@@ -14,3 +14,13 @@ endif()
 add_library(nyala_daemon_main OBJECT main.cc)
 target_link_libraries(nyala_daemon_main PUBLIC nyala_daemon)
 nyala_add_executable(nyalad LIBRARIES nyala_daemon_main)
+
+# Two thirds of an idle server's resident memory are pages of its executable. Some linkers accept
+# the second option, but their output then does not run.
+target_link_options(nyalad PRIVATE LINKER:--gc-sections)
+include(CheckCXXSourceRuns)
+set(CMAKE_REQUIRED_LINK_OPTIONS LINKER:-z,pack-relative-relocs)
+check_cxx_source_runs("int main() {}" NYALA_CAN_PACK_RELOCATIONS)
+if(NYALA_CAN_PACK_RELOCATIONS)
+  target_link_options(nyalad PRIVATE ${CMAKE_REQUIRED_LINK_OPTIONS})
+endif()
