@@ -2,6 +2,7 @@
 #include "master/status/page_documents.h"
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "diagnosis/activity.h"
@@ -118,9 +119,9 @@ Json DescribeState(const std::string& state, HealthState severity) {
   return {{"state", state}, {"severity", GetHealthStateName(severity)}};
 }
 
-bool ContainsIgnoringCase(std::string_view text, std::string_view part) {
+bool ContainsIgnoringCase(const std::string& text, const std::string& part) {
   return part.empty() ||
-         !std::ranges::search(text, part, {}, absl::ascii_tolower, absl::ascii_tolower).empty();
+         absl::StrContains(absl::AsciiStrToLower(text), absl::AsciiStrToLower(part));
 }
 
 std::string GetSearchText(const HttpRequest& request) {

@@ -60,7 +60,7 @@ const ServerView* FindRequestedServer(const MasterContext& context, const HttpRe
 // The fields "state" and "severity", which selects the color.
 Json DescribeState(const std::string& state, HealthState severity);
 
-bool ContainsIgnoringCase(std::string_view text, std::string_view part);
+bool ContainsIgnoringCase(const std::string& text, const std::string& part);
 std::string GetSearchText(const HttpRequest& request);
 uint64_t ParseNumber(const std::string& text);  // Zero unless it is a decimal number.
 std::string FormatId(uint64_t id);              // JavaScript's numbers cannot hold a random ID.

@@ -1,1 +1,3 @@
 nyala_add_executable(master_benchmark SOURCES master_benchmark.cc LIBRARIES nyala_master_model)
+nyala_add_executable(page_benchmark SOURCES page_benchmark.cc
+  LIBRARIES nyala_master_model nyala_simulated_runtime)
