@@ -107,7 +107,7 @@ test-sanitized: dependencies
 
 # The multithreaded unit tests, and the cluster tests' servers, under ThreadSanitizer. The tests
 # restart servers that end, so reports go to files, and any file fails the target. The demo offers a
-# fixed load, which instrumented servers cannot carry.
+# fixed load, which instrumented servers cannot carry, and 300 of them need too much memory.
 # Those servers also start no child to hold their memory.
 test-threads: REPORT_DIRECTORY := $(abspath $(THREADS_DIRECTORY))/reports
 test-threads: export TSAN_OPTIONS := suppressions=$(abspath tests/thread_sanitizer_suppressions.txt)
@@ -126,6 +126,7 @@ test-threads: package python-test-dependencies $(VENV)/requirements-test
 	PYTHONPATH=$(abspath $(THREADS_DIRECTORY))/package \
 	  TSAN_OPTIONS=$$TSAN_OPTIONS:log_path=$(REPORT_DIRECTORY)/report \
 	  $(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) tests/cluster \
+	  --deselect tests/cluster/test_status_pages.py::test_many_servers_are_paged_and_searched \
 	  --deselect tests/cluster/test_bench.py::test_demo_prints_working_program; \
 	  status=$$?; ! grep -r '' $(REPORT_DIRECTORY) --no-filename && exit $$status
 
