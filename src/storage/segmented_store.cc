@@ -52,8 +52,8 @@ SegmentedStore::~SegmentedStore() {
   scheduler_.RemoveStore(*this);
 }
 
-void SegmentedStore::StageRow(Timestamp timestamp, std::string_view key,
-                              std::optional<std::string_view> value) {
+void SegmentedStore::StageVersion(Timestamp timestamp, std::string_view key,
+                                  std::string_view value) {
   NYALA_CHECK(timestamp >= min_next_timestamp_, "version with timestamp ", timestamp,
               " is below the minimum of ", min_next_timestamp_);
   min_next_timestamp_ = last_timestamp_ = timestamp;

@@ -23,8 +23,6 @@ class SegmentedStore final : public TabletStore {
                  DurableState state);
   ~SegmentedStore() override;
 
-  void StageRow(Timestamp timestamp, std::string_view key,
-                std::optional<std::string_view> value) override;
   void AccountStagedRows() override;
   void SetSchema(schema::SchemaRef schema) override;
   void SetHistoryRetention(Duration retention) override { options_.history_retention = retention; }
@@ -67,6 +65,7 @@ class SegmentedStore final : public TabletStore {
   void PerformMaintenance();
 
  private:
+  void StageVersion(Timestamp timestamp, std::string_view key, std::string_view value) override;
   void FreezeMemtable();
   void SetSegments(std::shared_ptr<const SegmentSet> segments);
   void CountScan();

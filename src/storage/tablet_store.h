@@ -69,8 +69,9 @@ class TabletStore {
   // task of the loop, with no scan view or snapshot between them. StageRow() has no effects outside
   // this store, so it may be called in Executor::RunInParallel(). No other method is called before
   // AccountStagedRows().
-  virtual void StageRow(Timestamp timestamp, std::string_view key,
-                        std::optional<std::string_view> value) = 0;
+  void StageRow(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value) {
+    StageVersion(timestamp, key, value && value->empty() ? "" : value.value_or(std::string_view()));
+  }
   virtual void AccountStagedRows() = 0;
 
   // `schema` is a later version. Existing rows are read through it by column ID.
@@ -110,6 +111,11 @@ class TabletStore {
 
   // Reads no data. Exact if no row was overwritten or deleted, and after a full compaction.
   virtual uint64_t EstimateRowCount() const = 0;
+
+ private:
+  // The data() of `value` is null for a delete. These arguments fit in registers. One that is
+  // copied on the stack would wait until the previous row has been stored.
+  virtual void StageVersion(Timestamp timestamp, std::string_view key, std::string_view value) = 0;
 };
 
 }  // namespace nyala::storage

@@ -93,7 +93,7 @@ void Memtable::AddChunk(size_t version_bytes) {
   memory_bytes_ += chunk_bytes;
 }
 
-void Memtable::AppendVersion(Timestamp timestamp, std::string_view key, std::string_view value) {
+void Memtable::Append(Timestamp timestamp, std::string_view key, std::string_view value) {
   const size_t value_size = value.size();
   const bool has_value = value.data() != nullptr;
   const bool is_tombstone =

@@ -64,11 +64,8 @@ class Memtable {
   Memtable& operator=(const Memtable&) = delete;
   ~Memtable();
 
-  // No `value` is a tombstone.
-  void Append(Timestamp timestamp, std::string_view key, std::optional<std::string_view> value) {
-    AppendVersion(timestamp, key,
-                  value && value->empty() ? "" : value.value_or(std::string_view()));
-  }
+  // A `value` whose data() is null is a tombstone.
+  void Append(Timestamp timestamp, std::string_view key, std::string_view value);
 
   // Start to load what Append() accesses into the processor's cache. The second reads what the
   // first loads.
@@ -124,8 +121,6 @@ class Memtable {
     VersionIndex keys;
   };
 
-  // A `value` whose data() is null is a tombstone.
-  void AppendVersion(Timestamp timestamp, std::string_view key, std::string_view value);
   void AddChunk(size_t version_bytes);
   const Version* ReadNextVersion(Cursor& cursor) const;
   ScanState& GetScanState() const;
