@@ -1,6 +1,7 @@
 // Fuzzes the segment parsers behind the checksums: the input supplies the pages of a segment whose
-// checksums are right, which is then scanned and looked up. It also supplies an index and a block
-// directory. Any answer is acceptable; a crash or a sanitizer report is not.
+// checksums are right, which is then scanned, joined with newer data and looked up. It also
+// supplies an index and a block directory. Any answer is acceptable; a crash or a sanitizer report
+// is not.
 #include <cstdint>
 
 #include "base/checksum.h"
@@ -36,12 +37,13 @@ ByteRange AppendRange(std::string_view bytes, std::string& extent) {
   return range;
 }
 
-SegmentRef BuildSegment(ByteReader& input, const schema::Schema& schema, SegmentKind kind) {
+SegmentRef BuildSegment(ByteReader& input, const schema::Schema& schema, SegmentKind kind,
+                        Timestamp max_timestamp) {
   SegmentIndex index;
   for (const schema::Column& column : schema.columns()) {
     index.columns.push_back({column.id, IsStoredAsInteger(column.type), {-1000, 1000, true, true}});
   }
-  BlockEntry block{"a", "z", input.ReadFixed<uint8_t>(), true, 1, 100};
+  BlockEntry block{"a", "z", input.ReadFixed<uint8_t>(), true, 1, max_timestamp};
   BlockDirectory directory;
   std::string extent;
   // Short inputs reach every column, because a column without a page of its own repeats the last.
@@ -52,14 +54,19 @@ SegmentRef BuildSegment(ByteReader& input, const schema::Schema& schema, Segment
     directory.columns.push_back({column.range, static_cast<uint32_t>(directory.pages.size()), 1});
     directory.pages.push_back({AppendRange(page, extent), 0, block.row_count});
   }
+  // Equal fingerprints make every pair of rows a match. Without any, they come from the keys.
+  if (block.row_count % 2 == 0) {
+    block.fingerprints =
+        AppendRange(std::string(block.row_count * sizeof(Fingerprint), '\0'), extent);
+  }
   block.filter = AppendRange(std::string(8, '\xff'), extent);
   block.directory = AppendRange(directory.Encode(), extent);
   index.blocks.push_back(block);
   const ByteRange index_range = AppendRange(index.Encode(), extent);
   return std::make_shared<Segment>(
-      Segment{{kind, index_range.size, index_range.checksum, block.row_count, 0, 1, 100},
+      Segment{{kind, index_range.size, index_range.checksum, block.row_count, 0, 1, max_timestamp},
               std::make_shared<MemoryExtent>(std::move(extent)),
-              1});
+              /*cache_id=*/max_timestamp});
 }
 
 void ReadSegment(ByteReader& input, uint8_t flags) {
@@ -72,11 +79,17 @@ void ReadSegment(ByteReader& input, uint8_t flags) {
           .value();
   const SegmentKind kind = (flags & 1) != 0 ? SegmentKind::kLive : SegmentKind::kHistory;
   auto segments = std::make_shared<SegmentSet>();
-  segments->GetSegments(kind).push_back(BuildSegment(input, *kSchema, kind));
+  segments->GetSegments(kind).push_back(BuildSegment(input, *kSchema, kind, 100));
+  if (!input.empty())
+    segments->live.insert(segments->live.begin(),
+                          BuildSegment(input, *kSchema, SegmentKind::kLive, 10));
+  const auto memtable = std::make_shared<Memtable>(kSchema, 1);
+  memtable->Append(101, {"\x80\0\0\0", 4}, /*value=*/{});
   auto resources = std::make_shared<SharedResources>(StorageOptions());
   resources->report_corruption = [](uint64_t, const absl::Status&) {};
   const TabletView view(
-      std::make_shared<TabletContents>(TabletContents{resources, 1, kSchema, segments, {}, 100}),
+      std::make_shared<TabletContents>(TabletContents{
+          resources, 1, kSchema, segments, {{memtable, 1, memtable->memory_bytes(), 101}}, 101}),
       50);
 
   schema::ScanSpec spec{{1, 2, 3, 4}};
@@ -88,6 +101,8 @@ void ReadSegment(ByteReader& input, uint8_t flags) {
   }
   schema::ColumnBatchBuilder output(spec.GetProjectedTypes(*kSchema));
   view.ScanPage({{*kSchema, spec}, "b", 1, (flags & 2) != 0}, output).status().IgnoreError();
+  schema::ColumnBatchBuilder row_counter(std::span<const TypeKind>{});
+  view.ScanPage({{*kSchema, {}}, "", 1}, row_counter).status().IgnoreError();
   view.ComputeRowChecksum(*kSchema).status().IgnoreError();
   const std::string key = "k";
   view.LookUpRows({&key, 1}).status().IgnoreError();
