@@ -72,7 +72,7 @@ In the same setting, and in this order:
 | Change | Gain |
 |---|---|
 | Buffered writes of at most 1 MiB | A larger one takes a huge page, which a virtual machine has to fault in from its host. That was 14 to 18% of the ingest samples while log files grew. A stand-alone loop with 6 MB batches went from 2.4 to 0.6 CPU-s per GB, with pieces of 256 KiB. |
-| `cache_oblivious:false` in jemalloc | -1, +3 and +3% rows per CPU-second, in three simultaneous pairs |
+| A staged row is passed in registers | Its three functions: from 927 samples to 788, of 29,000 |
 | The log's parity, 16 bytes at a time | From 1.2% of the samples to 0.7 and 1.0% |
 
 `O_DIRECT` for the aligned middle of a log batch gained nothing in a recycled file (0.28 to 0.45 CPU-s per GB,
@@ -87,6 +87,8 @@ backs them, and 14 us if it does not. None of the three was adopted.
 - With chunks in the page cache, `scan-flushed-4000-tablets` did 19 million, against 85 in 0.2.0. Nobody had run it since
   format 2. A small segment's chunk holds all of its narrow columns, so the chunks evicted the three decoded
   columns that did fit. Chunks now have a low priority, and a reader caches only the parts of a shared chunk that it uses.
+- `cache_oblivious:false` seemed to gain -1, +3 and +3% in three simultaneous pairs, and was committed. This jemalloc
+  rejects the option with a message that nobody had read, so that was noise.
 - A pause of 50 ms counted as a low write rate at first. Large batches leave such pauses, so it now takes 300 ms.
 - Scans of any key range read the columnar copies at first. A scan for one long string key then read the whole memtable.
 

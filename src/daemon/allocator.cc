@@ -12,11 +12,11 @@
 // Each arena keeps its own free pages, so there are few. Free pages are returned within 10 s,
 // which spares a busy loop most page faults. An idle or full server returns them at once.
 // A thread of the allocator does that, or the first request after a pause would pay for all of it.
-// Large blocks get no page of padding, and no arena of their own; see SizeAllocator().
+// Large blocks get no arena of their own; see SizeAllocator().
 // NOLINTNEXTLINE(readability-identifier-naming): jemalloc reads this symbol.
 const char* malloc_conf =
     "narenas:2,dirty_decay_ms:10000,muzzy_decay_ms:0,oversize_threshold:0,"
-    "background_thread:true,max_background_threads:1,cache_oblivious:false";
+    "background_thread:true,max_background_threads:1";
 #endif
 
 namespace nyala::daemon {
