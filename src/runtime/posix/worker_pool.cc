@@ -1,38 +1,12 @@
 #include "runtime/posix/worker_pool.h"
 
 #include <pthread.h>
-#include <sched.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdint>
+#include <tuple>
 #include <utility>
 
 namespace nyala::posix {
-namespace {
-
-// The first version of the argument of sched_setattr(2), which glibc declares only from 2.41 on.
-struct SchedulingAttributes {
-  uint32_t size = sizeof(SchedulingAttributes);
-  uint32_t policy = SCHED_BATCH;
-  uint64_t flags = 0;
-  int32_t nice = 0;
-  uint32_t priority = 0;
-  uint64_t runtime_nanos = 0;
-  uint64_t deadline_nanos = 0;
-  uint64_t period_nanos = 0;
-};
-
-// The nice value, which on Linux belongs to the thread, only divides the CPU time. From Linux 6.12
-// on, a thread that wakes up also preempts one that has a longer time slice. A failure only leaves
-// the priority unchanged.
-void LowerThreadPriority(int nice_increment) {
-  const SchedulingAttributes attributes{.nice = nice(nice_increment),
-                                        .runtime_nanos = Duration(10ms).count()};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-}  // namespace
 
 void WorkerPool::Submit(Task work, Task on_done) {
   std::unique_lock lock(mutex_);
@@ -73,7 +47,8 @@ bool WorkerPool::DestroyQueuedJobs() {
 
 void WorkerPool::RunJobs(std::list<std::thread>::iterator own_thread) {
   pthread_setname_np(pthread_self(), options_.thread_name);
-  if (options_.nice_increment > 0) LowerThreadPriority(options_.nice_increment);
+  // On Linux the nice value belongs to the thread. A failure only leaves the priority unchanged.
+  std::ignore = nice(options_.nice_increment);
 
   const auto wake_up = std::make_shared<std::condition_variable>();
   std::unique_lock lock(mutex_);
