@@ -101,7 +101,8 @@ def test_full_cluster_refuses_writes_but_restarts_reads_drops_and_resumes(cluste
     row_count = 0
     with pytest.raises(nyala.Error, match=r"the disk of \S+ is full; free disk space"):
         while row_count < 10 * split_key:
-            table.upsert(make_blob_rows(row_count), timeout=5 if row_count > split_key else TIMEOUT)
+            # This timeout exceeds that of the test, so the refusal must end the call.
+            table.upsert(make_blob_rows(row_count), timeout=3600)
             row_count += BATCH_ROW_COUNT
 
     for name in TSERVER_NAMES:

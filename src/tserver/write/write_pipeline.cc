@@ -150,7 +150,10 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
   }
   if (const absl::Status status = tablet_.replica().CheckDiskSpace(); !status.ok()) {
     context.runtime.metrics.CountEvent("writes_refused_for_disk_space_total");
-    RefuseFirstWrite(MakeOverloadedError(status.message(), context.runtime.random.AddJitter(20ms)));
+    proto::TabletError error =
+        MakeOverloadedError(status.message(), context.runtime.random.AddJitter(20ms));
+    error.set_is_disk_full(true);
+    RefuseFirstWrite(std::move(error));
     return true;
   }
   ValidateRows(write, tablet_.loop_key_scratch());
