@@ -21,13 +21,14 @@ struct GroupOptions {
   int loop_share;  // Relative to those of the other groups.
   WorkQueue work_queue;
   WorkerLimit::Bounds worker_bounds;
+  Duration burst_duration{};  // Work time that needs no pause, whatever the worker limit.
 };
 
 // By SchedulingGroup. Work for which a caller waits starts without a limit.
 constexpr std::array<GroupOptions, 7> kGroupOptions = {{
     {"lookup", 4, WorkQueue::kRead, {.min = 1}},
     {"control", 8, WorkQueue::kBackground, {.min = 1}},
-    {"scan", 4, WorkQueue::kScan, {.min = 1}},
+    {"scan", 4, WorkQueue::kScan, {.min = 0.25}, 100ms},
     {"repair", 4, WorkQueue::kCopy, {.min = 0.25, .initial = 0.5}},
     {"compaction", 2, WorkQueue::kBackground, {.min = 0.05, .initial = 0.5}},
     {"verification", 1, WorkQueue::kScan, {.min = 0.25}},
@@ -56,6 +57,15 @@ struct Group {
 
   double GetWorkerLimit() const { return std::max(worker_limit.value(), raised_min_worker_limit); }
 
+  // Returns the remainder of the pause before the next work. None may be running.
+  Duration UpdatePause(MonotonicTime now) {
+    const double limit = GetWorkerLimit();
+    const Seconds paused = now - std::exchange(excess_update_time, now);
+    excess_work = std::clamp<Seconds>(excess_work - paused * limit, {},
+                                      options.burst_duration + kMaxWorkPause * limit);
+    return std::chrono::duration_cast<Duration>((excess_work - options.burst_duration) / limit);
+  }
+
   const GroupOptions& options;
 
   std::deque<Task> tasks;
@@ -66,8 +76,9 @@ struct Group {
   double raised_min_worker_limit = 0;
   uint32_t running_count = 0;
   uint32_t peak_running_count = 0;  // In the current period.
-  MonotonicTime last_work_start_time;
-  Duration last_work_duration{};
+  // Work time beyond a worker limit below 1. Pauses reduce it.
+  Seconds excess_work{};
+  MonotonicTime excess_update_time;
 };
 
 class GroupScheduler final : public Scheduler {
@@ -111,6 +122,11 @@ class GroupScheduler final : public Scheduler {
     metrics_.GetMetric(kRateMetricNames.at(static_cast<size_t>(resource)))
         .Set(static_cast<int64_t>(limiter.bytes_per_second()));
     return limiter.Reserve(byte_count, clock_.GetMonotonicTime());
+  }
+
+  uint64_t GetBytesPerSecond(PacedResource resource) override {
+    const std::lock_guard lock(rate_mutex_);
+    return static_cast<uint64_t>(GetRateLimiter(resource).bytes_per_second());
   }
 
   void WaitForBytes(PacedResource resource, uint64_t byte_count) override {
@@ -221,16 +237,13 @@ class GroupScheduler final : public Scheduler {
     for (Group& group : state_.groups) {
       const double limit = group.GetWorkerLimit();
       while (!group.queued_work.empty() && group.running_count + 1 <= std::max(limit, 1.0)) {
-        const Seconds duration = group.last_work_duration;
-        const MonotonicTime due_time =
-            group.last_work_start_time + std::chrono::duration_cast<Duration>(
-                                             std::min(duration / limit, duration + kMaxWorkPause));
-        if (limit < 1 && now < due_time) {
+        if (const Duration pause = limit < 1 ? group.UpdatePause(now) : 0s; pause > 0s) {
           // The limit may rise during the pause.
-          EndPauseAt(std::min(due_time, now + WorkerLimit::kPeriod));
+          const bool may_rise = limit < group.options.worker_bounds.max;
+          EndPauseAt(now + (may_rise ? std::min(pause, WorkerLimit::kPeriod) : pause));
           break;
         }
-        StartWork(group, now);
+        StartWork(group);
       }
     }
   }
@@ -240,11 +253,10 @@ class GroupScheduler final : public Scheduler {
     pause_timer_.Start(time, [this] { StartDueWork(); });
   }
 
-  void StartWork(Group& group, MonotonicTime now) {
+  void StartWork(Group& group) {
     Work work = std::move(group.queued_work.front());
     group.queued_work.pop_front();
     group.peak_running_count = std::max(group.peak_running_count, ++group.running_count);
-    group.last_work_start_time = now;
     ComputeOnWorker(
         executor_, group.options.work_queue,
         [&clock = clock_, work = std::move(work.work)]() mutable {
@@ -254,7 +266,9 @@ class GroupScheduler final : public Scheduler {
         },
         [this, &group, on_done = std::move(work.on_done)](Duration duration) mutable {
           --group.running_count;
-          group.last_work_duration = duration;
+          const double limit = group.GetWorkerLimit();
+          group.excess_work = limit < 1 ? group.excess_work + duration * (1 - limit) : 0s;
+          group.excess_update_time = clock_.GetMonotonicTime();
           GetMetric("worker_microseconds_total", group).Add(duration / 1us);
           GetMetric("worker_limit_percent", group)
               .Set(static_cast<int64_t>(100 * group.GetWorkerLimit()));

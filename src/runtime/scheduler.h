@@ -59,7 +59,9 @@ class Scheduler {
   // Returns the time at which a background transfer of `byte_count` bytes may start. Thread-safe.
   virtual MonotonicTime ReserveBytes(PacedResource resource, uint64_t byte_count) = 0;
 
-  // Blocks the calling worker until that time.
+  virtual uint64_t GetBytesPerSecond(PacedResource resource) = 0;
+
+  // Blocks the calling worker until the time of ReserveBytes().
   virtual void WaitForBytes(PacedResource resource, uint64_t byte_count) = 0;
 
   // The worker limits and the disk's rates follow this latency. Measured on the loop, it includes

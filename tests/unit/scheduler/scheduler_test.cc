@@ -30,9 +30,9 @@ class SchedulerTest : public testing::Test {
     });
   }
 
-  void RunRepairWork() {
+  void RunEndlessWork() {
     scheduler_.RunOnWorker(
-        SchedulingGroup::kRepair,
+        worker_group_,
         [this] {
           ++running_count_;
           executor_.ChargeTime(10ms);
@@ -40,12 +40,12 @@ class SchedulerTest : public testing::Test {
         [this] {
           --running_count_;
           worker_time_ += 10ms;
-          RunRepairWork();
+          RunEndlessWork();
         });
   }
 
   // Returns the mean number of busy workers, of the 4 for which there is work.
-  double MeasureRepairWorkers(Duration idle_sync_latency, Duration busy_sync_latency) {
+  double MeasureBusyWorkers(Duration idle_sync_latency, Duration busy_sync_latency) {
     executor_.SetMaxWorkDelay(10us);
     const auto run_syncs = [&](Duration duration) {
       for (const Duration end_time = world_.now() + duration; world_.now() < end_time;) {
@@ -54,7 +54,7 @@ class SchedulerTest : public testing::Test {
       }
     };
     run_syncs(5s);
-    for (int index = 0; index < 4; ++index) RunRepairWork();
+    for (int index = 0; index < 4; ++index) RunEndlessWork();
     run_syncs(1s);
     worker_time_ = {};
     run_syncs(10s);
@@ -65,6 +65,7 @@ class SchedulerTest : public testing::Test {
   simulation::SimulatedNode& node_ = world_.AddNode("server");
   simulation::SimulatedExecutor& executor_ = node_.executor();
   Scheduler& scheduler_ = node_.runtime().scheduler;
+  SchedulingGroup worker_group_ = SchedulingGroup::kRepair;
   Duration max_foreground_delay_{};
   Duration worker_time_{};
   int running_count_ = 0;
@@ -93,16 +94,26 @@ TEST_F(SchedulerTest, SaturatedLoopLeavesAShareInShortSlices) {
 }
 
 TEST_F(SchedulerTest, WorkThatDelaysSyncsKeepsOnlyItsGuaranteedShare) {
-  EXPECT_NEAR(MeasureRepairWorkers(200us, 5ms), 0.25, 0.03);
+  EXPECT_NEAR(MeasureBusyWorkers(200us, 5ms), 0.25, 0.03);
+}
+
+TEST_F(SchedulerTest, ContinuousScansThatDelaySyncsKeepAQuarterOfAWorker) {
+  worker_group_ = SchedulingGroup::kScan;
+  EXPECT_NEAR(MeasureBusyWorkers(200us, 5ms), 0.25, 0.03);
+}
+
+TEST_F(SchedulerTest, ScrubRunsOneStepPerSecondEvenIfStepsAreSlow) {
+  worker_group_ = SchedulingGroup::kScrub;
+  EXPECT_NEAR(MeasureBusyWorkers(200us, 200us), 0.01, 0.0015);
 }
 
 TEST_F(SchedulerTest, SyncsThatAreSlowAnywayDoNotLimitWork) {
-  EXPECT_GT(MeasureRepairWorkers(20ms, 20ms), 3.9);
+  EXPECT_GT(MeasureBusyWorkers(20ms, 20ms), 3.9);
 }
 
 TEST_F(SchedulerTest, BacklogRaisesTheGuaranteedShare) {
   scheduler_.SetMinWorkerLimit(SchedulingGroup::kRepair, 2);
-  EXPECT_NEAR(MeasureRepairWorkers(200us, 5ms), 2, 0.1);
+  EXPECT_NEAR(MeasureBusyWorkers(200us, 5ms), 2, 0.1);
 }
 
 TEST_F(SchedulerTest, TasksAreCountedUntilTheyRunInOrder) {
