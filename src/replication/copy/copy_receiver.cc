@@ -1,28 +1,36 @@
 #include "replication/copy/copy_receiver.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
 #include "replication/transport/peer_transport.h"
-#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
 
 // Lets the orders of one repair round gather, so that their tablets share a stream and a sync.
 constexpr Duration kBatchingDelay = 5ms;
-// However small a tablet is, its copy costs a flush, an installation and two configuration changes.
-// So the number of tablets in a copy follows the worker limit too.
-constexpr double kTabletsPerCopyPerWorker = 32;
 // The second keeps the connection busy while the first begins or ends.
 constexpr size_t kMaxDownloadsPerSource = 2;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr uint32_t kMaxRetryDelayFactor = 25;
 // An order that has not been repeated for this many probe intervals has been withdrawn.
 constexpr int kOrderLifetimeProbeCount = 5;
+constexpr size_t kMinRunningTabletCount = 8;
+constexpr double kSaturatedLoopPercent = 85;
+constexpr double kIdlePercentPerDoubling = 7;
+
+// However small a tablet is, its copy costs the loops a flush, an installation, a catch-up and two
+// configuration changes. So the number in progress follows the idle time of the loop.
+size_t ComputeMaxRunningTabletCount(double busy_percent) {
+  const double idle_percent = std::max(kSaturatedLoopPercent - busy_percent, 0.0);
+  return static_cast<size_t>(kMinRunningTabletCount *
+                             std::exp2(idle_percent / kIdlePercentPerDoubling));
+}
 
 }  // namespace
 
@@ -149,13 +157,18 @@ std::map<ServerId, std::deque<TabletId>> CopyReceiver::ListDueTabletsBySource() 
 void CopyReceiver::StartDownloads() {
   const HostOptions& options = environment_.options;
   const uint32_t max_download_count = (options.max_concurrent_copies + 1) / 2;
-  if (active_source_ids_.size() >= max_download_count) return;
+  const size_t max_running_count =
+      ComputeMaxRunningTabletCount(environment_.runtime.executor.GetBusyPercent());
+  const auto can_start = [&] {
+    return active_source_ids_.size() < max_download_count &&
+           running_tablet_count_ <= max_running_count;
+  };
+  if (!can_start()) return;
   std::map<ServerId, std::deque<TabletId>> tablets_by_source = ListDueTabletsBySource();
-  const auto max_tablet_count = static_cast<size_t>(std::clamp<double>(
-      kTabletsPerCopyPerWorker *
-          environment_.runtime.scheduler.GetWorkerLimit(SchedulingGroup::kRepair),
-      1, options.max_tablets_per_copy));
-  while (active_source_ids_.size() < max_download_count && !tablets_by_source.empty()) {
+  const size_t max_tablet_count =
+      std::min<size_t>(std::max(max_running_count / max_download_count, kMinRunningTabletCount),
+                       options.max_tablets_per_copy);
+  while (can_start() && !tablets_by_source.empty()) {
     // Ties are broken at random, so that the receivers of one repair do not all choose one source.
     const uint64_t salt = environment_.runtime.random.GenerateUint64();
     const auto source = std::ranges::min_element(tablets_by_source, {}, [&](const auto& entry) {
@@ -196,12 +209,14 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
     tablet.set_minimum_index(minimum_index);
   }
   active_source_ids_.insert(source_id);
+  running_tablet_count_ += tablet_ids.size();
   environment_.runtime.metrics.CountEvent("copies_started_total");
   const auto copied_ids = std::make_shared<std::vector<TabletId>>(std::move(tablet_ids));
   const auto on_postponed = [this, copied_ids](const std::vector<TabletId>& postponed_ids) {
     for (const TabletId tablet_id : postponed_ids) {
       if (std::erase(*copied_ids, tablet_id) == 0) continue;
       requests_.at(tablet_id).is_running = false;
+      --running_tablet_count_;
       ScheduleStart(environment_.GetTime());
     }
   };
@@ -232,6 +247,7 @@ void CopyReceiver::ReportProgress(TabletId tablet_id, uint32_t byte_count) {
 void CopyReceiver::OnDownloaded(ServerId source_id, const std::vector<TabletId>& tablet_ids,
                                 absl::StatusOr<DownloadedCopy> copy) {
   active_source_ids_.erase(active_source_ids_.find(source_id));
+  running_tablet_count_ -= tablet_ids.size();
   if (previous_source_ids_.size() > 2 * replicas_.replicas().size()) {
     absl::erase_if(previous_source_ids_, [&](const auto& entry) {
       return replicas_.FindReplica(entry.first) == nullptr;

@@ -73,6 +73,7 @@ class CopyReceiver {
   // Replicas flush at different times, so only the same source has the same extents.
   absl::btree_map<TabletId, ServerId> previous_source_ids_;
   Timer start_timer_;
+  size_t running_tablet_count_ = 0;
   std::multiset<ServerId> active_source_ids_;  // One for each download in progress.
 };
 
