@@ -10,7 +10,11 @@
 namespace nyala::replication {
 namespace {
 
-constexpr uint64_t kMaxRoundBytes = 1 * kMiB;
+// A round is one burst on the link.
+constexpr uint64_t kRoundsPerSecond = 80;
+constexpr uint64_t kMinRoundBytes = 256 * kKiB;
+constexpr uint64_t kMaxRoundBytes = 2 * kMiB;
+constexpr Duration kReorderingInterval = 50ms;
 // A learner that stalls holds writes back for no longer than this.
 constexpr Duration kThrottleTimeout = 200ms;
 constexpr LogIndex kSampledEntryCount = 64;
@@ -41,10 +45,8 @@ void CatchUpSender::Resume(ServerId server_id) {
     });
   } else if (transport_.GetSendWindow(server_id) > 0) {
     found->second.is_busy = true;
-    environment_.runtime.executor.ScheduleTimer(found->second.next_round_time, [this, server_id] {
-      environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
-                                          [this, server_id] { StartRound(server_id); });
-    });
+    environment_.runtime.scheduler.Post(SchedulingGroup::kRepair,
+                                        [this, server_id] { StartRound(server_id); });
   }
 }
 
@@ -54,9 +56,43 @@ void CatchUpSender::Cancel(ServerId server_id) {
   Resume(server_id);
 }
 
+bool CatchUpSender::IsNeededForQuorum(ServerId server_id, TabletId tablet_id) const {
+  const HostedReplica* replica = replicas_.FindReplica(tablet_id);
+  if (replica == nullptr || !replica->group().is_leader()) return false;
+  const raft::Configuration& configuration = replica->group().GetActiveConfiguration();
+  const raft::Member* member = configuration.FindMember(server_id);
+  return member != nullptr && member->can_vote() && !configuration.HasQuorum([&](size_t index) {
+    return replica->group().IsCaughtUp(configuration.members[index].id.server_id);
+  });
+}
+
+// Moves the tablets that cannot commit without the peer to the front. Returns whether there are
+// any.
+bool CatchUpSender::PrioritizeQuorums(ServerId server_id, PeerQueue& queue) {
+  const auto is_needed = std::bind_front(&CatchUpSender::IsNeededForQuorum, this, server_id);
+  if (const MonotonicTime now = environment_.GetTime(); now >= queue.next_reordering_time) {
+    queue.next_reordering_time = now + kReorderingInterval;
+    std::ranges::stable_partition(queue.tablet_ids, is_needed);
+  }
+  return !queue.tablet_ids.empty() && is_needed(queue.tablet_ids.front());
+}
+
 void CatchUpSender::StartRound(ServerId server_id) {
-  const uint64_t budget = std::min(transport_.GetSendWindow(server_id), kMaxRoundBytes);
-  std::deque<TabletId>& tablet_ids = queues_.at(server_id).tablet_ids;
+  PeerQueue& queue = queues_.at(server_id);
+  Scheduler& scheduler = environment_.runtime.scheduler;
+  const bool is_paced = !PrioritizeQuorums(server_id, queue);
+  if (is_paced && environment_.GetTime() < queue.next_round_time) {
+    environment_.runtime.executor.ScheduleTimer(
+        std::min(queue.next_round_time, queue.next_reordering_time),
+        [this, server_id] { StartRound(server_id); });
+    return;
+  }
+  const uint64_t paced_bytes =
+      std::clamp(scheduler.GetBytesPerSecond(PacedResource::kPeerLinks) / kRoundsPerSecond,
+                 kMinRoundBytes, kMaxRoundBytes);
+  const uint64_t budget =
+      std::min(transport_.GetSendWindow(server_id), is_paced ? paced_bytes : kMaxRoundBytes);
+  std::deque<TabletId>& tablet_ids = queue.tablet_ids;
   std::vector<Batch> batches;
   std::vector<wal::RecordLocation> locations;
   uint64_t bytes = 0;
@@ -81,8 +117,7 @@ void CatchUpSender::StartRound(ServerId server_id) {
   }
 
   // Entries that are still in memory only waited for the window, and writes may wait for them.
-  queues_.at(server_id).next_round_time =
-      environment_.runtime.scheduler.ReserveBytes(PacedResource::kPeerLinks, bytes);
+  if (is_paced) queue.next_round_time = scheduler.ReserveBytes(PacedResource::kPeerLinks, bytes);
   environment_.runtime.metrics.GetMetric("entries_read_from_log_total")
       .Add(static_cast<int64_t>(locations.size()));
   log_.file_log().ReadRecords(

@@ -34,6 +34,7 @@ class CatchUpSender {
     std::deque<TabletId> tablet_ids;
     bool is_busy = false;  // A round is scheduled, or is reading.
     MonotonicTime next_round_time;
+    MonotonicTime next_reordering_time;
   };
 
   struct Batch {
@@ -43,6 +44,8 @@ class CatchUpSender {
     std::vector<raft::Entry> entries;
   };
 
+  bool IsNeededForQuorum(ServerId server_id, TabletId tablet_id) const;
+  bool PrioritizeQuorums(ServerId server_id, PeerQueue& queue);
   void StartRound(ServerId server_id);
   void AbandonRound(ServerId server_id, std::vector<Batch> batches, const absl::Status& cause);
   void ThrottleWrites(ServerId server_id, HostedReplica& replica, LogIndex sent_index);
