@@ -9,6 +9,9 @@ namespace {
 // A write that is due sooner does not justify a timer.
 constexpr Duration kMinPacingDelay = 500us;
 constexpr uint64_t kPreferredWriteBytes = 32 * kKiB;
+// A response of up to this size after an idle period is no bulk transfer, and ignores the window.
+constexpr uint64_t kMaxBurstBytes = 256 * kKiB;
+constexpr Duration kMinIdleDuration = 100ms;
 
 }  // namespace
 
@@ -17,6 +20,12 @@ void BackgroundSender::SendBuffers(std::vector<SharedBuffer> buffers) {
     queued_bytes_ += buffer.size();
     queue_.push_back(std::move(buffer));
   }
+  if (writes_in_flight_.empty() ||
+      (sent_bytes_ - received_bytes_ < kReceiptIntervalBytes &&
+       clock_.GetMonotonicTime() - writes_in_flight_.back().time >= kMinIdleDuration)) {
+    burst_end_offset_ = sent_bytes_ + kMaxBurstBytes;
+  }
+  if (sent_bytes_ + queued_bytes_ <= burst_end_offset_) WriteQueuedBytes();
   WriteDueBytes();
 }
 

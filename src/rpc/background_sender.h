@@ -52,7 +52,8 @@ class BackgroundSender {
   uint64_t queued_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
-  std::deque<Write> writes_in_flight_;
+  uint64_t burst_end_offset_ = 0;
+  std::deque<Write> writes_in_flight_;  // And the last one that has arrived.
 };
 
 }  // namespace nyala::rpc

@@ -82,6 +82,26 @@ TEST_P(BackgroundLaneTest, BulkLaneDelaysOtherCalls) {
   EXPECT_GT(MeasureTransfers(Lane::kBulk).median_call_latency, 2 * GetToleratedLatency());
 }
 
+TEST_P(BackgroundLaneTest, SmallResponseOnAnIdleConnectionTakesOneRoundTrip) {
+  server_->RegisterMethod<Message>(
+      proto::METHOD_SCAN, [](const Message& request, ServerCallPtr call) {
+        call->Respond(request, {SharedBuffer(std::string(128 * kKiB, 'a'))});
+      });
+  const auto measure_call = [&](Lane lane) {
+    world_.RunFor(200ms);
+    const Duration start_time = world_.now();
+    bool is_done = false;
+    client_->Call<Message>(
+        {.address = kAddress, .timeout = 60s, .lane = lane}, proto::METHOD_SCAN, Message(), {},
+        [&](const absl::StatusOr<Reply<Message>>& reply) { is_done = reply.ok(); });
+    EXPECT_TRUE(world_.RunUntil([&] { return is_done; }));
+    return world_.now() - start_time;
+  };
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_LT(measure_call(Lane::kBackground), measure_call(Lane::kBulk) * 1.15);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, BackgroundLaneTest,
                          testing::Values(std::tuple(800ms, 1ms), std::tuple(16ms, 1ms),
                                          std::tuple(8ms, 50us), std::tuple(80ms, 20ms)));
