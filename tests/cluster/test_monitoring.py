@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
@@ -125,6 +126,18 @@ def test_running_scan_is_listed_and_cancelled(shared_cluster, client, run_nyala,
     for scan_id, message in [("12", "no tablet server knows"), ("xyz", "hexadecimal")]:
         assert message in run_nyala("cluster", "cancel-scan", scan_id, exit_code=1).stderr
     client.drop_table(table_name)
+
+
+def test_cancellation_ends_the_requests_of_a_query(start_cluster):
+    client = start_cluster(master_count=1, tserver_count=1).connect()
+    table = client.create_table("events", SIMPLE_SCHEMA, ["id"], replication_factor=1)
+    table.insert([{"id": key, "name": f"{key}{'ab' * 500}"} for key in range(20_000)])
+    condition = " OR ".join(f"name LIKE '%a_a_{number}c%'" for number in range(200))
+    with ThreadPoolExecutor() as executor:
+        statement = f"SELECT count(*) FROM events WHERE {condition}"
+        result = executor.submit(lambda: client.sql(statement).read_all())
+        client.cancel_scan(wait_until(lambda: client.get_activity()["scans"])[0]["scan_id"])
+        assert "an operator has cancelled scan" in str(result.exception())
 
 
 def test_actions_are_logged_with_their_caller(start_cluster, tmp_path):

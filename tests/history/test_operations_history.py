@@ -99,13 +99,13 @@ def let_clients_import_history(monkeypatch):
     monkeypatch.chdir(TESTS_DIRECTORY)
 
 
-def fetch_pages(cluster, client):
+def fetch_pages(cluster, client, path="/"):
     """Returns the leader master's status page."""
     for process in cluster.list_processes():
         if process.pid is not None:
             assert "nyala_" in fetch_page(process.http_address, "/metrics")
     leader = cluster.find_process(client.get_cluster_status()["leader_master"])
-    return fetch_page(leader.http_address, "/")
+    return fetch_page(leader.http_address, path)
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
@@ -124,7 +124,7 @@ def test_routine_procedures(start_cluster, run_nyala, tmp_path, monkeypatch, use
 
     def wait_for_health():
         run_procedure("cluster", "check", "--wait", 120)
-        assert "sensor_events" in fetch_pages(cluster, client)
+        assert "sensor_events" in fetch_pages(cluster, client, "/?q=sensor")
 
     def is_balanced():
         counts = [each["replica_count"] for each in client.get_cluster_status()["tservers"]]

@@ -14,28 +14,30 @@ constexpr Duration kRemovalTimeout = 30s;
 constexpr size_t kMaxScanCount = 4096;
 constexpr size_t kMaxCancelledCount = 256;
 
+absl::Status MakeCancelledError(uint64_t scan_id) {
+  return absl::CancelledError(absl::StrFormat("an operator has cancelled scan %016x", scan_id));
+}
+
 }  // namespace
 
 Duration ScanRegistry::Scan::GetBusyTime(MonotonicTime now) const {
-  return busy_time + running_request_count * (now - update_time);
+  return busy_time + std::ssize(running_calls) * (now - update_time);
 }
 
-void ScanRegistry::Scan::AddRunningRequests(int count, MonotonicTime now) {
+void ScanRegistry::Scan::UpdateBusyTime(MonotonicTime now) {
   busy_time = GetBusyTime(now);
   update_time = now;
-  running_request_count += count;
 }
 
 bool ScanRegistry::Scan::IsIdle(MonotonicTime now, Duration timeout) const {
-  return running_request_count == 0 && now - update_time >= timeout;
+  return running_calls.empty() && now - update_time >= timeout;
 }
 
 ScanRegistry::CancellationFlag ScanRegistry::TrackRequest(rpc::ServerCall& call,
                                                           uint32_t scan_number, TableId table_id) {
   const uint64_t scan_id = uint64_t{call.caller_id()} << 32 | scan_number;
   if (std::ranges::count(cancelled_ids_, scan_id) != 0) {
-    call.RespondWithError(
-        absl::CancelledError(absl::StrFormat("an operator has cancelled scan %016x", scan_id)));
+    call.RespondWithError(MakeCancelledError(scan_id));
     return nullptr;
   }
   const MonotonicTime now = clock_.GetMonotonicTime();
@@ -46,9 +48,11 @@ ScanRegistry::CancellationFlag ScanRegistry::TrackRequest(rpc::ServerCall& call,
     scan->start_time = now;
   }
   if (table_id) scan->table_id = table_id;
-  scan->AddRunningRequests(1, now);
+  scan->UpdateBusyTime(now);
+  scan->running_calls.push_back(&call);
   call.AddCompletionCallback([scan, &clock = clock_](const rpc::CallOutcome& outcome) {
-    scan->AddRunningRequests(-1, clock.GetMonotonicTime());
+    scan->UpdateBusyTime(clock.GetMonotonicTime());
+    std::erase(scan->running_calls, &outcome.call);
     scan->byte_count += outcome.attachment_bytes;
   });
   return {scan, &scan->is_cancelled};
@@ -60,6 +64,9 @@ bool ScanRegistry::CancelScan(uint64_t scan_id) {
   const auto scan = scans_.find(scan_id);
   if (scan == scans_.end()) return false;
   scan->second->is_cancelled = true;
+  // Each answer removes its call.
+  const std::vector<rpc::ServerCall*>& calls = scan->second->running_calls;
+  while (!calls.empty()) calls.back()->RespondWithError(MakeCancelledError(scan_id));
   return true;
 }
 
@@ -77,7 +84,7 @@ void ScanRegistry::ListScans(TableId table_id, proto::GetActivityResponse& respo
     output.set_age_seconds(ToSeconds(now - scan->start_time));
     output.set_busy_seconds(ToSeconds(scan->GetBusyTime(now)));
     output.set_byte_count(scan->byte_count);
-    output.set_running_request_count(scan->running_request_count);
+    output.set_running_request_count(scan->running_calls.size());
   }
 }
 

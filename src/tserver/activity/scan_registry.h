@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "proto/activity.pb.h"
@@ -23,7 +24,7 @@ class ScanRegistry {
   // answers `call` and returns null. The flag may be read on any thread.
   CancellationFlag TrackRequest(rpc::ServerCall& call, uint32_t scan_number, TableId table_id);
 
-  // Returns whether this server has served the scan.
+  // Answers its requests in progress. Returns whether this server has served the scan.
   bool CancelScan(uint64_t scan_id);
 
   // A zero `table_id` selects all tables.
@@ -34,7 +35,7 @@ class ScanRegistry {
  private:
   struct Scan {
     Duration GetBusyTime(MonotonicTime now) const;
-    void AddRunningRequests(int count, MonotonicTime now);
+    void UpdateBusyTime(MonotonicTime now);  // Precedes each change of `running_calls`.
     bool IsIdle(MonotonicTime now, Duration timeout) const;
 
     std::string caller;
@@ -43,7 +44,7 @@ class ScanRegistry {
     MonotonicTime update_time;
     Duration busy_time{};  // Up to `update_time`.
     uint64_t byte_count = 0;
-    int running_request_count = 0;
+    std::vector<rpc::ServerCall*> running_calls;
     std::atomic<bool> is_cancelled = false;
   };
 
