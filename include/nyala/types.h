@@ -190,6 +190,9 @@ struct ScanOptions {
   std::optional<Timestamp> change_start_timestamp;
   // Lets that scan leave out the ranges that were dropped in its interval, instead of failing.
   bool skips_dropped_ranges = false;
+  // For backups of a table with a version column: returns instead the remembered deletes after
+  // this, with only their key and version. One whose key was written again may be left out.
+  std::optional<Timestamp> deletion_start_timestamp;
 
   bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }
 };

@@ -132,6 +132,7 @@ ScanOptions ImportScanOptions(const nb::dict& options) {
   ImportField(options, "timestamp", result.timestamp);
   ImportField(options, "change_start_timestamp", result.change_start_timestamp);
   ImportField(options, "skips_dropped_ranges", result.skips_dropped_ranges);
+  ImportField(options, "deletion_start_timestamp", result.deletion_start_timestamp);
   ImportField(options, "limit", result.limit);
   ImportField(options, "ordered", result.is_ordered);
   ImportField(options, "repeatable_order", result.has_repeatable_order);

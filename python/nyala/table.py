@@ -285,6 +285,19 @@ class Table(WriteOperations[WriteResult]):
         """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them."""
         return self._native.list_tablets(timeout)
 
+    def _scan_deletions(self, start_timestamp: int, end_timestamp: int) -> Scan:
+        """Gives the key and the version of the deletes that a versioned table remembers."""
+        columns = [*self.description.primary_key, str(self.description.version_column)]
+        return self._open_scan(
+            columns,
+            Query(),
+            end_timestamp,
+            LocalSteps(),
+            timeout=DEFAULT_TIMEOUT,
+            defers_read_ahead=True,
+            deletion_start_timestamp=start_timestamp,
+        )
+
     def _get_version(self, native: _native.Description | None = None) -> TableVersion:
         native = native or self._native.get_description()
         version = self._cached_version
@@ -395,6 +408,7 @@ class Table(WriteOperations[WriteResult]):
         defers_read_ahead: bool = False,
         change_start_timestamp: int | None = None,
         skips_dropped_ranges: bool = False,
+        deletion_start_timestamp: int | None = None,
     ) -> Scan:
         options = {
             "columns": columns,
@@ -402,6 +416,7 @@ class Table(WriteOperations[WriteResult]):
             "defers_read_ahead": defers_read_ahead,
             "timestamp": timestamp,
             "change_start_timestamp": change_start_timestamp,
+            "deletion_start_timestamp": deletion_start_timestamp,
             "skips_dropped_ranges": bool(skips_dropped_ranges),
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),

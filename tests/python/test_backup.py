@@ -96,6 +96,41 @@ def test_range_that_is_dropped_meanwhile_is_left_out_whole(client, archive, tabl
     assert (list_rows(restored), restored.description.ranges) == (expected, [(50, None)])
 
 
+@pytest.mark.parametrize("is_flushed", [False, True])
+def test_restored_table_still_ignores_late_writes_to_deleted_keys(
+    start_cluster, archive, is_flushed
+):
+    with start_cluster(master_count=1, tserver_count=3, memory_limit="64MiB").connect() as client:
+        table = client.create_table("versioned", SIMPLE_SCHEMA, ["id"], version_column="count")
+
+        def flush_memtables():
+            for _ in range(100 if is_flushed else 0):
+                table.upsert([{"id": 0, "name": "x" * 2**20, "count": 5}])
+
+        table.insert([{"id": key, "count": 5} for key in range(5)])
+        table.delete([{"id": 1, "count": 7}, {"id": 2, "count": 5}, {"id": 9, "count": 7}])
+        flush_memtables()
+        back_up_table(client, archive, table)
+        table.delete([{"id": 3, "count": 7}])
+        table.insert([{"id": 2, "count": 8}])
+        plan_backup(client, archive, [table.name])
+        table.delete([{"id": 4, "count": 7}])
+        flush_memtables()
+        create_backup(client, archive)
+
+        restored = restore_table(client, archive, table)
+        restored.upsert([{"id": key, "count": 6} for key in (0, 1, 2, 3, 4, 9)])
+        assert {row["id"]: row["count"] for row in list_rows(restored)} == {0: 6, 2: 8, 4: 6}
+
+
+def test_restore_of_two_tables_under_one_name_is_refused(client, archive, table):
+    other_table = create_filled_table(client, f"{table.name}_other")
+    names = plan_backup(client, archive, [table.name, other_table.name]).tables
+    create_backup(client, archive)
+    with pytest.raises(nyala.InvalidArgument, match="same name"):
+        restore_backup(client, archive, new_names=dict.fromkeys(names, "merged"))
+
+
 def test_damaged_file_publishes_no_table_and_the_restore_resumes(client, archive, table, tmp_path):
     back_up_table(client, archive, table)
     path = max(tmp_path.glob("backups/*/*.parquet"))

@@ -15,6 +15,7 @@ from nyala.client import Client
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, SnapshotExpired, Unavailable
 from nyala.files.definitions import export_definition, list_range_hash_buckets
 from nyala.files.exporting import write_parquet
+from nyala.scan import Scan
 from nyala.table import Table
 
 RESTART_ADVICE = "pass --restart to leave the unfinished backup and begin a new one"
@@ -113,8 +114,17 @@ def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBacku
         else:
             count_tokens = table.scan([], timestamp=timestamp)._create_tokens_by_tablet_id()
             result.base_number = base.number
+    deletion_tokens = {}
+    if description.version_column:
+        start_timestamp = base.timestamp if base and result.base_number else 0
+        deletions = table._scan_deletions(start_timestamp, timestamp)
+        deletion_tokens = deletions._create_tokens_by_tablet_id()
     result.planned_tablets = {
-        tablet_id: TabletPlan(scan_token=token, count_token=count_tokens.get(tablet_id))
+        tablet_id: TabletPlan(
+            scan_token=token,
+            count_token=count_tokens.get(tablet_id),
+            deletion_token=deletion_tokens.get(tablet_id),
+        )
         for tablet_id, token in scan._create_tokens_by_tablet_id().items()
     }
     return result if table.description is description else _plan_table(table, timestamp, base)
@@ -124,8 +134,17 @@ def _write_part(
     client: Client, archive: Archive, number: int, tablet_id: int, table: TableBackup
 ) -> Part:
     plan = table.planned_tablets[tablet_id]
+    part = _write_file(client.open_scan_token(plan.scan_token), archive, number, tablet_id)
+    if plan.count_token is not None:
+        part.row_count = client.open_scan_token(plan.count_token).count_rows()
+    if plan.deletion_token is not None:
+        scan = client.open_scan_token(plan.deletion_token)
+        part.deletions = _write_file(scan, archive, number, tablet_id)
+    return part
+
+
+def _write_file(scan: Scan, archive: Archive, number: int, tablet_id: int) -> Part:
     part = Part()
-    scan = client.open_scan_token(plan.scan_token)
     batches = scan.to_batches()
     if (first_batch := next(batches, None)) is not None:
         # Two processes may write one tablet, and each record must name the file that it describes.
@@ -139,8 +158,6 @@ def _write_part(
             if (stored_count := stored_file.scan_contents()) != part.row_count:
                 raise OSError(f"{part.file_name} has {stored_count} of {part.row_count} rows")
         part.sha256 = archive.compute_sha256(number, part.file_name)
-    if plan.count_token is not None:
-        part.row_count = client.open_scan_token(plan.count_token).count_rows()
     return part
 
 

@@ -26,10 +26,27 @@ class TableReader:
             table = next(each for each in tables if each.table_id == self.table.table_id)
             self._layers.append(Layer(number, table))
 
-    def list_verified_files(self, tablet_id: int) -> list[tuple[Layer, str]]:
+    def verify_files(self, tablet_id: int) -> None:
+        self._list_verified_files(tablet_id)
+        self._list_verified_files(tablet_id, of_deletions=True)
+
+    def read_deletions(self, tablet_id: int) -> Iterator[pa.Table]:
+        """A row that was written after one of these has a higher version, so any order is right."""
+        definition = self.table.definition
+        for layer, file_name in self._list_verified_files(tablet_id, of_deletions=True):
+            for rows in self._read_row_groups(layer.number, file_name):
+                yield rows.rename_columns(
+                    [*definition["primary_key"], definition["version_column"]]
+                )
+
+    def _list_verified_files(
+        self, tablet_id: int, of_deletions: bool = False
+    ) -> list[tuple[Layer, str]]:
         files = []
         for layer in self._layers:
             part = layer.table.parts.get(tablet_id)
+            if part is not None and of_deletions:
+                part = part.deletions
             if part is not None and part.file_name is not None:
                 self._archive.check_sha256(layer.number, part.file_name, part.sha256)
                 files.append((layer, part.file_name))
@@ -41,7 +58,7 @@ class TableReader:
         columns = zip(self.table.column_ids, self.table.definition["columns"], strict=True)
         names_by_id = {column_id: column["name"] for column_id, column in columns}
         changed_keys: list[pa.Table] = []
-        for layer, file_name in self.list_verified_files(tablet_id):
+        for layer, file_name in self._list_verified_files(tablet_id):
             newer_keys = pa.concat_tables(changed_keys) if changed_keys else None
             names_by_index = {
                 index: names_by_id[column_id]

@@ -16,11 +16,13 @@ class Part(Record):
     file_name: str | None = None  # None if there was nothing to store.
     sha256: str = ""
     was_dropped: bool = False  # Its range was dropped before it could be read.
+    deletions: "Part | None" = None  # The keys and versions of deleted rows.
 
 
 class TabletPlan(Record):
     scan_token: bytes
     count_token: bytes | None = None  # Set if `scan_token` gives only the changes.
+    deletion_token: bytes | None = None  # Set for a table with a version column.
 
 
 class TableBackup(Record):

@@ -14,7 +14,7 @@ from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tab
 from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup
 from nyala.client import Client
-from nyala.errors import AlreadyExists, Error, NotFound
+from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound
 from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
 from nyala.table import Table
 
@@ -29,7 +29,7 @@ def verify_backup(
     backup = _read_manifest(archive, number)
     for name, table in backup.tables.items():
         reader = TableReader(archive, backup, name)
-        map_tablets(reader.list_verified_files, list(table.parts), job_count)
+        map_tablets(reader.verify_files, list(table.parts), job_count)
     return backup
 
 
@@ -51,6 +51,8 @@ def restore_backup(
     new_names = new_names or {name: name for name in backup.tables}
     for name in new_names.keys() - backup.tables.keys():
         raise NotFound(f"backup {backup.number} has only {', '.join(backup.tables)}, not {name!r}")
+    if len(set(new_names.values())) < len(new_names):
+        raise InvalidArgument(f"two tables cannot get the same name: {dict(new_names)}")
     digest = hashlib.sha256(repr((backup.timestamp, sorted(new_names.items()))).encode())
     progress_name = f"_restore_{digest.hexdigest()[:12]}"
     staging_names = {name: f"{progress_name}_{backup.tables[name].table_id}" for name in new_names}
@@ -130,4 +132,6 @@ def _load_tablet(reader: TableReader, table: Table, progress: Table, tablet_id: 
     with table.writer() as writer:
         for rows in reader.read_rows(tablet_id):
             writer.upsert(rows)
+        for rows in reader.read_deletions(tablet_id):
+            writer.delete(rows)
     _record_progress(progress, table, str(tablet_id))

@@ -45,6 +45,9 @@ absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
     }
     spec.change_start = std::max<Timestamp>(*options.change_start_timestamp, 1);
   }
+  if (options.deletion_start_timestamp) {
+    spec.deletion_start = std::max<Timestamp>(*options.deletion_start_timestamp, 1);
+  }
   return spec.Validate(schema);
 }
 
