@@ -51,7 +51,10 @@ def count_quarantined_directories(processes):
 
 def has_synced_summary(process):
     """The first summary of a boot follows its first sync."""
-    return read_metrics(process.http_address).get("wal_syncs_total", 0) >= 3
+    try:
+        return read_metrics(process.http_address)["wal_syncs_total"] >= 3
+    except OSError:  # The process does not listen yet.
+        return False
 
 
 def test_flipped_bit_in_every_log_file_costs_nothing(start_cluster):
