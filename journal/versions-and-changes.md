@@ -41,3 +41,7 @@ simpler, but cannot be resumed on a table with a version column: a repeated dele
 of the newer row, whose repeated upsert then loses the tie.
 
 A full backup took 2.3 s (243 MB), the next one of 97 rows 0.8 s (160 KB), and the restore of both 3.8 s.
+
+A restored table first forgot its tombstones, so a late write brought a deleted row back. A backup now also
+lists each tablet's tombstones with their versions. It needs no visibility check, since any later row of the
+key has a higher version. History keeps no tombstones, so one that is overwritten during the backup can be missed.
