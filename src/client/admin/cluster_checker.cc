@@ -16,6 +16,8 @@ namespace {
 
 // The responses in flight must not saturate this client's link, or servers would seem silent.
 constexpr size_t kMaxSurveyCallCount = 48;
+constexpr int kMaxSurveyRepetitionCount = 4;
+constexpr Duration kSurveyRepetitionDelay = 200ms;
 
 class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
  public:
@@ -101,7 +103,40 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
     for (; !queue_.empty() && pending_call_count_ < kMaxSurveyCallCount; queue_.pop_front()) {
       SurveyServer(queue_.front());
     }
-    if (pending_call_count_ == 0) AssessTablets();
+    if (pending_call_count_ == 0 && !RepeatSurvey()) AssessTablets();
+  }
+
+  // Queued calls reach a tablet's servers seconds apart, so a leadership that moves in between
+  // looks like a missing leader. The servers of such tablets are asked again, while that clears
+  // some.
+  bool RepeatSurvey() {
+    if (std::cmp_less_equal(cluster_.tservers_size(), kMaxSurveyCallCount) ||
+        repetition_count_++ == kMaxSurveyRepetitionCount) {
+      return false;
+    }
+    const auto is_unhealthy = [&](const CheckedTablet& tablet) {
+      const TabletHealth health = survey_.AssessTablet(tablet.id, tablet.table->replication_factor);
+      return health.state != TabletHealth::State::kHealthy;
+    };
+    std::vector<CheckedTablet> unhealthy;
+    std::ranges::copy_if(repeated_tablets_.empty() ? tablets_ : repeated_tablets_,
+                         std::back_inserter(unhealthy), is_unhealthy);
+    if (unhealthy.empty() || unhealthy.size() == repeated_tablets_.size()) return false;
+    repeated_tablets_ = std::move(unhealthy);
+
+    absl::flat_hash_set<ServerId> server_ids;
+    for (const CheckedTablet& tablet : repeated_tablets_)
+      survey_.ForgetTablet(tablet.id, server_ids);
+    for (int index = 0; index < cluster_.tservers_size(); ++index) {
+      TabletServerStatus& tserver = health_.status.tservers[index];
+      if (tserver.is_live && server_ids.contains(ServerId(tserver.server_id))) {
+        queue_.push_back({&cluster_.tservers(index).server(), cluster_.mutable_tservers(index),
+                          &tserver, /*may_retry=*/true});
+      }
+    }
+    context_.scheduler().ScheduleTimer(context_.scheduler().ComputeDeadline(kSurveyRepetitionDelay),
+                                       [self = shared_from_this()] { self->ContinueSurvey(); });
+    return true;
   }
 
   void SurveyServer(SurveyCall call) {
@@ -117,13 +152,14 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
          .server_id = server_id},
         proto::METHOD_GET_SERVER_STATUS, request, {},
         [self = shared_from_this(), server_id, call](const auto& reply) mutable {
+          const bool is_retried = !reply.ok() && std::exchange(call.may_retry, false);
           if (reply.ok()) {
             self->survey_.AddReplicas(server_id, reply->message);
             if (call.facts != nullptr) UpdateFacts(reply->message, *call.facts);
-          } else if (std::exchange(call.may_retry, false)) {
+          } else if (is_retried) {
             self->queue_.push_back(call);
           }
-          if (call.tserver != nullptr) {
+          if (call.tserver != nullptr && !is_retried) {
             UpdateServerStatus(reply.ok() ? &reply->message : nullptr, *call.tserver);
             // A server that either this client or the leader master cannot reach is a finding.
             if (!call.tserver->is_live) call.facts->set_is_live(false);
@@ -256,6 +292,8 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   proto::GetClusterStatusResponse cluster_;
   std::vector<TableDescriptionRef> tables_;
   std::vector<CheckedTablet> tablets_;
+  std::vector<CheckedTablet> repeated_tablets_;
+  int repetition_count_ = 0;
   std::vector<Finding> findings_;
   std::set<TableId> tables_to_list_again_;
   ReplicaSurvey survey_;

@@ -20,6 +20,7 @@ void ReplicaSurvey::AddReplicas(ServerId server_id, const proto::GetServerStatus
     const auto [index, is_new] =
         tablet_indexes_.try_emplace(TabletId(replica.tablet_id()), tablets_.size());
     Tablet& tablet = is_new ? tablets_.emplace_back() : tablets_[index->second];
+    if (tablet.FindReplica(server_id) != nullptr) continue;
     tablet.replicas.push_back({server_id, replica.term(), replica.added_index(),
                                replica.applied_index(), replica.is_corrupt()});
     if (replica.is_leader() &&
@@ -27,6 +28,16 @@ void ReplicaSurvey::AddReplicas(ServerId server_id, const proto::GetServerStatus
       SetLeader(tablet, server_id, replica);
     }
   }
+}
+
+void ReplicaSurvey::ForgetTablet(TabletId tablet_id, absl::flat_hash_set<ServerId>& server_ids) {
+  const auto index = tablet_indexes_.find(tablet_id);
+  if (index == tablet_indexes_.end()) return;
+  Tablet& tablet = tablets_[index->second];
+  for (const Replica& replica : tablet.replicas) server_ids.insert(replica.server_id);
+  for (const Voter& voter : tablet.voters) server_ids.insert(voter.server_id);
+  tablet.replicas.clear();
+  tablet.leader_id = {};
 }
 
 void ReplicaSurvey::SetLeader(Tablet& tablet, ServerId server_id,

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/container/inlined_vector.h"
 #include "base/ids.h"
 #include "proto/replication.pb.h"
@@ -29,6 +30,10 @@ class ReplicaSurvey {
  public:
   void AddServer(ServerId server_id, std::string address);
   void AddReplicas(ServerId server_id, const proto::GetServerStatusResponse& status);
+
+  // AddReplicas() keeps the first state of each replica, until this call. Adds the tablet's servers
+  // to `server_ids`.
+  void ForgetTablet(TabletId tablet_id, absl::flat_hash_set<ServerId>& server_ids);
 
   std::string GetAddress(ServerId server_id) const;
 
