@@ -39,6 +39,8 @@ void ReplicaLoad::CountTablet(TabletId tablet_id, TableId table_id,
   for (const Member& member : configuration.members) {
     ServerLoad& load = servers_[member.id.server_id];
     load.member_count += delta;
+    load.replica_hash_sum +=
+        static_cast<uint64_t>(delta) * HashReplica(tablet_id, member.id.added_index);
     if (delta > 0) {
       load.tablet_ids.push_back(tablet_id);
     } else {

@@ -1,9 +1,11 @@
 // Per-server counts that are derived from the catalog's configurations and updated with them.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "base/checksum.h"
 #include "master/catalog/configuration.h"
 
 namespace nyala::master {
@@ -14,7 +16,14 @@ struct ReplicaCounts {
   int32_t first_member_count = 0;  // Tablets in whose election order the server is first.
 };
 
+// Sums of these compare sets of replicas.
+inline uint64_t HashReplica(TabletId tablet_id, LogIndex added_index) {
+  const std::array<uint64_t, 2> values = {tablet_id.value(), added_index};
+  return ComputeChecksum({reinterpret_cast<const char*>(values.data()), sizeof(values)});
+}
+
 struct ServerLoad {
+  uint64_t replica_hash_sum = 0;  // Of the current memberships.
   ReplicaCounts counts;
   int32_t member_count = 0;    // Current memberships, in any role.
   int32_t incoming_count = 0;  // Learners.

@@ -9,6 +9,17 @@
 #include "replication/replica_report.h"
 
 namespace nyala::master {
+namespace {
+
+uint64_t SumReplicaHashes(const ServerView& server) {
+  uint64_t sum = 0;
+  for (const auto& [tablet_id, added_index] : server.inventory) {
+    sum += HashReplica(tablet_id, added_index);
+  }
+  return sum;
+}
+
+}  // namespace
 
 const char* DescribeServerState(ServerState state) {
   switch (state) {
@@ -60,14 +71,32 @@ bool ClusterView::ApplyHeartbeat(const proto::HeartbeatRequest& request) {
     server.inventory.erase(TabletId(tablet_id));
     server.unlisted_ids.erase(TabletId(tablet_id));
   }
+  return ApplyReport(server, request.replica_report());
+}
+
+// A lookup in the catalog costs several cache misses. New followers without a configuration are
+// most of a large report, and need none: one later check covers them all.
+bool ClusterView::ApplyReport(ServerView& server, std::string_view report) {
+  constexpr size_t kMinLargeReportSize = 64;
   constexpr size_t kPrefetchDistance = 8;
-  replication::ReplicaReportReader reader(request.replica_report());
+  replication::ReplicaReportReader reader(report);
+  const std::vector<TabletId>& tablet_ids = reader.tablet_ids();
+  const bool is_large = tablet_ids.size() >= kMinLargeReportSize;
+  const size_t old_inventory_size = server.inventory.size();
   for (size_t index = kPrefetchDistance; const auto* status = reader.ReadStatus(); ++index) {
-    if (index < reader.tablet_ids().size()) {
-      catalog_.tablets().Prefetch(reader.tablet_ids()[index]);
-      leaders_.Prefetch(reader.tablet_ids()[index]);
+    if (is_large && !status->is_leader() && status->committed_configuration().index() == 0 &&
+        server.inventory.try_emplace(TabletId(status->tablet_id()), status->added_index()).second) {
+      continue;
+    }
+    if (index < tablet_ids.size()) {
+      catalog_.tablets().Prefetch(tablet_ids[index]);
+      leaders_.Prefetch(tablet_ids[index]);
     }
     ApplyReplicaStatus(server, *status);
+  }
+  if (is_large && server.inventory.size() > old_inventory_size) {
+    server.needs_inventory_check = true;
+    changes_.inventory_server_ids.insert(server.id);
   }
   return reader.ok();
 }
@@ -142,8 +171,8 @@ ServerState ClusterView::ComputeState(const ServerView& server) const {
       return ServerState::kLive;
     return server.state == ServerState::kUnknown ? ServerState::kUnknown : ServerState::kSilent;
   }
-  return silence < GetHeartbeatInterval() + options_.repair_delay ? ServerState::kSilent
-                                                                  : ServerState::kDead;
+  return silence < options_.heartbeat_interval + options_.repair_delay ? ServerState::kSilent
+                                                                       : ServerState::kDead;
 }
 
 void ClusterView::UpdateState(ServerView& server) {
@@ -259,7 +288,8 @@ bool ClusterView::IsListedReplica(ServerId server_id, TabletId tablet_id,
 
 void ClusterView::UpdateUnlistedReplicas(ServerId server_id) {
   ServerView& server = *server_index_.at(server_id);
-  if (std::exchange(server.needs_inventory_check, false)) {
+  if (std::exchange(server.needs_inventory_check, false) &&
+      SumReplicaHashes(server) != catalog_.load().GetServerLoad(server_id).replica_hash_sum) {
     for (const auto& [tablet_id, added_index] : server.inventory) {
       if (!IsListedReplica(server_id, tablet_id, added_index))
         server.unlisted_ids.insert(tablet_id);

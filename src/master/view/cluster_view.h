@@ -60,7 +60,7 @@ struct ServerView {
   absl::btree_map<TabletId, LogIndex> inventory;  // The added index of each replica.
   // Includes every replica of `inventory` that the catalog does not list as a member.
   absl::btree_set<TabletId> unlisted_ids;
-  bool needs_inventory_check = false;  // A restored catalog may have made that set incomplete.
+  bool needs_inventory_check = false;  // That set may be incomplete.
   uint32_t leader_count = 0;
   uint64_t directory_counter = 0;
   bool has_moved = false;  // Other servers may know an earlier address.
@@ -111,15 +111,17 @@ class ClusterView final : public CatalogObserver {
   // Updates the servers' states. An `elapsed` time of many ticks counts as a pause.
   void AdvanceTime(Duration elapsed);
 
-  // Heartbeats become rarer with each thousand servers, which bounds what they cost an idle master.
+  // Limits the regular heartbeats to about 1,000 a second, and so an idle master's CPU time.
   int GetHeartbeatIntervalFactor() const {
-    return std::max(1, static_cast<int>((servers_.size() + 500) / 1000));
+    const Duration interval = options_.heartbeat_interval;
+    return std::max(1, static_cast<int>((std::ssize(servers_) * 1ms + interval / 2) / interval));
   }
   Duration GetHeartbeatInterval() const {
     return GetHeartbeatIntervalFactor() * options_.heartbeat_interval;
   }
+  // Outlasts one failed heartbeat.
   Duration GetLivenessTimeout() const {
-    return GetHeartbeatIntervalFactor() * options_.liveness_timeout;
+    return options_.liveness_timeout + 2 * (GetHeartbeatInterval() - options_.heartbeat_interval);
   }
 
   // Returns false if the heartbeat is outdated or malformed, or if its boot has not started a full
@@ -202,6 +204,7 @@ class ClusterView final : public CatalogObserver {
   void UncountPendingChange(TabletId tablet_id);
   ServerState ComputeState(const ServerView& server) const;
   void UpdateState(ServerView& server);
+  bool ApplyReport(ServerView& server, std::string_view report);
   void ApplyReplicaStatus(ServerView& server, const proto::ReplicaStatus& status);
   void ClearInventory(ServerView& server);
   void ClearLeader(ServerView& server, TabletId tablet_id);
