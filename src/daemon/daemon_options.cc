@@ -18,6 +18,7 @@
 #include "base/check.h"
 #include "base/host_name.h"
 #include "base/release.h"
+#include "replication/scaled_timeouts.h"
 #include "runtime/posix/address.h"
 
 namespace nyala::daemon {
@@ -253,6 +254,7 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
                      kMinLivenessDuration / 1ms, "ms"));
   }
   host.down_timeout = std::max(host.down_timeout, 3 * host.heartbeat_interval);
+  replication::ScaleGroupTimeouts(host);
   host.max_suspicion_timeout =
       std::max({host.max_suspicion_timeout, 2 * host.down_timeout, 2 * host.suspicion_timeout});
   return options;

@@ -14,6 +14,7 @@
 #include "master/status/status_service.h"
 #include "master/view/heartbeat_service.h"
 #include "master/view/server_state_logger.h"
+#include "replication/scaled_timeouts.h"
 
 namespace nyala::master {
 namespace {
@@ -238,7 +239,8 @@ absl::StatusOr<std::unique_ptr<Master>> Master::Start(const Runtime& runtime,
   if (options.host.advertised_address.empty()) {
     options.host.advertised_address = rpc_server->GetAddress();
   }
-  std::unique_ptr<rpc::RpcClient> rpc_client = rpc::RpcClient::Create(runtime);
+  std::unique_ptr<rpc::RpcClient> rpc_client =
+      rpc::RpcClient::Create(runtime, replication::MakeRpcClientOptions(options.host));
   NYALA_ASSIGN_OR_RETURN(std::unique_ptr<replication::Host> host,
                          replication::Host::Open(runtime, options.host, *rpc_server, *rpc_client));
   auto master = std::make_unique<MasterServer>(runtime, std::move(options), std::move(rpc_server),

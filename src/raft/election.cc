@@ -50,10 +50,10 @@ void Group::ScheduleRankedElection(Duration stagger, ServerId lost_leader_id) {
 }
 
 void Group::ScheduleFirstElection(Duration delay) {
-  constexpr Duration kStagger = 1s;
+  const Duration stagger = 4 * environment_.GetOptions().startup_stagger;
   if (term()) return;
   const auto rank = static_cast<int>(GetPosition(self_.server_id));
-  deadline_ = environment_.GetTime() + delay + rank * kStagger;
+  deadline_ = environment_.GetTime() + delay + rank * stagger;
 }
 
 void Group::ScheduleElectionRetry() {

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
+#include "replication/scaled_timeouts.h"
 #include "tserver/activity/replica_totals.h"
 #include "tserver/admin_service.h"
 #include "tserver/checksum_service.h"
@@ -30,7 +31,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   TabletServerImpl(const Runtime& runtime, TabletServerOptions options,
                    std::unique_ptr<rpc::RpcServer> rpc_server)
       : rpc_server_(std::move(rpc_server)),
-        rpc_client_(rpc::RpcClient::Create(runtime, options.rpc_client)),
+        rpc_client_(
+            rpc::RpcClient::Create(runtime, replication::MakeRpcClientOptions(options.host))),
         context_(runtime, std::move(options)),
         write_service_(context_, *rpc_server_),
         maintenance_timer_(runtime.executor) {}

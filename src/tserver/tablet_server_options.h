@@ -19,7 +19,6 @@ struct TabletServerOptions {
   replication::HostOptions host;
   storage::StorageOptions storage;   // Its budgets are lowered likewise.
   rpc::RpcServerOptions rpc_server;  // Likewise.
-  rpc::RpcClientOptions rpc_client;
   std::string listen_address;
   std::vector<std::string> master_addresses;
   std::string location;  // The failure domain.

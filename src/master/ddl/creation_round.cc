@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the bytes that queue in front of the heartbeats between the masters.
 constexpr size_t kMaxOpenCallCount = 256;
+// Elections start after this time even if the second request is lost.
+constexpr Duration kMaxElectionDelay = 60s;
 
 }  // namespace
 
@@ -116,7 +118,7 @@ void CreationRound::SendCreation(const proto::TableInfo& target, Recipient& reci
   request.set_schema(target.schema());
   request.set_partition_schema(target.partition_schema());
   request.set_history_retention_ms(target.history_retention_ms());
-  request.set_election_delay_ms(static_cast<uint32_t>(2 * context_.options.rpc_timeout / 1ms));
+  request.set_election_delay_ms(static_cast<uint32_t>(kMaxElectionDelay / 1ms));
   ++open_call_count_;
   context_.CallTabletServer<proto::CreateReplicasResponse>(
       recipient.server_id, proto::METHOD_CREATE_REPLICAS, request,

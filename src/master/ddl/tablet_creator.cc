@@ -8,6 +8,9 @@ namespace nyala::master {
 namespace {
 
 constexpr size_t kMaxProposalCount = 16;
+// Reading the reports of more servers takes longer.
+constexpr int kServersPerRetryInterval = 1000;
+constexpr size_t kMinProgressLeaderCount = 1000;
 
 }  // namespace
 
@@ -87,16 +90,30 @@ void TabletCreator::ProposePlacements() {
   unplaced_slots_.erase(unplaced_slots_.begin(), end);
 }
 
+// Another round would only add load while the elections of this one still make progress.
+bool TabletCreator::IsRoundOverdue() {
+  const ClusterView& view = context_.view;
+  const Duration period = context_.options.command_retry_interval *
+                          (1 + std::ssize(view.servers()) / kServersPerRetryInterval);
+  if (!review_.is_overdue &&
+      view.running_time() >= std::max(*round_->end_time(), review_.check_time) + period) {
+    size_t leader_count = 0;
+    for (const auto& [server_id, server] : view.servers()) leader_count += server.leader_count;
+    review_.is_overdue = leader_count <= review_.leader_count + kMinProgressLeaderCount;
+    review_.leader_count = leader_count;
+    review_.check_time = view.running_time();
+  }
+  return review_.is_overdue;
+}
+
 // Waits at an incomplete tablet until the round is overdue, and then leaves it to the next one.
 void TabletCreator::ReviewRound(const Table& table) {
   const ClusterView& view = context_.view;
-  const bool is_overdue =
-      view.running_time() - *round_->end_time() >=
-      view.GetHeartbeatIntervalFactor() * context_.options.command_retry_interval;
+  const bool is_overdue = IsRoundOverdue();
   const std::vector<Slot>& slots = round_->slots();
-  for (size_t count = 0; reviewed_slot_count_ < slots.size(); ++reviewed_slot_count_) {
+  for (size_t count = 0; review_.slot_count < slots.size(); ++review_.slot_count) {
     if (count++ == context_.options.batch_tablet_count) return context_.request_step();
-    const Slot slot = slots[reviewed_slot_count_];
+    const Slot slot = slots[review_.slot_count];
     const TabletId tablet_id = GetSlotTablet(table, slot);
     bool are_members_live = true;
     bool are_replicas_durable = true;
@@ -114,7 +131,7 @@ void TabletCreator::ReviewRound(const Table& table) {
     }
   }
   round_.reset();
-  reviewed_slot_count_ = 0;
+  review_ = {};
 }
 
 }  // namespace nyala::master

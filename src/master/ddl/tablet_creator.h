@@ -28,9 +28,17 @@ class TabletCreator final : public StageTask {
     std::vector<Slot> slots;
   };
 
+  struct Review {
+    size_t slot_count = 0;  // That have been reviewed.
+    Duration check_time{};
+    size_t leader_count = 0;  // Of the whole cluster at `check_time`.
+    bool is_overdue = false;
+  };
+
   // Returns whether more placements will be committed soon.
   bool PlaceNextBatch(const Table& table, size_t max_count);
   void ProposePlacements();
+  bool IsRoundOverdue();
   void ReviewRound(const Table& table);
 
   MasterContext& context_;
@@ -42,7 +50,7 @@ class TabletCreator final : public StageTask {
   std::deque<Proposal> proposals_;
   std::deque<Slot> placed_slots_;  // Committed, and waiting for a round.
   std::optional<CreationRound> round_;
-  size_t reviewed_slot_count_ = 0;  // Of `round_`.
+  Review review_;  // Of `round_`.
 };
 
 }  // namespace nyala::master

@@ -382,8 +382,13 @@ Duration HostedReplica::ScaleElectionTimeout(Duration mean) {
       round_trip_time = peer_time;
     }
   }
-  return environment_.runtime.random.AddJitter(mean) + 5 * dependencies_.log.GetPeakSyncLatency() +
-         3 * round_trip_time;
+  const Duration timeout = environment_.runtime.random.AddJitter(mean) +
+                           5 * dependencies_.log.GetPeakSyncLatency() + 3 * round_trip_time;
+  // The timeouts of all groups end on one grid, so that their retries share wake-ups and frames.
+  // Each server has its own phase, so that candidates still differ.
+  const Duration step = std::max<Duration>(mean / 2, 1ns);
+  const Duration phase(group_.self().server_id.value() % step.count());
+  return timeout + step - (GetTime().time_since_epoch() + timeout + phase) % step;
 }
 
 bool HostedReplica::IsReachable(ServerId server_id) const {

@@ -87,6 +87,39 @@ TEST_F(ScaleTest, PowerLossOfEverythingCostsOneFullReportPerServerAndMaster) {
   EXPECT_EQ(cluster_.SumMetric("master_full_reports_total") - report_count, 3 * kServerCount);
 }
 
+// Hundreds of servers share the packet rate of one machine, and use `--heartbeat-interval 1s`.
+class PackedScaleTest : public ScaleTest {
+ protected:
+  PackedScaleTest()
+      : ScaleTest({.heartbeat_interval = 2s, .repair_delay = 10s, .liveness_timeout = 8s},
+                  {.host = {.heartbeat_interval = 1s,
+                            .suspicion_timeout = 200ms,
+                            .max_suspicion_timeout = 6s,
+                            .down_timeout = 3s},
+                   .master_heartbeat_interval = 2s}) {}
+};
+
+TEST_F(PackedScaleTest, RepairConvergesOnLinksOfFiveHundredPacketsPerSecond) {
+  CreateTable();
+  capacity_.link.per_operation = 2ms;
+  ApplyServerCapacity();
+  cluster_.tservers[0].node.Crash(CrashKind::kPowerLoss);
+  cluster_.world.RunFor(12s);
+  EXPECT_TRUE(cluster_.PollUntil([&] { return HasHealthyStatus(); }, 20s));
+  const int64_t lost_replica_count = 3 * kTabletCount / kServerCount;
+  EXPECT_LE(cluster_.SumMetric("master_requested_repairs_total"), lost_replica_count * 11 / 10);
+}
+
+TEST_F(ScaleTest, FullReportLeadsToTheDeletionOfDroppedReplicas) {
+  CreateTable();
+  TestServer& server = cluster_.tservers[0];
+  server.node.Crash(CrashKind::kKill);
+  ASSERT_EQ(cluster_.DropTable("events"), absl::OkStatus());
+  server.node.Start();
+  EXPECT_FALSE(server.GetHost().ListTablets().empty());
+  EXPECT_TRUE(cluster_.PollUntil([&] { return server.GetHost().ListTablets().empty(); }, 10s));
+}
+
 TEST(DirectoryTest, ServerOfALargeClusterLearnsASampleOfAddressesAndThoseThatMoved) {
   constexpr int64_t kServerCount = 200;
   TestCluster cluster(kServerCount);
