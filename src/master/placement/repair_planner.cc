@@ -7,10 +7,10 @@ namespace {
 
 // Commands whose effect the catalog does not show yet. Each new Placer counts all of them.
 constexpr size_t kMaxPendingCount = 1024;
-// From this many servers on, that limit and the initial repair window are larger by the factor, so
-// that they hold the replicas of a machine with a dozen servers.
+// From this many servers on, that limit and the initial repair window are larger by the factor. No
+// window grows beyond that: the network can saturate long before a command is lost.
 constexpr size_t kMinLargeClusterSize = 500;
-constexpr size_t kLargeClusterFactor = 8;
+constexpr size_t kLargeClusterFactor = 4;
 // The smallest repair window, as a divisor of the initial one.
 constexpr size_t kMinWindowDivisor = 8;
 
@@ -246,7 +246,10 @@ void RepairPlanner::RecordDiagnosis(TabletId tablet_id, const Diagnosis& diagnos
   if (const auto entry = problems_.find(tablet_id); entry != problems_.end()) {
     CountProblem(tablet_id, entry->second, -1);
     if (!diagnosis.condition) {
-      if (entry->second.last_target_id && !repair_queue_.empty()) ++repair_window_;
+      if (entry->second.last_target_id && !repair_queue_.empty() &&
+          repair_window_ < kLargeClusterFactor * options_.initial_repair_window) {
+        ++repair_window_;
+      }
       problems_.erase(entry);
     }
   }

@@ -133,7 +133,12 @@ void HealthMonitor::OnReportReceived(ServerId sender_id, const proto::HealthRepo
 Duration HealthMonitor::GetAddressProbeTimeout(ServerId server_id) {
   const Duration round_trip =
       2 * peers_[server_id].base_round_trip.value_or(0s) + round_trips_.GetPeakDelay(server_id);
-  return kMinAddressProbeTimeout + kAddressProbeRoundTripCount * round_trip;
+  // A master is slow to accept while it works through reports, and its successor would be too.
+  const HostOptions& options = environment_.options;
+  const Duration min_timeout =
+      options.is_master ? options.max_suspicion_timeout
+                        : std::max(kMinAddressProbeTimeout, 3 * options.suspicion_timeout);
+  return min_timeout + kAddressProbeRoundTripCount * round_trip;
 }
 
 void HealthMonitor::ProbeAddress(ServerId server_id) {
