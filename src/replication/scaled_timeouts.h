@@ -24,10 +24,10 @@ inline void ScaleGroupTimeouts(HostOptions& host) {
   raft::GroupOptions& group = host.group;
   for (Duration* timeout :
        {&group.election_stagger, &group.startup_stagger, &group.election_timeout,
-        &group.max_election_timeout, &group.leader_tick_interval, &group.probe_interval,
-        &group.learner_timeout}) {
+        &group.leader_tick_interval, &group.probe_interval, &group.learner_timeout}) {
     *timeout *= factor;
   }
+  group.max_election_timeout = std::max(group.max_election_timeout, 4 * group.election_timeout);
 }
 
 }  // namespace nyala::replication

@@ -4,6 +4,7 @@
 #include <deque>
 #include <limits>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
@@ -184,31 +185,42 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
   }
 
   void RequestPages() {
-    BulkPages pages;
-    Server* previous_leader = nullptr;
+    std::vector<PageRequest> first_pages;
     while (const std::optional<PageRequest> request = buffer_->TakeRequest()) {
-      Server* leader = bulk_guard_ && !tablets_.contains(request->tablet_index)
-                           ? plan_.tablets.FindHealthyLeader(GetPlanIndex(*request))
-                           : nullptr;
-      if (leader == nullptr) {
+      if (bulk_guard_ && !tablets_.contains(request->tablet_index)) {
+        first_pages.push_back(*request);
+      } else {
         queued_requests_.push_back(*request);
-        continue;
       }
-      if (previous_leader != nullptr &&
-          (leader != previous_leader ||
-           pages.size() == services_.context.options().request_tablet_count)) {
-        SendBulkRequest(*previous_leader, std::exchange(pages, {}));
-      }
-      previous_leader = leader;
-      pages.push_back(request);
     }
-    if (previous_leader != nullptr) SendBulkRequest(*previous_leader, std::move(pages));
+    if (!first_pages.empty()) RequestFirstPages(first_pages);
     for (size_t room = plan_.tablets.GetWindowRoom(open_page_count_);
          room > 0 && !queued_requests_.empty(); --room) {
       ++open_page_count_;
       RequestPage(queued_requests_.front());
       queued_requests_.pop_front();
     }
+  }
+
+  void RequestFirstPages(const std::vector<PageRequest>& requests) {
+    std::vector<Server*> leaders(requests.size());  // A loop of its own overlaps the cache misses.
+    std::ranges::transform(requests, leaders.begin(), [&](const PageRequest& request) {
+      return plan_.tablets.FindHealthyLeader(GetPlanIndex(request));
+    });
+    absl::btree_map<ServerId, std::pair<Server*, BulkPages>> groups;
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (leaders[index] == nullptr) {
+        queued_requests_.push_back(requests[index]);
+        continue;
+      }
+      auto& [leader, pages] = groups[leaders[index]->id];
+      leader = leaders[index];
+      if (pages.size() == services_.context.options().request_tablet_count) {
+        SendBulkRequest(*leader, std::exchange(pages, {}));
+      }
+      pages.emplace_back(requests[index]);
+    }
+    for (auto& [leader_id, group] : groups) SendBulkRequest(*group.first, std::move(group.second));
   }
 
   void SendBulkRequest(Server& leader, BulkPages pages) {
