@@ -16,6 +16,7 @@ constexpr Duration kMemoryCheckInterval = 10ms;
 constexpr Duration kCompactionBatchingDelay = 100ms;
 // At `max_live_segment_count`. It is about the write amplification of a large tablet.
 constexpr uint64_t kCompactedBytesPerFlushedByte = 4;
+constexpr int kSpaceChecksPerMaintenance = 10;
 
 }  // namespace
 
@@ -54,8 +55,7 @@ StoreScheduler::StoreScheduler(const Runtime& runtime, const StorageOptions& opt
   resources_->report_corruption = [this](uint64_t store_id, const absl::Status& cause) {
     runtime_.executor.Post([this, store_id, cause] { ReportCorruption(store_id, cause); });
   };
-  maintenance_timer_.Start(runtime.clock.GetMonotonicTime() + options.maintenance_interval,
-                           [this] { PerformMaintenance(); });
+  ScheduleMaintenance(kSpaceChecksPerMaintenance);
 }
 
 absl::StatusOr<std::unique_ptr<TabletStore>> StoreScheduler::OpenTabletStore(
@@ -308,9 +308,18 @@ void StoreScheduler::PerformMaintenance() {
   set_gauge("storage_segments", total.segment_count);
   set_gauge("storage_memtable_bytes", GetMemtableBytes());
   set_gauge("storage_cache_bytes", caches.metadata.GetUsedBytes() + caches.pages.GetUsedBytes());
-  const Duration interval =
-      options().maintenance_interval / (extent_store_.GetSpaceBudget().is_low ? 10 : 1);
-  maintenance_timer_.Start(now + interval, [this] { PerformMaintenance(); });
+  ScheduleMaintenance(kSpaceChecksPerMaintenance);
+}
+
+// Writes may wait for the space that the maintenance frees, so low space ends the interval early.
+void StoreScheduler::ScheduleMaintenance(int remaining_check_count) {
+  const Duration delay = options().maintenance_interval / kSpaceChecksPerMaintenance;
+  maintenance_timer_.Start(
+      runtime_.clock.GetMonotonicTime() + delay, [this, remaining_check_count] {
+        if (remaining_check_count == 1 || extent_store_.GetSpaceBudget().is_low)
+          return PerformMaintenance();
+        ScheduleMaintenance(remaining_check_count - 1);
+      });
 }
 
 }  // namespace nyala::storage

@@ -82,6 +82,7 @@ class StoreScheduler final : public StorageEngine {
   void RunCompactionStep(std::unique_ptr<CompactionJob> job);
   void CompleteCompaction(const CompactionJob& job, const absl::Status& write_status);
 
+  void ScheduleMaintenance(int remaining_check_count);
   void PerformMaintenance();
 
   const Runtime runtime_;
