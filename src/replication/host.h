@@ -121,9 +121,10 @@ class Host {
   // witness. A rollback that only such witnesses could expose then goes unnoticed.
   virtual void DeclareServerLost(ServerId server_id) = 0;
 
-  // These servers may all be stopped for good at once. They are replaced as witnesses, and count as
-  // lost while they do not answer.
-  virtual void SetDrainingServers(std::vector<ServerId> server_ids) = 0;
+  // These servers may all be stopped for good at once. They are replaced as witnesses, and those
+  // without replicas, in `drained_ids`, count as lost while they do not answer.
+  virtual void SetDrainingServers(std::vector<ServerId> server_ids,
+                                  std::vector<ServerId> drained_ids) = 0;
 
   // Makes CheckBootHistory() and every handshake refuse `server_id` for good, so that it rejoins as
   // a new server if it returns.

@@ -132,7 +132,7 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
         removed_addresses_.insert(servers_.extract(server_id).mapped().address());
         // The witnesses of its log position may all be replaced in time. A copy of its disk could
         // then rejoin unnoticed, take new replicas, and be found out at any later moment.
-        lost_server_ids_.insert(server_id);
+        if (lost_server_ids_.insert(server_id).second) replaced_server_ids_.insert(server_id);
         observer_->OnServerRecordChanged(server_id);
       }
       break;

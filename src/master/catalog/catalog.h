@@ -94,6 +94,9 @@ class Catalog {
   const ReplicaLoad& load() const { return load_; }
   const absl::btree_set<TableId>& changing_table_ids() const { return changing_table_ids_; }
   const absl::btree_set<ServerId>& lost_server_ids() const { return lost_server_ids_; }
+  bool WasDeclaredLostByOperator(ServerId server_id) const {
+    return lost_server_ids_.contains(server_id) && !replaced_server_ids_.contains(server_id);
+  }
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
@@ -151,6 +154,7 @@ class Catalog {
   TabletMap<Tablet> tablets_;
   std::map<ServerId, proto::ServerRecord> servers_;
   absl::btree_set<ServerId> lost_server_ids_;
+  absl::btree_set<ServerId> replaced_server_ids_;  // See CatalogSnapshot.
   absl::btree_set<std::string> removed_addresses_;
   std::map<TabletId, ServerId> survivor_ids_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;

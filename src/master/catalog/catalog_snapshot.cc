@@ -69,6 +69,8 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
 
   for (const ServerId server_id : lost_server_ids_) {
     snapshot.mutable_losses()->add_server_ids(server_id.value());
+    if (replaced_server_ids_.contains(server_id))
+      snapshot.add_replaced_server_ids(server_id.value());
   }
   for (const std::string& address : removed_addresses_) {
     snapshot.mutable_losses()->add_removed_addresses(address);
@@ -113,6 +115,8 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
                                             snapshot.unknown_tablet_id_bounds().end());
   restored.retired_master_ids_.assign(snapshot.retired_master_ids().begin(),
                                       snapshot.retired_master_ids().end());
+  for (const uint64_t id : snapshot.replaced_server_ids())
+    restored.replaced_server_ids_.emplace(id);
   for (const proto::ServerRecord& record : snapshot.servers()) {
     restored.servers_[ServerId(record.server_id())] = record;
   }

@@ -28,8 +28,9 @@ proto::CheckQuarantineResponse ReviewQuarantine(const Catalog& catalog, ClusterI
       return tablet == nullptr ? catalog.IsTabletDropped(tablet_id)
                                : IsExcludedNormally(replica, server_id, tablet->configuration);
     };
-    // The member count covers the replicas whose checkpoint is unreadable.
+    // Damage may have destroyed every log record of a replica, and left its extents.
     if (ClusterId(directory.cluster_id()) == cluster_id &&
+        !catalog.WasDeclaredLostByOperator(server_id) &&
         catalog.load().GetServerLoad(server_id).member_count == 0 &&
         std::ranges::all_of(directory.replicas(), is_superseded)) {
       response.add_superseded_names(directory.name());

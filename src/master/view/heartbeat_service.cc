@@ -120,7 +120,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   for (const uint64_t id : context_.catalog.retired_master_ids())
     response.add_retired_master_ids(id);
   context_.host.SetServerAddress(server_id, request.server().address());
-  AddLeavingServers(response);
+  AddLeavingServers(request.directory_version(), response);
   replication::HybridClock& clock = context_.host.GetHybridClock();
   clock.ObserveTimestamp(request.timestamp());
   response.set_timestamp(clock.GetLatestTimestamp());
@@ -177,23 +177,32 @@ void HeartbeatService::AddSuspectServers(proto::HeartbeatResponse& response) {
 
 void HeartbeatService::UpdateLeavingServers() {
   draining_server_ids_.clear();
+  drained_server_ids_.clear();
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (server.mode == proto::SERVER_MODE_DRAINING) draining_server_ids_.push_back(server_id);
+    if (server.mode != proto::SERVER_MODE_DRAINING) continue;
+    draining_server_ids_.push_back(server_id);
+    if (context_.catalog.load().GetServerLoad(server_id).member_count == 0) {
+      drained_server_ids_.push_back(server_id);
+    }
   }
-  context_.host.SetDrainingServers(draining_server_ids_);
-  for (const ServerId id : context_.catalog.lost_server_ids()) context_.host.DeclareServerLost(id);
+  context_.host.SetDrainingServers(draining_server_ids_, drained_server_ids_);
+  const auto& lost_ids = context_.catalog.lost_server_ids();
+  if (std::exchange(declared_lost_count_, lost_ids.size()) == lost_ids.size()) return;
+  for (const ServerId id : lost_ids) context_.host.DeclareServerLost(id);
 }
 
-void HeartbeatService::AddLeavingServers(proto::HeartbeatResponse& response) const {
-  for (const ServerId id : context_.catalog.lost_server_ids()) {
-    response.add_lost_server_ids(id.value());
-  }
+void HeartbeatService::AddLeavingServers(const proto::DirectoryVersion& known_version,
+                                         proto::HeartbeatResponse& response) const {
   for (const ServerId id : draining_server_ids_) response.add_draining_server_ids(id.value());
+  for (const ServerId id : drained_server_ids_) response.add_drained_server_ids(id.value());
+  const auto& lost_ids = context_.catalog.lost_server_ids();
+  response.mutable_directory_version()->set_lost_server_count(lost_ids.size());
+  if (known_version.master_boot_id() != context_.host.GetBootId().value() ||
+      known_version.lost_server_count() != lost_ids.size()) {
+    for (const ServerId id : lost_ids) response.add_lost_server_ids(id.value());
+  }
 }
 
-// A server learns the addresses that it needs from commands and logs. So a large cluster sends it
-// only those that have moved, those of its peers, and a sample from which it recruits witnesses.
-// Each server has its own sample, which spreads the witnesses over the cluster.
 void HeartbeatService::AddDirectoryChanges(ServerId recipient_id,
                                            const proto::DirectoryVersion& known_version,
                                            proto::HeartbeatResponse& response) const {

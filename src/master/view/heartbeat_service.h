@@ -28,7 +28,8 @@ class HeartbeatService {
   void AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
-  void AddLeavingServers(proto::HeartbeatResponse& response) const;
+  void AddLeavingServers(const proto::DirectoryVersion& known_version,
+                         proto::HeartbeatResponse& response) const;
   void AddSuspectServers(proto::HeartbeatResponse& response);
   void AddDirectoryChanges(ServerId recipient_id, const proto::DirectoryVersion& known_version,
                            proto::HeartbeatResponse& response) const;
@@ -41,6 +42,8 @@ class HeartbeatService {
   // The running time at which a tablet server first confirmed this boot's history.
   std::optional<Duration> first_confirmation_time_;
   std::vector<ServerId> draining_server_ids_;
+  std::vector<ServerId> drained_server_ids_;
+  size_t declared_lost_count_ = 0;
   std::vector<ServerId> suspect_server_ids_;
   Duration suspect_list_time_{-1};  // The running time at which that list was made.
 };

@@ -179,8 +179,9 @@ class AssembledHost final : public Host {
     return history_checker_.CheckBootHistory(server_id, history);
   }
 
-  void SetDrainingServers(std::vector<ServerId> server_ids) override {
-    publisher_.SetDrainingServers(std::move(server_ids));
+  void SetDrainingServers(std::vector<ServerId> server_ids,
+                          std::vector<ServerId> drained_ids) override {
+    publisher_.SetDrainingServers(std::move(server_ids), std::move(drained_ids));
   }
   void DeclareServerLost(ServerId server_id) override {
     history_checker_.DeclareServerLost(server_id);
@@ -240,11 +241,6 @@ class AssembledHost final : public Host {
                            replicas_.AddReplica(std::move(restored), std::move(snapshot)));
     replica->Process();
     return absl::OkStatus();
-  }
-
-  bool ServesWithout(ServerId server_id) const {
-    const absl::btree_set<ServerId> voter_ids = replicas_.ListVoters();
-    return IsActive() && voter_ids.contains(GetServerId()) && !voter_ids.contains(server_id);
   }
 
   SharedLog::Callbacks MakeLogCallbacks() {
@@ -350,12 +346,8 @@ class AssembledHost final : public Host {
   Liveness liveness_{environment_, log_, server_state_, transport_, MakeLivenessCallbacks()};
   HistoryChecker history_checker_{environment_, log_, transport_,
                                   std::move(data_.replay.server().announced_positions)};
-  WitnessService witness_service_{environment_,
-                                  log_,
-                                  server_state_,
-                                  history_checker_,
-                                  std::move(data_.replay.server().witness_records),
-                                  [this](ServerId server_id) { return ServesWithout(server_id); }};
+  WitnessService witness_service_{environment_, log_, server_state_, history_checker_,
+                                  std::move(data_.replay.server().witness_records)};
   PositionPublisher publisher_{environment_, log_, server_state_, history_checker_,
                                MakePublisherCallbacks()};
   WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_};

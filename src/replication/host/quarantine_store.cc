@@ -129,14 +129,6 @@ void QuarantineStore::AddReplicas(proto::QuarantinedDirectory& directory, LogRep
     replicas_[tablet_id][directory.name()] = {summary, ClusterId(directory.cluster_id()),
                                               ListExtents(replica)};
   }
-  // A replica without a checkpoint cannot be imported, but its remains need a proof too.
-  for (const auto& [tablet_id, state] : replay.server().damaged_replicas) {
-    if (tablet_id == kCatalogTabletId || replay.replicas().contains(tablet_id)) continue;
-    proto::QuarantinedReplica& summary = *directory.add_replicas();
-    summary.set_tablet_id(tablet_id.value());
-    summary.set_added_index(state.added_index());
-    summary.set_last_index(state.last_index());
-  }
 }
 
 void QuarantineStore::StartInspection(proto::InspectQuarantineRequest request,

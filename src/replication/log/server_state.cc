@@ -33,6 +33,7 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
     identity_.set_is_master(environment.options.is_master);
     identity_.set_server_id(random.GenerateId<ServerId>().value());
     identity_.set_confirmed_boot_count(1);
+    identity_.set_first_address(environment.options.advertised_address);
   }
   identity_.set_boot_id(random.GenerateId<BootId>().value());
   addresses_[server_id()] = environment.options.advertised_address;

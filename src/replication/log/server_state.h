@@ -26,6 +26,7 @@ class ServerState {
   BootId boot_id() const { return BootId(identity_.boot_id()); }
   ClusterId cluster_id() const { return ClusterId(identity_.cluster_id()); }
   bool is_master() const { return identity_.is_master(); }
+  const std::string& first_address() const { return identity_.first_address(); }
 
   void SetClusterId(ClusterId cluster_id);
 

@@ -67,14 +67,6 @@ void PositionPublisher::ChangeWitnesses(MemberList members) {
   StoreConfiguration(std::move(joint));
 }
 
-bool PositionPublisher::IsMaster(ServerId witness_id) const {
-  const auto is_that_master = [&](const proto::WitnessConfiguration::Member& member) {
-    return member.server_id() == witness_id.value() && member.is_master();
-  };
-  return std::ranges::any_of(configuration().members(), is_that_master) ||
-         std::ranges::any_of(configuration().previous_members(), is_that_master);
-}
-
 bool PositionPublisher::IsBanned(ServerId server_id) const {
   return history_checker_.lost_server_ids().contains(server_id) ||
          history_checker_.IsBanned(server_id);
@@ -101,14 +93,14 @@ absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberLi
   for (const proto::WitnessConfiguration::Member& member : members) {
     const ServerId server_id(member.server_id());
     const Link& link = *links_.at(server_id);
-    const bool is_decommissioned = std::ranges::count(draining_server_ids_, server_id) != 0 &&
+    const bool is_decommissioned = std::ranges::count(drained_server_ids_, server_id) != 0 &&
                                    GetFailureDuration(server_id) >= kWitnessReplacementDelay;
-    states.push_back(
-        {.answered_offset = link.answered_offset,
-         .has_same_role = member.is_master() == server_state_.is_master(),
-         .is_declared_lost = is_decommissioned || link.is_removed || IsDeclaredLost(server_id),
-         .is_banned = IsBanned(server_id),
-         .is_replaced = link.is_replaced});
+    states.push_back({.answered_offset = link.answered_offset,
+                      .has_same_role = member.is_master() == server_state_.is_master(),
+                      .is_declared_lost =
+                          is_decommissioned || link.has_new_successor || IsDeclaredLost(server_id),
+                      .is_banned = IsBanned(server_id),
+                      .is_replaced = link.is_replaced});
   }
   return states;
 }
@@ -268,9 +260,7 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
   link.is_replaced = !link.has_diverged && response.verdict() == proto::HISTORY_ACCEPTED &&
                      IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
-  if (link.is_replaced && response.is_witness_outside_master_group() && IsMaster(witness_id)) {
-    link.is_removed = true;
-  }
+  link.has_new_successor = link.is_replaced && response.is_at_first_address();
   for (const uint64_t lost_id : response.lost_server_ids()) {
     history_checker_.DeclareServerLost(ServerId(lost_id));
   }

@@ -53,8 +53,9 @@ class PositionPublisher {
   void ChangeWitnesses(MemberList members);
 
   // See Host::SetDrainingServers().
-  void SetDrainingServers(std::vector<ServerId> server_ids) {
+  void SetDrainingServers(std::vector<ServerId> server_ids, std::vector<ServerId> drained_ids) {
     draining_server_ids_ = std::move(server_ids);
+    drained_server_ids_ = std::move(drained_ids);
   }
 
   // The server is draining or declared lost, or is a witness at whose address another one answers.
@@ -72,7 +73,7 @@ class PositionPublisher {
     std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
     bool is_replaced = false;
-    bool is_removed = false;  // A master, whose successor has replaced it in the master group.
+    bool has_new_successor = false;  // Unlike a server that has moved, it proves a lost disk.
     bool has_diverged = false;
   };
 
@@ -91,7 +92,6 @@ class PositionPublisher {
     return server_state_.witness_configuration();
   }
   bool IsChangingWitnesses() const { return !configuration().previous_members().empty(); }
-  bool IsMaster(ServerId witness_id) const;
   bool IsBanned(ServerId server_id) const;
   bool IsDeclaredLost(ServerId server_id) const;
   absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
@@ -114,6 +114,7 @@ class PositionPublisher {
   // Shared with open calls, which may outlast a change of witnesses.
   absl::btree_map<ServerId, std::shared_ptr<Link>> links_;
   std::vector<ServerId> draining_server_ids_;
+  std::vector<ServerId> drained_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
   wal::LogOffset last_tick_position_ = 0;
   bool has_reported_lost_quorum_ = false;

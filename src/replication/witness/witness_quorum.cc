@@ -14,8 +14,8 @@ using OffsetList = absl::InlinedVector<uint64_t, 8>;
 bool IsLost(const WitnessState& witness) { return witness.is_declared_lost || witness.is_replaced; }
 
 // A quorum is never more than all remaining witnesses. A replaced witness is the one machine that
-// may lose data at a time, so the witnessed server has lost none. Only an operator can waive more
-// than half of several witnesses.
+// may lose data at a time, so the witnessed server has lost none. But if more than half seem to be
+// replaced, servers may only have exchanged their addresses.
 uint64_t GetQuorumOffset(std::span<const WitnessState> witnesses, size_t quorum_size) {
   if (witnesses.empty()) return 0;
   OffsetList offsets;

@@ -9,12 +9,11 @@ namespace nyala::replication {
 
 WitnessService::WitnessService(HostEnvironment& environment, SharedLog& log,
                                const ServerState& server_state, HistoryChecker& history_checker,
-                               WitnessRecordMap recovered_records, ExclusionCheck is_excluded)
+                               WitnessRecordMap recovered_records)
     : environment_(environment),
       log_(log),
       server_state_(server_state),
       history_checker_(history_checker),
-      is_excluded_(std::move(is_excluded)),
       records_(std::move(recovered_records)) {}
 
 void WitnessService::Start() {
@@ -38,8 +37,8 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   response.set_verdict(RecordPosition(sender_id, request.boot_history()));
   if (response.verdict() != proto::HISTORY_ACCEPTED ||
       request.witness_id() != response.server_id()) {
-    response.set_is_witness_outside_master_group(server_state_.is_master() &&
-                                                 is_excluded_(ServerId(request.witness_id())));
+    response.set_is_at_first_address(server_state_.first_address() ==
+                                     environment_.options.advertised_address);
     return call->Respond(response);
   }
   // An unconfirmed master cannot learn these from the catalog.

@@ -11,12 +11,8 @@ namespace nyala::replication {
 
 class WitnessService {
  public:
-  // Whether this server serves as a voter, and the argument votes in none of its groups.
-  using ExclusionCheck = absl::AnyInvocable<bool(ServerId) const>;
-
   WitnessService(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
-                 HistoryChecker& history_checker, WitnessRecordMap recovered_records,
-                 ExclusionCheck is_excluded);
+                 HistoryChecker& history_checker, WitnessRecordMap recovered_records);
 
   void Start();
 
@@ -41,7 +37,6 @@ class WitnessService {
   SharedLog& log_;
   const ServerState& server_state_;
   HistoryChecker& history_checker_;
-  const ExclusionCheck is_excluded_;
   // Never removed: a disk of any age may name this server as its witness.
   WitnessRecordMap records_;
   wal::LogOffset end_offset_ = 0;  // Of the last change of `records_`.

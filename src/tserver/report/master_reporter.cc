@@ -242,8 +242,10 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   for (const uint64_t server_id : response.lost_server_ids()) {
     host_.DeclareServerLost(ServerId(server_id));
   }
-  host_.SetDrainingServers(std::vector<ServerId>(response.draining_server_ids().begin(),
-                                                 response.draining_server_ids().end()));
+  const auto& draining_ids = response.draining_server_ids();
+  const auto& drained_ids = response.drained_server_ids();
+  host_.SetDrainingServers(std::vector<ServerId>(draining_ids.begin(), draining_ids.end()),
+                           std::vector<ServerId>(drained_ids.begin(), drained_ids.end()));
 }
 
 void MasterReporter::OnFailure(Link& link, const absl::Status& status) {

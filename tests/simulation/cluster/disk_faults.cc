@@ -53,8 +53,7 @@ void DiskFaults::UpdateState() {
   const DiskImage image = damaged_server_->node.disk().SaveImage();
   std::erase_if(damaged_paths_,
                 [&](const std::string& path) { return !image.files.contains(path); });
-  if (!damaged_paths_.empty()) return;
-  environment_.cluster().AddReplacedWitnesses(*std::exchange(damaged_server_, nullptr));
+  if (damaged_paths_.empty()) damaged_server_ = nullptr;
 }
 
 // A lost machine has no successor, so it counts against a quorum until each server has replaced it

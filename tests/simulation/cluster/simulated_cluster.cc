@@ -216,12 +216,6 @@ void SimulatedCluster::AddLostWitnesses(const std::vector<SimulatedServer*>& vic
   }
 }
 
-void SimulatedCluster::AddReplacedWitnesses(const SimulatedServer& server) {
-  const ServerId current_id = server.GetHost() ? server.GetHost()->GetServerId() : ServerId();
-  std::ranges::remove_copy(server.server_ids, std::back_inserter(replaced_witness_ids_),
-                           current_id);
-}
-
 bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
   HostMap survivors;
   for (const SimulatedServer* server : servers_) {
@@ -313,9 +307,6 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
     options.master_addresses = GetMasterAddresses();
     options.host.data_directory = kDataDirectory;
     options.host.lost_witness_ids = lost_witness_ids_;
-    if (server.is_master && masters_.size() == 1) {
-      std::ranges::copy(replaced_witness_ids_, std::back_inserter(options.host.lost_witness_ids));
-    }
     options.host.observer = &observer;
     NYALA_ASSIGN_OR_RETURN(auto role, Role::Start(server.node.runtime(), std::move(options)));
     server.last_host = &server.node.Own(std::move(role)).GetHost();

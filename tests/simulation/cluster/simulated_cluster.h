@@ -81,9 +81,6 @@ class SimulatedCluster {
 
   // Passes the IDs of `victims`, and of the machines that were lost before, in --lost-witnesses.
   void AddLostWitnesses(const std::vector<SimulatedServer*>& victims);
-  // The same for the former IDs of `server`, but only to a sole master, which has no other master
-  // to tell it of their loss.
-  void AddReplacedWitnesses(const SimulatedServer& server);
 
   // Whether every configuration, and the one that its pending change leads to, certainly keeps a
   // majority on the servers other than `victim`.
@@ -111,7 +108,6 @@ class SimulatedCluster {
   MessageCallback message_callback_;
   std::set<TabletId> used_tablet_ids_;
   std::vector<ServerId> lost_witness_ids_;
-  std::vector<ServerId> replaced_witness_ids_;
   JointCallback joint_callback_;
   std::vector<std::unique_ptr<SimulatedServer>> owned_servers_;
   std::vector<SimulatedServer*> servers_;

@@ -29,5 +29,23 @@ TEST(ReportTest, RestartedMasterReadsOneFullReportPerServerAndLosesNoLiveServer)
   EXPECT_EQ(get_metric("master_full_reports_total") - initial_report_count, kServerCount);
 }
 
+TEST(ReportTest, LostServersAreListedOnlyUntilTheSenderKnowsThem) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(2s);
+  cluster.tservers[0].RestartWithEmptyDisk();
+  cluster.world.RunFor(5s);
+  proto::HeartbeatRequest request;
+  request.mutable_server()->set_server_id(1);
+  request.mutable_server()->set_address("other:7050");
+  request.mutable_boot_history()->add_positions()->set_boot_id(1);
+  for (const int expected_count : {1, 0}) {
+    const auto response = cluster.CallServer<proto::HeartbeatResponse>(
+        cluster.masters[0], proto::METHOD_HEARTBEAT, request);
+    EXPECT_EQ(response.value().lost_server_ids_size(), expected_count);
+    *request.mutable_directory_version() = response->directory_version();
+  }
+}
+
 }  // namespace
 }  // namespace nyala::master

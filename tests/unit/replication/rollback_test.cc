@@ -163,6 +163,15 @@ TEST(RollbackTest, ServerRestartsWithOneOfFourWitnessesWipedAndOneDown) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
 }
 
+TEST(RollbackTest, ServerRestartsAfterMostOfItsWitnessesWereWiped) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  CutAllPower(cluster);
+  for (const size_t server : {3, 4, 5}) cluster.GetNode(server).disk().Wipe();
+  StartServersFrom(cluster, 0);
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+}
+
 TEST(RollbackTest, SuccessorOfAWipedWitnessExposesADiskFromBeforeTheWipe) {
   ListCluster cluster(3);
   CreateWitnessedTablets(cluster, /*tablet_count=*/0);
