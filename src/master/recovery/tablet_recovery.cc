@@ -147,7 +147,11 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
 ServerId TabletRecovery::FindSuccessor(ServerId lost_id) const {
   const ServerView* server =
       context_.view.FindServerByAddress(context_.GetTabletServerAddress(lost_id).address());
-  const bool may_answer = server != nullptr && server->state != ServerState::kDead;
+  // With a short repair delay, a server is dead before it has restarted.
+  constexpr Duration kMinSilence = 10s;
+  const bool may_answer = server != nullptr &&
+                          (server->state != ServerState::kDead ||
+                           context_.view.running_time() - server->silence_start_time < kMinSilence);
   return may_answer && server->id != lost_id ? server->id : ServerId();
 }
 

@@ -350,7 +350,8 @@ class AssembledHost final : public Host {
                                   std::move(data_.replay.server().witness_records)};
   PositionPublisher publisher_{environment_, log_, server_state_, history_checker_,
                                MakePublisherCallbacks()};
-  WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_};
+  WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_,
+                              [this] { return !replicas_.replicas().empty(); }};
   Activation activation_{
       environment_, server_state_, transport_, liveness_, publisher_, recruiter_, [this] {
         return replicas_.ListVoters();

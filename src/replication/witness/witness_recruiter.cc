@@ -20,11 +20,13 @@ constexpr size_t kSampleSize = 8;
 }  // namespace
 
 WitnessRecruiter::WitnessRecruiter(HostEnvironment& environment, const ServerState& server_state,
-                                   PeerTransport& transport, PositionPublisher& publisher)
+                                   PeerTransport& transport, PositionPublisher& publisher,
+                                   absl::AnyInvocable<bool() const> has_replicas)
     : environment_(environment),
       server_state_(server_state),
       transport_(transport),
       publisher_(publisher),
+      has_replicas_(std::move(has_replicas)),
       check_timer_(environment.runtime.executor),
       sample_seed_(server_state.server_id().value()) {}
 
@@ -170,6 +172,8 @@ void WitnessRecruiter::FinishProbes() {
                        .is_master = server_state_.is_master()},
                       std::move(candidates), ListPeerAddresses());
   if (selected.size() < kMaxWitnessCount) ++sample_seed_;
+  // The death of a sole witness would block every later change. A new server learns of more soon.
+  if (selected.size() == 1 && members.empty() && !has_replicas_()) return;
   if (selected.empty() || (std::cmp_equal(selected.size(), members.size()) &&
                            std::ranges::all_of(selected, &WitnessCandidate::is_witness))) {
     return;

@@ -13,7 +13,8 @@ namespace nyala::replication {
 class WitnessRecruiter {
  public:
   WitnessRecruiter(HostEnvironment& environment, const ServerState& server_state,
-                   PeerTransport& transport, PositionPublisher& publisher);
+                   PeerTransport& transport, PositionPublisher& publisher,
+                   absl::AnyInvocable<bool() const> has_replicas);
 
   // Checks the witnesses soon. Called at the start, and when an address has been learned.
   void ScheduleCheck();
@@ -33,6 +34,7 @@ class WitnessRecruiter {
   const ServerState& server_state_;
   PeerTransport& transport_;
   PositionPublisher& publisher_;
+  const absl::AnyInvocable<bool() const> has_replicas_;
   Timer check_timer_;
   uint64_t sample_seed_;
   std::vector<WitnessCandidate> candidates_;  // Those that have answered the open probes.

@@ -30,13 +30,37 @@ absl::Status RunRecovery(SimulationContext& context, client::ClientCore& core,
   return absl::OkStatus();
 }
 
+// The manual says to wait for that, since a recovery skips the quarantined data of a dead server.
+absl::Status CheckRunningServersAreLive(SimulationContext& context, const SimulatedCluster& cluster,
+                                        client::ClientCore& core,
+                                        const std::vector<std::string>& addresses) {
+  for (const SimulatedServer* server : cluster.tservers()) {
+    if (server->restart_block_count != 0 || std::ranges::count(addresses, server->address) == 0) {
+      continue;
+    }
+    const auto status = context.WaitForResult<absl::StatusOr<ClusterStatus>>(
+        "GetClusterStatus", [&](auto on_done) { core.GetClusterStatus(10s, on_done); });
+    NYALA_RETURN_IF_ERROR(status.status());
+    if (std::ranges::none_of(status->tservers, [&](const TabletServerStatus& listed) {
+          return listed.address == server->address && listed.is_live;
+        })) {
+      return absl::UnavailableError(server->address + " is not live");
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status RecoverTablets(SimulationContext& context, const SimulatedCluster& cluster,
                             FaultInjector& fault_injector, client::ClientCore& core,
                             std::vector<std::string> lost_addresses) {
+  const auto check_servers = [&] {
+    return CheckRunningServersAreLive(context, cluster, core, lost_addresses);
+  };
   // Faults interrupt the first attempts, which the operator repeats.
   for (uint64_t count = context.random().GenerateBelow(4); count > 0; --count) {
+    NYALA_RETURN_IF_ERROR(context.PollUntilOk(check_servers, 100ms, 3min));
     core.RecoverTablets(lost_addresses, /*is_dry_run=*/false, 2s, [](const RecoveryResult&) {});
     NYALA_RETURN_IF_ERROR(context.RunFor(context.random().GenerateDuration(100us, 100ms)));
     NYALA_RETURN_IF_ERROR(fault_injector.InjectBriefFault(
@@ -45,6 +69,7 @@ absl::Status RecoverTablets(SimulationContext& context, const SimulatedCluster& 
   }
   return context.PollUntilOk(
       [&] {
+        NYALA_RETURN_IF_ERROR(check_servers());
         NYALA_RETURN_IF_ERROR(RunRecovery(context, core, lost_addresses, /*is_dry_run=*/false));
         NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 2s));
         return RunRecovery(context, core, lost_addresses, /*is_dry_run=*/true);

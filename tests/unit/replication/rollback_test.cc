@@ -145,6 +145,7 @@ TEST(RollbackTest, ThreeServersNeedTheThirdOrItsReplacementOrAnOperator) {
 
 TEST(RollbackTest, OnlyWitnessIsReplacedByItsSuccessor) {
   ListCluster cluster(2);
+  cluster.CreateTablet({1});
   CreateWitnessedTablets(cluster, /*tablet_count=*/0);
   cluster.GetNode(0).Crash(CrashKind::kKill);
   cluster.GetNode(0).disk().Wipe();
@@ -170,6 +171,18 @@ TEST(RollbackTest, ServerRestartsAfterMostOfItsWitnessesWereWiped) {
   for (const size_t server : {3, 4, 5}) cluster.GetNode(server).disk().Wipe();
   StartServersFrom(cluster, 0);
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+}
+
+TEST(RollbackTest, EmptyServerDoesNotDependOnTheFirstServerThatItLearnsOf) {
+  ListCluster cluster(4);
+  const ServerId first_id = cluster.GetHost(3).GetServerId();
+  cluster.GetHost(1).SetServerAddress(first_id, cluster.GetHost(3).GetServerAddress(first_id));
+  cluster.world().RunFor(1s);
+  cluster.GetNode(3).Crash(CrashKind::kKill);
+  cluster.CreateTablets(1);
+  cluster.world().RunFor(2s);
+  RestartAfterPowerLoss(cluster, {1});
+  EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 5s));
 }
 
 TEST(RollbackTest, SuccessorOfAWipedWitnessExposesADiskFromBeforeTheWipe) {
