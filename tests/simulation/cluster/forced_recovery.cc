@@ -55,6 +55,11 @@ absl::Status CheckRunningServersAreLive(SimulationContext& context, const Simula
 absl::Status RecoverTablets(SimulationContext& context, const SimulatedCluster& cluster,
                             FaultInjector& fault_injector, client::ClientCore& core,
                             std::vector<std::string> lost_addresses) {
+  for (SimulatedServer* server : cluster.tservers()) {
+    if (std::ranges::count(lost_addresses, server->address) != 0) {
+      server->recovered_ids = server->server_ids;
+    }
+  }
   const auto check_servers = [&] {
     return CheckRunningServersAreLive(context, cluster, core, lost_addresses);
   };

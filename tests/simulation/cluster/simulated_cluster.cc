@@ -62,11 +62,13 @@ absl::Status CheckVoters(TabletId tablet_id, const proto::Configuration& configu
 }
 
 // Nothing proves that such a directory is superseded, so only an operator removes it.
-bool IsInUnidentifiedQuarantine(replication::Host& host, const std::string& path) {
-  const replication::Quarantine& quarantine = host.GetQuarantine();
+bool IsInRetainedQuarantine(const SimulatedServer& server, const std::string& path) {
+  const replication::Quarantine& quarantine = server.GetHost()->GetQuarantine();
   return quarantine.IsLoaded() &&
          std::ranges::any_of(quarantine.GetDirectories(), [&](const auto& directory) {
-           return directory.cluster_id() == 0 && absl::StrContains(path, directory.name());
+           return (directory.cluster_id() == 0 ||
+                   server.recovered_ids.contains(ServerId(directory.server_id()))) &&
+                  absl::StrContains(path, directory.name());
          });
 }
 
@@ -247,7 +249,7 @@ absl::Status SimulatedCluster::CheckEmpty() const {
         server->is_master ? scenario_.master.host : scenario_.tserver.host;
     uint64_t log_bytes = 0;
     for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
-      if (IsInUnidentifiedQuarantine(*host, path)) continue;
+      if (IsInRetainedQuarantine(*server, path)) continue;
       if (!absl::StartsWith(path, absl::StrCat(kStateDirectory, "/log/"))) {
         return make_error(absl::StrCat("the file ", path));
       }

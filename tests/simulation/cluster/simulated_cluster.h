@@ -36,9 +36,10 @@ struct SimulatedServer {
   int active_disk_fault_count = 0;
   // A fault has destroyed data, so the server may find corruption or become a new server.
   bool has_lost_data = false;
-  int64_t checked_copy_count = 0;  // The installed copies at the last durability check.
-  ServerId durable_server_id;      // Zero until the first boot's log has been synced.
-  std::set<ServerId> server_ids;   // All that the machine has had.
+  int64_t checked_copy_count = 0;    // The installed copies at the last durability check.
+  ServerId durable_server_id;        // Zero until the first boot's log has been synced.
+  std::set<ServerId> server_ids;     // All that the machine has had.
+  std::set<ServerId> recovered_ids;  // Those that a forced recovery has named.
 };
 
 // Restarts the processes that end, and reports those that end or lose data without a cause. Checks

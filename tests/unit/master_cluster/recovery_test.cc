@@ -120,6 +120,8 @@ TEST(RecoveryTest, TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIs
   replacement.set_old_server_id(cluster.tservers[2].GetHost().GetServerId().value());
   *replacement.mutable_new_server() = replication::MakeServerAddress(
       cluster.tservers[0].GetHost().GetServerId(), cluster.tservers[0].GetAddress());
+  cluster.WaitUntil(
+      [&] { return leader.GetAppliedEntry().index == leader.group().log().last_index(); });
   ASSERT_TRUE(leader.ReplaceReplica(replacement).ok());
   cluster.WaitUntil([&] { return leader.group().GetActiveConfiguration().IsJoint(); });
   CrashServers(cluster, 2);

@@ -36,6 +36,7 @@ TEST(ReportTest, LostServersAreListedOnlyUntilTheSenderKnowsThem) {
   cluster.tservers[0].RestartWithEmptyDisk();
   cluster.world.RunFor(5s);
   proto::HeartbeatRequest request;
+  *request.mutable_info() = cluster.tservers[1].GetHost().GetServerInfo();
   request.mutable_server()->set_server_id(1);
   request.mutable_server()->set_address("other:7050");
   request.mutable_boot_history()->add_positions()->set_boot_id(1);
