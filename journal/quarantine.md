@@ -23,7 +23,7 @@ A second model went through the same places later, with more faults in the simul
 
 | Place | Finding |
 |---|---|
-| The proof for a quarantined directory | It covered only the replicas that could be read. A destroyed checkpoint, or a read error while the directory was listed, let it go after a forced recovery. Now the remains need a proof too, and a read error keeps the directory. |
+| The proof for a quarantined directory | It covered only the replicas that could be read. A destroyed checkpoint, or a read error while the directory was listed, let it go after a forced recovery. A proof for the remains was not enough, since damage can erase every trace of a replica. Now the catalog tells which servers an operator named, and a read error keeps the directory too. |
 | Two IDs at one address | A master that had just started believed the first heartbeat. Now the catalog's record counts as a claim. |
 | `cluster recover` | It skipped a tablet whose uncommitted joint configuration had lost its majority, which then had no leader for good. The survivors now report that configuration. |
 | Catalog rebuild, garbage collection, renewed master identities, log recycling, export, backup, `bench`, `demo` | Nothing |
@@ -38,7 +38,7 @@ whole, so the disk holds both generations until the repair ends.
 
 ## Was there a forced recovery?
 
-The first plan was a set of retained servers in the catalog. It is unnecessary: a forced recovery
+The first plan was a set of retained servers in the catalog. It seemed unnecessary, and was added after all (see above): a forced recovery
 advances the log index by 2^32, so the distance between a replica's last index and the configuration
 that excludes it shows one. That also works for the catalog itself, and for recoveries by earlier releases.
 

@@ -234,13 +234,15 @@ passes with it after 77 refused writes.
 
 ## With log rebuilds, read errors and duplicate addresses
 
-No seed gave a wrong answer or lost a write.
+Seeds marked * are from a variant with short fault phases, six times as many wiped disks and lost machines, and a
+damage scenario in every seed. Only 310040228* lost a write, in a forced recovery.
 
 | Seeds | Symptom | Cause | Change |
 |---|---|---|---|
 | 203001170 (by its position; not replayed), and 162 on a branch | One flipped bit quarantines a server | The bit was in the only batch header of a file whose marker a power loss had dropped. Without a valid header, the file counted as a spare, and was never searched. | The first header is corrected too. `FlippedBitInTheOnlyBatchHeaderOfAFileIsRepaired` |
-| 300000575 | A server never becomes active | Two of its three witnesses were wiped, one after the other. Only half may be waived, and a replaced master was never declared lost. | Its successor reports the replacement. |
-| 310004170, 310013653 | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](quarantine.md) |
+| 300000575, 310021340, 310036371* | A server never becomes active, or never commits | Most of its witnesses were wiped, one after the other. Only half were waived, since servers might merely have exchanged addresses. | A successor that got its ID at that address always counts. `ServerRestartsAfterMostOfItsWitnessesWereWiped`. It replaces a fix for replaced masters only. |
+| 310042877* | The masters never elect a leader | By the log, a new master took the only server that it knew as its sole witness, and that machine was lost during the next change. | An empty server takes no sole witness. `EmptyServerDoesNotDependOnTheFirstServerThatItLearnsOf` |
+| 310004170, 310013653, 310022775, 310043737* | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](quarantine.md) |
 | 310005177, 310012810, 310013330 | A server with a duplicate address quarantines its empty directory | A master that had just started accepted it. | The same |
 | 310007571 | A tablet has no leader after a forced recovery | An uncommitted joint configuration | The same. `TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIsRecovered` |
 
@@ -251,6 +253,7 @@ These were the simulator's:
 | 204003498; probably 203006364 | "has removed what may be a last copy" | The scenario destroyed the parity by inverting bits, and its second damage inverted them back. The log was repaired. | It overwrites instead. |
 | 204006804 | A server never becomes active | Three of its five witnesses were gone, and the simulated operator named only two in `--lost-witnesses`. | It names all lost machines. |
 | 310001717, 310014199 | A group with a live majority never commits | Two machines were lost while a server was down, or within 80 ms, and then a third of its five witnesses. No safe rule survives that. | After a lost machine, the next loss waits until no server has two silent witnesses. The server now logs the cause. |
+| 310040228* | A forced recovery loses writes | The simulated operator ran it while the masters took the server with the best quarantined copy for dead. The manual says to wait. | It waits. The masters also wait 10 s for such a server, whatever the repair delay. |
 | 300000843 | A server never becomes active | Every start of a crash loop queued work on a disk that was 4,000 times slower, until minutes were queued (inferred from the log). | A start waits for the end of the one before. |
 
 ## Speed

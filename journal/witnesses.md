@@ -115,7 +115,8 @@ the four kinds of waiver separately took over 9 million states for four witnesse
 | Both of that pair | | Holds, 3,200,000 |
 | 1 of 3, which answers again | Violation | |
 
-The last row is why a dead machine is never waived by a timeout, even after its replicas were replaced.
+The last row is why a dead machine is never waived by a timeout, even after its replicas were replaced. For the
+same reason a silent witness that is draining, which used to be waived, now is only once it holds no replica.
 
 ## A split of three against five
 

@@ -49,12 +49,12 @@ def count_quarantined_directories(processes):
     return [len(list_quarantined_directories(each.data_directory)) for each in processes]
 
 
-def has_synced_summary(process):
-    """The first summary of a boot follows its first sync."""
+def read_counter(process, name):
+    """Returns 0 until the process listens."""
     try:
-        return read_metrics(process.http_address)["wal_syncs_total"] >= 3
-    except OSError:  # The process does not listen yet.
-        return False
+        return read_metrics(process.http_address).get(name, 0)
+    except OSError:
+        return 0
 
 
 def test_flipped_bit_in_every_log_file_costs_nothing(start_cluster):
@@ -87,7 +87,8 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
         each.insert(make_rows(101, 100))
     kill_processes(cluster, damaged)
     restart_processes(cluster, damaged)
-    wait_until(lambda: all(map(has_synced_summary, damaged)))
+    # The first summary of a boot follows its first sync.
+    wait_until(lambda: all(read_counter(each, "wal_syncs_total") >= 3 for each in damaged))
     kill_processes(cluster, damaged)
     for process, row in zip(damaged, rows, strict=True):  # Each log loses another entry.
         path = list_log_files(process.data_directory)[0]
@@ -101,8 +102,8 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
         addresses = [each.address for each in damaged]
         run_nyala("cluster", "recover", *addresses, "--yes", masters=cluster.masters)
     else:
-        for process in damaged:
-            assert read_metrics(process.http_address)["replicas_with_lost_records_total"] == 1
+        counter_name = "replicas_with_lost_records_total"
+        wait_until(lambda: [read_counter(each, counter_name) for each in damaged] == [1, 1])
 
     for each, row in zip([table, other_table], rows, strict=True):
         assert list_rows(each) == [*make_rows(0, 100), row, *make_rows(101, 100)]
