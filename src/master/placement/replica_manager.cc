@@ -35,7 +35,7 @@ void ReplicaManager::RunStep() {
     SendReplacements(replica_balancer_.PlanMoves());
     if (replica_balancer_.HasBacklog()) context_.request_step();
   }
-  SendTransfers(leader_balancer_.PlanTransfers());
+  if (!repair_planner_.HasBacklog()) SendTransfers(leader_balancer_.PlanTransfers());
   if (repair_planner_.HasBacklog() || leader_balancer_.IsInRound()) context_.request_step();
   RecordProgress();
 }

@@ -15,9 +15,7 @@ void TabletWorklist::NoteChanges(const ClusterChanges& changes) {
   for (const ServerId server_id : changes.server_ids) AddServer(server_id);
 }
 
-void TabletWorklist::AddTablet(TabletId tablet_id) {
-  if (!std::exchange(is_queued_.FindOrInsert(tablet_id), true)) tablet_ids_.push_back(tablet_id);
-}
+void TabletWorklist::AddTablet(TabletId tablet_id) { tablet_ids_.FindOrInsert(tablet_id); }
 
 void TabletWorklist::AddServer(ServerId server_id) {
   if (next_cursor_ == kCatalogTabletId) return;
@@ -42,11 +40,16 @@ void TabletWorklist::VisitTablets(size_t max_count, absl::FunctionRef<void(Table
         cursor_, max_count - batch.size(),
         [&](TabletId tablet_id, const Tablet&) { batch.push_back(tablet_id); });
   }
-  for (size_t count = 0; count < max_count && !tablet_ids_.empty(); ++count) {
-    batch.push_back(tablet_ids_.front());
-    is_queued_.Erase(tablet_ids_.front());
-    tablet_ids_.pop_front();
-  }
+  const size_t swept_count = batch.size();
+  const auto take_tablets = [&] {
+    const size_t first_index = batch.size();
+    next_tablet_id_ =
+        tablet_ids_.VisitFrom(next_tablet_id_, swept_count + max_count - first_index,
+                              [&](TabletId tablet_id, bool) { batch.push_back(tablet_id); });
+    for (size_t index = first_index; index < batch.size(); ++index) tablet_ids_.Erase(batch[index]);
+  };
+  take_tablets();
+  if (!next_tablet_id_) take_tablets();
   for (size_t index = 0; index < batch.size(); ++index) {
     if (index + kPrefetchDistance < batch.size()) {
       catalog_.tablets().Prefetch(batch[index + kPrefetchDistance]);

@@ -1,7 +1,7 @@
 // The tablets that the cluster's changes may have affected, and that a component has yet to visit.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "absl/container/btree_set.h"
 #include "absl/functional/function_ref.h"
@@ -20,7 +20,7 @@ class TabletWorklist {
   void AddTablet(TabletId tablet_id);
   void AddRange(TabletId first_id);
 
-  bool empty() const { return tablet_ids_.empty() && !IsSweeping(); }
+  bool empty() const { return tablet_ids_.size() == 0 && !IsSweeping(); }
   // Whether it holds a server or a range.
   bool IsSweeping() const {
     return !server_ids_.empty() || !server_tablet_ids_.empty() || cursor_ || next_cursor_;
@@ -36,8 +36,9 @@ class TabletWorklist {
 
   const Catalog& catalog_;
   const ClusterView& view_;
-  std::deque<TabletId> tablet_ids_;
-  TabletMap<bool> is_queued_;  // Bounds `tablet_ids_`, however often the tablets change.
+  // A set, which is read in a circle. The longer its backlog, the more sequential the visits are.
+  TabletMap<bool> tablet_ids_;
+  TabletId next_tablet_id_;
   absl::btree_set<ServerId> server_ids_;
   std::vector<TabletId> server_tablet_ids_;  // The unvisited tablets of one more server.
   // Each range reaches to the last tablet. Zero is no range.

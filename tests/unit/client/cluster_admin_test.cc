@@ -56,6 +56,21 @@ TEST_F(ClusterCheckTest, PassesUnderWriteLoad) {
   EXPECT_THAT(health.status.tservers, Each(Field(&TabletServerStatus::replica_count, 36)));
 }
 
+// Has more servers than the check asks at a time.
+class LargeClusterCheckTest : public SimulatedClusterFixture {
+ protected:
+  LargeClusterCheckTest() : SimulatedClusterFixture(/*tserver_count=*/50) {}
+};
+
+TEST_F(LargeClusterCheckTest, ReportsADeadServerButNotTheElectionsDuringTheSurvey) {
+  CreateTable(DefineHashTable(200), MakePairs(0, 100));
+  GetNode(LocateId(1).leader_address).Crash(CrashKind::kPowerLoss);
+  const ClusterHealth health = client().CheckCluster();
+  EXPECT_FALSE(health.is_healthy);
+  EXPECT_EQ(health.unavailable_count, 0);
+  EXPECT_NEAR(health.under_replicated_count, 12, 2);
+}
+
 TEST_F(ClusterCheckTest, NamesTheTabletsOfADeadServerUntilTheyAreRepaired) {
   CreateTable(DefineHashTable(10), MakePairs(0, 100));
   GetNode("tserver0").Crash(CrashKind::kKill);

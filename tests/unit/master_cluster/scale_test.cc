@@ -1,6 +1,7 @@
 // Messages and work follow servers and changes, not tablets. Machines pay for each task and packet.
 #include <gtest/gtest.h>
 
+#include "replication/scaled_timeouts.h"
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
 
@@ -92,11 +93,16 @@ class PackedScaleTest : public ScaleTest {
  protected:
   PackedScaleTest()
       : ScaleTest({.heartbeat_interval = 2s, .repair_delay = 10s, .liveness_timeout = 8s},
-                  {.host = {.heartbeat_interval = 1s,
-                            .suspicion_timeout = 200ms,
-                            .max_suspicion_timeout = 6s,
-                            .down_timeout = 3s},
-                   .master_heartbeat_interval = 2s}) {}
+                  {.host = MakeHostOptions(), .master_heartbeat_interval = 2s}) {}
+
+  static replication::HostOptions MakeHostOptions() {
+    replication::HostOptions options{.heartbeat_interval = 1s,
+                                     .suspicion_timeout = 200ms,
+                                     .max_suspicion_timeout = 6s,
+                                     .down_timeout = 3s};
+    replication::ScaleGroupTimeouts(options);
+    return options;
+  }
 };
 
 TEST_F(PackedScaleTest, RepairConvergesOnLinksOfFiveHundredPacketsPerSecond) {
