@@ -69,6 +69,22 @@ In the same setting, and in this order:
 
 ## The cost of ingest
 
+At first every replica ran the pass, so that a new leader was ready at once. On a quiet machine, three alternating runs of
+0a9024c and 0.2.0 gave these medians for `sensor_events` at the benchmark's full size:
+
+| | First | Second | Third | After a kill | Thousand upserts per CPU-second |
+|---|---|---|---|---|---|
+| 24 tablets | 98 | 131 | 130 | 122 | 179 |
+| 0.2.0 | 5.2 | 149 | 156 | 18 | 220 |
+| 4,000 tablets | 50 | 68 | 67 | 59 | 158 |
+| 0.2.0 | 4.8 | 72 | 73 | 15 | 193 |
+
+That is 22 to 23% more CPU per row, witnessing included, against a limit of 15%. So followers now skip the pass until they
+lead or are scanned. A scan directly after an election may have to do that work itself. In four simultaneous pairs on the
+busy machine, the excess was then 10 and 16% with 6 tablets, and 14% twice with 1,000. It had been 15 to 23% there.
+
+These changes also lowered it:
+
 | Change | Gain |
 |---|---|
 | Buffered writes of at most 1 MiB | A larger one takes a huge page, which a virtual machine has to fault in from its host. That was 14 to 18% of the ingest samples while log files grew. A stand-alone loop with 6 MB batches went from 2.4 to 0.6 CPU-s per GB, with pieces of 256 KiB. |
@@ -96,6 +112,9 @@ backs them, and 14 us if it does not. None of the three was adopted.
 
 - **Tiny segments.** With 2,000 replicas in 512 MiB, a flush has about 130 rows, and the indexes and directories of the
   segments exceed their cache. First scans do 6 to 8 million, against 2.2 in 0.2.0. Ingest costs 30% more CPU than in
-  0.2.0, spread over the pass, the cache insertions and the memory limiter's releases.
+  0.2.0 (measured while followers still ran the pass), spread over the pass, the cache insertions and the memory limiter's releases.
 - **Full scans** are still bound by two copies and two checksums; see [scan-copies.md](scan-copies.md).
+- **Sustained ingest** for 75 s with dropped ranges, at 47cdbb2: `upsert-batched` took 822,000 rows/s and `upsert-24-tablets`
+  659,000. That is 53 and 61% of what six `dd` processes wrote in bursts of 3 to 4 s. The first 15 s of each run reached the rate of
+  `dd`, so the disk may not hold that rate either. An equally long `dd` was not run.
 - **After a restart** nothing is cached, so the first scan reads the disk and computes all marks.

@@ -83,7 +83,17 @@ void SegmentedStore::AccountStagedRows() {
   }
 }
 
+void SegmentedStore::SetScansExpected(bool are_scans_expected) {
+  are_scans_expected_ = are_scans_expected;
+  UpdatePreparationUrgency();
+}
+
 void SegmentedStore::UpdatePreparationUrgency() {
+  if (!are_scans_expected_) {
+    // This bounds what the first pass of a new leader reads from the disk.
+    unprepared_row_count_ = std::min(unprepared_row_count_, due_row_count_);
+    return;
+  }
   const PreparationUrgency urgency = GetPreparationUrgency(unprepared_row_count_, due_row_count_);
   if (urgency <= preparation_urgency_) return;
   preparation_urgency_ = urgency;
@@ -175,6 +185,7 @@ absl::StatusOr<TabletView> SegmentedStore::CreateScanView(Timestamp timestamp) {
   }
   scheduler_.history_pins().PinTimestamp(options_.table_id, timestamp);
   CountScan();
+  are_scans_expected_ = true;
   // A sorted index or cached marks may know of versions that are newer than the view.
   return TabletView(CaptureContents(), std::min(timestamp, last_timestamp_));
 }

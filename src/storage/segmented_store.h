@@ -30,6 +30,7 @@ class SegmentedStore final : public TabletStore {
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
   TabletView CreateLookupView() override;
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;
+  void SetScansExpected(bool are_scans_expected) override;
   Timestamp GetHistoryFloor() const override { return history_floor_; }
   void CreateSnapshot(SnapshotCallback on_done) override;
   void PrefetchState() const override;
@@ -108,6 +109,7 @@ class SegmentedStore final : public TabletStore {
   uint32_t unprepared_row_count_ = 0;  // See ScanPreparer.
   uint32_t due_row_count_ = 0;
   PreparationUrgency preparation_urgency_ = PreparationUrgency::kNone;
+  bool are_scans_expected_ : 1 = true;
   bool is_compacting_ : 1 = false;
   bool is_corrupt_ : 1 = false;
   bool is_memtable_full_ : 1 = false;

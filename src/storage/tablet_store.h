@@ -92,6 +92,10 @@ class TabletStore {
   // most `timestamp`, and pins that history for a while. Gives OutOfRange below the history floor.
   virtual absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) = 0;
 
+  // Whether new rows are prepared for scans in the background. It is true at first, and
+  // CreateScanView() sets it.
+  virtual void SetScansExpected(bool are_scans_expected) = 0;
+
   // Versions that were superseded at or before this timestamp may have been discarded.
   virtual Timestamp GetHistoryFloor() const = 0;
 

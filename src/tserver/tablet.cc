@@ -61,6 +61,7 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
                          context.storage->OpenTabletStore(
                              tablet->table_->schema(), options, *tablet,
                              {std::string(reader.remaining()), std::move(snapshot.extents)}));
+  tablet->store_->SetScansExpected(false);
   context.tablets.AddTablet(tablet->id_, *tablet);
   return tablet;
 }
@@ -161,6 +162,7 @@ void Tablet::FinishWrite(LogIndex index, Timestamp timestamp, const WriteIdentit
 }
 
 void Tablet::OnLeadershipChanged() {
+  store_->SetScansExpected(replica_.IsReadyLeader());
   if (!pipeline_.IsIdle() && !replica_.IsReadyLeader()) {
     context_.runtime.metrics.CountEvent("write_pipelines_aborted_total");
     pipeline_.Abort(replica_.MakeNotLeaderError());

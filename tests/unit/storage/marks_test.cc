@@ -109,6 +109,21 @@ TEST(MarksTest, PreparationWaitsForAShareOfTheTabletUnlessTheWriteRateIsLow) {
   }
 }
 
+TEST(MarksTest, FollowerIsPreparedOnceItLeads) {
+  MarksFixture fixture;
+  fixture.tablet.store->SetScansExpected(false);
+  fixture.WriteRows(0, 4096);
+  fixture.server.CheckpointAll();
+  fixture.WriteRows(0, 1024, 3);
+  for (const bool is_leader : {false, true}) {
+    fixture.tablet.store->SetScansExpected(is_leader);
+    fixture.server.world().RunFor(1s);
+    EXPECT_EQ(fixture.server.GetMetric(kPreparationMetric), is_leader ? 1 : 0);
+  }
+  EXPECT_EQ(fixture.server.GetMetric(kIncompletePreparationMetric), 0);
+  fixture.ExpectScanMatchesModel(fixture.tablet.last_timestamp);
+}
+
 TEST(MarksTest, PreparationLeavesUncachedSegmentsToTheScan) {
   MarksFixture fixture;
   fixture.WriteRows(0, 4096);
