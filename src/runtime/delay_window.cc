@@ -17,7 +17,7 @@ constexpr uint32_t kSamplesPerRound = 4;
 // Each round adds the geometric mean of this and the window. So a smaller window tolerates a longer
 // queue, which evens out the transfers that share a link.
 constexpr double kIncrementScaleBytes = 256;
-constexpr uint64_t kMinIncrementDivisor = 8;
+constexpr uint64_t kMinIncrementDivisor = 11;
 constexpr Duration kMinProbeDuration = 40ms;
 constexpr int kRoundTripsPerProbe = 4;
 constexpr int kRoundTripsPerProbeInterval = 32;

@@ -78,9 +78,12 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
       copy.response.add_postponed_tablet_ids(tablet.tablet_id());
       continue;
     }
+    uint64_t extent_bytes = 0;
     for (const storage::ExtentRef& extent : replica->recovery().extents) {
-      stored_bytes += extent->location().size;
+      extent_bytes += extent->location().size;
     }
+    // The checkpoint adds what has not been flushed.
+    stored_bytes += std::max(extent_bytes, replica->GetStateMachine().GetDataBytes());
     for (const uint64_t checksum : tablet.held_extent_checksums()) {
       copy.held_extents.emplace(tablet.tablet_id(), checksum);
     }
