@@ -100,8 +100,8 @@ void MasterClient::ScheduleCheck(const Attempt& attempt, MonotonicTime start_tim
 void MasterClient::CheckOverdueAttempt(const Attempt& attempt, MonotonicTime start_time) {
   if (attempt.number != attempt.call->attempt_number) return;
   Server& master = masters_[attempt.master_index];
-  if (master.relay != nullptr && master.relay != attempt.relay) {
-    return RetryCall(attempt, "it answers only through another master");
+  if (master.relay != attempt.relay) {
+    return RetryCall(attempt, "it answers sooner on another route");
   }
   ProbeMaster(attempt.master_index);
   if (prober_.IsSilent(master)) {

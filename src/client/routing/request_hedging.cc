@@ -101,7 +101,9 @@ void TabletDispatcher::CheckOverdueRequest(Request& request, MonotonicTime now) 
       server->last_response_time > std::exchange(request.last_check_time, now) &&
       request.lane == rpc::Lane::kInteractive;
   request.next_check_time = now + prober.GetCheckInterval(elapsed, GetHedgeDelay());
-  if (suspect != nullptr && suspect->is_suspect) prober.ProbeServer(*suspect, server);
+  if (suspect != nullptr) {
+    suspect->is_suspect ? prober.ProbeServer(*suspect, server) : RetryHeldCalls(request);
+  }
 
   const Tablet* tablet = nullptr;
   std::vector<TabletCallRef> calls;  // Those that have no other attempt.
@@ -181,23 +183,42 @@ void TabletDispatcher::OnServerAvoided(Server& server) {
   }
 }
 
-// A follower may be holding calls for an election that will not come. Every call is resent,
-// whatever the cache says of its leader: the recovered server may have become the leader since.
 void TabletDispatcher::OnServerRecovered(Server& server) {
-  for (const RequestRef& request : watched_requests_) {
-    const bool has_better_route =
-        request->destination.server == &server && request->relay != server.relay;
-    if (request->destination.suspect != &server && !has_better_route) continue;
-    for (size_t index = 0; index < request->calls.size(); ++index) {
-      const TabletCallRef& pending = request->calls[index];
-      if (!pending || (!has_better_route && pending->HasAttemptAt(&server))) continue;
-      if (TabletCallRef call = TakeCall(*request, index)) {
-        call->may_have_executed = true;
-        call->avoids_last_server = false;
-        RetryOnOtherReplica(std::move(call));
-      }
+  for (const RequestRef& request : std::vector(watched_requests_)) {
+    if (request->destination.suspect == &server) {
+      RetryHeldCalls(*request);
+    } else if (request->destination.server == &server && request->relay != server.relay) {
+      ResendOnCurrentRoute(*request);
     }
   }
+}
+
+// A follower may be holding calls for an election that will not come. They are resent, whatever the
+// cache says of their leader: the former suspect may have become the leader since.
+void TabletDispatcher::RetryHeldCalls(Request& request) {
+  for (size_t index = 0; index < request.calls.size(); ++index) {
+    if (!request.calls[index] || request.calls[index]->HasAttemptAt(request.destination.suspect)) {
+      continue;
+    }
+    if (TabletCallRef call = TakeCall(request, index)) {
+      call->may_have_executed = true;
+      call->avoids_last_server = false;
+      RetryOnOtherReplica(std::move(call));
+    }
+  }
+}
+
+// The other attempts of its calls go on.
+void TabletDispatcher::ResendOnCurrentRoute(Request& request) {
+  const auto replacement =
+      std::make_shared<Request>(Request{request.destination, request.is_hedge});
+  for (const TabletCallRef& call : std::vector(request.calls)) {
+    if (!call || call->IsAbandoned()) continue;
+    call->may_have_executed = true;
+    EndAttempt(*std::ranges::find(call->attempts, &request, &TabletCall::Attempt::request));
+    AddAttempt(*replacement, call);
+  }
+  if (!replacement->calls.empty()) StartRequest(replacement);
 }
 
 }  // namespace nyala::client

@@ -195,9 +195,8 @@ bool TabletDispatcher::DropRedirectedAttempt(Request& request, size_t call_index
   const bool is_named_as_suspect = std::ranges::any_of(call.attempts, [&](const auto& attempt) {
     return attempt.request != nullptr && attempt.request->destination.suspect == server;
   });
-  return !is_named_as_suspect &&
-         (tablet.leader == nullptr ||
-          (tablet.leader != server && call.HasAttemptAt(tablet.leader))) &&
+  return (tablet.leader == nullptr ? !is_named_as_suspect
+                                   : tablet.leader != server && call.HasAttemptAt(tablet.leader)) &&
          DropOneOfSeveralAttempts(request, call_index);
 }
 

@@ -114,6 +114,8 @@ class TabletDispatcher : private ServerObserver {
   void RecordLatency(const Request& request);
   Duration GetHedgeDelay() const;
   bool HasResponsiveAlternative(const TabletCall& call, const Request& request) const;
+  void RetryHeldCalls(Request& request);
+  void ResendOnCurrentRoute(Request& request);
   void OnServerAvoided(Server& server) override;
   void OnServerRecovered(Server& server) override;
 

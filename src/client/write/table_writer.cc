@@ -197,11 +197,21 @@ void TableWriter::OnTabletDropped(TabletWriteQueue& /*queue*/, RowRuns runs) {
 
 // The only place that destroys a queue. The rows of one loop iteration share their batches.
 void TableWriter::AdvanceQueues() {
+  if (!timestamp_waiter_ids_.empty() && services_.context.HasRecentTimestamp()) {
+    for (const TabletId tablet_id : std::exchange(timestamp_waiter_ids_, {})) {
+      if (const auto entry = queues_.find(tablet_id); entry != queues_.end())
+        OnQueueReady(*entry->second);
+    }
+  }
   is_advance_scheduled_ = false;
   bool has_removed_dropped_tablet = false;
   for (TabletWriteQueue* queue : std::exchange(ready_queues_, {})) {
     queue->is_scheduled = false;
+    const bool was_awaiting_timestamp = queue->IsAwaitingTimestamp();
     queue->Advance();
+    if (!was_awaiting_timestamp && queue->IsAwaitingTimestamp()) {
+      timestamp_waiter_ids_.push_back(queue->tablet().id);
+    }
     if (!queue->IsIdle()) continue;
     has_removed_dropped_tablet |= queue->tablet().is_dropped;
     queues_.erase(TabletId(queue->tablet().id));
@@ -210,6 +220,7 @@ void TableWriter::AdvanceQueues() {
     RouteUnroutedRuns();
     StartLookup();
   }
+  if (queues_.empty()) timestamp_waiter_ids_.clear();
   services_.batches.Flush();
 }
 

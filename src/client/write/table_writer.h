@@ -60,6 +60,7 @@ class TableWriter : private TabletWriteQueue::Owner {
   std::optional<uint64_t> routing_generation_;
 
   absl::flat_hash_map<TabletId, std::unique_ptr<TabletWriteQueue>> queues_;  // None stays idle.
+  std::vector<TabletId> timestamp_waiter_ids_;  // The first recent timestamp serves all of them.
   std::vector<TabletWriteQueue*> ready_queues_;
   bool is_advance_scheduled_ = false;
   bool is_stall_check_scheduled_ = false;

@@ -91,6 +91,9 @@ void TabletWriteQueue::DropFinishedRuns() {
 void TabletWriteQueue::Advance() {
   if (batch_) return;
   if (std::all_of(runs_.rbegin(), runs_.rend(), IsRunFinished)) return runs_.clear();
+  if (clock_call_ && !needs_timestamp_ && services_.context.HasRecentTimestamp()) {
+    std::exchange(clock_call_, nullptr)->queue = nullptr;  // Another tablet has answered first.
+  }
   if (clock_call_ || refresh_guard_) return;
   if (tablet_->is_dropped) {
     owner_.OnTabletDropped(*this, std::exchange(runs_, {}));

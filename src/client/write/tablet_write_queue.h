@@ -41,6 +41,7 @@ class TabletWriteQueue {
   ~TabletWriteQueue();
 
   const Tablet& tablet() const { return *tablet_; }
+  bool IsAwaitingTimestamp() const { return clock_call_ != nullptr; }
   bool IsIdle() const { return runs_.empty() && !batch_; }
 
   void AddRow(const WriteOperationRef& operation, uint32_t row_index, size_t byte_count) {
