@@ -1,10 +1,12 @@
 // Latency while servers are degraded rather than dead. Times are simulated, so the bounds are
-// exact.
+// exact. NYALA_GRAY_SEED_COUNT selects how many seeds each case runs with.
+#include <cstdlib>
 #include <deque>
 #include <functional>
 #include <map>
 
 #include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -18,7 +20,7 @@ constexpr int kServerCount = 9;
 constexpr int kRowCount = 1000;
 constexpr Duration kFaultDuration = 5s;
 
-class GrayFailureTest : public SimulatedClusterFixture {
+class GrayFailureTest : public SimulatedClusterFixture, public testing::WithParamInterface<int> {
  protected:
   struct Sample {
     Duration start_time{};  // Since the start of RunLoad().
@@ -27,14 +29,21 @@ class GrayFailureTest : public SimulatedClusterFixture {
   using Samples = std::map<std::string, std::deque<Sample>>;  // By kind of request.
   using TickCallback = std::function<void(Duration elapsed)>;
 
-  GrayFailureTest() : SimulatedClusterFixture(kServerCount) {}
+  GrayFailureTest() : SimulatedClusterFixture(kServerCount, /*seed=*/GetParam()) {}
 
+  // Even seeds have the round trip of virtual machines, and more tablets.
   void SetUp() override {
+    const bool is_even_seed = GetParam() % 2 == 0;
+    if (is_even_seed) {
+      world().network().options().min_latency = 1ms;
+      world().network().options().max_latency = 3ms;
+    }
     SimulatedClusterFixture::SetUp();
-    CreateTable(DefineHashTable(90), MakePairs(0, kRowCount));
+    CreateTable(DefineHashTable(is_even_seed ? 270 : 90), MakePairs(0, kRowCount));
     for (int index = 0; index < 3; ++index) busy_clients_.push_back(&OpenOtherClient());
     for (int index = 0; index < 20; ++index) idle_clients_.push_back(&OpenOtherClient());
-    for (int index = 0; index < 40; ++index) new_clients_.push_back(&AddClient());
+    for (int index = 0; index < 70; ++index) unused_clients_.push_back(&OpenOtherClient());
+    for (int index = 0; index < 105; ++index) new_clients_.push_back(&AddClient());
     world().RunFor(5s);
     baseline_ = RunLoad(2s);
   }
@@ -52,11 +61,21 @@ class GrayFailureTest : public SimulatedClusterFixture {
       };
       TestClient& busy = *busy_clients_[tick % busy_clients_.size()];
       TestClient& idle = *idle_clients_[tick / 50 % idle_clients_.size()];
-      if (tick % 20 == 0) StartWrite(busy, start_sample("write"));
+      if (tick % 20 == 0) StartWrite(busy, busy.table(), start_sample("write"));
       if (tick % 2 == 1) StartGet(busy, busy.table(), start_sample("get"));
-      if (tick % 100 == 2) StartScan(busy, start_sample("scan"));
-      if (tick % 50 == 3) StartGet(idle, idle.table(), start_sample("idle client"));
-      if (tick % 200 == 4 && !new_clients_.empty()) StartNewClient(start_sample("new client"));
+      if (tick % 100 == 2) StartScan(busy, busy.table(), start_sample("scan"));
+      if (tick % 50 == 3) StartGet(idle, idle.table(), start_sample("get of an idle client"));
+      if (tick % 200 == 5 && !unused_clients_.empty()) {
+        TestClient& writer = TakeClient(unused_clients_);
+        StartWrite(writer, writer.table(), start_sample("write of an idle client"));
+        TestClient& reader = TakeClient(unused_clients_);
+        StartScan(reader, reader.table(), start_sample("scan of an idle client"));
+      }
+      if (tick % 200 == 4 && !new_clients_.empty()) {
+        StartNewClient(&GrayFailureTest::StartGet, start_sample("get of a new client"));
+        StartNewClient(&GrayFailureTest::StartWrite, start_sample("write of a new client"));
+        StartNewClient(&GrayFailureTest::StartScan, start_sample("scan of a new client"));
+      }
       world().RunFor(1ms);
     }
     world().RunFor(300ms);
@@ -87,6 +106,14 @@ class GrayFailureTest : public SimulatedClusterFixture {
       const Duration allowance =
           absl::EndsWith(kind, "client") ? CoreOptions().min_hedge_delay : 0s;
       EXPECT_LE(p99, 2 * baseline + allowance) << summary;
+    }
+  }
+
+  // For faults that leave some tablet, or some client, without a fast path.
+  void ExpectLatencyIsBounded(Duration limit = 300ms) {
+    for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
+      const Duration maximum = GetPercentile(samples, 100);
+      EXPECT_LE(maximum, limit) << kind << ": maximum " << maximum / 1ms << " ms";
     }
   }
 
@@ -151,12 +178,14 @@ class GrayFailureTest : public SimulatedClusterFixture {
 
  private:
   using DoneCallback = std::function<void(const absl::Status&)>;
+  using StartMethod = void (GrayFailureTest::*)(TestClient&, const TableHandle&,
+                                                const DoneCallback&);
 
-  void StartWrite(TestClient& writer, const DoneCallback& on_done) {
+  void StartWrite(TestClient& writer, const TableHandle& table, const DoneCallback& on_done) {
     const int64_t first_id = ++request_count_ * 37 % (kRowCount - 50);
-    writer.core().Write(PrepareWrite(writer.table(), Operation::kUpsert,
-                                     MakeRows(MakePairs(first_id, first_id + 50))),
-                        60s, [on_done](const WriteResult& result) { on_done(result.status); });
+    writer.core().Write(
+        PrepareWrite(table, Operation::kUpsert, MakeRows(MakePairs(first_id, first_id + 50))), 60s,
+        [on_done](const WriteResult& result) { on_done(result.status); });
   }
 
   void StartGet(TestClient& reader, const TableHandle& table, const DoneCallback& on_done) {
@@ -170,63 +199,70 @@ class GrayFailureTest : public SimulatedClusterFixture {
     });
   }
 
-  static void StartScan(TestClient& reader, const DoneCallback& on_done) {
-    reader.core().OpenScan(reader.table(), {}, [on_done](const auto& scan) {
+  // NOLINTNEXTLINE(readability-convert-member-functions-to-static): it is a StartMethod.
+  void StartScan(TestClient& reader, const TableHandle& table, const DoneCallback& on_done) {
+    reader.core().OpenScan(table, {}, [on_done](const auto& scan) {
       scan.ok() ? ReadScan(*scan, on_done) : on_done(scan.status());
     });
   }
 
-  void StartNewClient(const DoneCallback& on_done) {
-    TestClient& reader = *new_clients_.back();
-    new_clients_.pop_back();
-    reader.core().OpenTable("events", 60s, [this, &reader, on_done](const auto& table) {
-      table.ok() ? StartGet(reader, **table, on_done) : on_done(table.status());
+  static TestClient& TakeClient(std::vector<TestClient*>& clients) {
+    TestClient& taken = *clients.back();
+    clients.pop_back();
+    return taken;
+  }
+
+  void StartNewClient(StartMethod start, const DoneCallback& on_done) {
+    TestClient& user = TakeClient(new_clients_);
+    user.core().OpenTable("events", 60s, [this, &user, start, on_done](const auto& table) {
+      table.ok() ? (this->*start)(user, **table, on_done) : on_done(table.status());
     });
   }
 
   std::vector<TestClient*> idle_clients_;
+  std::vector<TestClient*> unused_clients_;  // They have only opened the table.
   std::vector<TestClient*> new_clients_;
   Samples baseline_;
   int64_t request_count_ = 0;
 };
 
-TEST_F(GrayFailureTest, SilentLoss) {
+TEST_P(GrayFailureTest, SilentLoss) {
   GetNode("tserver0").Crash(simulation::CrashKind::kPowerLoss);
   ExpectLatencyIsUnaffected();
 }
 
-TEST_F(GrayFailureTest, ServerThatClientsCannotReach) {
+TEST_P(GrayFailureTest, ServerThatClientsCannotReach) {
   BlockLinks("tserver0", "client");
   ExpectLatencyIsUnaffected();
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, ServerThatAcceptsNoNewConnection) {
+TEST_P(GrayFailureTest, ServerThatAcceptsNoNewConnection) {
   ImpairLinks("", "tserver0", {.drops_new_connections = true});
   world().network().ResetConnections(busy_clients_[0]->name());
   ExpectLatencyIsUnaffected();
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, HeavyPacketLoss) {
+TEST_P(GrayFailureTest, HeavyPacketLoss) {
   ImpairLinks("tserver0", "", {.loss_percent = 25});
   ExpectLatencyIsUnaffected();
   EXPECT_EQ(CountLeaderships("tserver0"), 0);
 }
 
-TEST_F(GrayFailureTest, LightPacketLoss) {
+TEST_P(GrayFailureTest, LightPacketLoss) {
   ImpairLinks("tserver0", "", {.loss_percent = 5});
   ExpectLatencyIsUnaffected();
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, DelayedPackets) {
+TEST_P(GrayFailureTest, DelayedPackets) {
   ImpairLinks("tserver0", "", {.delay = 100ms});
   ExpectLatencyIsUnaffected();
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, DelayThatGrowsWithoutASilence) {
+TEST_P(GrayFailureTest, DelayThatGrowsWithoutASilence) {
   ExpectLatencyIsUnaffected([&](Duration elapsed) {
     if (elapsed % 10ms == 0s)
       ImpairLinks("tserver0", "", {.delay = std::min<Duration>(elapsed / 2, 400ms)});
@@ -234,53 +270,94 @@ TEST_F(GrayFailureTest, DelayThatGrowsWithoutASilence) {
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, ServerCutOffFromHalfOfItsPeers) {
+TEST_P(GrayFailureTest, ServerCutOffFromHalfOfItsPeers) {
   for (int index = 1; index <= 4; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
   ExpectLatencyIsUnaffected();
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, CutOffLeaderIsReplacedThroughADegradedFollower) {
+TEST_P(GrayFailureTest, ServerThatDoesNotHearHalfOfItsPeers) {
+  for (int index = 1; index <= 4; ++index) {
+    world().network().SetLinkBlocked(absl::StrCat("tserver", index), "tserver0", true);
+  }
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_P(GrayFailureTest, CutOffServerAndADelayedOne) {
+  for (int index = 1; index <= 4; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
+  ImpairLinks("tserver7", "", {.delay = 40ms});
+  // Every quorum of some tablets includes the delayed server, through two elections.
+  ExpectLatencyIsBounded(1s);
+}
+
+TEST_P(GrayFailureTest, SlowLink) {
+  GetNode("tserver0").SetCapacity({.link = {.per_mib = 20s}});
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_P(GrayFailureTest, FullDisk) {
+  simulation::SimulatedDisk& disk = GetNode("tserver0").disk();
+  disk.SetCapacity(disk.GetUsedBytes());
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_P(GrayFailureTest, SlowDisk) {
+  GetNode("tserver0").SetCapacity({.disk = {.per_operation = 450ms}});
+  ExpectLatencyIsUnaffected();
+}
+
+TEST_P(GrayFailureTest, FlappingServer) {
+  ExpectLatencyIsUnaffected(MakeStutter("tserver0", 300ms, 2s));
+}
+
+TEST_P(GrayFailureTest, SilentLossAfterEveryOtherServerWasSuspect) {
+  for (int index = 1; index < kServerCount; ++index) {
+    const std::string name = absl::StrCat("tserver", index);
+    RunLoad(100ms, MakeStutter(name, 80ms, 1h));
+  }
+  GetNode("tserver0").Crash(simulation::CrashKind::kPowerLoss);
+  ExpectLatencyIsBounded();
+}
+
+TEST_P(GrayFailureTest, CutOffLeaderIsReplacedThroughADegradedFollower) {
   BlockLinks("tserver8", "client");
   RunLoad(2s);
   ExpectDemotedServers({"tserver8"});
   for (int index = 1; index <= 6; ++index) BlockLinks("tserver0", absl::StrCat("tserver", index));
-  for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
-    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 300) << kind;
-  }
+  ExpectLatencyIsBounded();
   ExpectDemotedServers({"tserver0", "tserver8"});
 }
 
-TEST_F(GrayFailureTest, StutteringServer) {
+TEST_P(GrayFailureTest, StutteringServer) {
   ExpectLatencyIsUnaffected(MakeStutter("tserver0", 300ms, 350ms));
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, StutterBelowTheSuspicionTimeout) {
+TEST_P(GrayFailureTest, StutterBelowTheSuspicionTimeout) {
   ExpectLatencyIsUnaffected(MakeStutter("tserver0", 25ms, 30ms));
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, LeaderMasterThatClientsCannotReach) {
+TEST_P(GrayFailureTest, LeaderMasterThatClientsCannotReach) {
   BlockLinks(FindLeaderMaster(), "client");
   ExpectLatencyIsUnaffected();
 }
 
-TEST_F(GrayFailureTest, DelayedLeaderMaster) {
+TEST_P(GrayFailureTest, DelayedLeaderMaster) {
   ImpairLinks(FindLeaderMaster(), "", {.delay = 100ms});
   ExpectLatencyIsUnaffected();
 }
 
-TEST_F(GrayFailureTest, LossyLeaderMaster) {
+TEST_P(GrayFailureTest, LossyLeaderMaster) {
   ImpairLinks(FindLeaderMaster(), "", {.loss_percent = 25});
   ExpectLatencyIsUnaffected();
 }
 
-TEST_F(GrayFailureTest, StutteringLeaderMaster) {
+TEST_P(GrayFailureTest, StutteringLeaderMaster) {
   ExpectLatencyIsUnaffected(MakeStutter(FindLeaderMaster(), 300ms, 350ms));
 }
 
-TEST_F(GrayFailureTest, LoadThatFollowsTheLeaderMasterStopsMovingIt) {
+TEST_P(GrayFailureTest, LoadThatFollowsTheLeaderMasterStopsMovingIt) {
   // Each pause stands for a long step of the leader's event loop.
   const auto stall_leader_master = [&](Duration duration) {
     for (const auto end_time = world().now() + duration; world().now() < end_time;) {
@@ -299,14 +376,14 @@ TEST_F(GrayFailureTest, LoadThatFollowsTheLeaderMasterStopsMovingIt) {
   EXPECT_EQ(SumMetric("master", "elections_won_total"), election_count);
 }
 
-TEST_F(GrayFailureTest, TwoDegradedServersAreBothDemoted) {
+TEST_P(GrayFailureTest, TwoDegradedServersAreBothDemoted) {
   ImpairLinks("tserver0", "", {.delay = 100ms});
   ImpairLinks("tserver1", "", {.loss_percent = 5});
   RunLoad(2s);
   ExpectDemotedServers({"tserver0", "tserver1"});
 }
 
-TEST_F(GrayFailureTest, SlowThirdOfTheServersIsDemotedButNotDrained) {
+TEST_P(GrayFailureTest, SlowThirdOfTheServersIsDemotedButNotDrained) {
   const std::vector<std::string> names = {"tserver0", "tserver1", "tserver2"};
   for (const std::string& name : names) ImpairLinks(name, "", {.delay = 100ms});
   RunLoad(2s);
@@ -316,7 +393,7 @@ TEST_F(GrayFailureTest, SlowThirdOfTheServersIsDemotedButNotDrained) {
   EXPECT_EQ(SumMetric("master", "master_degraded_drains_total"), 0);
 }
 
-TEST_F(GrayFailureTest, ServerThatStaysDegradedIsReportedAndThenDrained) {
+TEST_P(GrayFailureTest, ServerThatStaysDegradedIsReportedAndThenDrained) {
   ImpairLinks("tserver0", "", {.delay = 100ms});
   world().RunFor(15s);
   const ClusterHealth health = client().CheckCluster();
@@ -329,7 +406,7 @@ TEST_F(GrayFailureTest, ServerThatStaysDegradedIsReportedAndThenDrained) {
   EXPECT_TRUE(client().CheckCluster().is_healthy);
 }
 
-TEST_F(GrayFailureTest, FlappingServerWaitsLongerEachTimeForItsLeaderships) {
+TEST_P(GrayFailureTest, FlappingServerWaitsLongerEachTimeForItsLeaderships) {
   SimulatedNode& node = GetNode("tserver0");
   for (const Duration backoff : {3s, 6s, 12s}) {
     RunLoad(500ms, MakeStutter(node.name(), 300ms, 1h));
@@ -340,25 +417,23 @@ TEST_F(GrayFailureTest, FlappingServerWaitsLongerEachTimeForItsLeaderships) {
   }
 }
 
-TEST_F(GrayFailureTest, ServerWithASlowDiskIsDemoted) {
+TEST_P(GrayFailureTest, ServerWithASlowDiskIsDemoted) {
   GetNode("tserver0").executor().SetMaxWorkDelay(2s);
   RunLoad(10s);
   ExpectDemotedServers({"tserver0"});
 }
 
-TEST_F(GrayFailureTest, ClientWithBadLinksDeposesNobody) {
+TEST_P(GrayFailureTest, ClientWithBadLinksDeposesNobody) {
   const int64_t election_count = SumMetric("", "elections_started_total");
   const std::string& name = busy_clients_[0]->name();
   world().network().SetLinkBlocked(name, "tserver0", true);
   world().network().SetLinkImpairment(name, "tserver1", {.loss_percent = 25});
   world().network().SetLinkImpairment("tserver2", name, {.delay = 100ms});
-  for (const auto& [kind, samples] : RunLoad(kFaultDuration)) {
-    EXPECT_LE(GetPercentile(samples, 100) / 1ms, 300) << kind;
-  }
+  ExpectLatencyIsBounded();
   EXPECT_EQ(SumMetric("", "elections_started_total"), election_count);
 }
 
-TEST_F(GrayFailureTest, GeneralSlownessDemotesNobodyAndAddsFewRequests) {
+TEST_P(GrayFailureTest, GeneralSlownessDemotesNobodyAndAddsFewRequests) {
   RunLoad(1s, [&](Duration elapsed) {
     if (elapsed % 10ms == 0s) ImpairLinks("tserver", "", {.delay = elapsed / 20});
   });
@@ -369,6 +444,18 @@ TEST_F(GrayFailureTest, GeneralSlownessDemotesNobodyAndAddsFewRequests) {
   EXPECT_LT(SumMetric("client", "hedged_requests_total") - hedge_count,
             (SumMetric("client", "tserver_requests_total") - request_count) / 10);
 }
+
+int GetSeedCount() {
+  int seed_count = 2;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exists yet.
+  if (const char* text = std::getenv("NYALA_GRAY_SEED_COUNT")) {
+    NYALA_CHECK(absl::SimpleAtoi(text, &seed_count), "NYALA_GRAY_SEED_COUNT is no number: ", text);
+  }
+  return seed_count;
+}
+
+INSTANTIATE_TEST_SUITE_P(, GrayFailureTest, testing::Range(1, 1 + GetSeedCount()),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace nyala::client

@@ -91,7 +91,8 @@ class SimulatedClusterFixture : public testing::Test {
   static constexpr Duration kDrainDelay = 1min;
   static constexpr Duration kRetryRecordLifetime = 2min;
 
-  explicit SimulatedClusterFixture(int tserver_count = 5) : tserver_count_(tserver_count) {}
+  explicit SimulatedClusterFixture(int tserver_count = 5, uint64_t seed = 1)
+      : tserver_count_(tserver_count), world_(seed) {}
 
   // Starts three masters and the tablet servers, and initializes the cluster.
   void SetUp() override;
@@ -114,7 +115,7 @@ class SimulatedClusterFixture : public testing::Test {
 
  private:
   const int tserver_count_;
-  simulation::SimulatedWorld world_{/*seed=*/1};
+  simulation::SimulatedWorld world_;
   std::vector<std::string> master_addresses_ = {"master0:7051", "master1:7051", "master2:7051"};
   std::vector<std::unique_ptr<TestClient>> clients_;
 };
