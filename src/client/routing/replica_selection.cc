@@ -55,6 +55,8 @@ Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server) {
       best = voter;
     }
   }
+  // A healthy server that holds the call may be about to win the election.
+  if (leader == nullptr && IsHealthy(&overdue_server)) return {.server = best};
   return {best, leader != nullptr && leader != best ? leader : &overdue_server};
 }
 

@@ -77,7 +77,7 @@ class HealthMonitor {
       {.min_slow_delay = 15ms, .max_slow_time = 100ms, .leak_divisor = 25}};
   // A leader commits without its own sync, so a slow disk is less urgent.
   OutlierDetector sync_latencies_{
-      {.min_slow_delay = 100ms, .max_slow_time = 6s, .leak_divisor = 1}};
+      {.min_slow_delay = 100ms, .max_slow_time = 6s, .leak_divisor = 4}};
   ClientReachability client_reachability_;
   rpc::AddressProber address_prober_;
   VerdictMap verdicts_;
