@@ -152,6 +152,11 @@ void Group::Handle(const ReplicaId& sender, const VoteRequest& request) {
     return;
   }
   if (request.is_pre_vote && AwaitsWitnessedVotes()) return;
+  // A suspected leader has the longest log, but would stall again after ending this election.
+  if (request.is_pre_vote && election_.is_candidate && election_attempt_count_ <= 1 &&
+      environment_.GetStragglerTracker().IsOverdue(sender.server_id)) {
+    return;
+  }
 
   const auto comparison = std::pair(request.last_term, request.last_index) <=>
                           std::max(std::pair(log_.last_term(), log_.last_index()), lost_log_end_);
