@@ -272,6 +272,12 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
 void HealthMonitor::ApplyVerdicts(VerdictMap verdicts) {
   const VerdictMap previous = std::exchange(verdicts_, std::move(verdicts));
   const Runtime& runtime = environment_.runtime;
+  for (const VerdictMap* changed : {&previous, &std::as_const(verdicts_)}) {
+    for (const auto& [server_id, verdict] : *changed) {
+      PeerConnection* connection = transport_.FindConnection(server_id);
+      if (connection != nullptr) connection->set_degraded(verdicts_.contains(server_id));
+    }
+  }
   for (const auto& [server_id, verdict] : previous) {
     if (verdicts_.contains(server_id)) continue;
     if (server_id == server_state_.server_id()) {

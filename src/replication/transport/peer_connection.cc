@@ -191,8 +191,8 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   session_->echo_offset = std::min(session_->echo_offset.value_or(echo_offset), echo_offset);
   environment_.hybrid_clock.ObserveTimestamp(header.timestamp);
   clock_offset_ = Duration(header.wall_time_nanos - now.time_since_epoch().count());
-  transport_.frame_pacer_.RecordFrame(delay_estimator_.MeasureDelay(clock_offset_, now),
-                                      body.size());
+  const Duration queueing_delay = delay_estimator_.MeasureDelay(clock_offset_, now);
+  if (!is_degraded_) transport_.frame_pacer_.RecordFrame(queueing_delay, body.size());
 
   TransportCallbacks& callbacks = transport_.callbacks_;
   const bool were_raft_messages_enabled = are_raft_messages_enabled_;

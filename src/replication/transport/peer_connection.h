@@ -86,6 +86,9 @@ class PeerConnection {
   // The peer's wall clock minus this server's monotonic clock.
   Duration clock_offset() const { return clock_offset_; }
 
+  // The delays of a degraded peer say nothing about the network, so they pace no frames.
+  void set_degraded(bool is_degraded) { is_degraded_ = is_degraded; }
+
   // As of the peer's last frame.
   bool is_disk_full() const { return is_disk_full_; }
 
@@ -136,6 +139,7 @@ class PeerConnection {
   QueueingDelayEstimator delay_estimator_;
 
   bool are_raft_messages_enabled_ = false;
+  bool is_degraded_ = false;
   bool is_disk_full_ = false;
   bool has_dropped_messages_ = false;
   bool has_unflushed_frames_ = false;
