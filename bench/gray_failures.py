@@ -225,7 +225,7 @@ def main() -> None:
 @click.option("--masters", required=True, metavar="HOST,...")
 @click.option("--tservers", required=True, metavar="HOST,...")
 @click.option("--clients", required=True, metavar="HOST,...")
-@click.option("--start-at", required=True, type=int, help="Unix time, at least 20 s from now.")
+@click.option("--start-at", required=True, type=float, help="Unix time, at least 20 s from now.")
 @click.option("--data-directory", required=True, type=Path, help="`full-disk` fills its disk.")
 @click.option("--output-directory", required=True, type=Path)
 @click.option("--authority-directory", type=Path, help="One certificate authority, for TLS.")
@@ -235,7 +235,7 @@ def run_machine(
     masters: str,
     tservers: str,
     clients: str,
-    start_at: int,
+    start_at: float,
     data_directory: Path,
     output_directory: Path,
     authority_directory: Path | None,
