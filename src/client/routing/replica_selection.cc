@@ -55,9 +55,11 @@ Destination SelectHedgeReplica(const TabletCall& call, Server& overdue_server) {
       best = voter;
     }
   }
-  // A healthy server that holds the call may be about to win the election.
-  if (leader == nullptr && IsHealthy(&overdue_server)) return {.server = best};
-  return {best, leader != nullptr && leader != best ? leader : &overdue_server};
+  // A follower holds the hedge while the suspect leads, so that must be a server whose answer the
+  // call awaits, or which has failed. A healthy one that holds the call may be about to be elected.
+  if (leader == nullptr) return {best, IsHealthy(&overdue_server) ? nullptr : &overdue_server};
+  if (leader == best) return {best, &overdue_server};
+  return {best, leader->is_suspect || call.HasAttemptAt(leader) ? leader : nullptr};
 }
 
 Server* SelectRelayCandidate(const Tablet& tablet, const Server& server, uint32_t rotation) {
