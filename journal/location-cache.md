@@ -12,8 +12,9 @@ all of it. Each tablet then had a 160-byte object, a 48-byte entry, 72 bytes in 
 | The cache is an array of 32-byte locations for each range, and a `Tablet` exists only for a call. Pages are varints, and sequential lookups get up to 32,768 tablets. A scan has a window of 65,536 calls, grouped by leader. | 380,000 tablets on 600 servers: 4.4 to 5.6 s, 3.3 to 4.3 s of CPU, 189 to 198 MiB. The cluster was not settled. |
 | The first attempts go in one request for each leader, without a call for each tablet. The window is 32,768. | The same on a settled cluster: 0.98 s, 0.69 s of CPU, 145 MiB. 1,900,000 tablets on 2,800 servers of 14 machines, beside another such scan and leader balancing: 8.5 s, 285 MiB. |
 | First pages are grouped by their current leader, instead of in runs of the planned order | Before it, a scan of 200,000 tablets sent 15,858 requests instead of 172 once two of 24 servers had stopped. |
+| The locations of the next tablets are prefetched | 500,000 empty tablets on 48 local processes, three alternating runs: 0.41 to 0.43 s of CPU before, and 0.31 to 0.33 s after. |
 
-All are single runs from Python, whose imports take 64 to 72 MiB of those figures.
+The others are single runs. All are from Python, whose imports take 64 to 72 MiB of those figures.
 
 ## Wrong guess
 

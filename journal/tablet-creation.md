@@ -50,6 +50,8 @@ whose count had changed, also within the tolerance and after its limit of transf
 After a restart of 48 processes with 1,000,000 tablets on one busy machine, the leader master used 9.1 s of CPU, and
 a follower 1.6 s. The difference was the planner and the balancer, which visited changed tablets in the order of the
 reports. The worklist is now a set that is read in ID order, and the balancer waits while the planner has a backlog.
+In one run each, all tablets were back after 11.0 s before and about 9.3 s after. The leader's CPU time in 20 s did not fall,
+since balancing then starts sooner.
 
 ## An idle master
 

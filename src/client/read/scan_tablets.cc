@@ -44,6 +44,17 @@ schema::KeyRange ScanTablets::GetPartition(size_t index) const {
   return schema::MakePartition(slot.bucket, ranges_[slot.range_index].locations->range());
 }
 
+size_t ScanTablets::GetIndexByLeader(size_t rank) const {
+  constexpr size_t kPrefetchDistance = 16;
+  if (indexes_by_leader_.empty()) return rank;
+  if (rank + 2 * kPrefetchDistance < size()) {
+    __builtin_prefetch(&slots_[indexes_by_leader_[rank + 2 * kPrefetchDistance]]);
+    const Slot slot = slots_[indexes_by_leader_[rank + kPrefetchDistance]];
+    ranges_[slot.range_index].locations->PrefetchLocation(slot.bucket);
+  }
+  return indexes_by_leader_[rank];
+}
+
 // A counting sort.
 void ScanTablets::GroupByLeader() {
   if (!ExceedsWindow()) return;

@@ -32,9 +32,8 @@ class ScanTablets {
   // Makes GetIndexByLeader() list the tablets of each leader together. Does nothing unless
   // ExceedsWindow().
   void GroupByLeader();
-  size_t GetIndexByLeader(size_t rank) const {
-    return indexes_by_leader_.empty() ? rank : indexes_by_leader_[rank];
-  }
+  // Also starts to load the tablets of the next ranks into the processor's cache.
+  size_t GetIndexByLeader(size_t rank) const;
 
   // The number of calls that may start. A full window reopens with a quarter of it free.
   size_t GetWindowRoom(size_t open_call_count) const {

@@ -50,6 +50,7 @@ class RangeLocations {
     return GetUnpacked(bucket);
   }
 
+  void PrefetchLocation(uint32_t bucket) const { __builtin_prefetch(&locations_[bucket]); }
   TabletId GetTabletId(uint32_t bucket) const { return locations_[bucket].tablet_id; }
   Server* GetLeader(uint32_t bucket) const {
     return IsUnpacked(bucket) ? GetUnpacked(bucket)->leader
