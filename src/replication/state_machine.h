@@ -97,6 +97,8 @@ class HostDelegate {
   // merges it before that snapshot is restored. Merging must be idempotent and commutative.
   virtual std::string EncodeSharedState() { return {}; }
   virtual absl::Status MergeSharedState(std::string_view /*state*/) { return absl::OkStatus(); }
+  // Damage has destroyed a shared state that covered commands up to `timestamp`.
+  virtual void OnSharedStateLost(Timestamp /*timestamp*/) {}
 
   // While true, the host slows down the leaders that replicate to this server.
   virtual bool IsOverMemoryLimit() const { return false; }

@@ -91,6 +91,11 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     return absl::OkStatus();
   }
 
+  void OnSharedStateLost(Timestamp timestamp) override {
+    context_.writers.RaiseRetryFloor(timestamp + 1);
+    ObserveRetryFloor();
+  }
+
   bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryReserve(); }
   uint64_t GetUnflushedBytes() const override { return context_.storage->GetMemtableBytes(); }
 

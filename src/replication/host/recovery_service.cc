@@ -152,6 +152,9 @@ void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
       environment.hybrid_clock.ObserveTimestamp(imported->server.clock);
       const std::optional<std::string>& shared_state = imported->server.shared_state;
       if (shared_state) status = environment.delegate->MergeSharedState(*shared_state);
+      if (imported->server.is_shared_state_outdated) {
+        environment.delegate->OnSharedStateLost(imported->server.clock);
+      }
     }
     for (TabletResult* result : results) {
       const TabletId id(result->tablet_id());

@@ -29,6 +29,7 @@ struct RecoveredServer {
   proto::WitnessConfiguration witness_configuration;
   WitnessRecordMap witness_records;
   std::optional<std::string> shared_state;
+  bool is_shared_state_outdated = false;  // A checkpoint may rely on one that damage has destroyed.
   absl::btree_map<uint64_t, CommonStateRef> common_states;
   VotingStateMap damaged_replicas;
   std::optional<proto::LogSummary> summary;  // The last one.

@@ -49,10 +49,10 @@ class GapTolerantReplay {
   explicit GapTolerantReplay(SalvageMode mode) : mode_(mode) {}
 
   void AddGap() {
-    has_gap_ = true;
+    has_gap_ = has_gap_after_shared_state_ = true;
     has_summary_after_gap_ = false;
     contiguous_offset_ = UINT64_MAX;
-    detached_ = {};
+    if (mode_ == SalvageMode::kProvenEntries) detached_ = {};
     for (const auto& [tablet_id, replica] : replicas_) unverified_ids_.insert(tablet_id);
   }
 
@@ -149,6 +149,7 @@ class GapTolerantReplay {
   // Leaves the replica with entries that may follow `checkpoint`, or with none.
   void AttachCheckpoint(const proto::Checkpoint& checkpoint) {
     const TabletId tablet_id(checkpoint.tablet_id());
+    server_.is_shared_state_outdated = has_gap_after_shared_state_ || !server_.shared_state;
     ExtendLog(GetVotingState(tablet_id, checkpoint.added_index()), GetLastEntryId(checkpoint));
     RecoveredReplica& replica = replicas_[tablet_id];
     const auto has_all_entries = [&](const RecoveredReplica& source) {
@@ -159,10 +160,20 @@ class GapTolerantReplay {
     if (RecoveredReplica& detached = detached_.replicas()[tablet_id]; has_all_entries(detached)) {
       replica.first_index = detached.first_index;
       replica.entries = std::move(detached.entries);
-      return MarkVerified(tablet_id);
+      MarkVerified(tablet_id);
+      // Those entries may end at a gap.
+      if (mode_ == SalvageMode::kAllEntries) unverified_ids_.insert(tablet_id);
+      return;
     }
     unverified_ids_.insert(tablet_id);
-    if (!ContainsEntry(replica, GetLastEntryId(checkpoint))) replica.entries.clear();
+    // The checkpoint's own last entry may have been released.
+    const bool is_continued =
+        replica.first_index == checkpoint.index() + 1 &&
+        (mode_ == SalvageMode::kAllEntries ||
+         ContainsEntry(replica, {checkpoint.index_term(), replica.first_index}));
+    if (!is_continued && !ContainsEntry(replica, GetLastEntryId(checkpoint))) {
+      replica.entries.clear();
+    }
   }
 
   // Forgets an earlier replica of the tablet, whose deletion record is lost.
@@ -178,7 +189,13 @@ class GapTolerantReplay {
   }
 
   absl::Status AddServerRecord(wal::RecordLocation location, std::string_view record) {
+    std::optional<std::string> shared_state = std::exchange(server_.shared_state, {});
     NYALA_RETURN_IF_ERROR(log_.replay.AddRecord(location, record));
+    if (server_.shared_state) {
+      server_.is_shared_state_outdated = has_gap_after_shared_state_ = false;
+    } else {
+      server_.shared_state = std::move(shared_state);
+    }
     if (const std::optional<proto::LogSummary> summary = std::exchange(server_.summary, {})) {
       AddSummary(*summary);
     } else {
@@ -213,10 +230,11 @@ class GapTolerantReplay {
   RecoveredServer& server_ = log_.replay.server();
   std::map<TabletId, RecoveredReplica>& replicas_ = log_.replay.replicas();
   std::set<TabletId> unverified_ids_;
-  LogReplay detached_;  // The entries of unverified replicas since the last gap.
+  LogReplay detached_;  // The entries that do not continue their replica's log.
   VotingStateMap voting_states_;
   wal::LogOffset contiguous_offset_ = UINT64_MAX;  // Of the first record since the last gap.
   bool has_gap_ = false;
+  bool has_gap_after_shared_state_ = false;
   bool has_summary_after_gap_ = false;
 };
 

@@ -42,6 +42,11 @@ void WriterRegistry::ExpireWriters(MonotonicTime now, Duration lifetime) {
   ++change_count_;
 }
 
+void WriterRegistry::RaiseRetryFloor(Timestamp timestamp) {
+  retry_floor_ = std::max(retry_floor_, timestamp);
+  ++change_count_;
+}
+
 std::string WriterRegistry::Encode() const {
   std::vector<std::pair<WriterId, Writer>> writers(writers_.begin(), writers_.end());
   std::ranges::sort(writers, {}, &std::pair<WriterId, Writer>::first);

@@ -34,6 +34,7 @@ class WriterRegistry {
   absl::Status Merge(std::string_view bytes);
 
   Timestamp retry_floor() const { return retry_floor_; }
+  void RaiseRetryFloor(Timestamp timestamp);
 
   // Changes whenever IsExpired() may have become true for another write.
   uint64_t change_count() const { return change_count_; }
