@@ -12,6 +12,7 @@ from nyala.backup.archive import MANIFEST_NAME, PLAN_NAME, Archive
 from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tablets
 from nyala.backup.records import Backup, Part, TableBackup, TabletPlan
 from nyala.client import Client
+from nyala.dropped_ranges import is_dropped_range_error, retry_after_dropped_range
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, SnapshotExpired, Unavailable
 from nyala.files.definitions import export_definition, list_range_hash_buckets
 from nyala.files.exporting import write_parquet
@@ -38,6 +39,12 @@ def plan_backup(
                 + RESTART_ADVICE
             )
         return plan
+    return retry_after_dropped_range(lambda: _plan_new_backup(client, archive, table_names, full))
+
+
+def _plan_new_backup(
+    client: Client, archive: Archive, table_names: Sequence[str], full: bool
+) -> Backup:
     tables = {name: client.open_table(name) for name in table_names or client.list_tables()}
     if not tables:
         raise InvalidArgument("the cluster has no table to back up")
@@ -73,7 +80,7 @@ def create_backup(
         except Unavailable:
             raise
         except Error as error:
-            if "range" not in str(error) or not _wait_for_drop(client, table.table_id, tablet_id):
+            if not (is_dropped_range_error(error) and _wait_for_drop(client, table, tablet_id)):
                 raise type(error)(f"{error}; {RESTART_ADVICE}") from None
             part = Part(was_dropped=True)
         archive.write_record(backup.number, record_name, part)
@@ -161,11 +168,11 @@ def _write_file(scan: Scan, archive: Archive, number: int, tablet_id: int) -> Pa
     return part
 
 
-def _wait_for_drop(client: Client, table_id: int, tablet_id: int) -> bool:
+def _wait_for_drop(client: Client, table: TableBackup, tablet_id: int) -> bool:
     """A dropped tablet refuses scans a moment before it leaves the catalog."""
     deadline = time.monotonic() + DEFAULT_TIMEOUT
     while time.monotonic() < deadline:
-        names = [each.name for each in client.describe_tables() if each.table_id == table_id]
+        names = [each.name for each in client.describe_tables() if each.table_id == table.table_id]
         if not names:
             return False
         tablets = client.open_table(names[0]).list_tablets()

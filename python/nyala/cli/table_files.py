@@ -23,6 +23,7 @@ from nyala.cli.output import escape_control_characters, print_json
 from nyala.cli.rows import format_row_count
 from nyala.cli.table_arguments import parse_field
 from nyala.client import Client
+from nyala.dropped_ranges import is_dropped_range_error, retry_after_dropped_range
 from nyala.errors import AlreadyExists, Error, NotFound
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
@@ -231,24 +232,48 @@ def export_table(
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
         raise Error(f"{path} must be a regular file in an existing directory")
     table = client.open_table(name)
-    scan = table.scan(timestamp=timestamp, ordered=ordered, replicas=replicas)
-    row_count = 0
-    with _show_progress() as progress:
-        total_count = None
-        if not progress.disable:
-            total_count = table.scan([], timestamp=scan.timestamp).count_rows()
-        task = progress.add_task(escape_control_characters(path.name), total=total_count, rows="")
 
-        def report_rows(batch_row_count: int) -> None:
-            nonlocal row_count
-            row_count += batch_row_count
-            progress.update(task, completed=row_count, rows=format_row_count(row_count))
+    def export_snapshot() -> tuple[int, int]:
+        scan = table.scan(timestamp=timestamp, ordered=ordered, replicas=replicas)
+        row_count = 0
+        with _show_progress() as progress:
+            total_count = None
+            if not progress.disable:
+                total_count = table.scan([], timestamp=scan.timestamp).count_rows()
+            task = progress.add_task(
+                escape_control_characters(path.name), total=total_count, rows=""
+            )
 
-        export_scan(scan, table.description, path, file_format, escape_formulas, report_rows)
+            def report_rows(batch_row_count: int) -> None:
+                nonlocal row_count
+                row_count += batch_row_count
+                progress.update(task, completed=row_count, rows=format_row_count(row_count))
+
+            export_scan(scan, table.description, path, file_format, escape_formulas, report_rows)
+        return row_count, scan.timestamp
+
+    def report_retry(error: Error) -> None:
+        message = f"Restarting the export at a new snapshot: {error}"
+        click.echo(escape_control_characters(message), err=True)
+
+    try:
+        if timestamp is None:
+            row_count, timestamp = retry_after_dropped_range(export_snapshot, report_retry)
+        else:
+            row_count, timestamp = export_snapshot()
+    except Error as error:
+        if not is_dropped_range_error(error):
+            raise
+        advice = (
+            "use `nyala backup create`, which continues without such ranges"
+            if timestamp is None
+            else "leave out --timestamp to export the remaining ranges"
+        )
+        raise Error(f"{error}; {path} was not written; {advice}") from None
     if as_json:
-        print_json({"table": name, "row_count": row_count, "timestamp": scan.timestamp})
+        print_json({"table": name, "row_count": row_count, "timestamp": timestamp})
     else:
-        click.echo(f"Exported {format_row_count(row_count)} at timestamp {scan.timestamp}.")
+        click.echo(f"Exported {format_row_count(row_count)} at timestamp {timestamp}.")
 
 
 def _open_target_table(client: Client, name: str, should_create: bool) -> Table | None:

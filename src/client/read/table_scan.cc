@@ -341,8 +341,9 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
     }
     if (failure.code != TabletError::TABLET_DROPPED) return Fail(failure.status);
     if (on_open_) return PlanAgain();
-    Fail(absl::FailedPreconditionError(absl::StrCat("the scan at timestamp ", plan_.timestamp,
-                                                    " cannot finish: ", failure.status.message())));
+    Fail(absl::FailedPreconditionError(absl::StrCat(
+        "a range that the scan at timestamp ", plan_.timestamp,
+        " needs was dropped, by itself or with its table: ", failure.status.message())));
   }
 
   // A timestamp that no tablet has served may come from a clock that jumped and was then forgotten.
