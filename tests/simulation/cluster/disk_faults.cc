@@ -47,7 +47,8 @@ void DiskFaults::UpdateState() {
   images.push_back(node.disk().SaveImage());
 
   if (may_have_rollback_ && environment_.random().GenerateBool(25)) WaitUntilHealthy();
-  if (damaged_server_ == nullptr || may_have_rollback_ || !CanLoseAnotherWitness() ||
+  if (damaged_server_ == nullptr || may_have_rollback_ ||
+      !CanLoseAnotherWitness(machine_loss_time_) ||
       !environment_.cluster().CheckFullyReplicated().ok())
     return;
   const DiskImage image = damaged_server_->node.disk().SaveImage();
@@ -57,10 +58,11 @@ void DiskFaults::UpdateState() {
 }
 
 // A lost machine has no successor, so it counts against a quorum until each server has replaced it
-// as a witness. Four witnesses survive that and one more loss.
-bool DiskFaults::CanLoseAnotherWitness() {
-  if (!machine_loss_time_) return true;
-  if (environment_.context().now() - *machine_loss_time_ < kSilenceReportDelay) return false;
+// as a witness. Four witnesses survive that and one more loss, before or after it. Resets
+// `loss_time` once all servers have replaced the witnesses that were lost until then.
+bool DiskFaults::CanLoseAnotherWitness(std::optional<Duration>& loss_time) {
+  if (!loss_time) return true;
+  if (environment_.context().now() - *loss_time < kSilenceReportDelay) return false;
   bool has_silent_witness = false;
   for (SimulatedServer* server : environment_.cluster().servers()) {
     if (server->is_lost) continue;
@@ -73,7 +75,7 @@ bool DiskFaults::CanLoseAnotherWitness() {
     }
     has_silent_witness |= silent_count != 0;
   }
-  if (!has_silent_witness) machine_loss_time_.reset();
+  if (!has_silent_witness) loss_time.reset();
   return true;
 }
 
@@ -160,6 +162,7 @@ std::string DiskFaults::LoseMachine() {
   const size_t remaining_count =
       std::ranges::count(cluster.tservers(), false, &SimulatedServer::is_lost);
   if (remaining_count <= cluster.scenario().replication_factor) return "";
+  if (victim_count_ >= 2 && !CanLoseAnotherWitness(last_damage_time_)) return "";
   SimulatedServer* server = ChooseVictim();
   if (server == nullptr || server->is_master) return "";
   server->node.Crash(environment_.random().GenerateBool() ? CrashKind::kKill
@@ -340,6 +343,8 @@ SimulatedServer* DiskFaults::ChooseVictim() {
   if (server.is_lost || is_only_master) return nullptr;
   if (server.is_master && !environment_.ReserveMasters(MasterFaultKind::kDataLoss)) return nullptr;
   server.has_lost_data = true;
+  ++victim_count_;
+  last_damage_time_ = environment_.context().now();
   return damaged_server_ = &server;
 }
 

@@ -39,7 +39,7 @@ class DiskFaults {
   std::string LoseDataInOutage(bool restores_image);
   std::string RestartSiteWithoutOneMachine();
 
-  bool CanLoseAnotherWitness();
+  bool CanLoseAnotherWitness(std::optional<Duration>& loss_time);
   void RestartWitnesses(SimulatedServer& lagging_peer);
   std::array<SimulatedServer*, 2> ChooseTwoPeers(const SimulatedServer& server);
   void WaitUntilActive(const SimulatedServer& server);
@@ -56,6 +56,8 @@ class DiskFaults {
   SimulatedServer* damaged_server_ = nullptr;
   // A rollback that loses no witnessed position keeps the server, which then has to catch up.
   bool may_have_rollback_ = false;
+  int victim_count_ = 0;
+  std::optional<Duration> last_damage_time_;
   std::optional<Duration> machine_loss_time_;  // While a lost machine may be a witness.
   std::set<std::string> damaged_paths_;  // Files of `damaged_server_` that have a flipped bit.
   std::map<std::string, std::vector<DiskImage>> images_;  // By node name, oldest first.
