@@ -25,7 +25,7 @@ def main():
 @click.option("--masters", help="Use this cluster and inject no faults.")
 @click.option("--seconds", default=60.0, help="Shortest duration of the load.")
 @click.option("--seed", default=1, help="Seeds the choices of calls and faults, not their timing.")
-@click.option("--clients", "client_count", default=4, help="Processes of 12 threads each.")
+@click.option("--clients", "client_count", default=4, help="Processes of about 14 threads each.")
 @click.option("--tablets", "tablet_count", default=12, help="Tablets of each of three tables.")
 @click.option("--pause", "pause_seconds", default=0.015, help="Seconds between a thread's calls.")
 @click.option(

@@ -95,6 +95,8 @@ def make_valid_events():
             write_outcome="refused",
             scanned_values=None,
         ),
+        "range_read": make_event("range_read", 10, actual=[[1, 2]], expected=[[1, 2]]),
+        "row_count": make_event("row_count", 10, sql_count=2, scanned_count=2, distinct_count=2),
         "final_creation": make_event("creation", 400, name=FINAL_TABLE_NAME, creator="client-0"),
         "typed_write": make_event("typed_write", 10, difference=None),
         "typed_read": make_event("typed_read", 400, call=FINAL_SCAN_NAME, difference=None),
@@ -143,6 +145,14 @@ ANOMALIES = {
     checkers.check_aggregates: [
         ("row_counted_twice", "aggregate", {"rows": [[1, 2, 10, 2]]}),
         ("missing_group", "aggregate", {"rows": []}),
+    ],
+    checkers.check_row_counts: [
+        ("old_version_counted", "row_count", {"sql_count": 3}),
+        ("old_version_scanned_and_counted", "row_count", {"distinct_count": 1}),
+    ],
+    checkers.check_replaced_ranges: [
+        ("lost_row", "range_read", {"actual": []}),
+        ("row_of_a_dropped_range", "range_read", {"expected": []}),
     ],
     checkers.check_snapshot_repetition: [
         ("changed_value", "repeated_scan", {"rows": [[1, 2, "a", 5]]}),

@@ -8,8 +8,7 @@ from pathlib import Path
 
 from history.checkers import check_history
 from history.checkers.statistics import compute_statistics
-from history.faults.injector import FAULT_NAMES
-from history.faults.transient import NETWORK_FAULT_NAMES
+from history.faults.injector import FAULT_NAMES, NAMESPACE_FAULT_NAMES
 from history.recording import load_history
 
 TESTS_DIRECTORY = Path(__file__).parent.parent
@@ -30,7 +29,7 @@ def test_history_under_faults(tmp_path):
     expected_fault_names = set(FAULT_NAMES)
     if "No network faults" in result.stderr:
         warnings.warn(result.stderr, stacklevel=1)
-        expected_fault_names -= set(NETWORK_FAULT_NAMES)
+        expected_fault_names -= set(NAMESPACE_FAULT_NAMES)
     statistics = compute_statistics(history)
     assert statistics["faults"].keys() == expected_fault_names
     call_counts = statistics["calls"]
@@ -39,6 +38,8 @@ def test_history_under_faults(tmp_path):
     for name in ("typed_write_ok", "typed_read_ok", "creation_ok", "creation_refused"):
         assert call_counts[name] >= 2, call_counts
     assert call_counts["aggregate"] >= 2, call_counts
+    for name in ("row_count", "get_by_sql", "range_read_scan", "range_read_rolling"):
+        assert call_counts[name] >= 1, call_counts
     for reader in ("sql", "duckdb", "polars", "export", "import"):
         assert call_counts[f"scan_by_{reader}"] >= 1, call_counts
     for name in ("ddl_ok", "ddl_scan_ok", "ddl_write_NO_RANGE", "catalog", "minority_call"):

@@ -29,3 +29,10 @@ def check_aggregates(history: History):
         ]
         if event["rows"] != expected:
             yield f"aggregates of {get_snapshot(event)} are {event['rows']}, expected {expected}"
+
+
+def check_row_counts(history: History):
+    """count(*) equals the number of rows, and of distinct keys, of a scan at its timestamp."""
+    for event in history.select_events("row_count"):
+        if not event["sql_count"] == event["scanned_count"] == event["distinct_count"]:
+            yield f"the row counts of one snapshot differ: {event}"

@@ -28,11 +28,14 @@ from history.session import (
     SessionOptions,
     wait_until_healthy,
 )
+from history.workloads import deposed_leader
 from history.workloads.availability import AvailabilityProbe
 from history.workloads.context import repeat_while_unavailable
 from support.damage import quarantine_data_directory
 
+NETWORK_PROCEDURE_NAMES = ["depose_leaders"]
 PROCEDURE_NAMES = [
+    *NETWORK_PROCEDURE_NAMES,
     "lose_tserver",
     "fail_master_in_repair",
     "lose_all_masters",
@@ -53,6 +56,7 @@ PROCEDURE_NAMES = [
     "restart_one_by_one",
 ]
 FAULT_NAMES = PROCESS_FAULT_NAMES + NETWORK_FAULT_NAMES + PROCEDURE_NAMES
+NAMESPACE_FAULT_NAMES = NETWORK_FAULT_NAMES + NETWORK_PROCEDURE_NAMES
 
 
 class ConvergenceError(Exception):
@@ -98,6 +102,32 @@ class Injector:
     def require_health(self, reason: str) -> None:
         if not wait_until_healthy(self._cluster.format_masters(), self._recorder, reason):
             raise ConvergenceError(reason)
+
+    def depose_leaders(self):
+        """A server resumes from a short pause, and no peer can tell it of the new leaders."""
+        cluster, faults = self._cluster, self._transient_faults
+        with ExitStack() as stack:
+            contexts = [
+                stack.enter_context(self._session.open_context())
+                for _ in range(deposed_leader.CLIENT_COUNT)
+            ]
+            tablet_count = self._session.options.tablet_count
+            probe = deposed_leader.DeposedLeaderProbe(contexts, self._random, tablet_count)
+            probe.write_keys()
+            with probe.read_keys():
+                addresses = probe.list_leader_addresses()
+            name = max(cluster.tserver_names, key=lambda n: addresses.count(cluster.get_address(n)))
+            pause = stack.enter_context(ExitStack())
+            pause.enter_context(faults.pause_servers([name]))
+            # Otherwise vote requests would reach its sockets before the rules take effect.
+            with faults.pause_servers(cluster.tserver_names):
+                stack.enter_context(faults.isolate_from_servers(name))
+            probe.write_keys()
+            # The gets wait in the server's sockets, for less than the clients' hedge delay.
+            with probe.read_keys():
+                time.sleep(self._random.uniform(0, 0.003))
+                pause.close()
+        return [name]
 
     def lose_tserver(self):
         """The server returns only after its replicas were replaced, and still holds them."""
@@ -366,7 +396,9 @@ def record_with_faults(
     master_hosts, tserver_hosts = list_server_hosts(options.replication_factor)
     host_names = master_hosts + tserver_hosts + options.list_client_names()
     network = (NamespaceNetwork if has_namespace else LoopbackNetwork)(host_names)
-    fault_names = [name for name in fault_names if has_namespace or name not in NETWORK_FAULT_NAMES]
+    fault_names = [
+        name for name in fault_names if has_namespace or name not in NAMESPACE_FAULT_NAMES
+    ]
     cluster_directory = options.output_directory / "cluster"
     cluster = Cluster(cluster_directory, network, recorder, options.replication_factor)
     # Clients know the spare master's address, since every master may be replaced.

@@ -106,6 +106,11 @@ class TransientFaults:
         victim = [self._random.choice(self._cluster.server_names)]
         return self._drop_packets([(self._list_servers_except(victim), victim)])
 
+    def isolate_from_servers(self, name: str):
+        """Clients still reach the server."""
+        others = self._list_servers_except([name])
+        return self._drop_packets([([name], others), (others, [name])])
+
     def block_port(self):
         """Connections that the victim opens still work."""
         victim = [self._random.choice(self._cluster.server_names)]

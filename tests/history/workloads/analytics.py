@@ -9,7 +9,7 @@ import re
 import subprocess
 import sys
 import tempfile
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import duckdb
@@ -28,12 +28,35 @@ from history.workloads.context import (
     build_key_filter,
     repeat_while_unavailable,
 )
-from history.workloads.rows import TABLE_NAMES, choose_generation, get_key_range
+from history.workloads.rows import TABLE_NAMES, choose_generation, choose_shared_keys, get_key_range
 from nyala.sql import run_query
 
 SELECTED_COLUMNS = ["key", *COLUMN_NAMES]
 # The libraries and the command line pass on only the text of an error.
 EXPECTED_FAILURE_PATTERN = re.compile("timed out|answered in time|live tablet servers")
+# Each selects the rows of {keys}, which include {first_key}.
+KEY_STATEMENTS = [
+    "FROM {table} WHERE key IN ({keys})",
+    "FROM {table} WHERE key = {first_key} UNION FROM {table} WHERE key IN ({keys})",
+    "SELECT b.* FROM {table} a RIGHT JOIN {table} b ON a.key = b.key AND a.key = {first_key} "
+    "WHERE b.key IN ({keys})",
+    "FROM {table} WHERE key IN ({keys}) "
+    "AND key >= (SELECT -count(*) FROM {table} WHERE key = {first_key})",
+    # The repeated rows exceed the limit of the first execution, so this one is executed twice.
+    "SELECT *, unnest(range(IF(key = {first_key}, 310000, 1))) AS copy_index FROM {table} "
+    "WHERE key IN ({keys})",
+]
+
+
+@contextmanager
+def _ignore_expected_failures():
+    try:
+        yield
+    except nyala.Unavailable:
+        pass
+    except (nyala.Error, duckdb.Error, pl.exceptions.PolarsError) as error:
+        if not EXPECTED_FAILURE_PATTERN.search(str(error)):
+            raise
 
 
 class AnalyticsWorkload:
@@ -48,13 +71,50 @@ class AnalyticsWorkload:
             if not context.wait_for_next_call(random, 30):
                 return
             key_range = get_key_range(choose_generation(context, random))
-            try:
+            with _ignore_expected_failures():
                 read_rows(random.choice(self._tables), key_range)
-            except nyala.Unavailable:
-                pass
-            except (nyala.Error, duckdb.Error, pl.exceptions.PolarsError) as error:
-                if not EXPECTED_FAILURE_PATTERN.search(str(error)):
-                    raise
+
+    def run_key_queries(self, random) -> None:
+        """Statements without a timestamp, whose snapshots only the matching tablets fix."""
+        context, table = self._context, self._tables[0]
+        while context.wait_for_next_call(random, 15):
+            start, keys = read_clock(), choose_shared_keys(context, random)
+            statement = random.choice(KEY_STATEMENTS).format(
+                table=table.table.name, keys=", ".join(map(str, keys)), first_key=keys[0]
+            )
+            with _ignore_expected_failures():
+                rows = context.client.sql(statement).read_all()
+                if "copy_index" in rows.column_names:
+                    rows = rows.filter(pc.field("copy_index") == 0)
+                states = {r["key"]: [r[name] for name in COLUMN_NAMES] for r in rows.to_pylist()}
+                if len(states) != len(rows):
+                    context.recorder.record_error(f"{statement} read two snapshots: {rows}")
+                fields = {"keys": keys, "states": list(map(states.get, keys)), "outcome": "ok"}
+                context.recorder.record_event(
+                    "get", start, table=table.name, reader="sql", **fields
+                )
+
+    def run_row_counts(self, random) -> None:
+        """Counts whole tables, for which the servers read no pages, at new and recent snapshots."""
+        context = self._context
+        tables = [*(each.table for each in self._tables), context.open_table("bulk")]
+        while context.wait_for_next_call(random, 15):
+            start, table = read_clock(), random.choice(tables)
+            # A long fault may outlast the history of "bulk".
+            with _ignore_expected_failures(), suppress(nyala.SnapshotExpired):
+                scan = table.scan(["key"], ordered=random.random() < 0.5, timeout=3)
+                keys = scan.to_arrow()["key"]
+                context.stop_event.wait(random.choice([0, 0, 1]))
+                result = context.client.sql(f"SELECT count(*) FROM {table.name}", scan.timestamp)
+                context.recorder.record_event(
+                    "row_count",
+                    start,
+                    table=table.name,
+                    timestamp=scan.timestamp,
+                    sql_count=result.read_all()[0][0].as_py(),
+                    scanned_count=len(keys),
+                    distinct_count=len(keys.unique()),
+                )
 
     def run_backups(self, random) -> None:
         context, table = self._context, self._tables[0]

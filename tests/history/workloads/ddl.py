@@ -9,6 +9,7 @@ import nyala
 from history.ddl_model import DROPPED_VERSION, get_definition, get_range, get_row
 from history.recording import read_clock
 from history.workloads.context import (
+    RESOLUTION_TIMEOUT_SECONDS,
     Context,
     choose_timeout,
     repeat_while_unavailable,
@@ -34,6 +35,17 @@ def call_ddl(function, *arguments, refusals=(), **keywords) -> tuple[Any, dict]:
         else:
             raise
         return None, {"outcome": outcome, "message": str(error)}
+
+
+def create_table_when_possible(
+    context: Context, client: nyala.Client, *arguments, **keywords
+) -> nyala.Table | None:
+    """Waits for enough live tablet servers. Returns None if the run ends first."""
+    keywords["timeout"] = RESOLUTION_TIMEOUT_SECONDS
+    while (table := call_ddl(client.create_table, *arguments, **keywords)[0]) is None:
+        if context.stop_event.wait(0.5):
+            break
+    return table
 
 
 class DdlWorkload:

@@ -13,7 +13,7 @@ from history.workloads.context import (
     repeat_while_unavailable,
     resolve_write,
 )
-from history.workloads.ddl import call_ddl
+from history.workloads.ddl import create_table_when_possible
 
 SCHEMA = pa.schema([("key", pa.int64()), ("first", pa.int64()), ("second", pa.int64())])
 
@@ -28,13 +28,8 @@ def run_names_workload(context: Context, random) -> None:
             table.alter(**steps, timeout=RESOLUTION_TIMEOUT_SECONDS)
 
         def create_table(name: str) -> bool:
-            arguments = (admin.create_table, name, SCHEMA, ["key"])
-            while (
-                call_ddl(*arguments, hash_buckets=2, timeout=RESOLUTION_TIMEOUT_SECONDS)[0] is None
-            ):
-                if context.stop_event.wait(0.5):
-                    return False
-            return True
+            arguments = (context, admin, name, SCHEMA, ["key"])
+            return create_table_when_possible(*arguments, hash_buckets=2) is not None
 
         if not all(map(create_table, full_names[:2])):
             return

@@ -4,10 +4,12 @@ All threads share the keys of "registers", so its history needs a linearizabilit
 of "sequences" has one writing thread, so its exact sequence of states is known.
 """
 
+import dataclasses
 import time
 
 import pyarrow as pa
 
+import nyala
 from history.large_text import expand_rows, make_token
 from history.recording import read_clock
 from history.workloads.context import (
@@ -94,6 +96,14 @@ def run_read_probe(context: Context, random) -> None:
     while context.wait_for_next_call(random, 0.5):
         lower_key, _ = get_key_range(context.get_generation())
         table.get_rows([lower_key + random.randrange(SHARED_KEY_COUNT)], 0.01)
+
+
+def run_serial_read_workload(context: Context, random) -> None:
+    """Has its own client, since only one without overlapping reads confirms a get itself."""
+    with nyala.connect(context.masters) as client:
+        table = RecordedTable(dataclasses.replace(context, client=client), "registers")
+        while context.wait_for_next_call(random, 0.5):
+            table.get_rows(choose_shared_keys(context, random)[-1:], random.choice([0.01, 0.3]))
 
 
 def run_write_probe(context: Context, random) -> None:
