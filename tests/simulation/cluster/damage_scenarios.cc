@@ -126,6 +126,7 @@ absl::Status DamageScenarios::LoseMasterMajority() {
   const size_t master_count = cluster_.masters().size();
   const size_t victim_count = context_.random().GenerateInRange(master_count / 2 + 1, master_count);
   NYALA_RETURN_IF_ERROR(context_.RunFor(5s));
+  cluster_.AddLostWitnesses(/*victims=*/{});
   std::vector<SimulatedServer*> copy_holders = cluster_.masters();
   for (SimulatedServer* server : ChooseServers(cluster_.masters(), victim_count)) {
     server->node.Crash(CrashKind::kKill);

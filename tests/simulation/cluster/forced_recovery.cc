@@ -100,7 +100,7 @@ absl::Status LoseMajorityAndRecover(SimulationContext& context, SimulatedCluster
     if (random.GenerateBool()) server->node.disk().Wipe();
   }
   // A sole master that restarts has too few other witnesses.
-  if (cluster.masters().size() == 1) cluster.AddLostWitnesses(victims);
+  cluster.AddLostWitnesses(cluster.masters().size() == 1 ? victims : decltype(victims)());
   NYALA_RETURN_IF_ERROR(context.RunFor(cluster.scenario().master.liveness_timeout + 1s));
 
   NYALA_RETURN_IF_ERROR(
