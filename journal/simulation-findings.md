@@ -235,7 +235,7 @@ passes with it after 77 refused writes.
 ## With log rebuilds, read errors and duplicate addresses
 
 Seeds marked * are from a variant with short fault phases, six times as many wiped disks and lost machines, and a
-damage scenario in every seed. Only 310040228* lost a write, in a forced recovery.
+damage scenario in every seed. Writes were lost only in forced recoveries.
 
 | Seeds | Symptom | Cause | Change |
 |---|---|---|---|
@@ -244,6 +244,7 @@ damage scenario in every seed. Only 310040228* lost a write, in a forced recover
 | 310042877* | The masters never elect a leader | By the log, a new master took the only server that it knew as its sole witness, and that machine was lost during the next change. | An empty server takes no sole witness. `EmptyServerDoesNotDependOnTheFirstServerThatItLearnsOf` |
 | 310004170, 310013653, 310022775, 310043737* | A quarantined directory is removed after a forced recovery | It had no readable checkpoint. | See [quarantine.md](quarantine.md) |
 | 310005177, 310012810, 310013330 | A server with a duplicate address quarantines its empty directory | A master that had just started accepted it. | The same |
+| 310055700*, 310056601* | A forced recovery loses a write, although one quarantined log has it | The new salvage set aside the entries after a checkpoint whose next entry was released, and forgot them at a gap. | They are kept. Both seeds then pass. `LogSalvageTest`. Two guesses by reading came first, and changed neither seed, but were real: entries whose checkpoint was released, and lost watermarks of writers. |
 | 310007571 | A tablet has no leader after a forced recovery | An uncommitted joint configuration | The same. `TabletThatLosesItsMajorityInAnUncommittedJointConfigurationIsRecovered` |
 
 These were the simulator's:
@@ -251,9 +252,10 @@ These were the simulator's:
 | Seeds | Symptom | Mistake | Change |
 |---|---|---|---|
 | 204003498; probably 203006364 | "has removed what may be a last copy" | The scenario destroyed the parity by inverting bits, and its second damage inverted them back. The log was repaired. | It overwrites instead. |
-| 204006804 | A server never becomes active | Three of its five witnesses were gone, and the simulated operator named only two in `--lost-witnesses`. | It names all lost machines. |
+| 204006804, 310060913* | A server never becomes active | Three of its five witnesses were gone, and the simulated operator named only two in `--lost-witnesses`. | It names all lost machines. |
 | 310001717, 310014199 | A group with a live majority never commits | Two machines were lost while a server was down, or within 80 ms, and then a third of its five witnesses. No safe rule survives that. | After a lost machine, the next loss waits until no server has two silent witnesses. The server now logs the cause. |
 | 310040228* | A forced recovery loses writes | The simulated operator ran it while the masters took the server with the best quarantined copy for dead. The manual says to wait. | It waits. The masters also wait 10 s for such a server, whatever the repair delay. |
+| 314* | A server never becomes active | Two wiped disks and a lost machine within 0.8 s took three of its five witnesses. | The loss of a machine waits in the same way. |
 | 300000843 | A server never becomes active | Every start of a crash loop queued work on a disk that was 4,000 times slower, until minutes were queued (inferred from the log). | A start waits for the end of the one before. |
 
 ## Speed
