@@ -256,6 +256,7 @@ These were the simulator's:
 | 310001717, 310014199 | A group with a live majority never commits | Two machines were lost while a server was down, or within 80 ms, and then a third of its five witnesses. No safe rule survives that. | After a lost machine, the next loss waits until no server has two silent witnesses. The server now logs the cause. |
 | 310040228* | A forced recovery loses writes | The simulated operator ran it while the masters took the server with the best quarantined copy for dead. The manual says to wait. | It waits. The masters also wait 10 s for such a server, whatever the repair delay. |
 | 314* | A server never becomes active | Two wiped disks and a lost machine within 0.8 s took three of its five witnesses. | The loss of a machine waits in the same way. |
+| 310062600* | "has removed what may be a last copy" | Ordinary repairs replaced every replica, so the two victims had held no majority; presumably one was a learner. | The scenario checks their configurations. |
 | 300000843 | A server never becomes active | Every start of a crash loop queued work on a disk that was 4,000 times slower, until minutes were queued (inferred from the log). | A start waits for the end of the one before. |
 
 ## Speed

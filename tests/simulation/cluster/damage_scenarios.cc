@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/proto_conversion.h"
 #include "simulation/cluster/forced_recovery.h"
 #include "simulation/cluster/log_damage.h"
 
@@ -19,6 +20,20 @@ std::map<std::string, size_t> ListFiles(SimulatedServer& server, const char* sub
     }
   }
   return files;
+}
+
+// During a move, one of two replicas may be a learner, or already removed.
+bool HoldMajorityOfATablet(replication::Host& first, replication::Host& second) {
+  const auto has_settled_peer = [](replication::Host& host, TabletId tablet_id, ServerId peer_id) {
+    if (host.FindReplica(tablet_id) == nullptr) return false;
+    const raft::Configuration latest =
+        replication::FromProto(host.SummarizeReplica(tablet_id).configuration()).value();
+    return !latest.HasPendingChange() && latest.FindMember(peer_id) != nullptr;
+  };
+  return std::ranges::any_of(first.ListTablets(), [&](TabletId tablet_id) {
+    return has_settled_peer(first, tablet_id, second.GetServerId()) &&
+           has_settled_peer(second, tablet_id, first.GetServerId());
+  });
 }
 
 int64_t CountQuarantines(const SimulatedCluster& cluster) {
@@ -98,9 +113,8 @@ absl::Status DamageScenarios::QuarantineTabletMajority() {
   lagging.node.Crash(CrashKind::kKill);
   NYALA_RETURN_IF_ERROR(workloads_.WriteEverything(*workloads_.clients().front().session));
 
-  const bool has_shared_tablet = std::ranges::any_of(
-      victims[0]->GetHost()->ListTablets(),
-      [&](TabletId tablet_id) { return victims[1]->GetHost()->FindReplica(tablet_id) != nullptr; });
+  const bool has_shared_tablet =
+      HoldMajorityOfATablet(*victims[0]->GetHost(), *victims[1]->GetHost());
   std::vector<std::string> addresses;
   cluster_.AddLostWitnesses(victims);
   for (SimulatedServer* server : victims) {
