@@ -25,6 +25,7 @@ constexpr Duration kRecentSlownessWindow = 60s;
 // move its load to the next. The normal delay grows with the square of the frame interval, since
 // mere jitter causes a short one too.
 constexpr std::chrono::duration<double> kMaxNormalDelay = 240ms;
+constexpr Duration kMinCongestionDelay = 30ms;
 constexpr Duration kAddressProbeInterval = 1s;
 constexpr Duration kMinAddressProbeTimeout = 75ms;
 // A TCP and a TLS handshake and the call take three.
@@ -235,6 +236,14 @@ bool HealthMonitor::WereMostPeersRecentlySlow() const {
   return slow_peer_count > peers_.size() / 2;
 }
 
+// Clients then find relays faster by chance, and every server would demote itself in turn.
+bool HealthMonitor::AreMostLinksCongested() const {
+  const size_t congested_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    return round_trips_.GetPeakDelay(entry.first) >= kMinCongestionDelay;
+  });
+  return congested_count > peers_.size() / 2;
+}
+
 Degradation::Reason HealthMonitor::ObservePeer(ServerId server_id, const Peer& peer,
                                                bool is_slowness_common) const {
   if (peer.outage_duration >=
@@ -263,7 +272,7 @@ proto::HealthReport HealthMonitor::CollectObservations(MonotonicTime now) {
   }
   // A server to which most peers look degraded is probably degraded itself.
   if (static_cast<size_t>(report.observations_size()) > peers_.size() / 2) report.Clear();
-  if (client_reachability_.AreMostClientsRelayed(now)) {
+  if (client_reachability_.AreMostClientsRelayed(now) && !AreMostLinksCongested()) {
     add_observation(server_state_.server_id(), Degradation::UNREACHABLE_FOR_CLIENTS);
   }
   return report;

@@ -62,6 +62,7 @@ class HealthMonitor {
   void Evaluate();
   void UpdatePeers(Duration elapsed);
   bool WereMostPeersRecentlySlow() const;
+  bool AreMostLinksCongested() const;
   proto::Degradation::Reason ObservePeer(ServerId server_id, const Peer& peer,
                                          bool is_slowness_common) const;
   proto::HealthReport CollectObservations(MonotonicTime now);
