@@ -20,8 +20,8 @@ acknowledgement. So the peer count is the lever that costs no latency. Its price
 
 ## Measured
 
-`starved/silent-loss` on 48 one-core machines and four generator machines. Single runs; medians of the servers. The rows
-of each half ran on the same machines. Runs with faults include the probe's 20,000 rows a second.
+`starved/silent-loss` on 48 one-core machines and four generator machines. Single runs; medians of the servers. Each run
+of fd4dc8a shared its machines with the rows below it. Only the last row was read back, and it passed. Runs with faults include the probe's 20,000 rows a second.
 
 | Version | Batch p50 / p99, ms | Frames/s | Syncs/s | Witness calls/s | Cores | Outages, s |
 |---|---|---|---|---|---|---|
@@ -30,8 +30,14 @@ of each half ran on the same machines. Runs with faults include the probe's 20,0
 | fd4dc8a | 71 / 190 | | 620 | | 0.19 | 0.76, 0.82, 0.78 |
 | Also paced failovers and transfers, and [fewer steps](failover-steps.md) | 166 / 696 | 1,770 | 134 | 150 | 0.19 | 0.71, 0.98, 0.84 |
 | The same with 16 peers | 90 / 541 | 1,610 | 205 | 148 | 0.20 | 0.66, 0.45, 0.65 |
+| `0a9024c`, with a steeper pacer and fewer demotions, on other machines | 75 / 266 | 1,470 | 260 | 142 | 0.22 | 0.39, 0.50, 0.44 |
 
-The witness calls of these rows come mostly from demotions, which [stability-at-scale.md](stability-at-scale.md) ended later.
+The last run's probe also took 0.77 s two seconds after its third fault, and up to 0.98 s with no fault. The remaining
+witness calls probably come from demotions; see [stability-at-scale.md](stability-at-scale.md).
+
+In `customer`, on two-core machines, a server now uses 0.31 cores, 2,900 frames, 790 syncs and 65 witness calls a
+second. That is far from the roofline, because the pacer reacts only to delay, and those machines are half idle. Pacing
+for CPU alone would trade about 15 ms of each write for it, and was not tried there.
 
 ## What failed
 
@@ -46,4 +52,4 @@ The witness calls of these rows come mostly from demotions, which [stability-at-
   have had a frame within the common timeout.
 
 The profile is flat. The kernel has 56% of the process's samples, of which 18 points are context switches and 8 the first
-touch of memory; no function of the product has 1%. So 0.1 cores is not in reach by sending fewer frames.
+touch of memory; no function of the product has 1%. So fewer frames alone are unlikely to reach 0.1 cores.

@@ -64,3 +64,49 @@ That verdict ends with the silence, so it needs no more evidence on noisy machin
 
 The rule that no peer is slow once most were within 60 s now holds only for masters. On real machines it had kept a
 stuttering tablet server in the lead for 5.6 s, after five real faults of others.
+
+## On 300 machines, at `0a9024c`
+
+One run on 300 two-core servers in 10 locations, with three four-core masters and 23 generator machines. Settings were
+the defaults, apart from `--repair-delay 20s`. A table of 3,000 tablets with 8 kB rows was loaded first, so the median
+server held 0.95 GB of files when the traffic began.
+
+```
+nyala bench run bench/workloads/customer/observed-loss.toml --masters $MASTERS --start-at $TIME \
+  --shard-index $INDEX --shard-count 23 --set process_count=3 --set duration=115 --set recovery_timeout=40 \
+  --set analysts.selectivity=0.01 --set probe.ddl_interval=0.2 --set cluster.repair_delay=20 --set "faults=$FAULTS"
+```
+
+It **passed**: 407,000 rows/s, no failed request, 36,841,711 rows read back, and equal checksums. One machine's tunnels
+broke during the first load, so its server was killed before the traffic, and its loader failed. The IDs of all other
+loaders' rows were present once.
+
+| Time, s | Fault | Slowest probe write | Recovery |
+|---|---|---|---|
+| 14 | SIGSTOP, and power loss 15 s later | 0.18 s | Repair in 4.2 s after the delay |
+| 19 | SIGSTOP for 15 s | 0.23 s | No copy |
+| 34 | SIGKILL of the leader master, 17 ms into that repair | 0.16 s | The next one repaired after 0.29 s. |
+| 58 | A server loses 25% of its packets | 0.43 s | Demoted |
+| 62 | SIGSTOP of the rest of a location. One of its 29 servers was probed. | 0.26 s | 59,268 replicas in 9.4 s after the delay. DDL paused for 3.1 s. |
+
+| | `bce96dd` | Now |
+|---|---|---|
+| Elections after the step from idle to full load | 227,206 in 28 s | 713 in 13 s; 4,095 in 28 s with the first two faults |
+| Elections per second later, with no fault | 500 | 130 |
+| Demotions | 139 in 110 s | 13 in 125 s, the faults' included |
+| Write p50 / p99 / p99.9 with no fault, ms | 71 / 311 / 1,180 | 58 / 211 / 410 |
+| Cores of a server; of its machine | 0.37; 1.3 | 0.31; 1.04 |
+| Syncs and witness calls per second | 690; 1,080 | 790; 65 |
+| Cores of an idle server, with its metrics read every 2 s | 0.009 | 0.014 |
+
+**Still open.**
+- One generator machine lost half of its CPU to its host from 20 to 32 s, and its batches took up to 8.8 s. No other
+  machine's took over 0.9 s then.
+- **The first load saturated all links, and caused about 950 demotions for relayed clients** and 95 for other reasons, in a
+  minute. A server now ignores its clients' routes while most of its links queue for 30 ms. That was not run on real machines.
+- `starved` ran at the same time, and passed. In 118 s with no fault it still had 11 demotions and 19,600 elections,
+  where fd4dc8a had none in 16 s. [packets-per-row.md](packets-per-row.md) has its latency.
+
+**Ten minutes on oversubscribed CPUs.** `dense/false-elections` at 8,000 rows/s, with all processes on four cores of a
+machine whose load average was about 50, passed with 14 suspicions, 1,446 elections and no demotion. Write p99.9 was
+53 ms. Ten minutes at the full load were not run.
