@@ -27,3 +27,21 @@ Single runs, with 3 tablet servers of 512 MiB on one 32-core machine at a load a
 
 **Dropping an unfinished table** answers the creation with success. An error would leave a successful drop
 of a table that never existed, which no order of the two calls explains.
+
+## Long keys, long IN lists and many scans
+
+Three tablet servers with `--memory-limit 256MiB`, on one 32-core machine at a load average of about 50. Single
+runs from Python, with row counts or sums checked. No server passed its limit, so nothing was changed.
+
+| Request | Time, s | Server CPU, s | Peak memory of a server, MiB | Slowest write to another table, ms |
+|---|---|---|---|---|
+| Insert 256 MB of 160-byte keys into 2,000 tablets | 6.3 | 17.5 | 142 | 98 |
+| The same with 32,000-byte keys | 1.0 | 4.7 | 149 | 11 |
+| Ordered scan of each of the two | 1.5; 1.0 | 2.7; 2.1 | 209; 194 | 6; 13 |
+| IN with 100,000 values, over 1; 1,000; 10,000 tablets | 0.16; 0.39; 0.33 | 0.04; 0.23; 0.41 | 153 | 107 |
+| IN with 1,000,000 values, likewise | 1.4; 2.5; 1.6 | 0.25; 0.72; 0.86 | 169 | 189 |
+| 1; 50; 400 simultaneous scans of 43 MB | 0.15; 2.3; 25 | 0.12; 2.7; 21 | 137 | 194 |
+| 200 simultaneous scans, each with its own 200,000 values | 11 | 23 | 164 | 780 |
+
+The client buffered about 45 MB for each of the 400 scans. With 32,000-byte keys and one or two rows per segment,
+log and data took four times the written bytes.

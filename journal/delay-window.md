@@ -85,3 +85,38 @@ one run. It also more than doubled the tolerated queue of a simulated 10 Mbit/s 
 
 **Scans are not solved.** Eight full scans back to back, at 200 MB/s, raised the write p99 from 38 to 1,245 ms.
 Their client shared one machine and tunnel with the writers. Where the writes waited was not determined.
+
+## Second version
+
+Eight four-core machines at 500 Mbit/s, without the database. Each sent 300 calls a second to all others at once,
+which took 4.0 to 4.9 ms when idle, with a p99 of 8.1 to 10.5. Single runs of 2 to 4 s; means over the machines.
+
+| Sender | All to all: MB/s, call p99 | One flow: MB/s | 56 flows of pages into one machine: call p50, p99 |
+|---|---|---|---|
+| The version above | 36, 15.0 | 9 | 115, 204 |
+| Shortest round trip as the base, target 3 ms, Reno | 35, 15.8 | 16 | 44, 151 |
+| With four writes per window | 34, 17.4 | 24 | |
+| With those writes paced | 42, 17.9 | 25 | 11, 21 |
+| Paced, probes that start at a send, target 4 ms, BBR | 45, 24.1 | 33 | 13, 22 |
+| The same with a target of 3 ms and half the gain | 46, 16.3 | | |
+
+**Wrong before:** that pacing gains nothing. The whole window left as one write and returned as one receipt, so
+there was nothing to pace. The last column probably explains the 1,245 ms: flows that missed a probe took the
+others' queue for their base. Without a limit on the link, the p99 of that case stayed at 130 ms with probes, and
+was 37 ms with the shortest round trip as the base. Probes stay, because they guarantee a share under peak load.
+
+`small/repair-with-data` on nine four-core machines at 500 Mbit/s and 125 MiB/s, with 5.9 GB copied. Clients
+leave 56 MB/s. The archive was nine tables, so that nine machines could load and check it. Single runs, all with
+disk pacing and with targets chosen by bytes, which gave each receiver 737 to 747 MB.
+
+| Change | Repair, s | MB/s: steady, mean | Write p99 before; in the repair; after, ms |
+|---|---|---|---|
+| The last sender above | 29.7 | 38, 25.0 | 47; 106; 103 |
+| Copies of 16 MiB instead of 64, target 2 ms | 23.3 | 38, 31.9 | 51; 79; 39 |
+| Increments by the window's square root, 32 MiB, 16 slots per source, target 3 ms | 19.8 | 44, 37.5 | 55; 88; 49 |
+| And writes of 32 KiB, probes every 2 s | 20.4 | 45, 36.4 | 51; 86; 45 |
+
+The rest is the tail, in which one receiver's last copies run alone. So copies are now 8 MiB.
+
+With the target of 3 ms, eight full scans raised the write p99 from 41 ms to 120 ms from their own machine, and
+to 88 ms from the writers' machine. Scans now have a target of 1 ms.

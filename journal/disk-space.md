@@ -64,3 +64,17 @@ Four tablet servers on tmpfs disks, on one busy 32-core machine, one run each:
 | Another program refills one disk ten times a second, for 40 s, under 8 MB/s of writes | No write failed, and the slowest took 0.03 s. The server ended with no replica and 2.4 MiB of reserve. |
 | Ingest until four 500 MiB disks are full, kill all, restart, read, drop a range | 584 MB of rows were accepted, 84% of the disks with three copies. All servers restarted, and the read and the drop took under 10 ms. |
 | One of four servers is lost, with disks 80 to 88% full, under 4 MB/s of writes | No write failed. 14 of 30 tablets were repaired, and 16 waited with a reason until a table was dropped. |
+
+## The error before the timeout
+
+The refusal reached the caller only at its timeout, a minute by default.
+
+| Option | Verdict |
+|---|---|
+| A final error for the tablet's rows | Rejected. Other tablets may have applied theirs, so it would arrive as row errors, which loaders skip as bad data. |
+| The server decides that the disk stays full | Rejected. A write just after a drop would fail, although its space is about to be freed. |
+| The client ends the timeout after 5 s of such refusals | Chosen. The outcomes are those of a timeout, and a partly applied write can be continued once. |
+
+That exposed a delay which the long timeout had hidden: on 80 MiB disks, a write failed while much of the space
+was garbage. Maintenance ran every second on a low disk, but first only when its 10 s interval had ended. With
+that fixed, nine of nine runs passed.

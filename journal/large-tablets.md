@@ -25,5 +25,18 @@ learner's link.
 its own times; a receiver now returns to its previous source. And the learner's progress was kept with the
 peer's queue, which empties between rounds, so the limit never began.
 
-**Not solved.** Nothing slows the writes during the copy itself, and a compaction at the source makes the
-learner's extents useless. A tablet that changes faster than it can be copied still waits for its load to fall.
+## Writes that are faster than the copy
+
+Nothing slowed the writes during the copy itself, so each repeated copy could be longer than the last. Now the
+receiver of a repeated copy reports each chunk to the leader, which lets the log grow by half as much. A fixed
+budget of writes per copy would need no message, but would stop them until the copy ends.
+
+`CopyTest.RepeatedCopiesGainOnWritesThatOutrunTheLog` first had a log that held 0.6 s of writes, and never
+converged: about 1 s passes between two copies, without a limit. The log must hold several seconds of writes.
+
+| `dense/kill-large-tablet`, one 32-core machine, single runs | Copied | Repair | Rows/s | Write p99 before, in the repair, ms |
+|---|---|---|---|---|
+| 2 million rows preloaded, data in memory | 0.9 GB | 7.5 s | 525,000 | No write over 92 |
+| 20 million rows, on one disk | 5.6 GB | 33 s | 178,000 | 299, 8,520 |
+
+Both needed one copy, and passed their checks. The cause of the long stalls in the second was not found.

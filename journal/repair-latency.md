@@ -59,3 +59,22 @@ replica; entry and tablet; payload and store; memtable and retry record; the mem
 | Rows per server CPU-second | 49,100 | 51,700 |
 
 Its effect on the ratio was not measured alone.
+
+## Tablets in progress, after witnessing
+
+`dense/kill` at 400,000 rows/s on a 32-core machine, just before `3f630ea`, in turn. The worker limit allowed up to 1,024
+tablets in progress per receiver.
+
+| Variant | Repair, s | Write p99.9 before; in the repair; after, ms |
+|---|---|---|
+| Without disk pacing | 7.0, 5.9, 10.4 | 70; 942; 178, and 103; 1,819; 672, and 83; 3,604; 2,556 |
+| With it | 3.5, 8.4, 2.9 | 125; 174; 86, and 51; 3,441; 101, and 96; 164; 40 |
+| With it, and 16 tablets in progress | 4.2, 5.0, 2.1 | 49; 164; 154, and 63; 190; 98, and 38; 86; 145 |
+
+Fewer tablets were no slower, and avoided the overload. So their number now follows the idle time of the loop,
+which the worker limit does not see. In a profile, no function of the copies was among those that grew most.
+Five servers barely hold this load: after the repair, p99.9 is often twice that before the fault too.
+
+That rule was measured only on a machine whose virtual CPUs waited 135 to 500 s per run for their host. Repairs
+took 10.2, 4.1, 4.4 and 9.3 s, with ratios of 8.8, 7.3, 3.4 and 4.8. A fifth run was overloaded before its fault,
+and requests failed. **Neither target is shown.**

@@ -52,3 +52,17 @@ that. frame-pacing.md shows what its removal would cost.
 
 Servers now pay for tasks, socket calls, segments and disk transfers. The first 300 seeds with the three overload
 faults all passed. They took 30 s with six jobs on a busy machine; 100 seeds had taken 13 s with four.
+
+## One estimator, and the remaining constants
+
+`InterferenceEstimator` now steers the worker limits and the byte rates of [disk-pacing.md](disk-pacing.md).
+
+| Change | Gain or cost by itself |
+|---|---|
+| The scrub's 2 MiB/s becomes its floor, with 0.5% of a worker above that | Not measured. It no longer reads a large extent in one burst. |
+| Catch-up gets a rate | After a 15 s pause it took 1.3 s at 100,000 rows/s. At 400,000 it took 21 s, on a machine whose CPUs waited for their host; no unpaced run was made beside it. |
+| Background threads get `SCHED_BATCH` and 10 ms slices, so that others preempt them | None. Write p99 in `dense/full-scans` was 77, 63 and 58 ms with it and disk pacing, and 53, 60 and 56 with neither, against 17 to 22 without scans. Added in `bbd411a`, and removed. |
+| Scans may fall to 0.25 workers instead of 1 | None shown: 59, 133 and 93 ms against 18, 21 and 92 without scans, on that starved machine. |
+| The `balancing` group is removed | It had no user. A master's steps are bounded by their own budgets. |
+
+The masters' queues of lookups, DDL requests and reports were read again, and each has a bound.
