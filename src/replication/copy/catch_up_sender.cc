@@ -72,7 +72,7 @@ bool CatchUpSender::PrioritizeQuorums(ServerId server_id, PeerQueue& queue) {
   const auto is_needed = std::bind_front(&CatchUpSender::IsNeededForQuorum, this, server_id);
   if (const MonotonicTime now = environment_.GetTime(); now >= queue.next_reordering_time) {
     queue.next_reordering_time = now + kReorderingInterval;
-    std::ranges::stable_partition(queue.tablet_ids, is_needed);
+    std::stable_partition(queue.tablet_ids.begin(), queue.tablet_ids.end(), is_needed);
   }
   return !queue.tablet_ids.empty() && is_needed(queue.tablet_ids.front());
 }

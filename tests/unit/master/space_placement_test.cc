@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <ranges>
 
 #include "unit/master/model/cluster_model.h"
 
@@ -121,8 +120,9 @@ TEST(RepairPlacementTest, SpreadsTheBytesOfAFewLargeTabletsEvenly) {
     bytes_by_target[repair.new_server_id] += model.tablet_bytes[repair.tablet_id];
   }
   ASSERT_EQ(bytes_by_target.size(), 8);
-  const auto [min_bytes, max_bytes] = std::ranges::minmax(std::views::values(bytes_by_target));
-  EXPECT_LT(max_bytes - min_bytes, 2 * kGiB);
+  const auto [lowest, highest] = std::ranges::minmax_element(
+      bytes_by_target, {}, [](const auto& entry) { return entry.second; });
+  EXPECT_LT(highest->second - lowest->second, 2 * kGiB);
 }
 
 void AddHost(ClusterModel& model, const std::string& host, int server_count) {
