@@ -45,6 +45,8 @@
           </executions>
           <configuration>
             <outputFile>${nyala.output}/${project.artifactId}.jar</outputFile>
+            <!-- The installed artifact is the plain jar, so its POM must keep the dependencies. -->
+            <createDependencyReducedPom>false</createDependencyReducedPom>
             <transformers>
               <transformer implementation="org.apache.maven.plugins.shade.resource.ApacheNoticeResourceTransformer"/>
             </transformers>
