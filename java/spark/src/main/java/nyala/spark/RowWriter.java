@@ -7,7 +7,9 @@ import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.Operation;
 import nyala.client.RowError;
+import nyala.client.Table;
 import nyala.client.Writer;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -51,15 +53,14 @@ final class RowWriter implements DataWriter<InternalRow> {
   private record Flushed() implements WriterCommitMessage {}
 
   private final Factory factory;
-  private final List<String> columns;
   private final StructField[] fields;
   private final List<UnaryOperator<Object>> converters;
   private Client client;
+  private List<String> columns;
   private Writer writer;
 
   private RowWriter(Factory factory) {
     this.factory = factory;
-    columns = List.of(factory.rowType().fieldNames());
     fields = factory.rowType().fields();
     converters = Stream.of(fields).map(RowWriter::createConverter).toList();
   }
@@ -68,7 +69,11 @@ final class RowWriter implements DataWriter<InternalRow> {
   public void write(InternalRow row) {
     if (writer == null) {
       client = Client.connect(factory.table().clientOptions());
-      writer = client.openTable(factory.table().name()).createWriter(this::isReplayError);
+      Table table = client.openTable(factory.table().name());
+      List<String> storedNames =
+          table.getSchema().getFields().stream().map(Field::getName).toList();
+      columns = Stream.of(fields).map(field -> resolveName(field.name(), storedNames)).toList();
+      writer = table.createWriter(this::isReplayError);
     }
     Object[] values = new Object[fields.length];
     for (int index = 0; index < fields.length; index++) {
@@ -97,6 +102,12 @@ final class RowWriter implements DataWriter<InternalRow> {
     if (client != null) {
       client.close();
     }
+  }
+
+  /** Spark ignores the case of column names. The client reports a name that has no match. */
+  private static String resolveName(String name, List<String> storedNames) {
+    List<String> matches = storedNames.stream().filter(name::equalsIgnoreCase).toList();
+    return matches.size() == 1 ? matches.get(0) : name;
   }
 
   private boolean isReplayError(RowError error) {

@@ -248,6 +248,16 @@ class NyalaDataSourceTest {
   }
 
   @Test
+  void writeIgnoresTheCaseOfUnambiguousNames() {
+    createTable("cased", "--column City:string --column x:int64 --column X:int64");
+    prepareWrite(spark.sql("SELECT 1L AS ID, 'Oslo' AS city, 2L AS X"), "cased").save();
+    assertThat(client.openTable("cased").getRow(1).orElseThrow())
+        .containsEntry("City", "Oslo")
+        .containsEntry("x", null)
+        .containsEntry("X", 2L);
+  }
+
+  @Test
   void badInputNamesItsCause() {
     assertThatThrownBy(() -> spark.read().format("nyala").load())
         .hasMessageContaining("masters and table");
