@@ -61,6 +61,11 @@ def test_nested_value_is_json(expression, expected):
     assert (null, json.loads(text)) == (None, expected)
 
 
+def test_json_escapes_control_characters_but_no_letters():
+    texts = format_as_text(pa.array([["🦆", '"Zürich"', "\x1b\x9b"]]))
+    assert texts.to_pylist() == [r'["🦆", "\"Zürich\"", "\u001b\u009b"]']
+
+
 @pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
 def test_commands_keep_extreme_dates(run_nyala, client, table_name, tmp_path, suffix):
     rows = pa.table(
@@ -68,6 +73,8 @@ def test_commands_keep_extreme_dates(run_nyala, client, table_name, tmp_path, su
             "id": [1],
             "day": pa.array([2**31 - 2], pa.date32()),
             "at": pa.array([2**63 - 1], pa.timestamp("us", "UTC")),
+            "negative_year": pa.array([-(2**60)], pa.timestamp("us")),
+            "negative_infinity": pa.array([1 - 2**63], pa.timestamp("us")),
         }
     )
     table = client.create_table(table_name, rows.schema, ["id"])

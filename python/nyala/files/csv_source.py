@@ -68,7 +68,7 @@ class CsvSource(Source):
         is_empty_text_null = self._is_empty_text_null(list(fields.values()))
 
         def prepare_texts(texts: pa.Array, field: pa.Field) -> pa.Array:
-            if field.type not in TEXT_TYPES:
+            if is_unquoted_in_csv(field.type):
                 return texts
             if is_empty_text_null and field.nullable:
                 texts = pc.if_else(pc.equal(texts, ""), None, texts)

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 from collections.abc import Callable
 from datetime import timedelta
 from decimal import Decimal
@@ -196,4 +197,10 @@ def format_as_json(values: pa.Array) -> pa.Array:
 def _quote_texts(texts: pa.Array) -> pa.Array:
     quoted_texts = pc.binary_join_element_wise('"', texts, '"', "")
     needs_escapes = pc.match_substring_regex(texts, r'["\\\x00-\x1f\x7f-\x9f]')
-    return _replace_texts(quoted_texts, needs_escapes, texts, json.dumps)
+    return _replace_texts(quoted_texts, needs_escapes, texts, _quote_text)
+
+
+def _quote_text(text: str) -> str:
+    """Escapes every control character, and no letter."""
+    quoted_text = json.dumps(text, ensure_ascii=False)
+    return re.sub(r"[\x7f-\x9f]", lambda match: f"\\u{ord(match[0]):04x}", quoted_text)
