@@ -237,6 +237,16 @@ passes with it after 77 refused writes.
 Seeds marked * are from a variant with short fault phases, six times as many wiped disks and lost machines, and a
 damage scenario in every seed. Writes were lost only in forced recoveries.
 
+| Commit, or the same change before its rebase | Fresh seeds | Failures |
+|---|---|---|
+| `0fb2512` | 6,000 | 2 |
+| `7713d7a` | 15,000 | 8 |
+| `7fda248` | 9,600 | 2 |
+| `5cf9e07` | 7,200; 19,200* | 0; 4* |
+| `990cf53` | 3,600; 3,600* | 0; 2* |
+| `549bf8b` | 5,200* | 3* |
+| `28e2c87`, `eecc570` | 2,400 | 0 |
+
 | Seeds | Symptom | Cause | Change |
 |---|---|---|---|
 | 203001170 (by its position; not replayed), and 162 on a branch | One flipped bit quarantines a server | The bit was in the only batch header of a file whose marker a power loss had dropped. Without a valid header, the file counted as a spare, and was never searched. | The first header is corrected too. `FlippedBitInTheOnlyBatchHeaderOfAFileIsRepaired` |
