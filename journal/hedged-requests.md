@@ -78,7 +78,7 @@ One run of 17 faults, 5 s apart, with the changes above.
 | Writes of 747 and 1,033 ms *without* a fault | My own regression. A suspected leader redirected the call, and was elected again. Only its hedge went on, which the follower held for an election. | That redirect ends all attempts. |
 | 376 to 598 ms | The first hedge went to a replica that had been removed after a full disk, and so did each later one. | The voter that redirected last is chosen last. |
 | 388 ms, with a probe timeout of 160 ms | The late answers of a stuttering server had raised it, to up to 400 ms. | A probe's timeout is at most the hedge delay. |
-| A stuttering server led for 5.6 s | Five servers had been slow in the minute before, which counted as general load. | |
-| 6.2 s with half of the peers cut | The quorum needed the victim of the previous fault, which was still catching up 11 s after its link had recovered. | |
+| A stuttering server led for 5.6 s | Five servers had been slow in the minute before, which counted as general load. | That rule now applies only to masters. |
+| 6.2 s with half of the peers cut | The quorum needed the victim of the previous fault, which was still catching up 11 s after its link had recovered. | Open; see gray-failure-runs.md. |
 
 That run's scans say nothing: the analysts read the growing table by mistake.
