@@ -268,6 +268,7 @@ These were the simulator's:
 | 314* | A server never becomes active | Two wiped disks and a lost machine within 0.8 s took three of its five witnesses. | The loss of a machine waits in the same way. |
 | 310062600* | "has removed what may be a last copy" | Ordinary repairs replaced every replica, so the two victims had held no majority; presumably one was a learner. | The scenario checks their configurations. |
 | 300000843 | A server never becomes active | Every start of a crash loop queued work on a disk that was 4,000 times slower, until minutes were queued (inferred from the log). | A start waits for the end of the one before. |
+| 400024369 | "has a pending change" after 180 s without faults | Two of five servers were lost, and a throttled copy took up to 20 s. Repair took 83 s, and rebalancing was still under way. With a longer `kConvergenceTimeout`, the same trace is healthy after 186 s and passes. | None in `ace1493`, where it fails. |
 
 ## Speed
 
