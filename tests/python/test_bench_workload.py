@@ -21,9 +21,14 @@ def test_workload_file_has_its_shape(path):
         "scaling": 3,
         "small": 9,
         "starved": 48,
+        "large-tablet": 4,
     }.get(path.parent.name, 6)
     replica_count = 4000 if "4000-replicas" in path.stem else 2000
-    assert tablet_count == 24 or 3 * tablet_count == replica_count * workload.cluster.tserver_count
+    few_tablet_count = 1 if path.parent.name == "large-tablet" else 24
+    assert (
+        tablet_count == few_tablet_count
+        or 3 * tablet_count == replica_count * workload.cluster.tserver_count
+    )
 
 
 def test_overrides_replace_inherited_values():
