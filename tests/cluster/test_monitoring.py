@@ -132,7 +132,8 @@ def test_cancellation_ends_the_requests_of_a_query(start_cluster):
     client = start_cluster(master_count=1, tserver_count=1).connect()
     table = client.create_table("events", SIMPLE_SCHEMA, ["id"], replication_factor=1)
     table.insert([{"id": key, "name": f"{key}{'ab' * 500}"} for key in range(20_000)])
-    condition = " OR ".join(f"name LIKE '%a_a_{number}c%'" for number in range(200))
+    # Each pattern nearly matches at every second offset, so the query would run for many seconds.
+    condition = " OR ".join(f"name LIKE '%{'a_' * count}b%'" for count in range(1, 40))
     with ThreadPoolExecutor() as executor:
         statement = f"SELECT count(*) FROM events WHERE {condition}"
         result = executor.submit(lambda: client.sql(statement).read_all())
