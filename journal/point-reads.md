@@ -45,8 +45,21 @@ removed ones, or work on cold caches is more of the path than I assumed. It was 
 busy machine, polling cost the generator 45 to 65% more CPU, and the servers up to 8%. Its cost in
 `freight` was not measured.
 
+## One round trip
+
+The client now asks the followers for their terms while the leader reads the row. If the leader and one follower are in
+one term after the read began, no later leader had been elected by then. The objection had been that the client must
+judge quorums. It does not: the leader names the followers that suffice, and confirms the read itself unless its committed
+configuration is three plain voters. A server whose boot is unconfirmed reports no term.
+
+| Choice | Reason; the alternatives were not measured |
+|---|---|
+| Both followers are asked | With one, a degraded server would delay the reads of the tablets that it only follows. |
+| Only if no other read is in progress | Overlapping reads share the leader's frames. |
+| Only if all voters have answered this client within 30 s | A small client of 300 servers would open three connections for each read. |
+
+A planted bug that accepts any term fails `ReplacedLeaderGivesNoOldValue`, and 1 of 60 simulated seeds.
+
 ## Not built
 
-- A client that asks a follower for its term while it asks the leader for the row would save one more
-  wake-up, but would have to judge quorums itself, joint ones included.
 - Confirming with one follower would save the leader a send, and make a silent follower delay reads.
