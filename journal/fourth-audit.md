@@ -2,7 +2,7 @@
 
 A model that wrote none of the product checked the changes from a2b2edb to ace1493 against the brief and the
 [guarantees](../docs/guarantees.md). It is a model's review, not a person's. It found no lost, repeated, stale or
-wrong answer. It found two checks that were weakened after they had failed, and one that lost some coverage.
+wrong answer. It found three checks that were weakened after they had failed, and two that lost some coverage.
 
 ## The promises that the changes put at risk
 
@@ -57,6 +57,9 @@ I read these changes, and ran none of the C++ tests.
 |---|---|
 | The simulator loses no third witness of a server (693f454, 28e2c87) | **Weaker,** after failing seeds. The limit remains in the product: such a group has a live majority, and commits nothing until an operator names the lost witnesses. |
 | `StepFromIdleToSaturatedProcessorsMovesNoLeadership` ignores the witness calls of the first 2 s (6b7cf04) | **Weaker.** Its author reports that 8,024 calls had failed the bound of 7,200, about 6,500 of them in those 2 s. The checks of elections are unchanged. |
+| `CutOffServerAndADelayedOne` allows 1 s | **Weaker** than the 300 ms of the other gray failure tests, at which it failed before it was committed. It is new, so it records a missed target and no regression. |
+| `test_each_tablet_recovers_from_its_most_recent_replica` completes the elections first (8dddf29) | The same assertions on a narrower case. The inferred cause fits the code: after a gap, a term's first entry does not prove its predecessor, so an intact replica counts as damaged and loses its later entries. With a second damaged disk, that tablet would need a forced recovery, which may lose writes. I did not reproduce it. |
+| The cancelled query has slower patterns (8dddf29) | Accepted. It must still run when it is cancelled. |
 | `CreationSurvivesTheLossOfTwoServersAndLeavesNoGarbage` has no leader balancer (2dd0d45) | The same assertions, but transfers no longer overlap with its faults. A read that retries would have kept that. |
 | The simulated operator names all lost witnesses (5cf9e07, 221aeb1), and waits for live servers before a recovery (ea8670f) | Accepted: the manual says both. |
 | The background lane's limit rose from 2 to 3 ms (5eac6fd) | Restored by ec13cd4 |
