@@ -120,3 +120,21 @@ The rest is the tail, in which one receiver's last copies run alone. So copies a
 
 With the target of 3 ms, eight full scans raised the write p99 from 41 ms to 120 ms from their own machine, and
 to 88 ms from the writers' machine. Scans now have a target of 1 ms.
+
+### Result of the second version
+
+`0979cea`, on other machines of the same kind. No request failed, and after each repair all 75.6 million preloaded
+rows and those of the traffic were read back from the leaders. Replica checksums were not compared.
+
+| Repair, s | MB/s | Share of the spare link | Write p50 / p99 before, ms | In the repair | After it | Ratio of p99 | Elections |
+|---|---|---|---|---|---|---|---|
+| 18.3 | 40.8 | 73% | 28 / 63 | 54 / 118 | 22 / 52 | 1.9 | 2,935 |
+| 19.6 | 38.0 | 68% | 22 / 44 | 58 / 147 | 25 / 108 | 3.3 | 5,308 |
+| 20.3 | 36.6 | 65% | 17 / 45 | 57 / 121 | 24 / 57 | 2.7 | 5,192 |
+
+**Both targets are met in one run of three.** The loss itself needs about 780 elections, so healthy servers were
+suspected. Whether those suspicions, the smaller copies or the machines raised the latency above that of the
+earlier runs was not determined. Other link and disk speeds were not run on real machines.
+
+In one run, eight full scans of 570 to 650 MB/s of decoded rows raised the write p99 from 39 ms to 70 ms from their own
+machine, and to 75 ms from the writers' machine.

@@ -33,3 +33,11 @@ always count as activity.
 **Result.** On the 125 MiB/s disks, the lowest limit among the servers was mostly 100 to 140 MB/s in three repairs,
 and 57 to 115 in a fourth. No unpaced run was made there. [repair-latency.md](repair-latency.md) compares both on one
 fast disk.
+
+**Possible costs, not settled.**
+
+- `dense/pause` caught up in 21 s on a starved machine. At 300,000 rows/s it took 4.7 s without the rate limit
+  and 7.4 s with it, at load averages of 58 and 74. The limit makes a round smaller than 2 MiB there, and each takes
+  several iterations of a busy loop. 50 rounds a second instead of 80 would undo that; it was not measured.
+- Writes to one tablet of 5.6 GB stalled for up to 11 s in its repair. Flushes that wait for compactions lower the
+  log's rate, and so the floor of those compactions. Lifting the limit while they are urgent was not measured either.
