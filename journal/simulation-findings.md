@@ -246,6 +246,7 @@ damage scenario in every seed. Writes were lost only in forced recoveries.
 | `990cf53` | 3,600; 3,600* | 0; 2* |
 | `549bf8b` | 5,200* | 3* |
 | `28e2c87`, `eecc570` | 2,400 | 0 |
+| `ace1493` (the final run, stopped early) | 45,000 | 1 |
 
 | Seeds | Symptom | Cause | Change |
 |---|---|---|---|
