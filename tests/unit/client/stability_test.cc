@@ -132,6 +132,9 @@ TEST_F(StabilityTest, StepFromIdleToSaturatedProcessorsMovesNoLeadership) {
   for (const char* name : {"elections_won_total", "server_degradations_total"}) {
     EXPECT_EQ(onset_counts[name] + counts[name], 0) << name;
   }
+  // Voters are overdue until the typical response time has followed the step.
+  EXPECT_LE(onset_counts["witness_calls_total"] + counts["witness_calls_total"],
+            5 * 60 * kServerCount);
   // The periodic publication makes ten calls per second.
   EXPECT_LE(counts["witness_calls_total"], 3 * 60 * kServerCount);
 }
