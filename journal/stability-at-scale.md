@@ -110,3 +110,26 @@ loaders' rows were present once.
 **Ten minutes on oversubscribed CPUs.** `dense/false-elections` at 8,000 rows/s, with all processes on four cores of a
 machine whose load average was about 50, passed with 14 suspicions, 1,446 elections and no demotion. Write p99.9 was
 53 ms. Ten minutes at the full load were not run.
+
+## `dense` collapses on a slower machine
+
+`ace1493` and fd4dc8a ran alternately on a 32-core virtual machine with its data on disk, at 400,000 rows/s and with
+`--set duration=8`. Its host was contended: the virtual CPUs waited 316 to 1,090 s in each 300 s round of `ace1493`, and
+408, 9 and 1 s in the shorter rounds of fd4dc8a. Two rounds reached their time limit, so some workloads ran only once.
+
+| | fd4dc8a | `ace1493` |
+|---|---|---|
+| `small-writes` p50 / p99, ms | 1.7 / 5.5, 1.2 / 43.5, 1.4 / 3.4 | 2.7 / 8.1, 1.6 / 4.4, 1.8 / 3.6 |
+| `freight` p50 / p99, ms | 51 / 180, 11 / 40, 10 / 34 | 130 / 373, 23 / 98, 55 / 162 |
+| `freight`, rows per CPU-second | 53,400, 56,700, 61,200 | 44,200, 48,100, 41,600 |
+| `silent-loss` outage, s | 1.21, 0.44, 0.43 | 19.9 (**failed**), 3.5, 0.42, 4.5, infinite (**failed**) |
+| Its repair, s | 8.0, 3.3, 2.7 | 68, 22, 15, 24, 93 |
+| `kill`; `pause` outage, s | | 0.29; 4.6, with a catch-up of 17.9 s |
+
+In the two failed runs, requests timed out. The victim was still suspected after about 30 ms in most runs. The five
+remaining servers then fell behind the load, and in the failed runs demoted each other 13 and 21 times.
+
+One pair on a faster machine, with the data in memory, showed none of this: an outage of 0.058 s against 0.41 s, a repair of
+2.6 s against 2.7 s, and 62,500 rows per CPU-second against 84,800. **The cause is not established.** A profile of `freight`
+is flat, with 20% more samples on the loop than fd4dc8a. That run had twice the requests for gets, 2.6 times the
+compaction bytes, and 4,000 witness calls a second.
