@@ -133,3 +133,8 @@ One pair on a faster machine, with the data in memory, showed none of this: an o
 2.6 s against 2.7 s, and 62,500 rows per CPU-second against 84,800. **The cause is not established.** A profile of `freight`
 is flat, with 20% more samples on the loop than fd4dc8a. That run had twice the requests for gets, 2.6 times the
 compaction bytes, and 4,000 witness calls a second.
+
+A later comparison got an uncontended host, and all six runs passed. `ace1493` without scan preparation, disk pacing, the
+steeper frame pacer and a fourth thread had outages of 0.066, 0.077 and 0.114 s, repairs of 3.2 to 4.2 s, and no demotion.
+`a2b2edb`, from before the changes of this entry, had 0.79, 0.093 and 0.127 s. `ace1493` itself did not run there, so this
+does not separate those four changes from the host.
