@@ -59,6 +59,7 @@ configuration is three plain voters. A server whose boot is unconfirmed reports 
 | Only if all voters have answered this client within 30 s | A small client of 300 servers would open three connections for each read. |
 
 A planted bug that accepts any term fails `ReplacedLeaderGivesNoOldValue`, and 1 of 60 simulated seeds.
+The gain in `dense/point-reads` has not been measured.
 
 ## Not built
 

@@ -138,3 +138,22 @@ A later comparison got an uncontended host, and all six runs passed. `ace1493` w
 steeper frame pacer and a fourth thread had outages of 0.066, 0.077 and 0.114 s, repairs of 3.2 to 4.2 s, and no demotion.
 `a2b2edb`, from before the changes of this entry, had 0.79, 0.093 and 0.127 s. `ace1493` itself did not run there, so this
 does not separate those four changes from the host.
+
+### Four suspects, switched off
+
+A temporary build could turn off scan preparation, disk pacing, the steeper frame pacer, and the fourth thread that
+`nyala local` now gives each server. All runs are `dense/silent-loss`, with the data on a disk, and passed.
+
+| Machine | Build | Outage, s | Repair, s | Write p50 in the repair, ms |
+|---|---|---|---|---|
+| 32 cores, about five of them busy | All four off | 0.135 | 3.6 | 18 |
+| | Only the last two off | 0.135 | 3.7 | 21 |
+| | None off | 0.113, 0.152 | 3.2, 3.7 | 27, 39 |
+| The same, idle; alternately | `ace1493` | 0.217, 0.145, 0.081 | 4.2, 4.7, 3.7 | 25, 23, 26 |
+| | `fd4dc8a` | 0.430, 0.422, 0.422 | 2.7, 3.2, 3.2 | 9.6, 7.6, 13 |
+| Another, on a quiet host; alternately | All four off | 0.066, 0.077, 0.114 | 3.2, 3.2, 4.2 | |
+| | `a2b2edb` | 0.786, 0.093, 0.127 | 4.3, 2.8, 1.7 | |
+
+None reproduced the collapse, and so few runs separate no suspect from the noise, so nothing was reverted. After the
+repair, p50 stays about twice that of `fd4dc8a`, also with all four off. Untried: pinning the cluster to fewer cores
+to reproduce the collapse. Compactions write two to three times the bytes of earlier builds.
