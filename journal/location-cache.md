@@ -30,3 +30,8 @@ read only the token's first bucket: 5 of 150 seeds failed.
 
 - A second, compact cache for scans alone. Writers to such a table had the same quadratic cost.
 - Streaming the locations. The timestamp needs an answer from every tablet first, so they would be fetched twice.
+
+## All of `wide`
+
+With ace1493 on 250 machines, a new client scanned 1,900,000 tablets in 5.64 s with 274 MiB. A second run took 4.32 s with
+303 MiB. The targets are 5 s and 256 MiB.

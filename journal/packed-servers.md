@@ -21,3 +21,13 @@ On 50 machines with 12 servers each, a window of 32,768 repaired one machine's 2
 
 Ordering repairs by leader lets them share commands and copies. Among six servers it left one target 82 copies of 100, so
 only clusters of 500 servers or more use it.
+
+## The last run
+
+One run of ace1493. Creation took about 61 s, with no change of the leader master. After 200 servers were stopped, no
+operation failed in 149 s of traffic, and all tablets were healthy within 121 s of the fault. A machine used 5 to 6 cores and
+about 60,000 TCP segments/s, and a master at most 727 MiB.
+
+This run has no verdict either: the comparison of replica checksums had not ended when the machines were returned.
+After the traffic, the machines saturated again, and the master counted up to 642,000 unavailable tablets. That coincided with
+the final checks, and with the restart of a `wide` cluster on other machines of the same network. The cause is not known.

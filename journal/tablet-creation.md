@@ -58,3 +58,25 @@ since balancing then starts sooner.
 A heartbeat costs a master 70 to 100 us, of which a third is waking up. No function of the product has over 4%. So the
 interval now limits heartbeats to about 1,000 a second, instead of 2,000 at 3,000 servers. The price is that a silent
 server is noticed after 7 s instead of 6, and that its repair starts up to 2.5 s before the delay has passed since the fault.
+
+## All of `wide`
+
+One run of ace1493 on 250 two-core machines with 12 servers each, shortened to 10 s of warm-up and 35 s of traffic at
+2,054 rows/s. A script kept the links between the machines open. The run passed its checks. The power loss came afterwards.
+
+| | Measured | Target |
+|---|---|---|
+| Creation | 34.0 s, no master election | 30 s |
+| Longest write outage with one machine stopped | 0.51 s | 0.4 s |
+| Repair of 24,000 replicas, by the master's log | 3.18 s | 3 s |
+| Leader master without traffic | 0.2 to 0.86 cores and 595 MiB; leadership transfers never stopped | 0.1 cores |
+| Follower master without traffic | 0.11 to 0.17 cores | 0.1 cores |
+| Power loss of everything | The leader master had not recovered after 37 s | 10 s |
+
+A machine's servers used 0.36 cores and 22,000 TCP segments/s under traffic, and 0.08 cores and 3,900 without.
+
+After the power loss, both followers listed all 2,988 running servers within 8.5 s. The leader listed 1,361 after 30.7 s.
+It was paused at 37 s, and its successor counted no unavailable tablet at 39.5 s. The hypothesis, not profiled, is that
+planner steps of 10 ms starve the queued reports, which get 1 to 4 ms. The planner should then yield while reports are
+queued. The read-back afterwards gave no result before its timeout, and one machine had lost its links. So durability
+across a power loss is confirmed only on 50 machines, where recovery took 2.9 s.
