@@ -59,7 +59,10 @@ configuration is three plain voters. A server whose boot is unconfirmed reports 
 | Only if all voters have answered this client within 30 s | A small client of 300 servers would open three connections for each read. |
 
 A planted bug that accepts any term fails `ReplacedLeaderGivesNoOldValue`, and 1 of 60 simulated seeds.
-The gain in `dense/point-reads` has not been measured.
+
+**No gain is shown.** One pair of 6 s runs of `dense/point-reads` gave a p50 and p99 of 0.48 and 2.85 ms at `ace1493`, and 0.40
+and 1.39 ms at `fd4dc8a`. Those builds differ in much else, and the share of reads on the new path was not counted. On loopback
+the client's two extra sends may cost what the round trip saves.
 
 ## Not built
 
