@@ -35,3 +35,10 @@ one test of an empty vector.
 
 A client had one handle per table. It now has one per open call, because the handle that renames a table
 and the one that writes to it may be in the same client.
+
+## A recovered catalog forgot when tables were created
+
+A 40 s history found what three longer ones had missed: a table was recreated just before `nyala master recover`, and
+a scan at a timestamp of its predecessor then returned no rows. A table that was never altered has its creation time
+only in the timestamp of version 1, and the recovery replaced both. It now copies that time to `min_scan_timestamp`, as
+an alteration does. `test_recovered_catalog_refuses_a_scan_before_the_creation` fails without the change.

@@ -223,3 +223,20 @@ def test_master_group_is_rebuilt_from_an_old_backup(start_cluster, run_nyala, tm
         (tmp_path / master.name).rename(master.data_directory)
     restart_processes(cluster, masters[1:])
     wait_until(lambda: count_quarantined_directories(masters) == [1, 1, 1])
+
+
+def test_recovered_catalog_refuses_a_scan_before_the_creation(start_cluster, run_nyala):
+    cluster = start_cluster(master_count=3, tserver_count=3)
+    client = cluster.connect()
+    timestamp = create_filled_table(client).scan().timestamp
+    client.drop_table("rows")
+    create_filled_table(client)
+    wait_until_healthy(client)
+    masters = cluster.list_processes("master")
+    kill_processes(cluster, masters)
+    wipe_two_masters(masters)
+    restart_processes(cluster, masters)
+    time.sleep(2)
+    run_nyala("master", "recover", "--yes", masters=cluster.masters)
+    with pytest.raises(nyala.SnapshotExpired, match="precedes the table's creation"):
+        cluster.connect().open_table("rows").scan(timestamp=timestamp).to_arrow()

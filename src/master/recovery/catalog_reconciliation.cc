@@ -130,6 +130,8 @@ class Reconciler {
                                   dropped_count));
     }
 
+    // Version 1 has its creation time only in the timestamp that is replaced here.
+    if (info.version() == 1) info.set_min_scan_timestamp(info.timestamp());
     info.set_version(info.version() + kIdGap);
     info.set_timestamp(timestamp_);
     // The times of these changes are unknown, so an earlier snapshot could give other rows now.
