@@ -15,7 +15,9 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kInitialFeatureLevel = 1;
 // Bucket counts per range, rolling ranges, and changes of the history retention.
 inline constexpr FeatureLevel kRangeOptionsFeatureLevel = 2;
-inline constexpr FeatureLevel kLatestFeatureLevel = kRangeOptionsFeatureLevel;
+// The formats and messages of release 0.4.0, which docs/upgrades.md lists.
+inline constexpr FeatureLevel kFencingFeatureLevel = 3;
+inline constexpr FeatureLevel kLatestFeatureLevel = kFencingFeatureLevel;
 
 // The levels at which a program can work.
 struct FeatureLevelRange {

@@ -1,6 +1,6 @@
 """A rolling upgrade and a rollback under load, between two executables.
 
-`nyalad-previous` supports only feature level 1, and cannot apply the commands of level 2.
+`nyalad-previous` supports only feature level 1, and cannot apply the commands of later levels.
 NYALA_PREVIOUS_SERVER replaces it with the path of another build.
 """
 
@@ -15,6 +15,8 @@ import nyala
 from nyala.executables import find_executable
 from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
 from support.pages import read_metrics, wait_for_verdict
+
+LATEST_LEVEL = 3
 
 
 def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, monkeypatch):
@@ -44,12 +46,14 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         return result.stdout + result.stderr
 
     with Load(client) as load:
-        assert client.get_cluster_status()["feature_level"] == 1
+        old_level = client.get_cluster_status()["feature_level"]
+        assert old_level == 1 or "NYALA_PREVIOUS_SERVER" in os.environ
         restart_in_turn(masters + tservers, new_server)
         findings = wait_for_verdict(cluster, "warning", "unfinished_upgrade")
-        assert "support feature level 2" in findings["unfinished_upgrade"]["message"]
-        with pytest.raises(nyala.Error, match="need feature level 2"):
-            load.table.alter(history_retention=timedelta(hours=2))
+        assert f"support feature level {LATEST_LEVEL}" in findings["unfinished_upgrade"]["message"]
+        if old_level == 1:
+            with pytest.raises(nyala.Error, match="need feature level 2"):
+                load.table.alter(history_retention=timedelta(hours=2))
 
         restart_in_turn(masters + tservers, old_server)
         wait_for_verdict(cluster, "healthy")
@@ -57,19 +61,24 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         restart_in_turn(tservers[1:] + masters, new_server)
         findings = wait_for_verdict(cluster, "warning", "unfinished_upgrade")
         assert "different releases" in findings["unfinished_upgrade"]["message"]
-        assert f"{tservers[0].address} supports only feature level 1" in finalize_upgrade(1)
+        refusal = finalize_upgrade(1)
+        assert f"{tservers[0].address} supports only feature level {old_level}" in refusal
         cluster.kill(tservers[0].name)
         wait_until(lambda: "its release is unknown" in finalize_upgrade(1))
         restart_in_turn(tservers[:1], new_server)
         wait_for_verdict(cluster, "warning", "unfinished_upgrade")
-        assert "feature level 2" in finalize_upgrade(0)
+        assert f"feature level {LATEST_LEVEL}" in finalize_upgrade(0)
         load.table.alter(history_retention=timedelta(hours=2))
 
         for process in (masters[0], tservers[0]):
-            wait_until(lambda each=process: read_metrics(each.http_address)["feature_level"] == 2)
+            wait_until(
+                lambda each=process: (
+                    read_metrics(each.http_address)["feature_level"] == LATEST_LEVEL
+                )
+            )
             start_executable(process, old_server)
             assert process.wait_for_exit(TIMEOUT)
-            assert "supports at most level 1" in process.read_log_tail(1)
+            assert f"supports at most level {old_level}" in process.read_log_tail(1)
             restart_in_turn([process], new_server)
     wait_for_verdict(cluster, "healthy")
     load.check_rows(client)
