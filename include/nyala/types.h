@@ -84,6 +84,7 @@ struct TableAlteration {
   std::optional<Duration> history_retention;
   std::optional<RollingRanges> rolling_ranges;
   bool stops_rolling = false;
+  std::string expected_name;  // Unless empty, the alteration fails if the table has another name.
 };
 
 // One version of a table's catalog entry.
@@ -178,7 +179,7 @@ struct ScanOptions {
   // it.
   bool has_repeatable_order = false;
   // Evaluated by the servers. `limit` applies to its result. A reduction cannot have a primary key
-  // order, or be split into tokens.
+  // order, and only its partial results can be split into tokens.
   query::Query query;
   // Leaves the merging of a reduction's partial results to the caller. See docs/queries.md.
   bool returns_partial_results = false;
@@ -190,6 +191,8 @@ struct ScanOptions {
   std::optional<Timestamp> change_start_timestamp;
   // Lets that scan leave out the ranges that were dropped in its interval, instead of failing.
   bool skips_dropped_ranges = false;
+  // For backups: leaves out every dropped range, also one that existed at `timestamp`.
+  bool skips_all_dropped_ranges = false;
   // For backups of a table with a version column: returns instead the remembered deletes after
   // this, with only their key and version. One whose key was written again may be left out.
   std::optional<Timestamp> deletion_start_timestamp;

@@ -120,6 +120,7 @@ TableAlteration ImportAlteration(const nb::dict& alteration) {
   result.history_retention = ImportDuration(alteration["history_retention"]);
   result.rolling_ranges = ImportRollingRanges(alteration["rolling_ranges"]);
   ImportField(alteration, "stop_rolling", result.stops_rolling);
+  ImportField(alteration, "expected_name", result.expected_name);
   return result;
 }
 
@@ -132,6 +133,7 @@ ScanOptions ImportScanOptions(const nb::dict& options) {
   ImportField(options, "timestamp", result.timestamp);
   ImportField(options, "change_start_timestamp", result.change_start_timestamp);
   ImportField(options, "skips_dropped_ranges", result.skips_dropped_ranges);
+  ImportField(options, "skips_all_dropped_ranges", result.skips_all_dropped_ranges);
   ImportField(options, "deletion_start_timestamp", result.deletion_start_timestamp);
   ImportField(options, "limit", result.limit);
   ImportField(options, "ordered", result.is_ordered);

@@ -24,6 +24,7 @@ class Kind(IntEnum):
     QUOTIENT = 9
     REMAINDER = 10
     IF = 11
+    HASH = 12
     FLOOR = 13
     ROUND = 14
     AND = 32

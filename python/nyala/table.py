@@ -257,6 +257,7 @@ class Table(WriteOperations[WriteResult]):
         rolling_ranges: RollingRanges | None = None,
         stop_rolling: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
+        _expected_name: str = "",
     ) -> None:
         """Applies all of the steps, or none.
 
@@ -278,25 +279,13 @@ class Table(WriteOperations[WriteResult]):
             "history_retention": history_retention,
             "rolling_ranges": encode_rolling_ranges(rolling_ranges),
             "stop_rolling": stop_rolling,
+            "expected_name": _expected_name,
         }
         self._native.alter(alteration, timeout)
 
     def list_tablets(self, timeout: float = DEFAULT_TIMEOUT) -> list[dict[str, Any]]:
         """Returns each tablet's "tablet_id", "leader" and "voters", as the master knows them."""
         return self._native.list_tablets(timeout)
-
-    def _scan_deletions(self, start_timestamp: int, end_timestamp: int) -> Scan:
-        """Gives the key and the version of the deletes that a versioned table remembers."""
-        columns = [*self.description.primary_key, str(self.description.version_column)]
-        return self._open_scan(
-            columns,
-            Query(),
-            end_timestamp,
-            LocalSteps(),
-            timeout=DEFAULT_TIMEOUT,
-            defers_read_ahead=True,
-            deletion_start_timestamp=start_timestamp,
-        )
 
     def _get_version(self, native: _native.Description | None = None) -> TableVersion:
         native = native or self._native.get_description()
@@ -408,6 +397,7 @@ class Table(WriteOperations[WriteResult]):
         defers_read_ahead: bool = False,
         change_start_timestamp: int | None = None,
         skips_dropped_ranges: bool = False,
+        skips_all_dropped_ranges: bool = False,
         deletion_start_timestamp: int | None = None,
     ) -> Scan:
         options = {
@@ -418,6 +408,7 @@ class Table(WriteOperations[WriteResult]):
             "change_start_timestamp": change_start_timestamp,
             "deletion_start_timestamp": deletion_start_timestamp,
             "skips_dropped_ranges": bool(skips_dropped_ranges),
+            "skips_all_dropped_ranges": skips_all_dropped_ranges,
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
             "repeatable_order": repeatable_order,

@@ -176,7 +176,7 @@ void ClientCore::OpenScan(const TableHandle& table, ScanOptions options,
 void ClientCore::CreateScanTokens(const TableHandle& table, ScanOptions options,
                                   ResultCallback<ScanTokens> on_done) {
   Components& core = *components_;
-  if (options.query.IsReduction()) {
+  if (options.query.IsReduction() && !options.returns_partial_results) {
     return core.Defer(std::move(on_done))(absl::InvalidArgumentError(
         "a scan with groups, aggregates or sort keys cannot be split into tokens"));
   }

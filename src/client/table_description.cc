@@ -162,6 +162,7 @@ absl::StatusOr<proto::AlterTableRequest> MakeAlterTableRequest(const TableDescri
   proto::AlterTableRequest request;
   request.set_table_id(table.id.value());
   request.set_new_name(alteration.new_name);
+  request.set_expected_name(alteration.expected_name);
   request.set_schema_alteration(alteration.columns.Encode());
   NYALA_RETURN_IF_ERROR(AppendRanges(*table.schema, table.partition_schema, alteration.drop_ranges,
                                      *request.mutable_drop_ranges()));

@@ -12,9 +12,11 @@ import pyarrow as pa
 import pytest
 
 import nyala
+from nyala.backup import Archive, create_backup, plan_backup, restore_backup
 from nyala.executables import find_executable
 from support.load import TIMEOUT, Load, wait_until, wait_until_healthy
 from support.pages import read_metrics, wait_for_verdict
+from support.tables import SIMPLE_SCHEMA
 
 LATEST_LEVEL = 3
 
@@ -96,3 +98,15 @@ def test_new_cluster_refuses_a_server_of_an_earlier_level(start_cluster):
     process.spawn(find_executable("nyalad-previous"), cluster.masters)
     wait_until(lambda: "supports at most level 1" in process.read_log_tail())
     wait_until(lambda: not any(each["live"] for each in client.get_cluster_status()["tservers"]))
+
+
+def test_backup_is_restored_at_the_first_feature_level(start_cluster, monkeypatch, tmp_path):
+    old_server = find_executable("nyalad-previous")
+    monkeypatch.setattr("nyala.local.cluster.find_executable", lambda name: old_server)
+    client = start_cluster(master_count=1, tserver_count=3).connect()
+    client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=2).insert([{"id": 1}])
+    archive = Archive(str(tmp_path / "backups"))
+    plan_backup(client, archive)
+    create_backup(client, archive)
+    restore_backup(client, archive, new_names={"rows": "restored"})
+    assert client.open_table("restored").get({"id": 1})

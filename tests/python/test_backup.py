@@ -1,6 +1,9 @@
 """`nyala backup` restores exactly the rows of its snapshot."""
 
+import contextlib
 import json
+import shutil
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,8 +11,12 @@ import pytest
 
 import nyala
 from nyala.backup import Archive, Shard, create_backup, plan_backup, restore_backup, verify_backup
+from nyala.backup.reading import TableReader
+from nyala.executables import find_executable
 from support.s3_mock import SECRET_KEY, run_s3_mock
 from support.tables import SIMPLE_SCHEMA, list_rows
+
+STORED_BACKUPS = Path(__file__).with_name("stored_backups")
 
 
 def create_filled_table(client, name):
@@ -207,3 +214,213 @@ def test_s3_backups_resume_add_changes_and_detect_damage(client, run_nyala, tabl
         "'missing'"
         in run_nyala("backup", "create", missing_uri, "--table", table.name, exit_code=1).stderr
     )
+
+
+def test_backups_of_release_0_3_0_restore_and_continue(client, table_name, tmp_path):
+    shutil.copytree(STORED_BACKUPS / "0.3.0", tmp_path / "backups")
+    archive = Archive(str(tmp_path / "backups"))
+    assert verify_backup(archive).number == 2
+    restore_backup(client, archive, new_names={"parcels": table_name})
+    table = client.open_table(table_name)
+    table.upsert([{"id": key, "count": 6} for key in (1, 15)])
+    expected = {
+        key: {"id": key, "label": f"n{key}", "count": 5, "note": "none"} for key in range(20)
+    }
+    expected[2] |= {"label": "changed", "count": 6, "note": None}
+    assert list_rows(table) == [row for key, row in expected.items() if key not in (1, 15)]
+    assert back_up_table(client, archive, table).number == 4
+
+
+@pytest.mark.parametrize("release", ["0.3.0", None])
+def test_no_flipped_bit_in_a_manifest_changes_the_verified_rows(
+    client, archive, table, tmp_path, release
+):
+    if release:
+        shutil.copytree(STORED_BACKUPS / release, tmp_path / "backups")
+    else:
+        back_up_table(client, archive, table)
+        table.update([{"id": 1, "count": -1}])
+        back_up_table(client, archive, table)
+    path = tmp_path / "backups/000002/manifest.json"
+    content, expected = path.read_bytes(), archive.read_manifest(2)
+    # Without a checksum, the restore compares the row counts, and file names must exist.
+    unchecked = {
+        "tables": {
+            "parcels": {"parts": {"__all__": {"row_count": True, "deletions": {"row_count"}}}}
+        }
+    }
+    for offset in range(len(content)):
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << offset % 8
+        path.write_bytes(damaged)
+        with contextlib.suppress(nyala.Error, FileNotFoundError):
+            actual = verify_backup(archive, 2, job_count=1)
+            assert release, offset
+            assert actual.model_dump(exclude=unchecked) == expected.model_dump(exclude=unchecked)
+
+
+def test_base_from_another_series_is_refused(client, archive, table, tmp_path):
+    back_up_table(client, Archive(str(tmp_path / "other")), table)
+    table.update([{"id": 1, "count": -1}])
+    back_up_table(client, archive, table)
+    back_up_table(client, archive, table)
+    shutil.rmtree(tmp_path / "backups/000001")
+    shutil.copytree(tmp_path / "other/000001", tmp_path / "backups/000001")
+    with pytest.raises(nyala.Error, match="another backup 1"):
+        verify_backup(archive)
+    assert back_up_table(client, archive, table).tables[table.name].base_number is None
+
+
+@pytest.mark.parametrize("is_manifest_late", [False, True])
+def test_files_of_a_deleted_backup_with_the_same_number_are_ignored(
+    client, archive, table, tmp_path, is_manifest_late
+):
+    directory, deleted = tmp_path / "backups/000001", tmp_path / "deleted"
+    back_up_table(client, archive, table)
+    directory.rename(deleted)
+    table.update([{"id": key, "count": -1} for key in range(100)])
+    plan_backup(client, archive, [table.name])
+    if is_manifest_late:
+        create_backup(client, archive)
+    shutil.copytree(
+        deleted, directory, ignore=shutil.ignore_patterns("plan.json"), dirs_exist_ok=True
+    )
+    if not is_manifest_late:
+        create_backup(client, archive)
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+def test_stalled_restore_cannot_change_the_published_table(client, archive, table, monkeypatch):
+    back_up_table(client, archive, table)
+    read_rows = TableReader.read_rows
+
+    def publish_and_read_rows(reader, tablet_id):
+        monkeypatch.undo()
+        published = restore_table(client, archive, table)
+        published.update([{"id": key, "count": -1} for key in range(100)])
+        return read_rows(reader, tablet_id)
+
+    monkeypatch.setattr(TableReader, "read_rows", publish_and_read_rows)
+    names = {table.name: f"{table.name}_None"}
+    with pytest.raises(nyala.Error):
+        restore_backup(client, archive, None, names, Shard(0, 2), job_count=1)
+    assert {row["count"] for row in list_rows(client.open_table(names[table.name]))} == {-1}
+
+
+def test_stalled_restore_cannot_rename_the_published_table(client, archive, table, monkeypatch):
+    back_up_table(client, archive, table)
+    alter = nyala.Table.alter
+
+    def publish_and_alter(handle, **steps):
+        monkeypatch.undo()
+        restore_table(client, archive, table)
+        alter(handle, **steps)
+
+    monkeypatch.setattr(nyala.Table, "alter", publish_and_alter)
+    with pytest.raises(nyala.NotFound):
+        restore_table(client, archive, table)
+    assert list_rows(client.open_table(f"{table.name}_None")) == list_rows(table)
+
+
+def test_backup_after_the_cluster_lost_writes_has_the_present_rows(
+    start_cluster, archive, tmp_path
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    processes = cluster.list_processes()
+
+    def restart_cluster(change_directory):
+        for process in processes:
+            cluster.kill(process.name)
+        for process in processes:
+            change_directory(process.data_directory, tmp_path / process.name)
+        for process in processes:
+            process.spawn(find_executable("nyalad"), cluster.masters)
+
+    with cluster.connect() as client:
+        table = create_filled_table(client, "rows")
+        restart_cluster(shutil.copytree)
+        table.update([{"id": 1, "count": -1}])
+        base = back_up_table(client, archive, table)
+    restart_cluster(lambda current, copy: (shutil.rmtree(current), copy.rename(current)))
+    with cluster.connect() as client:
+        table = client.open_table("rows")
+        assert table.scan(timestamp=base.timestamp).count_rows() == 100  # Moves the clocks past it.
+        parts = back_up_table(client, archive, table).tables["rows"].parts
+        assert sum(part.is_full for part in parts.values()) == 1
+        assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+@pytest.mark.parametrize("column_name", [".source", "_is_deleted", "2"])
+def test_any_column_name_can_be_backed_up_twice(client, archive, table, column_name):
+    table.alter(rename_columns={"name": column_name})
+    back_up_table(client, archive, table)
+    table.update([{"id": 1, "count": -1}])
+    back_up_table(client, archive, table)
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+def test_table_under_the_name_of_another_is_backed_up(client, archive, table, table_name):
+    successor = create_filled_table(client, f"{table_name}_next")
+    back_up_table(client, archive, successor)
+    client.drop_table(table_name)
+    successor.alter(new_name=table_name)
+    back_up_table(client, archive, successor)
+    assert list_rows(restore_table(client, archive, successor)) == list_rows(successor)
+
+
+def test_rows_that_added_columns_made_oversized_are_restored(client, archive, table_name):
+    schema = pa.schema([("id", pa.int64()), ("first", pa.binary()), ("second", pa.binary())])
+    table = client.create_table(table_name, schema, ["id"], hash_buckets=2)
+
+    def insert_row(key, slack_bytes, **cells):
+        second = b"b" * (2**24 - slack_bytes)
+        table.insert([{"id": key, "first": b"a" * 2**24, "second": second} | cells])
+
+    insert_row(1, 100)
+    table.alter(add_columns=[pa.field("note", pa.string())], defaults={"note": "x" * 200})
+    insert_row(2, 100, note="own")
+    table.insert([{"id": 3, "first": b"small"}])
+    back_up_table(client, archive, table)
+    table.alter(add_columns=[pa.field("tag", pa.string())], defaults={"tag": "y" * 200})
+    back_up_table(client, archive, table)
+    restored = restore_table(client, archive, table)
+    assert restored.description.defaults == table.description.defaults
+    assert restored.scan(ordered=True).to_arrow().equals(table.scan(ordered=True).to_arrow())
+
+
+def test_range_that_is_dropped_during_the_planning_is_reported(
+    client, archive, table, run_nyala, monkeypatch
+):
+    get_timestamp = nyala.Table.get_snapshot_timestamp
+    lower_bounds = iter(range(-100, 0))
+    table.alter(drop_ranges=[(None, 50)], add_ranges=[(key, key + 1) for key in range(-100, -95)])
+
+    def get_timestamp_and_drop_range(handle):
+        timestamp, lower = get_timestamp(handle), next(lower_bounds)
+        table.alter(drop_ranges=[(lower, lower + 1)])
+        return timestamp
+
+    monkeypatch.setattr(nyala.Table, "get_snapshot_timestamp", get_timestamp_and_drop_range)
+    plan_backup(client, archive, [table.name])
+    table.alter(drop_ranges=[(-96, -95)])
+    output = run_nyala("backup", "create", archive.uri).stdout
+    assert "range from ['-100'] to ['-99']" in output and "from ['-96'] to ['-95']" in output
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+def test_tablet_whose_changes_have_expired_is_stored_in_full(client, archive, table, monkeypatch):
+    back_up_table(client, archive, table)
+    table.update([{"id": 1, "count": -1}])
+    plan = plan_backup(client, archive, [table.name]).tables[table.name]
+    open_token = client.open_scan_token
+
+    def open_unexpired_token(token):
+        scan = open_token(token)
+        if "_is_deleted" in scan.schema.names:
+            raise nyala.SnapshotExpired("the start timestamp is older than the history retention")
+        return scan
+
+    monkeypatch.setattr(client, "open_scan_token", open_unexpired_token)
+    assert plan.base_number == 1
+    create_backup(client, archive)
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)

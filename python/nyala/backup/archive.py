@@ -31,6 +31,10 @@ def _hide_credentials(text: str) -> str:
     return re.sub(r"://[^\s/:]*:\S*@", "://", text)
 
 
+def _get_manifest_copy_name(backup: Backup) -> str:
+    return f"manifest-{backup.plan_id}.json"
+
+
 class Archive:
     """Backup N is the directory N of `uri`. It is complete once it has a manifest."""
 
@@ -54,30 +58,56 @@ class Archive:
     def read_manifests(self) -> Iterator[Backup]:
         """Yields the complete backups, newest first."""
         for number in reversed(self.list_numbers()):
-            if manifest := self.find_record(number, MANIFEST_NAME, Backup):
+            if manifest := self.find_manifest(number):
                 yield manifest
+
+    def find_manifest(self, number: int) -> Backup | None:
+        manifest = self.find_record(number, MANIFEST_NAME, Backup)
+        if manifest is None or (plan := self.find_intact_plan(number)) is None:
+            return manifest
+        if manifest.plan_id is None and not manifest.matches_plan(plan):
+            raise Error(
+                f"{self._get_path(number, MANIFEST_NAME)} differs from {PLAN_NAME}, so one of them "
+                "is damaged"
+            )
+        if manifest.plan_id != plan.plan_id:
+            # A process of a deleted backup with the same number has written the manifest.
+            return self.find_record(number, _get_manifest_copy_name(plan), Backup)
+        return manifest
+
+    def read_manifest(self, number: int) -> Backup:
+        if manifest := self.find_manifest(number):
+            return manifest
+        raise Error(f"{self._get_path(number, MANIFEST_NAME)} is missing")
+
+    def write_manifest(self, backup: Backup) -> None:
+        self.write_record(backup.number, _get_manifest_copy_name(backup), backup)
+        self.write_record(backup.number, MANIFEST_NAME, backup)
+
+    def find_intact_plan(self, number: int) -> Backup | None:
+        """A complete backup can be restored without its plan."""
+        try:
+            return self.find_record(number, PLAN_NAME, Backup)
+        except Error:
+            return None
 
     def find_record(self, number: int, name: str, kind: type[RecordType]) -> RecordType | None:
         try:
             with self.open_file(number, name) as file:
-                return kind.model_validate_json(file.read())
+                document = file.read()
         except FileNotFoundError:
             return None
+        try:
+            return kind.decode_json(document)
         except pydantic.ValidationError as error:
-            problem = error.errors()[0]
-            raise Error(
-                f"{self._get_path(number, name)} is damaged or from a later version: "
-                f"{problem['msg']} at {problem['loc']}"
-            ) from None
-
-    def read_record(self, number: int, name: str, kind: type[RecordType]) -> RecordType:
-        if record := self.find_record(number, name, kind):
-            return record
-        raise Error(f"{self._get_path(number, name)} is missing")
+            problem = "{msg} at {loc}".format_map(error.errors()[0])
+        except ValueError as error:
+            problem = str(error)
+        raise Error(f"{self._get_path(number, name)} is damaged or from a later version: {problem}")
 
     def write_record(self, number: int, name: str, record: Record) -> None:
         with self.create_file(number, name) as file:
-            file.write(record.model_dump_json().encode())
+            file.write(record.encode_json())
 
     def open_file(self, number: int, name: str) -> pa.NativeFile:
         return self._file_system.open_input_file(self._get_path(number, name))

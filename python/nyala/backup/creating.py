@@ -1,88 +1,62 @@
-"""Plans a backup, writes its tablets, and completes it."""
+"""Writes the tablets of a planned backup, and completes it."""
 
+import contextlib
 import functools
 import itertools
 import time
 import uuid
-from collections.abc import Sequence
+from typing import NamedTuple
 
 import pyarrow.parquet
 
-from nyala.backup.archive import MANIFEST_NAME, PLAN_NAME, Archive
+from nyala.backup.archive import Archive
 from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tablets
+from nyala.backup.planning import RESTART_ADVICE, find_unfinished_plan
 from nyala.backup.records import Backup, Part, TableBackup, TabletPlan
 from nyala.client import Client
-from nyala.dropped_ranges import is_dropped_range_error, retry_after_dropped_range
-from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, SnapshotExpired, Unavailable
-from nyala.files.definitions import export_definition, list_range_hash_buckets
+from nyala.dropped_ranges import is_dropped_range_error
+from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, Unavailable
+from nyala.files.definitions import list_range_hash_buckets
 from nyala.files.exporting import write_parquet
 from nyala.scan import Scan
-from nyala.table import Table
 
-RESTART_ADVICE = "pass --restart to leave the unfinished backup and begin a new one"
 DROP_POLL_INTERVAL = 0.2
 
 
-def plan_backup(
-    client: Client,
-    archive: Archive,
-    table_names: Sequence[str] = (),
-    full: bool = False,
-    restart: bool = False,
-) -> Backup:
-    """Returns the unfinished backup, or fixes the snapshot of a new one (default: all tables)."""
-    if not restart and (plan := _find_unfinished_plan(archive)):
-        is_incremental = any(table.base_number for table in plan.tables.values())
-        if (table_names and set(table_names) != set(plan.tables)) or (full and is_incremental):
-            raise InvalidArgument(
-                f"backup {plan.number} of {', '.join(plan.tables)} was begun with other options; "
-                + RESTART_ADVICE
-            )
-        return plan
-    return retry_after_dropped_range(lambda: _plan_new_backup(client, archive, table_names, full))
+class BaseTablet(NamedTuple):
+    """A tablet in the backup whose changes are stored."""
 
-
-def _plan_new_backup(
-    client: Client, archive: Archive, table_names: Sequence[str], full: bool
-) -> Backup:
-    tables = {name: client.open_table(name) for name in table_names or client.list_tables()}
-    if not tables:
-        raise InvalidArgument("the cluster has no table to back up")
-    plan = Backup(
-        number=max(archive.list_numbers(), default=0) + 1,
-        cluster_id=client.get_cluster_status()["cluster_id"],
-        timestamp=max(table.get_snapshot_timestamp() for table in tables.values()),
-        tables={},
-    )
-    base = None if full else next(archive.read_manifests(), None)
-    if base is not None and base.cluster_id != plan.cluster_id:
-        base = None
-    plan.tables = {name: _plan_table(table, plan.timestamp, base) for name, table in tables.items()}
-    archive.write_record(plan.number, PLAN_NAME, plan)
-    return plan
+    part: Part
+    checksum_token: bytes
 
 
 def create_backup(
     client: Client, archive: Archive, shard: Shard | None = None, job_count: int = DEFAULT_JOB_COUNT
 ) -> Backup:
     """Writes the missing tablets of the planned backup. Without `shard`, also completes it."""
-    backup = _find_unfinished_plan(archive)
+    backup = find_unfinished_plan(archive)
     if backup is None:
         raise InvalidArgument(f"{archive.uri} has no planned backup; run with --plan-only first")
     file_names = archive.list_files(backup.number)
+    base_tablets = _read_base_tablets(archive, backup)
 
     def get_part(table: TableBackup, tablet_id: int) -> Part:
         record_name = f"{tablet_id}.json"
         if record_name in file_names:
-            return archive.read_record(backup.number, record_name, Part)
+            with contextlib.suppress(Error):  # A damaged record is written again.
+                part = archive.find_record(backup.number, record_name, Part)
+                if part is not None and part.plan_id == backup.plan_id:
+                    return part
         try:
-            part = _write_part(client, archive, backup.number, tablet_id, table)
+            plan, base = table.planned_tablets[tablet_id], base_tablets.get(tablet_id)
+            part = _write_part(client, archive, backup.number, tablet_id, plan, base)
         except Unavailable:
             raise
         except Error as error:
             if not (is_dropped_range_error(error) and _wait_for_drop(client, table, tablet_id)):
                 raise type(error)(f"{error}; {RESTART_ADVICE}") from None
             part = Part(was_dropped=True)
+        part.plan_id = backup.plan_id
         archive.write_record(backup.number, record_name, part)
         return part
 
@@ -90,64 +64,72 @@ def create_backup(
         tablet_ids = select_tablets(table.planned_tablets, shard)
         table.parts = map_tablets(functools.partial(get_part, table), tablet_ids, job_count)
         table.planned_tablets = {}
+    stored_plan = archive.find_intact_plan(backup.number)
+    if stored_plan is None or stored_plan.plan_id != backup.plan_id:
+        raise Error(f"backup {backup.number} was deleted or planned again while it was written")
     if shard is None:
         for table in backup.tables.values():
             _remove_dropped_ranges(table)
-        archive.write_record(backup.number, MANIFEST_NAME, backup)
+        archive.write_manifest(backup)
     return backup
 
 
-def _find_unfinished_plan(archive: Archive) -> Backup | None:
-    number = max(archive.list_numbers(), default=0)
-    if archive.find_record(number, MANIFEST_NAME, Backup):
-        return None
-    return archive.find_record(number, PLAN_NAME, Backup)
-
-
-def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBackup:
-    description = table.refresh()
-    result = TableBackup(
-        table_id=description.table_id,
-        definition=export_definition(description),
-        column_ids=description.column_ids,
-    )
-    scan = table.scan(timestamp=timestamp)
-    count_tokens = {}
-    if base and any(each.table_id == result.table_id for each in base.tables.values()):
-        try:
-            scan = table.scan_changes(base.timestamp, timestamp, skip_dropped_ranges=True)
-        except SnapshotExpired:
-            pass  # All rows are stored.
-        else:
-            count_tokens = table.scan([], timestamp=timestamp)._create_tokens_by_tablet_id()
-            result.base_number = base.number
-    deletion_tokens = {}
-    if description.version_column:
-        start_timestamp = base.timestamp if base and result.base_number else 0
-        deletions = table._scan_deletions(start_timestamp, timestamp)
-        deletion_tokens = deletions._create_tokens_by_tablet_id()
-    result.planned_tablets = {
-        tablet_id: TabletPlan(
-            scan_token=token,
-            count_token=count_tokens.get(tablet_id),
-            deletion_token=deletion_tokens.get(tablet_id),
-        )
-        for tablet_id, token in scan._create_tokens_by_tablet_id().items()
+def _read_base_tablets(archive: Archive, backup: Backup) -> dict[int, BaseTablet]:
+    """Returns those whose rows have a checksum, by tablet ID. All tables have the same base."""
+    table = next((each for each in backup.tables.values() if each.base_number), None)
+    if table is None or table.base_number is None:
+        return {}
+    manifest = archive.find_manifest(table.base_number)
+    plan = archive.find_intact_plan(table.base_number)
+    if manifest is None or manifest.plan_id != table.base_plan_id:
+        raise Error(f"the base of backup {backup.number} was deleted; {RESTART_ADVICE}")
+    return {
+        tablet_id: BaseTablet(part, token)
+        for name, planned_table in (plan.tables if plan else {}).items()
+        for tablet_id, part in manifest.tables[name].parts.items()
+        if (token := planned_table.planned_tablets[tablet_id].checksum_token)
     }
-    return result if table.description is description else _plan_table(table, timestamp, base)
 
 
 def _write_part(
-    client: Client, archive: Archive, number: int, tablet_id: int, table: TableBackup
+    client: Client,
+    archive: Archive,
+    number: int,
+    tablet_id: int,
+    plan: TabletPlan,
+    base: BaseTablet | None,
 ) -> Part:
-    plan = table.planned_tablets[tablet_id]
-    part = _write_file(client.open_scan_token(plan.scan_token), archive, number, tablet_id)
-    if plan.count_token is not None:
-        part.row_count = client.open_scan_token(plan.count_token).count_rows()
-    if plan.deletion_token is not None:
-        scan = client.open_scan_token(plan.deletion_token)
-        part.deletions = _write_file(scan, archive, number, tablet_id)
+    def write_files(row_token: bytes, deletion_token: bytes | None) -> Part:
+        part = _write_file(client.open_scan_token(row_token), archive, number, tablet_id)
+        if deletion_token is not None:
+            scan = client.open_scan_token(deletion_token)
+            part.deletions = _write_file(scan, archive, number, tablet_id)
+        return part
+
+    assert plan.checksum_token is not None
+    row_count, row_checksum = _compute_checksum(client, plan.checksum_token)
+    if base is not None and plan.change_token is not None:
+        try:
+            part = write_files(plan.change_token, plan.recent_deletion_token)
+            # After a forced recovery or a cold restore, the tablet may have other rows at the
+            # base's snapshot than the base has. This comes last, to cover one during the scan.
+            base_checksum = _compute_checksum(client, base.checksum_token)
+            if base_checksum == (base.part.row_count, base.part.row_checksum):
+                part.row_count, part.row_checksum = row_count, row_checksum
+                return part
+        except Unavailable:
+            raise
+        except Error:
+            pass  # The base's snapshot has expired, or one of its columns was dropped.
+    part = write_files(plan.scan_token, plan.deletion_token)
+    part.row_checksum, part.is_full = row_checksum, True
     return part
+
+
+def _compute_checksum(client: Client, token: bytes) -> tuple[int, int]:
+    """Returns the row count and the sum of the rows' hashes."""
+    counts, sums = client.open_scan_token(token).to_arrow().to_pydict().values()
+    return sum(counts), sum(int(each or 0) for each in sums) % 2**63
 
 
 def _write_file(scan: Scan, archive: Archive, number: int, tablet_id: int) -> Part:
@@ -189,7 +171,9 @@ def _remove_dropped_ranges(table: TableBackup) -> None:
     kept_ranges, kept_counts, kept_parts = [], [], {}
     for bounds, bucket_count in zip(table.definition["ranges"], bucket_counts, strict=True):
         range_parts = dict(itertools.islice(parts, bucket_count))
-        if not any(part.was_dropped for part in range_parts.values()):
+        if any(part.was_dropped for part in range_parts.values()):
+            table.dropped_ranges.append(bounds)
+        else:
             kept_ranges.append(bounds)
             kept_counts.append(bucket_count)
             kept_parts.update(range_parts)

@@ -1,14 +1,16 @@
 """Combines a table's full backup and its later changes into the rows of one snapshot."""
 
-from collections.abc import Iterator
-from typing import NamedTuple
+import functools
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, Self
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet
 
-from nyala.backup.archive import MANIFEST_NAME, Archive
+from nyala.backup.archive import Archive
 from nyala.backup.records import Backup, TableBackup
+from nyala.errors import Error
 
 
 class Layer(NamedTuple):
@@ -17,14 +19,36 @@ class Layer(NamedTuple):
 
 
 class TableReader:
-    def __init__(self, archive: Archive, backup: Backup, name: str) -> None:
+    def __init__(
+        self, archive: Archive, backup: Backup, name: str, read_manifest: Callable[[int], Backup]
+    ) -> None:
         self._archive = archive
         self.table = table = backup.tables[name]
         self._layers = [Layer(backup.number, table)]  # Newest first.
         while (number := table.base_number) is not None:
-            tables = archive.read_record(number, MANIFEST_NAME, Backup).tables.values()
-            table = next(each for each in tables if each.table_id == self.table.table_id)
+            base = read_manifest(number)
+            tables = [each for each in base.tables.values() if each.table_id == table.table_id]
+            if (
+                not tables
+                or base.cluster_id != backup.cluster_id
+                or base.plan_id != table.base_plan_id
+                or base.number >= backup.number
+            ):
+                raise Error(
+                    f"backup {backup.number} has the changes of table {name!r} since another "
+                    f"backup {number} than the one in {archive.uri}"
+                )
+            backup, table = base, tables[0]
             self._layers.append(Layer(number, table))
+
+    @classmethod
+    def create_readers(
+        cls, archive: Archive, backup: Backup, names: list[str] | None = None
+    ) -> dict[str, Self]:
+        """Returns a reader for each of the tables `names` (default: all)."""
+        read_manifest = functools.cache(archive.read_manifest)
+        names = list(backup.tables) if names is None else names
+        return {name: cls(archive, backup, name, read_manifest) for name in names}
 
     def verify_files(self, tablet_id: int) -> None:
         self._list_verified_files(tablet_id)
@@ -44,36 +68,37 @@ class TableReader:
     ) -> list[tuple[Layer, str]]:
         files = []
         for layer in self._layers:
-            part = layer.table.parts.get(tablet_id)
-            if part is not None and of_deletions:
-                part = part.deletions
+            if (row_part := layer.table.parts.get(tablet_id)) is None:
+                continue
+            part = row_part.deletions if of_deletions else row_part
             if part is not None and part.file_name is not None:
                 self._archive.check_sha256(layer.number, part.file_name, part.sha256)
                 files.append((layer, part.file_name))
+            if row_part.is_full:
+                break
         return files
 
     def read_rows(self, tablet_id: int) -> Iterator[pa.Table]:
         """Yields each row once. Rows that are older than a column lack it."""
-        primary_key = self.table.definition["primary_key"]
+        # Until they are yielded, columns are named by ID: a join reads ".a" as a field path.
         columns = zip(self.table.column_ids, self.table.definition["columns"], strict=True)
-        names_by_id = {column_id: column["name"] for column_id, column in columns}
+        names_by_id = {str(column_id): column["name"] for column_id, column in columns}
+        primary_key = self.table.definition["primary_key"]
+        key_ids = [column_id for column_id, name in names_by_id.items() if name in primary_key]
         changed_keys: list[pa.Table] = []
         for layer, file_name in self._list_verified_files(tablet_id):
             newer_keys = pa.concat_tables(changed_keys) if changed_keys else None
-            names_by_index = {
-                index: names_by_id[column_id]
-                for index, column_id in enumerate(layer.table.column_ids)
-                if column_id in names_by_id
-            }
+            stored_ids = list(map(str, layer.table.column_ids))
+            has_changes = layer.table.base_number and not layer.table.parts[tablet_id].is_full
             for stored_rows in self._read_row_groups(layer.number, file_name):
-                rows = stored_rows.select(list(names_by_index))
-                rows = rows.rename_columns(list(names_by_index.values()))
-                if layer.table.base_number is not None:
-                    changed_keys.append(rows.select(primary_key))
+                rows = stored_rows.select(range(len(stored_ids))).rename_columns(stored_ids)
+                rows = rows.select([each for each in stored_ids if each in names_by_id])
+                if has_changes:
+                    changed_keys.append(rows.select(key_ids))
                     rows = rows.filter(pc.invert(stored_rows["_is_deleted"]))
                 if newer_keys is not None:
-                    rows = rows.join(newer_keys, primary_key, join_type="left anti")
-                yield rows
+                    rows = rows.join(newer_keys, key_ids, join_type="left anti")
+                yield rows.rename_columns([names_by_id[each] for each in rows.column_names])
 
     def _read_row_groups(self, number: int, file_name: str) -> Iterator[pa.Table]:
         with self._archive.open_file(number, file_name) as file:

@@ -9,17 +9,23 @@ from collections.abc import Mapping
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from nyala.backup.archive import MANIFEST_NAME, Archive
+from nyala.backup.archive import Archive
+from nyala.backup.oversized_rows import (
+    create_table_with_large_rows,
+    has_oversized_row,
+    select_large_rows,
+)
 from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tablets
 from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup
 from nyala.client import Client
-from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound
+from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound, RowErrors
 from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
 from nyala.table import Table
 
 # A row says that a tablet of the backup is loaded into the staging table with that ID.
 PROGRESS_SCHEMA = pa.schema([("table_id", pa.string()), ("tablet_id", pa.string())])
+LARGE_ROWS_MARKER = "large rows"  # In place of a tablet ID: those of all tablets are loaded.
 
 
 def verify_backup(
@@ -27,9 +33,8 @@ def verify_backup(
 ) -> Backup:
     """Checks every file that a restore of the backup needs. The default is the newest backup."""
     backup = _read_manifest(archive, number)
-    for name, table in backup.tables.items():
-        reader = TableReader(archive, backup, name)
-        map_tablets(reader.verify_files, list(table.parts), job_count)
+    for reader in TableReader.create_readers(archive, backup).values():
+        map_tablets(reader.verify_files, list(reader.table.parts), job_count)
     return backup
 
 
@@ -60,40 +65,28 @@ def restore_backup(
         if _is_restored(client, new_name, progress_name):
             del staging_names[name]
 
-    replication_factor = min(
-        each.definition["replication_factor"] for each in backup.tables.values()
+    readers = TableReader.create_readers(archive, backup, list(staging_names))
+    replication_factor = max(
+        backup.tables[name].definition["replication_factor"] for name in new_names
     )
-    with contextlib.suppress(AlreadyExists):
-        client.create_table(
-            progress_name,
-            PROGRESS_SCHEMA,
-            PROGRESS_SCHEMA.names,
-            replication_factor=replication_factor,
-        )
+    _create_progress_table(client, progress_name, replication_factor)
     progress = client.open_table(progress_name)
     for name, staging_name in staging_names.items():
-        reader = TableReader(archive, backup, name)
-        with contextlib.suppress(AlreadyExists):
-            create_table_from_definition(client, staging_name, reader.table.definition)
-        table = client.open_table(staging_name)
-        _record_progress(progress, table, "")  # Identifies the table even if it has no tablet.
-        loaded_ids = _list_loaded_tablets(progress, table)
-        tablet_ids = select_tablets(reader.table.parts, shard)
-        missing_ids = [each for each in tablet_ids if str(each) not in loaded_ids]
-        map_tablets(
-            functools.partial(_load_tablet, reader, table, progress), missing_ids, job_count
-        )
-        if shard is None and (row_count := table.scan([]).count_rows()) != reader.table.row_count:
-            raise Error(
-                f"the backup of table {name!r} has {reader.table.row_count} rows, but "
-                f"{staging_name!r} has {row_count}; drop that table, and restore again"
-            )
+        if _get_loaded_name(staging_name) not in client.list_tables():
+            _load_table(client, readers[name], staging_name, progress, shard, job_count)
     if shard is None:
         for name, staging_name in staging_names.items():
             policy = import_rolling_ranges(backup.tables[name].definition)
             if policy and keep_expired:
                 policy = dataclasses.replace(policy, retention=None)
-            client.open_table(staging_name).alter(new_name=new_names[name], rolling_ranges=policy)
+            loaded_name = _get_loaded_name(staging_name)
+            table = client.open_table(loaded_name)
+            # Once another table has had the staging name, the servers refuse the writes of every
+            # handle that was opened under it, such as that of a stalled process.
+            _create_progress_table(client, staging_name, replication_factor)
+            with contextlib.suppress(NotFound):
+                client.drop_table(staging_name)
+            table.alter(new_name=new_names[name], rolling_ranges=policy, _expected_name=loaded_name)
         client.drop_table(progress_name)
     backup.tables = {new_name: backup.tables[name] for name, new_name in new_names.items()}
     return backup
@@ -101,10 +94,68 @@ def restore_backup(
 
 def _read_manifest(archive: Archive, number: int | None) -> Backup:
     if number is not None:
-        return archive.read_record(number, MANIFEST_NAME, Backup)
+        return archive.read_manifest(number)
     if backup := next(archive.read_manifests(), None):
         return backup
     raise NotFound(f"{archive.uri} has no complete backup")
+
+
+def _get_loaded_name(staging_name: str) -> str:
+    return f"{staging_name}_loaded"
+
+
+def _create_progress_table(client: Client, name: str, replication_factor: int) -> None:
+    with contextlib.suppress(AlreadyExists):
+        client.create_table(
+            name, PROGRESS_SCHEMA, PROGRESS_SCHEMA.names, replication_factor=replication_factor
+        )
+
+
+def _load_table(
+    client: Client,
+    reader: TableReader,
+    staging_name: str,
+    progress: Table,
+    shard: Shard | None,
+    job_count: int,
+) -> None:
+    """Without `shard`, also checks the row count, and gives the table its loaded name."""
+
+    def load_missing_tablets() -> Table:
+        table = client.open_table(staging_name)
+        _record_progress(progress, table, "")  # Identifies the table even if it has no tablet.
+        loaded_ids = _list_loaded_tablets(progress, table)
+        tablet_ids = select_tablets(reader.table.parts, shard)
+        missing_ids = [each for each in tablet_ids if str(each) not in loaded_ids]
+        load_tablet = functools.partial(
+            _load_tablet, reader, table, progress, LARGE_ROWS_MARKER in loaded_ids
+        )
+        map_tablets(load_tablet, missing_ids, job_count)
+        return table
+
+    with contextlib.suppress(AlreadyExists):
+        create_table_from_definition(client, staging_name, reader.table.definition)
+    try:
+        table = load_missing_tablets()
+    except RowErrors as error:
+        if not has_oversized_row(error):
+            raise
+        if shard is not None:
+            return  # The last run replaces the staging table.
+        table = create_table_with_large_rows(client, f"{staging_name}_large", reader)
+        _record_progress(progress, table, LARGE_ROWS_MARKER)
+        client.drop_table(staging_name)
+        table.alter(new_name=staging_name, _expected_name=f"{staging_name}_large")
+        table = load_missing_tablets()
+    if shard is not None:
+        return
+    if (row_count := table.scan([]).count_rows()) != reader.table.row_count:
+        raise Error(
+            f"the backup of table {reader.table.definition['name']!r} has "
+            f"{reader.table.row_count} rows, but {table.name!r} has {row_count}; if a table "
+            f"{staging_name!r} exists, drop it, and restore again"
+        )
+    table.alter(new_name=_get_loaded_name(staging_name), _expected_name=staging_name)
 
 
 def _is_restored(client: Client, name: str, progress_name: str) -> bool:
@@ -128,9 +179,13 @@ def _record_progress(progress: Table, table: Table, tablet_id: str) -> None:
     progress.upsert([{"table_id": str(table.description.table_id), "tablet_id": tablet_id}])
 
 
-def _load_tablet(reader: TableReader, table: Table, progress: Table, tablet_id: int) -> None:
+def _load_tablet(
+    reader: TableReader, table: Table, progress: Table, skips_large_rows: bool, tablet_id: int
+) -> None:
     with table.writer() as writer:
         for rows in reader.read_rows(tablet_id):
+            if skips_large_rows:
+                rows = rows.filter(pc.invert(select_large_rows(rows, reader.table.definition)))
             writer.upsert(rows)
         for rows in reader.read_deletions(tablet_id):
             writer.delete(rows)

@@ -126,7 +126,12 @@ def run_verify(uri: str, number: int | None, job_count: int, as_json: bool) -> N
 
 def _print_backup(action: str, result: Backup, as_json: bool) -> None:
     tables = [
-        {"name": name, "row_count": table.row_count, "base_number": table.base_number}
+        {
+            "name": name,
+            "row_count": table.row_count,
+            "base_number": table.base_number,
+            "dropped_ranges": table.dropped_ranges,
+        }
         for name, table in result.tables.items()
         if not table.planned_tablets
     ]
@@ -137,3 +142,9 @@ def _print_backup(action: str, result: Backup, as_json: bool) -> None:
     if tables:
         rows = ([each["name"], each["row_count"], each["base_number"] or ""] for each in tables)
         print_table(["Table", "Rows", "Changes since backup"], rows)
+    for name, table in result.tables.items():
+        for lower, upper in table.dropped_ranges:
+            click.echo(
+                f"Table {name!r} lacks the range from {lower or 'its start'} to "
+                f"{upper or 'its end'}, which was dropped before the backup had read it."
+            )

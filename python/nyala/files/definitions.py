@@ -112,13 +112,23 @@ def import_rolling_ranges(definition: dict[str, Any]) -> RollingRanges | None:
     )
 
 
-def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:
-    """The inverse of `export_definition`, except that the ranges do not roll."""
+def import_columns(definition: dict[str, Any]) -> tuple[pa.Schema, dict[str, pa.Scalar]]:
+    """Returns the schema and the defaults."""
     columns = definition["columns"]
     schema = pa.schema(
         pa.field(column["name"], parse_type(column["type"]), column["nullable"])
         for column in columns
     )
+    return schema, {
+        column["name"]: parse_value(column["default"], schema.field(column["name"]))
+        for column in columns
+        if column["default"] is not None
+    }
+
+
+def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:
+    """The inverse of `export_definition`, except that the ranges do not roll."""
+    schema, defaults = import_columns(definition)
     range_fields = [schema.field(column) for column in definition["range_columns"]]
     ranges = zip(definition["ranges"], list_range_hash_buckets(definition), strict=True)
     table = client.create_table(
@@ -130,14 +140,12 @@ def create_table_from_definition(client: Client, name: str, definition: dict[str
         hash_buckets=definition["hash_buckets"],
         range_columns=definition["range_columns"],
         ranges=[
-            (parse_bound(lower, range_fields), parse_bound(upper, range_fields), bucket_count)
+            (parse_bound(lower, range_fields), parse_bound(upper, range_fields))
+            # A range with a count of its own needs feature level 2.
+            + (() if bucket_count == definition["hash_buckets"] else (bucket_count,))
             for (lower, upper), bucket_count in ranges
         ],
-        defaults={
-            column["name"]: parse_value(column["default"], schema.field(column["name"]))
-            for column in columns
-            if column["default"] is not None
-        },
+        defaults=defaults,
         replication_factor=definition["replication_factor"],
         history_retention=timedelta(seconds=definition["history_retention_seconds"]),
     )

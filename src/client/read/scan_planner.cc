@@ -257,6 +257,7 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
         return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
       }
     }
+    if (query_.options.skips_all_dropped_ranges) return Finish(std::move(plan_));
     const Timestamp oldest_timestamp =
         query_.options.skips_dropped_ranges
             ? plan_.timestamp

@@ -233,6 +233,9 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
   const Table* table = environment.catalog.FindVisibleTable(TableId(request.table_id()));
   if (table == nullptr) return MakeTableNotFoundError(TableId(request.table_id()));
   if (table->operation) return MakeBusyError();
+  if (!request.expected_name().empty() && request.expected_name() != table->info.name()) {
+    return MakeTableNotFoundError(request.expected_name());
+  }
   const bool is_renamed = !request.new_name().empty() && request.new_name() != table->info.name();
   if (is_renamed) NYALA_RETURN_IF_ERROR(CheckNewName(environment.catalog, request.new_name()));
   NYALA_RETURN_IF_ERROR(CheckHistoryRetention(request.history_retention_ms()));

@@ -1,0 +1,158 @@
+"""Fixes the snapshot of a backup, and creates the scan tokens of its tablets."""
+
+import uuid
+from collections.abc import Sequence
+from typing import Any
+
+import pyarrow as pa
+
+from nyala.backup.archive import PLAN_NAME, Archive
+from nyala.backup.reading import TableReader
+from nyala.backup.records import Backup, TableBackup, TabletPlan
+from nyala.client import Client
+from nyala.errors import Error, InvalidArgument, NotFound, Unavailable
+from nyala.expressions import Aggregate, AggregateFunction, Expression, Kind, Query
+from nyala.files.definitions import export_definition
+from nyala.scan import LocalSteps
+from nyala.table import Table
+
+RESTART_ADVICE = "pass --restart to leave the unfinished backup and begin a new one"
+MAX_REPLAN_COUNT = 5
+
+
+def plan_backup(
+    client: Client,
+    archive: Archive,
+    table_names: Sequence[str] = (),
+    full: bool = False,
+    restart: bool = False,
+) -> Backup:
+    """Returns the unfinished backup, or fixes the snapshot of a new one (default: all tables)."""
+    if not restart and (plan := find_unfinished_plan(archive)):
+        is_incremental = any(table.base_number for table in plan.tables.values())
+        if (table_names and set(table_names) != set(plan.tables)) or (full and is_incremental):
+            raise InvalidArgument(
+                f"backup {plan.number} of {', '.join(plan.tables)} was begun with other options; "
+                + RESTART_ADVICE
+            )
+        return plan
+    for _ in range(MAX_REPLAN_COUNT):
+        names = list(table_names) or client.list_tables()
+        try:
+            return _plan_new_backup(client, archive, names, full)
+        except Error as error:
+            # A table was dropped or renamed after it was listed.
+            if table_names or not (isinstance(error, NotFound) or names != client.list_tables()):
+                raise
+    return _plan_new_backup(client, archive, client.list_tables(), full)
+
+
+def find_unfinished_plan(archive: Archive) -> Backup | None:
+    number = max(archive.list_numbers(), default=0)
+    if archive.find_manifest(number):
+        return None
+    plan = archive.find_record(number, PLAN_NAME, Backup)
+    return plan if plan and plan.plan_id else None
+
+
+def _plan_new_backup(
+    client: Client, archive: Archive, table_names: Sequence[str], full: bool
+) -> Backup:
+    tables = {name: client.open_table(name) for name in table_names}
+    if not tables:
+        raise InvalidArgument("the cluster has no table to back up")
+    first_ranges = {
+        name: export_definition(table.description)["ranges"] for name, table in tables.items()
+    }
+    plan = Backup(
+        number=max(archive.list_numbers(), default=0) + 1,
+        plan_id=uuid.uuid4().hex,
+        cluster_id=client.get_cluster_status()["cluster_id"],
+        timestamp=max(table.get_snapshot_timestamp() for table in tables.values()),
+        tables={},
+    )
+    base = None if full else _find_base(archive, plan.cluster_id)
+    for name, table in tables.items():
+        result = plan.tables[name] = _plan_table(table, plan.timestamp, base)
+        ranges = set(map(repr, result.definition["ranges"]))
+        result.dropped_ranges = [each for each in first_ranges[name] if repr(each) not in ranges]
+        if result.base_number is not None:
+            plan.format_version = 2
+    archive.write_record(plan.number, PLAN_NAME, plan)
+    return plan
+
+
+def _find_base(archive: Archive, cluster_id: str) -> Backup | None:
+    """Returns the previous backup, unless a manifest that its restore needs is gone or damaged."""
+    try:
+        base = next(archive.read_manifests(), None)
+        if base is None or base.plan_id is None or base.cluster_id != cluster_id:
+            return None
+        TableReader.create_readers(archive, base)
+    except Error:
+        return None
+    return base
+
+
+def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBackup:
+    description = table.refresh()
+    result = TableBackup(
+        table_id=description.table_id,
+        definition=export_definition(description),
+        column_ids=description.column_ids,
+    )
+
+    def create_tokens(
+        columns: list[str] | None = None, query: Query | None = None, **options: Any
+    ) -> dict[int, bytes]:
+        scan = table._open_scan(
+            columns,
+            query or Query(),
+            timestamp,
+            LocalSteps(),
+            defers_read_ahead=True,
+            skips_all_dropped_ranges=True,
+            **options,
+        )
+        return scan._create_tokens_by_tablet_id()
+
+    def create_deletion_tokens(start_timestamp: int) -> dict[int, bytes]:
+        if not description.version_column:
+            return {}
+        columns = [*description.primary_key, description.version_column]
+        return create_tokens(columns, deletion_start_timestamp=start_timestamp)
+
+    scan_tokens = create_tokens()
+    checksum_tokens = create_tokens([], _create_checksum_query(description.schema))
+    deletion_tokens = create_deletion_tokens(0)
+    change_tokens, recent_deletion_tokens = {}, {}
+    if base and any(each.table_id == result.table_id for each in base.tables.values()):
+        try:
+            change_tokens = create_tokens(change_start_timestamp=base.timestamp)
+        except Unavailable:
+            raise
+        except Error:
+            pass  # All rows are stored, whatever prevents a scan of the changes.
+        else:
+            recent_deletion_tokens = create_deletion_tokens(base.timestamp)
+            result.base_number, result.base_plan_id = base.number, base.plan_id
+    result.planned_tablets = {
+        tablet_id: TabletPlan(
+            scan_token=token,
+            deletion_token=deletion_tokens.get(tablet_id),
+            checksum_token=checksum_tokens.get(tablet_id),
+            change_token=change_tokens.get(tablet_id),
+            recent_deletion_token=recent_deletion_tokens.get(tablet_id),
+        )
+        for tablet_id, token in scan_tokens.items()
+    }
+    return result if table.description is description else _plan_table(table, timestamp, base)
+
+
+def _create_checksum_query(schema: pa.Schema) -> Query:
+    row_hash = Expression(Kind.HASH, tuple(map(Expression.from_field, schema)), type=pa.int64())
+    aggregates = {
+        "row_count": Aggregate(AggregateFunction.COUNT),
+        "row_checksum": Aggregate(AggregateFunction.SUM, (row_hash,)),
+    }
+    return Query(aggregates=aggregates, returns_partial_results=True)
