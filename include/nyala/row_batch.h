@@ -55,7 +55,8 @@ class RowBatchBuilder {
       : column_names_(std::move(column_names)) {}
 
   // The values have the types of `columns`, and are converted like Arrow values if the table's
-  // types differ. Only the names and types are read.
+  // types differ. If a column is from the table's schema and was replaced since, its times and
+  // float32 values are refused.
   static RowBatchBuilder CreateTyped(const std::vector<Column>& columns);
 
   // One element per column name. An empty optional leaves the column out of this row, which differs
@@ -74,7 +75,7 @@ class RowBatchBuilder {
 
  private:
   std::vector<std::string> column_names_;
-  std::vector<DataType> column_types_;  // Empty if the values take the table's types.
+  std::vector<Column> columns_;  // Empty if the values take the table's types.
   std::vector<BuiltRow> rows_;
 };
 

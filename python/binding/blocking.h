@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "nyala/future.h"
+#include "nyala/row_batch.h"
 
 namespace nyala::python {
 
@@ -80,7 +81,14 @@ class Handle {
   ~Handle() {
     if (object_ == nullptr) return;
     T* object = object_.release();
-    if (getpid() == owner_pid_) CallWithoutGil([object] { delete object; });
+    if (getpid() != owner_pid_) return;
+    if constexpr (std::is_same_v<T, RowBatch>) {
+      // It waits for no thread, and an exiting interpreter would end this one in a destructor that
+      // takes the GIL to release a buffer.
+      delete object;
+    } else {
+      CallWithoutGil([object] { delete object; });
+    }
   }
 
   T& get() const {

@@ -20,6 +20,7 @@ from nyala.description import (
     list_names,
 )
 from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument
+from nyala.final_errors import FinalErrorIterator
 from nyala.scan import Scan
 from nyala.table import Table
 
@@ -144,7 +145,8 @@ class Client:
         """
         from nyala.sql import open_result
 
-        return pa.RecordBatchReader.from_batches(*open_result(self, statement, timestamp))
+        schema, batches = open_result(self, statement, timestamp)
+        return pa.RecordBatchReader.from_batches(schema, FinalErrorIterator(iter(batches)))
 
     def open_scan_token(self, token: bytes, timeout: float = DEFAULT_TIMEOUT) -> Scan:
         """Opens one part of a scan that `Scan.to_tokens()` split, in this or another process."""

@@ -14,6 +14,7 @@ from nyala import _native
 from nyala.arrow_filters import serialize_expression
 from nyala.description import import_schema
 from nyala.errors import Error, InvalidArgument
+from nyala.final_errors import FinalErrorIterator
 
 TOKEN_FORMAT_VERSION = 1
 SCAN_REPLICAS = ("leader", "follower", "any")  # In the order of the C++ enum ScanReplicas.
@@ -100,7 +101,10 @@ class Scan:
         return {tablet_id: prefix + token for tablet_id, token in self._create_tokens().items()}
 
     def to_batches(self) -> Iterator[pa.RecordBatch]:
-        """Streams the rows, with bounded memory."""
+        """Streams the rows, with bounded memory. After an error, every further read fails."""
+        return FinalErrorIterator(self._read_batches())
+
+    def _read_batches(self) -> Iterator[pa.RecordBatch]:
         remaining_count = self._steps.limit
         scanner = self._take_scanner()
         while remaining_count != 0 and (capsule := scanner.read_batch()) is not None:

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from nyala import _native
 from nyala.arrow_filters import FilterPlan, plan_filter
 from nyala.conditions import is_column_predicate
+from nyala.data_frames import list_arrow_rows
 from nyala.description import (
     Range,
     RollingRanges,
@@ -34,8 +35,8 @@ from nyala.writing import (
     WriteOperations,
     Writer,
     WriteResult,
-    import_arrow_rows,
-    list_dict_rows,
+    is_arrow_data,
+    read_rows,
 )
 
 if TYPE_CHECKING:
@@ -120,15 +121,24 @@ class Table(WriteOperations[WriteResult]):
 
     def get_many(self, keys: Rows, timeout: float = DEFAULT_TIMEOUT) -> list[dict[str, Any] | None]:
         """Returns `get(key)` for each key. The rows are not one snapshot."""
-        if hasattr(keys, "__arrow_c_stream__") or hasattr(keys, "__arrow_c_array__"):
-            keys = pa.table(keys).select(self.primary_key).to_pylist()
-        key_list = list_dict_rows(keys)
+        key_list = read_rows(keys)
+        if not isinstance(key_list, list):
+            key_list = list_arrow_rows(pa.table(key_list))
 
-        def read_rows(version: TableVersion) -> tuple[_native.Description, list[Any]]:
-            version.description.check_keys(key_list)
-            return self._native.get_rows(version.key_reader, key_list, timeout)
+        def get_rows(version: TableVersion) -> tuple[_native.Description, list[Any]]:
+            primary_key = version.description.primary_key
+            selected_keys = key_list
+            if is_arrow_data(keys):  # It may have further columns.
+                selected_keys = [
+                    {name: key[name] for name in primary_key if name in key} for key in key_list
+                ]
+            version.description.check_keys(selected_keys)
+            native, rows = self._native.get_rows(version.key_reader, selected_keys, timeout)
+            if self._get_version(native).description.primary_key != primary_key:
+                return get_rows(self._get_version(native))  # Key columns have been renamed.
+            return native, rows
 
-        native_description, rows = self._call_with_version(read_rows)
+        native_description, rows = self._call_with_version(get_rows)
         for codec in self._get_version(native_description).decoding_codecs:
             for row in filter(None, rows):
                 row[codec.name] = codec.decode(row[codec.name])
@@ -317,12 +327,12 @@ class Table(WriteOperations[WriteResult]):
                     raise Unavailable(f"{error} in the cached schema, and {cause}") from None
 
     def _convert_rows(self, rows: Rows) -> _native.Rows:
-        if (arrow_rows := import_arrow_rows(rows)) is not None:
-            return arrow_rows
-        dict_rows = list_dict_rows(rows)
+        dict_rows = read_rows(rows)
+        if not isinstance(dict_rows, list):
+            return _native.Rows.import_arrow(dict_rows)
         names = set[str]().union(*dict_rows)
 
-        def read_rows(version: TableVersion) -> _native.Rows:
+        def encode_rows(version: TableVersion) -> _native.Rows:
             version.description.check_columns(names)
             reader = version.create_reader(sorted(names.union(version.description.primary_key)))
             native_rows, invalid_row_count = reader.read_rows(dict_rows)
@@ -331,10 +341,10 @@ class Table(WriteOperations[WriteResult]):
             with contextlib.suppress(Unavailable):
                 has_newer_version = invalid_row_count > 0 and self._fetch_newer_version(version)
             if has_newer_version:
-                return read_rows(self._get_version())
+                return encode_rows(self._get_version())
             return native_rows
 
-        return self._call_with_version(read_rows)
+        return self._call_with_version(encode_rows)
 
     def _describe_partial_result(self, query: Query) -> pa.Schema:
         """Raises InvalidArgument if the servers would refuse `query`."""

@@ -14,7 +14,7 @@ from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from decimal import Decimal
 from fractions import Fraction
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -27,6 +27,8 @@ EPOCH = datetime(1970, 1, 1)
 UTC_EPOCH = EPOCH.replace(tzinfo=UTC)
 MICROSECOND = timedelta(microseconds=1)
 UTC_ZONE_NAMES = ("UTC", "Etc/UTC", "+00:00")
+MICROSECONDS_PER_DAY = timedelta(days=1) // MICROSECOND
+COARSE_UNITS = ("[Y]", "[M]", "[W]", "[D]", "[h]", "[m]")  # Of NumPy; pyarrow lacks them.
 MAX_DECIMAL_EXPONENT = 400
 FLOAT32_DIGIT_COUNT = 9
 
@@ -51,7 +53,7 @@ class ColumnCodec:
             except TypeError:
                 unwrapped_value = _unwrap_scalar(value)
                 return None if unwrapped_value is None else self._encode(unwrapped_value)
-        except (TypeError, ValueError, ArithmeticError) as error:
+        except (TypeError, ValueError, ArithmeticError, NotImplementedError) as error:
             reason = f": {error}" if type(error) is ValueError and error.args else ""
             raise InvalidArgument(
                 f"column {self.name!r} ({format_type(self.type)}) cannot hold "
@@ -94,17 +96,30 @@ def _format_value(value: Any) -> str:
     return str(value) if isinstance(value, date | Decimal) else reprlib.repr(value)
 
 
+class DistantTime(NamedTuple):
+    """A date or timestamp outside Python's years 1 to 9999."""
+
+    microseconds: int
+    time_zone: str | None
+
+
 def _unwrap_scalar(value: Any) -> Any:
     """Returns the Python object of a pyarrow, NumPy or pandas scalar."""
     if type(value).__module__.partition(".")[0] in ("numpy", "pandas"):
+        if type(value).__name__ == "datetime64" and value.dtype.name.endswith(COARSE_UNITS):
+            value = value.astype("datetime64[s]")
         value = pa.scalar(value, from_pandas=True)
     if not isinstance(value, pa.Scalar):
         raise TypeError
+    if pa.types.is_timestamp(value.type):
+        value = value.cast(pa.timestamp("us", value.type.tz))  # Refuses nanoseconds.
     try:
         return value.as_py()
     except OverflowError:
-        if value.type == pa.date32() or getattr(value.type, "unit", None) == "us":
-            return value.value
+        if value.type == pa.date32():
+            return DistantTime(value.value * MICROSECONDS_PER_DAY, None)
+        if pa.types.is_timestamp(value.type):
+            return DistantTime(value.value, value.type.tz)
         raise
 
 
@@ -217,23 +232,31 @@ def _encode_date(value: Any) -> int:
             raise ValueError("it has a time of day")
     if isinstance(value, date):
         return value.toordinal() - EPOCH.toordinal()
-    if not isinstance(value, int):
+    if not isinstance(value, DistantTime):
         raise TypeError
-    return _encode_integer(32, value)
+    day_count, remainder = divmod(value.microseconds, MICROSECONDS_PER_DAY)
+    if remainder or value.time_zone not in (None, *UTC_ZONE_NAMES):
+        raise ValueError("it has a time of day")
+    return _encode_integer(32, day_count)
 
 
 def _encode_timestamp(time_zone: str | None, value: Any) -> int:
     """A time without a zone and a time in UTC are interchangeable, because they read the same."""
-    if not isinstance(value, datetime):
-        if isinstance(value, int):
-            return _encode_integer(64, value)
+    if isinstance(value, DistantTime):
+        has_zone, is_utc = value.time_zone is not None, value.time_zone in UTC_ZONE_NAMES
+        microseconds = _encode_integer(64, value.microseconds)
+    else:
         if not isinstance(value, date):
             raise TypeError
-        value = datetime.combine(value, time())
-    _check_datetime(value)
-    offset = value.utcoffset()
-    if offset is None and time_zone is not None and time_zone not in UTC_ZONE_NAMES:
+        if not isinstance(value, datetime):
+            value = datetime.combine(value, time())
+        _check_datetime(value)
+        has_zone = value.utcoffset() is not None
+        # A zone whose offset varies, such as Europe/London, has none without a date.
+        is_utc = has_zone and time_zone is None and value.tzinfo.utcoffset(None) == timedelta()
+        microseconds = int((value - (UTC_EPOCH if has_zone else EPOCH)) // MICROSECOND)
+    if not has_zone and time_zone is not None and time_zone not in UTC_ZONE_NAMES:
         raise ValueError("it has no time zone")
-    if offset and time_zone is None:
+    if has_zone and time_zone is None and not is_utc:
         raise ValueError("it has a time zone other than UTC")
-    return int((value - (EPOCH if offset is None else UTC_EPOCH)) // MICROSECOND)
+    return microseconds

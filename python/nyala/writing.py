@@ -1,9 +1,7 @@
 """The five write operations, their results, and the pipelined writer."""
 
+import contextlib
 import math
-import re
-import sys
-import threading
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
@@ -16,6 +14,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala.callbacks import CallbackDispatcher, PendingCallback, run_callback
+from nyala.data_frames import check_polars_frame, convert_data_frame, is_data_frame
 from nyala.errors import (
     DEFAULT_TIMEOUT,
     Error,
@@ -25,6 +24,7 @@ from nyala.errors import (
     RowErrorCode,
     RowErrors,
 )
+from nyala.scan import Scan
 
 if TYPE_CHECKING:
     from nyala.table import Table
@@ -173,18 +173,25 @@ class Writer(WriteOperations[WriteFuture]):
         self._table = table
         self._native = table._native.create_writer(max_pending_bytes)
         self._dispatcher = CallbackDispatcher()
-        self._lock = threading.Lock()
+        # No lock guards these, because a signal handler may call the writer between any two steps.
         self._pending_futures: deque[WriteFuture] = deque()
         self._failed_futures: deque[WriteFuture] = deque()
+        self._last_future: WriteFuture | None = None
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        if exception_type is None:
-            self.flush()
-        elif issubclass(exception_type, Exception):  # Ctrl-C does not wait.
+    def __exit__(self, _type: object, exception: BaseException | None, _traceback: object) -> None:
+        if isinstance(exception, KeyboardInterrupt):
+            return
+        self._wait_for_writes()
+        last_future = None
+        while last_future is not self._last_future:  # Callbacks may have started more writes.
+            last_future = self._last_future
             self._wait_for_writes()
+        is_normal_exit = isinstance(exception, SystemExit) and not exception.code
+        if exception is None or is_normal_exit or isinstance(exception, GeneratorExit):
+            self._raise_unreported_error()
 
     def write(
         self, operation: Operation, rows: Rows, timeout: float = DEFAULT_TIMEOUT
@@ -193,9 +200,9 @@ class Writer(WriteOperations[WriteFuture]):
         native_rows = self._table._convert_rows(rows)
         pending_write = self._native.write(operation, native_rows, timeout)
         future = WriteFuture(self._table, pending_write, self._dispatcher)
-        with self._lock:
-            self._pending_futures.append(future)
-            self._collect_finished_futures()
+        self._pending_futures.append(future)
+        self._last_future = future
+        self._collect_finished_futures()
         return future
 
     def flush(self) -> None:
@@ -204,41 +211,63 @@ class Writer(WriteOperations[WriteFuture]):
         Raises the first error that no future has reported.
         """
         self._wait_for_writes()
-        with self._lock:
-            self._collect_finished_futures()
-            while self._failed_futures:
-                future = self._failed_futures.popleft()
-                if not future._was_reported:
-                    future.result()
+        self._raise_unreported_error()
+
+    def _raise_unreported_error(self) -> None:
+        for future in list(self._failed_futures):
+            if not future._was_reported:
+                future.result()
 
     def _wait_for_writes(self) -> None:
-        with self._lock:
-            futures = list(self._pending_futures)
-        for future in futures:
+        for future in list(self._pending_futures):
             future._pending_write.wait(math.inf)
+        self._collect_finished_futures()
         self._dispatcher.wait_for_ready_callbacks()
 
     def _collect_finished_futures(self) -> None:
-        while self._failed_futures and self._failed_futures[0]._was_reported:
-            self._failed_futures.popleft()
-        while self._pending_futures and self._pending_futures[0].done():
-            future = self._pending_futures.popleft()
+        while (future := _get_first(self._failed_futures)) and future._was_reported:
+            _remove_if_present(self._failed_futures, future)
+        while (future := _get_first(self._pending_futures)) and future.done():
             if not future._was_reported and future._has_failed():
                 self._failed_futures.append(future)
+            _remove_if_present(self._pending_futures, future)
 
 
-def import_arrow_rows(rows: object) -> _native.Rows | None:
-    """Returns None if `rows` does not have an Arrow interface."""
-    # While another thread imports pandas, the module exists but lacks the class.
-    data_frame_class = getattr(sys.modules.get("pandas"), "DataFrame", None)
-    if data_frame_class is not None and isinstance(rows, data_frame_class):
-        rows = _convert_data_frame(rows)
-    if hasattr(rows, "__arrow_c_stream__") or hasattr(rows, "__arrow_c_array__"):
-        return _native.Rows.import_arrow(rows)
-    return None
+def _get_first(futures: deque[WriteFuture]) -> WriteFuture | None:
+    try:
+        return futures[0]
+    except IndexError:
+        return None
 
 
-def list_dict_rows(rows: Any) -> list[dict[str, Any]]:
+def _remove_if_present(futures: deque[WriteFuture], future: WriteFuture) -> None:
+    with contextlib.suppress(ValueError):
+        futures.remove(future)
+
+
+def is_arrow_data(rows: object) -> bool:
+    return hasattr(rows, "__arrow_c_stream__") or hasattr(rows, "__arrow_c_array__")
+
+
+def read_rows(rows: Any) -> Any:
+    """Returns a list of dicts, or an object with an Arrow interface."""
+    if is_data_frame(rows):
+        return convert_data_frame(rows)
+    check_polars_frame(rows)
+    # Through the C stream interface, an exception would lose its class.
+    if isinstance(rows, Scan):
+        return rows.to_arrow()
+    if isinstance(rows, pa.RecordBatchReader):
+        try:
+            return rows.read_all()
+        except Error:
+            raise
+        except Exception as error:
+            raise InvalidArgument(f"the Arrow stream failed: {error}") from error
+    return rows if is_arrow_data(rows) else _list_dict_rows(rows)
+
+
+def _list_dict_rows(rows: Any) -> list[dict[str, Any]]:
     if isinstance(rows, Mapping | str | bytes) or not isinstance(rows, Iterable):
         raise InvalidArgument(
             f"rows must be a list of dicts or Arrow data, not {type(rows).__name__}"
@@ -250,14 +279,3 @@ def list_dict_rows(rows: Any) -> list[dict[str, Any]]:
         if not isinstance(row, Mapping):
             raise InvalidArgument(f"row {index} must be a dict, not {type(row).__name__}")
     return [dict(row) for row in dict_rows]
-
-
-def _convert_data_frame(frame: Any) -> pa.Table:
-    """A named index becomes columns, and an unnamed one is left out."""
-    try:
-        table = pa.Table.from_pandas(frame, preserve_index=any(frame.index.names))
-    except (pa.ArrowException, ValueError, OverflowError) as error:
-        raise InvalidArgument(f"the DataFrame has no Arrow form: {error}") from None
-    return table.drop_columns(
-        [name for name in table.column_names if re.fullmatch(r"__index_level_\d+__", name)]
-    )

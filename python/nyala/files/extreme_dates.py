@@ -9,7 +9,7 @@ from datetime import datetime
 
 import pyarrow as pa
 
-from nyala.values import EPOCH, MICROSECOND, ColumnCodec
+from nyala.values import EPOCH, MICROSECOND, ColumnCodec, DistantTime
 
 CYCLE_YEAR_COUNT = 400
 CYCLE_DAY_COUNT = 146_097
@@ -32,10 +32,12 @@ def format_extreme_date(number: int, data_type: pa.DataType) -> str:
 
 def parse_extreme_date(
     text: str, data_type: pa.DataType, parse_datetime: Callable[[str], datetime]
-) -> int | None:
-    """Returns the physical value, or None if `text` does not start with such a year."""
+) -> DistantTime | None:
+    """Returns None if `text` does not start with such a year."""
+    unit, time_zone = _get_unit_microseconds(data_type), getattr(data_type, "tz", None)
     if text.lower() in ("infinity", "-infinity"):
-        return _get_infinity(data_type) * (-1 if text[0] == "-" else 1)
+        sign = -1 if text[0] == "-" else 1
+        return DistantTime(sign * _get_infinity(data_type) * unit, time_zone)
     match = re.fullmatch(r"(-\d{4,7}|\+?\d{5,7}|0000)(-\d\d-\d\d.*)", text, re.ASCII)
     if match is None:
         return None
@@ -43,8 +45,7 @@ def parse_extreme_date(
     moment = parse_datetime(f"{EPOCH.year + year_offset}{match[2]}")
     number = ColumnCodec(pa.field("", data_type)).encode(moment)
     assert isinstance(number, int)
-    cycle_length = CYCLE_DAY_COUNT * DAY_MICROSECONDS // _get_unit_microseconds(data_type)
-    return number + cycle_count * cycle_length
+    return DistantTime(number * unit + cycle_count * CYCLE_DAY_COUNT * DAY_MICROSECONDS, time_zone)
 
 
 def _get_infinity(data_type: pa.DataType) -> int:

@@ -107,8 +107,8 @@ def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> A
     if pa.types.is_temporal(data_type):
         time_zone = getattr(data_type, "tz", None)
         parse_datetime = partial(_parse_datetime, time_zone=time_zone, conventions=conventions)
-        physical_value = parse_extreme_date(text, data_type, parse_datetime)
-        return parse_datetime(text) if physical_value is None else physical_value
+        distant_time = parse_extreme_date(text, data_type, parse_datetime)
+        return parse_datetime(text) if distant_time is None else distant_time
     number = _parse_formatted_number(text, conventions)
     if not pa.types.is_floating(data_type):
         return number

@@ -133,6 +133,36 @@ size_t FindRun(const ArrowType& type, const ArrowBuffers& run_ends, size_t logic
   return lower;
 }
 
+// Returns an empty string for a type that is no extension.
+std::string_view GetExtensionName(const ArrowSchema& schema) {
+  const char* cursor = schema.metadata;
+  if (cursor == nullptr) return {};
+  const auto read_size = [&] {
+    return LoadFixed<uint32_t>(std::exchange(cursor, cursor + sizeof(uint32_t)));
+  };
+  const auto read_string = [&] {
+    const uint32_t size = read_size();
+    return std::string_view(std::exchange(cursor, cursor + size), size);
+  };
+  for (uint32_t pair_count = read_size(); pair_count > 0; --pair_count) {
+    const std::string_view key = read_string();
+    const std::string_view value = read_string();
+    if (key == "ARROW:extension:name") return value;
+  }
+  return {};
+}
+
+// Storage of a fixed width may hold a code for the value, such as a period's number.
+absl::Status CheckExtension(const ArrowSchema& schema, const ArrowType& storage_type) {
+  const std::string_view name = GetExtensionName(schema);
+  if (name.empty() || name == "arrow.uuid" || storage_type.layout != Layout::kFixed) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("the Arrow extension type '", std::string(name),
+                   "' is not supported; convert its values to a plain type"));
+}
+
 }  // namespace
 
 absl::StatusOr<ArrowType> ArrowType::Parse(std::string_view format) {
@@ -201,6 +231,8 @@ absl::StatusOr<ArrowField> ArrowField::Parse(const ArrowSchema& schema) {
     values = is_dictionary ? values->dictionary : values->children[1];
   }
   NYALA_ASSIGN_OR_RETURN(field.type, ArrowType::Parse(values->format));
+  NYALA_RETURN_IF_ERROR(CheckExtension(schema, field.type));
+  NYALA_RETURN_IF_ERROR(CheckExtension(*values, field.type));
   return field;
 }
 

@@ -18,14 +18,6 @@ absl::Status AddColumnName(const std::string& name, const absl::Status& status) 
   return schema::MakeColumnError(Column{.name = name}, status.message());
 }
 
-// In Arrow, a date or a timestamp without a zone is a wall-clock reading, and any other timestamp
-// an instant. The two are the same only in UTC.
-bool AreZonesCompatible(std::string_view left, std::string_view right) {
-  if (left.empty() == right.empty()) return true;
-  const std::string_view zone = left.empty() ? right : left;
-  return zone == "UTC" || zone == "Etc/UTC" || zone == "+00:00";
-}
-
 struct Chunk {
   size_t row_count = 0;
   ArrowBuffers rows;  // Only the validity of the struct itself.
@@ -136,7 +128,7 @@ class ArrowRowSource : public client::RowSource {
     const bool is_convertible = IsConvertible(type.kind, column.type.kind);
     if (is_convertible &&
         (type.kind != client::SourceValue::Kind::kInstant || !has_arrow_schema_ ||
-         AreZonesCompatible(type.column_type->time_zone, column.type.time_zone))) {
+         client::AreZonesCompatible(type.column_type->time_zone, column.type.time_zone))) {
       return absl::OkStatus();
     }
     return schema::MakeColumnError(
@@ -144,6 +136,8 @@ class ArrowRowSource : public client::RowSource {
                              ", but the rows have ", type.FormatName(),
                              is_convertible ? "; add or remove their time zone first" : ""));
   }
+
+  bool HasExactValues() const override { return has_arrow_schema_; }
 
   size_t EstimateStringBytes() const override {
     size_t byte_count = 0;

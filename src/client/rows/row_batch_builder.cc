@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "client/rows/encoded_row_source.h"
 #include "client/rows/row_encoder.h"
 #include "client/rows/value_conversion.h"
 #include "nyala/row_batch.h"
@@ -11,17 +12,27 @@ using BuiltRow = RowBatchBuilder::BuiltRow;
 
 class BuiltRowSource : public client::RowSource {
  public:
-  BuiltRowSource(std::vector<std::string> names, std::vector<DataType> types,
+  BuiltRowSource(std::vector<std::string> names, std::vector<Column> columns,
                  std::vector<BuiltRow> rows)
-      : names_(std::move(names)), types_(std::move(types)), rows_(std::move(rows)) {}
+      : names_(std::move(names)), columns_(std::move(columns)), rows_(std::move(rows)) {}
 
   size_t GetRowCount() const override { return rows_.size(); }
   const std::vector<std::string>& GetColumnNames() const override { return names_; }
   size_t EstimateStringBytes() const override { return 0; }
 
-  // Each value is checked by itself.
-  absl::Status CheckColumnType(size_t /*source_index*/, const Column& /*column*/) const override {
-    return absl::OkStatus();
+  // Apart from this, each value is checked by itself.
+  absl::Status CheckColumnType(size_t source_index, const Column& column) const override {
+    if (columns_.empty()) return absl::OkStatus();
+    const Column& source = columns_[source_index];
+    if (source.id != 0 && source.id != column.id) {
+      return client::CheckReplacedColumn(source, column, /*has_exact_values=*/false);
+    }
+    if (client::AreZonesCompatible(source.type.time_zone, column.type.time_zone)) {
+      return absl::OkStatus();
+    }
+    return schema::MakeColumnError(
+        column, absl::StrCat("its type is ", schema::FormatType(column.type),
+                             ", but the rows have ", schema::FormatType(source.type)));
   }
 
   void EmitRows(RowEncoder& encoder) const override {
@@ -45,7 +56,7 @@ class BuiltRowSource : public client::RowSource {
       return absl::OkStatus();
     }
     const DataType& target = binding.column->type;
-    const DataType& source = types_.empty() ? target : types_[binding.source_index];
+    const DataType& source = columns_.empty() ? target : columns_[binding.source_index].type;
     NYALA_ASSIGN_OR_RETURN(storage, schema::EncodeCell(source, *value));
     if (source != target) {
       client::CellStorage converted;
@@ -59,7 +70,7 @@ class BuiltRowSource : public client::RowSource {
   }
 
   const std::vector<std::string> names_;
-  const std::vector<DataType> types_;
+  const std::vector<Column> columns_;
   const std::vector<BuiltRow> rows_;
 };
 
@@ -69,7 +80,7 @@ RowBatchBuilder RowBatchBuilder::CreateTyped(const std::vector<Column>& columns)
   RowBatchBuilder builder({});
   for (const Column& column : columns) {
     builder.column_names_.push_back(column.name);
-    builder.column_types_.push_back(column.type);
+    builder.columns_.push_back({.name = column.name, .type = column.type, .id = column.id});
   }
   return builder;
 }
@@ -90,7 +101,7 @@ RowBatchBuilder& RowBatchBuilder::AddInvalidRow(std::string message) {
 
 RowBatch RowBatchBuilder::Finish() {
   return RowBatch(
-      std::make_shared<BuiltRowSource>(column_names_, column_types_, std::exchange(rows_, {})));
+      std::make_shared<BuiltRowSource>(column_names_, columns_, std::exchange(rows_, {})));
 }
 
 }  // namespace nyala

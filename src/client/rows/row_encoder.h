@@ -23,6 +23,9 @@ class RowSource {
   // Checks that the type of the source's column can be converted to that of `column`.
   virtual absl::Status CheckColumnType(size_t source_index, const Column& column) const = 0;
 
+  // False if the caller may have rounded its values to the types of the table's columns.
+  virtual bool HasExactValues() const { return false; }
+
   // Of all string contents; only an estimate.
   virtual size_t EstimateStringBytes() const = 0;
 

@@ -135,6 +135,12 @@ bool IsConvertible(Kind source, TypeKind target) {
   }
 }
 
+bool AreZonesCompatible(std::string_view left, std::string_view right) {
+  if (left.empty() == right.empty()) return true;
+  const std::string_view zone = left.empty() ? right : left;
+  return zone == "UTC" || zone == "Etc/UTC" || zone == "+00:00";
+}
+
 absl::StatusOr<std::string_view> ConvertValue(const SourceValue& value, const DataType& target,
                                               CellStorage& storage) {
   if (IsConvertible(value.kind, target.kind)) {

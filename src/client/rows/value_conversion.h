@@ -37,6 +37,10 @@ using CellStorage = std::array<char, sizeof(schema::Int128)>;
 // Whether some values of `source` fit a column of `target`.
 bool IsConvertible(SourceValue::Kind source, TypeKind target);
 
+// In Arrow, a date or a timestamp without a zone is a wall-clock reading, and any other timestamp
+// an instant. The two are the same only in UTC.
+bool AreZonesCompatible(std::string_view left, std::string_view right);
+
 // Returns the cell's bytes, which lie in `storage` or in `value.bytes`. The error names the value.
 absl::StatusOr<std::string_view> ConvertValue(const SourceValue& value, const DataType& target,
                                               CellStorage& storage);

@@ -32,6 +32,7 @@ void TableWriter::BindOperations() {
     const EncodedRows& rows = *operation->encoded_rows();
     if (rows.HasInvalidRows() && !operation->is_schema_checked) return CheckSchema();
     if (rows.status().ok()) {
+      operation->ReleaseCallerRows();
       RouteOperation(operation);
     } else {
       services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "client/rows/encoded_row_source.h"
 #include "client/rows/value_format.h"
 #include "client/table_handle.h"
 
@@ -15,7 +16,14 @@ WriteOperation::WriteOperation(const TableHandle& table, Operation operation, Ro
       rows_(std::move(rows)),
       row_count_(rows_->GetRowCount()),
       encoded_rows_(EncodedRows::Encode(table.GetDescription(), operation, rows_->source())),
-      byte_count_(encoded_rows_->byte_count()) {}
+      byte_count_(encoded_rows_->byte_count()) {
+  if (!encoded_rows_->HasInvalidRows()) ReleaseCallerRows();
+}
+
+void WriteOperation::ReleaseCallerRows() {
+  if (!std::exchange(has_caller_rows_, false)) return;
+  rows_ = RowBatch(std::make_shared<EncodedRowSource>(encoded_rows_, rows_->source()));
+}
 
 void WriteOperation::UpdateEncoding(const TableDescriptionRef& table) {
   if (encoded_rows_->table().schema->version() >= table->schema->version()) return;

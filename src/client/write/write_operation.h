@@ -35,6 +35,10 @@ class WriteOperation {
   // Encodes the rows again if `table` has a newer schema.
   void UpdateEncoding(const TableDescriptionRef& table);
 
+  // Later encodings start from the current one, whose status is ok. The caller may change its
+  // buffers after an unknown outcome or an interrupt, while this write is still being sent.
+  void ReleaseCallerRows();
+
   bool was_encoded_again() const { return was_encoded_again_; }
 
   // Every row gets exactly one of these.
@@ -76,6 +80,7 @@ class WriteOperation {
   std::shared_ptr<const EncodedRows> encoded_rows_;
   const size_t byte_count_;
 
+  bool has_caller_rows_ = true;
   bool was_encoded_again_ = false;
   size_t resolved_row_count_ = 0;
   bool has_applied_rows_ = false;
