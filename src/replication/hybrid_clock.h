@@ -6,6 +6,7 @@
 
 #include "absl/status/status.h"
 #include "base/ids.h"
+#include "replication/clock_estimator.h"
 #include "runtime/runtime.h"
 
 namespace nyala::replication {
@@ -13,13 +14,13 @@ namespace nyala::replication {
 // Used on the loop only. Never goes back while the server runs.
 class HybridClock {
  public:
-  explicit HybridClock(const Clock& clock) : clock_(clock) {}
+  HybridClock(const Clock& clock, bool is_master) : clock_(clock), estimator_(is_master) {}
 
   // At least every timestamp that was issued or observed so far.
-  Timestamp GetTimestamp() { return latest_ = std::max(latest_, GetPhysicalTime()); }
+  Timestamp GetTimestamp() { return latest_ = std::max(latest_, GetClusterTime()); }
 
   // Greater than every timestamp that was issued or observed so far.
-  Timestamp IssueTimestamp() { return latest_ = std::max(latest_ + 1, GetPhysicalTime()); }
+  Timestamp IssueTimestamp() { return latest_ = std::max(latest_ + 1, GetClusterTime()); }
 
   // The same bound, without reading the wall clock.
   Timestamp GetLatestTimestamp() const { return latest_; }
@@ -32,23 +33,32 @@ class HybridClock {
   Timestamp GetDurableTimestamp() const { return durable_; }
   void RecordDurableTimestamp(Timestamp timestamp) { durable_ = std::max(durable_, timestamp); }
 
-  // Adopts a timestamp from a client, or gives OutOfRange if it is far in the future. For one that
-  // no server has issued, that counts from the physical time, so that a series of requests cannot
-  // move the clock further and further.
+  // Adopts a timestamp from a client, or gives OutOfRange if it is far in the future. That counts
+  // from the wall clocks, so that no series of requests moves the clock further and further.
+  // Without `is_from_user`, the client claims that a server has issued `timestamp`.
   absl::Status ObserveClientTimestamp(Timestamp timestamp, bool is_from_user = false);
 
-  // Bounds the wall clock by the peers' median, so that one server whose clock jumps forward does
-  // not move the cluster's timestamps. `median_offset` is that median minus the monotonic time.
-  void SetPeerClockOffset(Duration median_offset) { peer_clock_offset_ = median_offset; }
-
-  // The bounded wall clock. Unlike GetTimestamp(), no restart or scan moves it ahead.
+  // The wall clock, but not far above the estimate of the cluster's time, and zero without one.
+  // Unlike GetTimestamp(), no restart or scan moves it ahead.
   Timestamp GetPhysicalTime() const;
 
+  ClockEstimator& estimator() { return estimator_; }
+
+  // A server that serves without an estimate checks clients' timestamps against its own wall clock.
+  void SetServing(bool is_serving) { is_serving_ = is_serving; }
+
  private:
+  // The wall clock, but not far from the estimate in either direction, and zero without one.
+  Timestamp GetClusterTime() const;
+  Timestamp ConvertOffset(Duration offset) const;
+  bool ConsumeStepBudget(Timestamp step);
+
   const Clock& clock_;
+  ClockEstimator estimator_;
   Timestamp latest_ = 0;
   Timestamp durable_ = 0;
-  std::optional<Duration> peer_clock_offset_;
+  bool is_serving_ = false;
+  MonotonicTime step_budget_time_ = MonotonicTime::min();  // The budget accrues from this time.
 };
 
 }  // namespace nyala::replication

@@ -68,7 +68,7 @@ class Replica {
   // HybridClock::ObserveClientTimestamp().
   virtual void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) = 0;
 
-  // The timestamp of the last applied entry. Zero if none was applied since the replica was opened.
+  // The timestamp of the last applied entry, also if it came with a snapshot.
   virtual Timestamp GetAppliedTimestamp() const = 0;
 
   // Every command that will ever commit with a timestamp of at most this one has been applied here.

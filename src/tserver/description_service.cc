@@ -41,7 +41,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   replication::Host& host = *context.host;
   proto::DescribeTabletsResponse response;
   response.set_server_id(host.GetServerId().value());
-  response.set_timestamp(host.GetHybridClock().GetLatestTimestamp());
+  response.set_timestamp(host.GetHybridClock().GetTimestamp());
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
   std::set<std::string> peer_addresses;
   for (const TabletId tablet_id : host.ListTablets()) {

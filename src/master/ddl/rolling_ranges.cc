@@ -28,7 +28,7 @@ int64_t FindMajorityTime(std::vector<int64_t> times) {
 
 ClusterTime ComputeClusterTime(const ClusterView& view, uint64_t master_wall_time_nanos) {
   const auto master_time = static_cast<int64_t>(master_wall_time_nanos / 1000);
-  std::vector<int64_t> live_times = {master_time};
+  std::vector<int64_t> live_times;
   std::vector<int64_t> all_times;
   for (const auto& [server_id, server] : view.servers()) {
     if (server.state == ServerState::kLost) continue;
@@ -37,6 +37,8 @@ ClusterTime ComputeClusterTime(const ClusterView& view, uint64_t master_wall_tim
     all_times.push_back(server.IsLive() ? time : 0);
     if (server.IsLive()) live_times.push_back(time);
   }
+  // The master may share its clock with a tablet server, so it only breaks a tie.
+  if (live_times.size() < 3) live_times.push_back(master_time);
   return {.current = FindMajorityTime(std::move(live_times)),
           .reached = std::min(master_time, FindMajorityTime(std::move(all_times)))};
 }

@@ -15,10 +15,10 @@ using Ranges = google::protobuf::RepeatedPtrField<proto::KeyRange>;
 // Of a policy's retention and lead together, and of the ranges that one operation adds.
 inline constexpr int kMaxRollingRangeCount = 10'000;
 
-// In microseconds since the Unix epoch. Hybrid timestamps follow the fastest clock of the cluster,
+// In microseconds since the Unix epoch. Hybrid timestamps can be ahead of every clock,
 // so these come from the wall clocks in heartbeats. See journal/rolling-ranges.md.
 struct ClusterTime {
-  int64_t current = 0;  // The median of this master and the live tablet servers.
+  int64_t current = 0;  // The median of the live tablet servers, and with under three this master.
   int64_t reached = 0;  // By this master and by a majority of all tablet servers.
 };
 

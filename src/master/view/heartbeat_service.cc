@@ -124,6 +124,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   replication::HybridClock& clock = context_.host.GetHybridClock();
   clock.ObserveTimestamp(request.timestamp());
   response.set_timestamp(clock.GetLatestTimestamp());
+  *response.mutable_clock_estimate() = UpdateClockEstimate(request);
 
   if (request.is_full_report()) context_.runtime.metrics.CountEvent("master_full_reports_total");
   response.set_needs_full_report(!context_.view.ApplyHeartbeat(request));
@@ -139,6 +140,27 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   AddDirectoryChanges(server_id, request.directory_version(), response);
   AddSuspectServers(response);
   return response;
+}
+
+proto::ClockEstimate HeartbeatService::UpdateClockEstimate(const proto::HeartbeatRequest& request) {
+  const int64_t wall_time_ms = request.wall_time_ms();
+  replication::ClockEstimator& estimator = context_.host.GetHybridClock().estimator();
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  if (wall_time_ms > 0 && wall_time_ms < Duration::max() / 1ms) {
+    estimator.AddTabletServerSample(
+        request.server().address(), wall_time_ms * 1ms - now.time_since_epoch(), now,
+        {.server_count =
+             std::max(context_.catalog.servers().size(), context_.unregistered_addresses.size()),
+         .has_heard_running_servers =
+             context_.host.IsActive() && first_confirmation_time_ && HaveWitnessesAnswered(),
+         .max_sample_age = context_.view.GetLivenessTimeout()});
+  }
+  proto::ClockEstimate message;
+  if (const auto& estimate = estimator.estimate()) {
+    message.set_time((now.time_since_epoch() + estimate->offset).count());
+    message.set_max_time((now.time_since_epoch() + estimate->max_offset).count());
+  }
+  return message;
 }
 
 // A catalog without tablets may have no tablet servers to wait for.

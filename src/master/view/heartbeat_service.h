@@ -27,6 +27,7 @@ class HeartbeatService {
   void QueueHeartbeat(std::string_view encoded_request, rpc::ServerCallPtr call);
   void AnswerHeartbeat(std::string_view encoded_request, rpc::ServerCall& call);
   absl::StatusOr<proto::HeartbeatResponse> HandleHeartbeat(const proto::HeartbeatRequest& request);
+  proto::ClockEstimate UpdateClockEstimate(const proto::HeartbeatRequest& request);
   bool HasClusterStayedHealthy(const ServerView& server) const;
   void AddLeavingServers(const proto::DirectoryVersion& known_version,
                          proto::HeartbeatResponse& response) const;

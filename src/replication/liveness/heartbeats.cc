@@ -152,13 +152,11 @@ void Liveness::UpdateClockBound(MonotonicTime now) {
   std::vector<Duration> offsets = {Duration(environment_.runtime.clock.GetWallTimeNanos()) -
                                    now.time_since_epoch()};
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.is_reachable) offsets.push_back(peer.connection.clock_offset());
+    if (peer.has_sent_frame && peer.state == PeerState::kLive) {
+      offsets.push_back(peer.connection.clock_offset());
+    }
   }
-  // Of two clocks, neither is known to be the right one, so the last bound stays in effect.
-  if (offsets.size() < 3) return;
-  const auto median = offsets.begin() + static_cast<ptrdiff_t>(offsets.size() / 2);
-  std::ranges::nth_element(offsets, median);
-  environment_.hybrid_clock.SetPeerClockOffset(*median);
+  environment_.hybrid_clock.estimator().SetPeerOffsets(std::move(offsets));
 }
 
 }  // namespace nyala::replication

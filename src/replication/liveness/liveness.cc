@@ -61,6 +61,7 @@ void Liveness::UpdateServing() {
       is_active_ && disk_stall_duration_ < environment_.options.disk_stall_timeout;
   if (std::exchange(is_serving_, is_serving) == is_serving) return;
 
+  environment_.hybrid_clock.SetServing(is_serving);
   if (!is_serving && is_active_) {
     environment_.runtime.metrics.CountEvent("disk_stalls_total");
     environment_.runtime.logger.LogError(
@@ -173,6 +174,8 @@ void Liveness::OnFrameReceived(ServerId server_id, const ReceivedFrame& frame) {
   peer.sync_latency = frame.sync_latency;
   peer.frame_interval = frame.frame_interval;
   peer.is_serving = frame.announcement.is_serving;
+  // An election, which takes a timestamp, can follow at once.
+  if (!std::exchange(peer.has_sent_frame, true)) UpdateClockBound(environment_.GetTime());
   UpdateReachability(peer);
   ScheduleDeadlineCheck(peer);
 }

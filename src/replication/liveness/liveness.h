@@ -83,6 +83,7 @@ class Liveness {
     bool is_monitor = true;  // Of this server, while reachable.
     bool is_serving = false;
     bool is_reachable = false;
+    bool has_sent_frame = false;
   };
 
   static constexpr size_t kTrafficPeriodCount = 10;

@@ -50,6 +50,7 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   is_corrupt_ = false;
+  environment_.hybrid_clock.RecordDurableTimestamp(group_.applied_timestamp());
   GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
   NYALA_ASSIGN_OR_RETURN(state_machine_,
                          environment_.delegate->CreateStateMachine(*this, std::move(snapshot)));
@@ -139,7 +140,6 @@ void HostedReplica::ApplyCommittedEntries() {
 
 void HostedReplica::RecordAppliedEntry(const raft::Entry& entry) {
   environment_.hybrid_clock.RecordDurableTimestamp(entry.timestamp);
-  applied_timestamp_ = entry.timestamp;
   if (HostObserver* observer = environment_.options.observer) {
     observer->OnEntryApplied(group_.self().server_id, tablet_id_, group_.applied_index(), entry);
   }

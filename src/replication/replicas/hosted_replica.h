@@ -86,7 +86,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) override;
   void ConfirmRead(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
-  Timestamp GetAppliedTimestamp() const override { return applied_timestamp_; }
+  Timestamp GetAppliedTimestamp() const override { return group_.applied_timestamp(); }
   AppliedEntry GetAppliedEntry() const override {
     return {group_.applied_index(), group_.applied_timestamp()};
   }
@@ -94,7 +94,7 @@ class HostedReplica final : public Replica, private raft::Environment {
     if (IsReadyLeader()) group_.BroadcastCommitIndex();
   }
   Timestamp GetCompleteTimestamp() const override {
-    return std::max(applied_timestamp_, fenced_timestamp_);
+    return std::max(group_.applied_timestamp(), fenced_timestamp_);
   }
   void WaitUntilApplied(LogIndex index, IndexCallback on_done) override;
   void RequestCheckpoint() override;
@@ -169,7 +169,6 @@ class HostedReplica final : public Replica, private raft::Environment {
   RecoveryState recovery_;
   ServerIdList peer_ids_;
   std::vector<Waiter> waiters_;
-  Timestamp applied_timestamp_ = 0;
   Timestamp fenced_timestamp_ = 0;  // The highest of any completed waiter.
   MonotonicTime queued_deadline_ = raft::kNoDeadline;
   // What the state machine was last told. The term is zero unless this replica is a ready leader.

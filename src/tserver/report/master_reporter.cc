@@ -22,6 +22,19 @@ rpc::RpcClientOptions MakeRpcOptions(Duration heartbeat_interval) {
   return {.ping_interval = 2 * heartbeat_interval, .silence_timeout = 4 * heartbeat_interval};
 }
 
+void ObserveMasterClock(const proto::HeartbeatResponse& response, const Clock& clock,
+                        replication::HybridClock& hybrid_clock) {
+  hybrid_clock.ObserveTimestamp(response.timestamp());
+  const Duration now = clock.GetMonotonicTime().time_since_epoch();
+  const proto::ClockEstimate& estimate = response.clock_estimate();
+  if (estimate.time() != 0) {
+    hybrid_clock.estimator().SetMasterEstimate(
+        {Duration(estimate.time()) - now, Duration(estimate.max_time()) - now});
+  } else if (!response.has_clock_estimate()) {
+    hybrid_clock.estimator().SetUnconfirmedOffset(Duration(clock.GetWallTimeNanos()) - now);
+  }
+}
+
 }  // namespace
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
@@ -216,7 +229,7 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   if (link.state == Link::State::kFailed) {
     runtime_.logger.LogInfo("Master %s accepts heartbeats", link.address);
   }
-  host_.GetHybridClock().ObserveTimestamp(response.timestamp());
+  ObserveMasterClock(response, runtime_.clock, host_.GetHybridClock());
   host_.RaiseFeatureLevel(response.feature_level());
   if (response.is_cluster_healthy()) quarantine_cleaner_.OnClusterHealthy(link.address);
   for (const uint64_t master_id : response.retired_master_ids()) {

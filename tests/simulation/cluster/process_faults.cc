@@ -116,6 +116,25 @@ std::string SkewClock(FaultEnvironment& environment, Duration max_skew) {
                       environment.ScheduleRecovery([&node] { node.clock().SetWallSkew(0s); }));
 }
 
+// Always the same machine, which has a tablet server and perhaps a master, so that the other clocks
+// outvote it. No timestamp may follow its clock.
+std::string BootWithWrongClock(FaultEnvironment& environment) {
+  SeededRandom& random = environment.random();
+  std::vector<SimulatedServer*> servers = {environment.cluster().tservers().front()};
+  if (random.GenerateBool()) servers.push_back(environment.cluster().masters().front());
+  const Duration skew =
+      random.GenerateDuration(48h, 400 * 24h) * (random.GenerateBool(75) ? 1 : -1);
+  std::string description = random.GenerateBool(30) ? CutPowerOfManyServers(environment) : "";
+  for (SimulatedServer* server : servers) {
+    server->node.Crash(CrashKind::kPowerLoss);
+    server->node.clock().SetWallSkew(skew);
+    absl::StrAppend(&description, server->node.name(), " ");
+  }
+  return absl::StrCat(description, "by ", skew / 1h, " h", environment.ScheduleRecovery([servers] {
+    for (SimulatedServer* server : servers) server->node.clock().SetWallSkew(0s);
+  }));
+}
+
 }  // namespace
 
 std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
@@ -135,6 +154,7 @@ std::vector<Fault> ListProcessFaults(FaultEnvironment& environment) {
       {"pause", 6, [&] { return PauseNode(environment, /*freeze_clock=*/false); }},
       {"pause_with_frozen_clock", 4, [&] { return PauseNode(environment, /*freeze_clock=*/true); }},
       {"restart_with_old_clocks", 2, [&] { return RestartWithOldClocksAfterScan(environment); }},
+      {"boot_with_wrong_clock", 4, [&] { return BootWithWrongClock(environment); }},
       {"clock_skew", 4, [&] { return SkewClock(environment, 2s); }},
       {"clock_jump", 4, [&] { return SkewClock(environment, 1h); }},
   };

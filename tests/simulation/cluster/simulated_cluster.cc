@@ -13,6 +13,8 @@ namespace nyala::simulation {
 namespace {
 
 constexpr Duration kSupervisionInterval = 50ms;
+// Above what overlapping `clock_jump` faults cause, and below the error of `boot_with_wrong_clock`.
+constexpr Duration kMaxTimestampLead = 2h;
 
 using HostMap = std::map<ServerId, replication::Host*>;
 
@@ -96,6 +98,12 @@ class SimulatedCluster::RaftObserver final : public replication::HostObserver {
     if (entry.type == raft::EntryType::kCommand) cluster_.used_tablet_ids_.insert(tablet_id);
     cluster_.context_.ReportFailure(cluster_.raft_checker_.RecordAppliedEntry(
         process_name_, tablet_id, index, entry.term, entry.timestamp, entry.payload.view()));
+    const Duration true_time = SimulatedClock::kInitialWallTime + cluster_.context_.now();
+    if (const Duration lead = Duration(entry.timestamp) - true_time; lead > kMaxTimestampLead) {
+      cluster_.context_.ReportFailure(
+          absl::InternalError(absl::StrCat("entry ", index, " of tablet ", tablet_id.value(),
+                                           " is ", lead / 1h, " h in the future")));
+    }
     // During a start, the replica is not yet part of a host.
     if (server_.last_host != nullptr) {
       cluster_.context_.ReportFailure(cluster_.durability_checker_.RecordAppliedEntry(

@@ -1,0 +1,39 @@
+# One wrong clock moved the cluster's timestamps and discarded history
+
+Found by models that tested histories, consensus and durability and wrote none of the code, with
+`boot_with_wrong_clock_moves_timestamps`, `boot_with_wrong_clock_discards_history`, `wrong_clock_at_boot_stops_expiry`,
+`wrong_clock_at_boot_discards_history`, `master_clock_moves_timestamps`, `copy_spreads_history_floor` and
+`slow_clock_stops_rolling_ranges`.
+
+**Symptom.** A server booted with its clock days ahead, or a sole master's clock jumped. From then on all timestamps
+were days ahead, history never expired, and scans at the present time lacked rows. The booting server also raised
+its history floor, so snapshots that were seconds old expired there, and copies spread that floor. A slow clock on
+the leader master's machine stopped the rolling ranges.
+
+**Cause.** The wall clock was bounded by the peers' median only once two Raft peers were reachable, and was trusted
+until then. A sole master, two masters of three and a server without peers never had the bound. The rolling ranges
+counted the master beside the tablet server on its machine, so one machine had two votes of four.
+
+**Fix.** `ClockEstimator` gives no estimate until another clock has been compared. Without one the physical time is
+0: timestamps rise by 1 ns, and no floor rises. A tablet server takes the median of itself and its live peers, from
+their first frame on. A master takes that of the tablet servers' heartbeats, and returns it for servers with fewer
+than two peers. Of two clocks, the master's estimate or the previous one decides, and otherwise the lower. Timestamps
+stay within 500 ms of the estimate in both directions; only the history floor still waits for a slow local clock.
+The rolling ranges count the master only among fewer than three tablet servers.
+
+**Rejected designs.**
+- One median over masters and tablet servers: the two processes of the wrong machine confirm each other when it
+  boots first or is cut off. For the same reason a master keeps its estimate while it hears only a minority.
+- Trusting a sole voter's clock, as a review proposed: that is the case of the sole master.
+- Choosing a copy's source by its floor: no floor is wrong any more, and discarded versions do not come back.
+
+**Tests.** `WrongClockTest.*` and `TabletClockTest.BootWithAFastClockDiscardsNoHistory`. The simulator had skew and
+jumps already, but no check that they could fail. It now has `boot_with_wrong_clock`, and fails a seed in which an
+entry is 2 hours in the future.
+
+**Cost.** One optional field in the heartbeat's response, and a read of the monotonic clock per timestamp as before.
+With two tablet servers and no earlier estimate, a slow clock holds back the timestamps of both.
+
+**What remains.** Nothing outvotes the clock of a cluster on one machine, or most of a server's peers. Timestamps
+that are already ahead stay there, since lowering them would reorder writes. A tablet server without a peer trusts
+its own clock while its masters run release 0.3.0.

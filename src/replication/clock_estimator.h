@@ -1,0 +1,69 @@
+// Estimates the cluster's wall time, so that one machine's wrong clock decides nothing.
+//
+// A master and a tablet server often share a machine, so each median is taken over servers of one
+// role. All offsets are a wall time minus this server's monotonic time.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "runtime/runtime.h"
+
+namespace nyala::replication {
+
+class ClockEstimator {
+ public:
+  struct Estimate {
+    Duration offset{};
+    // The highest median that a group of tablet servers can have. At least `offset`.
+    Duration max_offset{};
+  };
+
+  // What a master knows about the tablet servers that should send it heartbeats.
+  struct Population {
+    size_t server_count = 0;
+    bool has_heard_running_servers = false;  // A silent one is down, and not only late.
+    Duration max_sample_age{};
+  };
+
+  explicit ClockEstimator(bool is_master) : is_master_(is_master) {}
+
+  // Unset until another server's clock has been compared with this one's.
+  const std::optional<Estimate>& estimate() const { return estimate_; }
+
+  // `offsets` are those of this server and of its live peers.
+  void SetPeerOffsets(std::vector<Duration> offsets);
+
+  // On a tablet server, from a heartbeat's response.
+  void SetMasterEstimate(Estimate estimate);
+
+  // On a tablet server whose master is of release 0.3.0. It counts only without a live peer.
+  void SetUnconfirmedOffset(Duration offset) {
+    if (peer_offsets_.size() < 2 && !master_estimate_) estimate_ = {offset, offset};
+  }
+
+  // On a master, from a heartbeat.
+  void AddTabletServerSample(const std::string& address, Duration offset, MonotonicTime now,
+                             const Population& population);
+
+ private:
+  struct Sample {
+    Duration offset{};
+    MonotonicTime time;
+  };
+
+  void UpdateTabletServerEstimate();
+  void UpdateMasterEstimate(const Population& population);
+
+  const bool is_master_;
+  std::optional<Estimate> estimate_;
+  std::vector<Duration> peer_offsets_;
+  std::optional<Estimate> master_estimate_;
+  // By address, so that a server that rejoins under a new ID counts once.
+  absl::btree_map<std::string, Sample> tablet_server_samples_;
+  MonotonicTime next_update_time_ = MonotonicTime::min();
+};
+
+}  // namespace nyala::replication
