@@ -12,6 +12,7 @@
 #include "rpc/authorization.h"
 #include "rpc/envelope.h"
 #include "rpc/large_request_gate.h"
+#include "rpc/request_limits.h"
 
 namespace nyala::rpc {
 namespace {
@@ -43,7 +44,8 @@ struct Connection final : LargeRequestGate::Waiter {
   std::unique_ptr<FrameConnection> frames;  // Null once closed or handed to the peer handler.
   const Stream* stream = nullptr;           // Owned by `frames`.
   uint64_t frame_count = 0;
-  size_t accounted_bytes = 0;  // Its share of the server's `buffered_bytes_`.
+  size_t accounted_bytes = 0;         // Its share of the server's `buffered_bytes_`.
+  size_t max_queued_frame_bytes = 0;  // Since its send queue was last empty.
   // When the first bytes arrived after the last frame was sent.
   std::optional<MonotonicTime> unanswered_since;
   LargeRequestGate::ReservationRef reservation;  // Of the partial frame.
@@ -345,6 +347,11 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
     call->RespondWithError(status);
     return;
   }
+  if (const absl::Status status =
+          CheckRequestLimits(static_cast<proto::Method>(header.method), request->message);
+      !status.ok()) {
+    return call->RespondWithError(status);
+  }
   if (request_observer_) request_observer_(header);
   if (ShouldRelay(header)) {
     runtime_.metrics.CountEvent("rpc_relayed_requests_total");
@@ -396,7 +403,12 @@ void FrameRpcServer::SendFrame(Connection& connection, FrameType type, std::stri
                                std::vector<SharedBuffer> attachment,
                                std::optional<uint64_t> checksum) {
   connection.unanswered_since.reset();
+  const size_t queued_bytes = connection.frames->GetQueuedWriteBytes();
   connection.frames->QueueFrame(type, prefix, std::move(attachment), checksum);
+  const size_t total_bytes = connection.frames->GetQueuedWriteBytes();
+  connection.max_queued_frame_bytes =
+      std::max(queued_bytes == 0 ? 0 : connection.max_queued_frame_bytes,
+               total_bytes - std::min(total_bytes, queued_bytes));
   connection.frames->FlushAfterIo();
   UpdateBufferedBytes(connection);
   EnforceBufferLimit();
@@ -454,8 +466,9 @@ void FrameRpcServer::EnforceBufferLimit() {
       UpdateBufferedBytes(*connection);
       if (!largest || connection->accounted_bytes > largest->accounted_bytes) largest = connection;
     }
-    const uint64_t excess_bytes =
-        std::min<uint64_t>(largest->accounted_bytes, options_.max_excess_buffered_bytes);
+    const uint64_t excess_bytes = std::min<uint64_t>(
+        {largest->accounted_bytes, options_.max_excess_buffered_bytes,
+         largest->frames->GetReadBufferBytes() + largest->max_queued_frame_bytes});
     if (buffered_bytes_ - excess_bytes <= options_.max_buffered_bytes) return;
     runtime_.metrics.CountEvent("rpc_evicted_connections_total");
     RemoveConnection(*largest);

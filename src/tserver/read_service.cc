@@ -1,9 +1,11 @@
 #include "tserver/read_service.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/str_cat.h"
@@ -18,21 +20,83 @@ namespace {
 
 // Of the rows of one read, for a client that accepts no partial result.
 constexpr size_t kMaxResultBytes = 128 * kMiB;
+// The memory of a call in progress, apart from its rows.
+constexpr uint64_t kBytesPerTablet = 1 * kKiB;
+constexpr uint64_t kBytesPerKey = 160;
+// One response covers about this many keys. The client sends the others again.
+constexpr uint64_t kMaxAnsweredKeyCount = 65'536;
+// So many bytes of a call's rows need no budget, so that small gets do not wait for large ones.
+constexpr uint64_t kUnbudgetedResultBytes = 64 * kKiB;
 
-proto::TabletError MakeResultTooLargeError() {
+// A request of a few bytes can name many tablets or large rows, so its size bounds nothing.
+struct ReadBudgets {
+  explicit ReadBudgets(uint64_t memory_bytes)
+      : calls(memory_bytes / 8), lookups(memory_bytes / 16), responses(memory_bytes / 8) {
+    while (callers.size() < kCallerSlotCount) callers.emplace_back(1);
+  }
+
+  static constexpr size_t kCallerSlotCount = 64;
+
+  MergeBudget calls;
+  MergeBudget lookups;    // Rows that workers have read from segments.
+  MergeBudget responses;  // Rows that have not been sent.
+  // By caller ID, exhausted while that caller holds any of `responses`. Only such callers wait for
+  // that budget, so one that stops reading delays no other.
+  std::vector<MergeBudget> callers;
+};
+
+// Returns false, and answers `call` with an error after which clients retry, if `budget` is
+// exhausted.
+bool AdmitCall(ServerContext& context, const MergeBudget& budget, uint64_t byte_count,
+               rpc::ServerCall& call) {
+  if (byte_count <= 16 * kBytesPerTablet) return true;
+  if (budget.IsExhausted()) {
+    context.runtime.metrics.CountEvent("read_requests_overloaded_total");
+    call.RespondWithError(absl::ResourceExhaustedError("too many reads are in progress"));
+    return false;
+  }
+  call.AddCompletionCallback(
+      [reservation = budget.ReserveBytes(byte_count)](const rpc::CallOutcome&) {});
+  return true;
+}
+
+uint64_t CountKeys(const proto::GetRequest& request) {
+  uint64_t key_count = 0;
+  for (const auto& read : request.reads()) key_count += read.encoded_keys_size();
+  return key_count;
+}
+
+// Leaves each read its share of kMaxAnsweredKeyCount, and at least one key.
+void TruncateKeys(proto::GetRequest& request) {
+  const uint64_t key_count = CountKeys(request);
+  if (key_count <= kMaxAnsweredKeyCount || !request.accepts_partial_results()) return;
+  for (auto& read : *request.mutable_reads()) {
+    auto& keys = *read.mutable_encoded_keys();
+    const auto kept_count =
+        static_cast<int>((keys.size() * kMaxAnsweredKeyCount + key_count - 1) / key_count);
+    keys.DeleteSubrange(kept_count, keys.size() - kept_count);
+  }
+}
+
+proto::TabletError MakeResultTooLargeError(uint64_t max_bytes) {
   return MakeTabletError(proto::TabletError::INVALID_REQUEST,
-                         absl::StrCat("the requested rows of one tablet exceed ", kMaxResultBytes,
+                         absl::StrCat("the requested rows of one tablet exceed ", max_bytes,
                                       " bytes; request fewer keys at a time"));
+}
+
+proto::TabletError MakeRowsOverloadedError() {
+  return MakeOverloadedError("too many bytes of rows are being read or sent", 2ms);
 }
 
 class GetCall : public TabletCall<proto::GetResponse> {
  public:
-  GetCall(ServerContext& context, proto::GetRequest request, rpc::ServerCallPtr call)
+  GetCall(ServerContext& context, const ReadBudgets& budgets, uint32_t caller_id,
+          proto::GetRequest request, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.reads_size()),
         context_(context),
-        request_(std::move(request)) {
-    for (const auto& read : request_.reads()) key_count_ += read.encoded_keys_size();
-  }
+        budgets_(budgets),
+        caller_budget_(budgets.callers[caller_id % budgets.callers.size()]),
+        request_(std::move(request)) {}
 
   void Start() {
     if (request_.confirmation() == proto::GetRequest::TERM_ONLY) return AddTerms();
@@ -67,7 +131,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   uint64_t GetMaxResultBytes(int read_index) const {
-    if (!request_.accepts_partial_results()) return kMaxResultBytes;
+    if (!request_.accepts_partial_results())
+      return std::min<uint64_t>(kMaxResultBytes, GetDivisibleBytes(context_.options) / 4);
     return context_.options.max_get_response_bytes *
            request_.reads(read_index).encoded_keys_size() / std::max<uint64_t>(key_count_, 1);
   }
@@ -140,6 +205,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     std::optional<proto::TabletError> error =
         tablet != nullptr ? tablet->CheckAccess(read.schema_version())
                           : context_.tablets.MakeRoutingError(TabletId(read.tablet_id()));
+    if (!error) error = CheckResponseBudget();
     if (error) return on_done(*std::move(error));
 
     RowReader::Values values(read.encoded_keys_size());
@@ -168,6 +234,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
         [on_done = std::move(on_done), values = std::move(values),
          schema = tablet->table().schema(), indexes = std::move(unknown_indexes)](
             const std::vector<std::string>&, absl::StatusOr<RowReader::Values> stored) mutable {
+          if (absl::IsResourceExhausted(stored.status())) return on_done(MakeRowsOverloadedError());
           if (!stored.ok()) return on_done(MakeStorageError(stored.status()));
           for (size_t index = 0; index < indexes.size(); ++index) {
             std::optional<std::string>& value = (*stored)[index];
@@ -176,7 +243,17 @@ class GetCall : public TabletCall<proto::GetResponse> {
             }
           }
           on_done(std::move(values));
-        });
+        },
+        budgets_.lookups);
+  }
+
+  std::optional<proto::TabletError> CheckResponseBudget() const {
+    if (result_bytes_ <= kUnbudgetedResultBytes || !budgets_.responses.IsExhausted() ||
+        !caller_budget_.IsExhausted()) {
+      return std::nullopt;
+    }
+    context_.runtime.metrics.CountEvent("read_requests_overloaded_total");
+    return MakeRowsOverloadedError();
   }
 
   void AddOutcome(int read_index, Outcome outcome) {
@@ -196,10 +273,12 @@ class GetCall : public TabletCall<proto::GetResponse> {
     }
     if (row_count < values.size()) {
       if (!request_.accepts_partial_results())
-        return AddError(read_index, MakeResultTooLargeError());
+        return AddError(read_index, MakeResultTooLargeError(max_bytes));
       context_.runtime.metrics.CountEvent("partial_get_results_total");
       values.resize(row_count);
     }
+    result_bytes_ += rows.size();
+    if (auto error = CheckResponseBudget()) return AddError(read_index, *std::move(error));
     Result& result = StartResult();
     result.set_read_index(read_index);
     result.set_term(unconfirmed_term_);
@@ -207,8 +286,20 @@ class GetCall : public TabletCall<proto::GetResponse> {
     for (const std::optional<std::string>& value : values) {
       result.add_row_sizes(value ? static_cast<int32_t>(value->size()) : -1);
     }
-    if (!rows.empty()) AppendAttachment(SharedBuffer(std::move(rows)));
+    if (!rows.empty()) AppendAttachment(ReserveRows(std::move(rows)));
     FinishResult();
+  }
+
+  SharedBuffer ReserveRows(std::string rows) const {
+    if (result_bytes_ <= kUnbudgetedResultBytes) return SharedBuffer(std::move(rows));
+    struct ReservedRows {
+      std::array<MergeBudget::Reservation, 2> reservations;
+      std::string rows;
+    };
+    const auto owner = std::make_shared<ReservedRows>(
+        ReservedRows{{budgets_.responses.ReserveBytes(rows.size()), caller_budget_.ReserveBytes(1)},
+                     std::move(rows)});
+    return {owner, owner->rows};
   }
 
   void AddError(int read_index, proto::TabletError error) {
@@ -219,8 +310,11 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   ServerContext& context_;
+  const ReadBudgets& budgets_;
+  const MergeBudget& caller_budget_;
   proto::GetRequest request_;
-  uint64_t key_count_ = 0;  // Of all reads.
+  const uint64_t key_count_ = CountKeys(request_);
+  uint64_t result_bytes_ = 0;  // Of the rows that were read so far.
   std::optional<EarlyRead> early_read_;
   bool has_round_ended_ = false;
   uint64_t unconfirmed_term_ = 0;
@@ -281,17 +375,26 @@ void ObserveHeader(ServerContext& context, const proto::RequestHeader& header) {
 
 void RegisterReadService(ServerContext& context, rpc::RpcServer& rpc_server) {
   Metric& get_counter = context.runtime.metrics.GetMetric("get_requests_total");
+  const auto budgets = std::make_shared<ReadBudgets>(GetDivisibleBytes(context.options));
   rpc_server.RegisterMethod<proto::GetRequest>(
       proto::METHOD_GET,
-      [&context, &get_counter](proto::GetRequest request, rpc::ServerCallPtr call) {
+      [&context, &get_counter, budgets](proto::GetRequest request, rpc::ServerCallPtr call) {
         get_counter.Add();
+        TruncateKeys(request);
+        const uint64_t byte_count =
+            request.reads_size() * kBytesPerTablet + CountKeys(request) * kBytesPerKey;
+        if (!AdmitCall(context, budgets->calls, byte_count, *call)) return;
         context.activity->TrackRequest(RequestKind::kGet, *call, request.reads());
         ObserveHeader(context, request.header());
-        std::make_shared<GetCall>(context, std::move(request), std::move(call))->Start();
+        const uint32_t caller_id = call->caller_id();
+        std::make_shared<GetCall>(context, *budgets, caller_id, std::move(request), std::move(call))
+            ->Start();
       });
   rpc_server.RegisterMethod<proto::GetTimestampRequest>(
       proto::METHOD_GET_TIMESTAMP,
-      [&context](const proto::GetTimestampRequest& request, rpc::ServerCallPtr call) {
+      [&context, budgets](const proto::GetTimestampRequest& request, rpc::ServerCallPtr call) {
+        const uint64_t byte_count = request.tablet_ids_size() * kBytesPerTablet;
+        if (!AdmitCall(context, budgets->calls, byte_count, *call)) return;
         ObserveHeader(context, request.header());
         HandleGetTimestamp(context, request, std::move(call));
       });

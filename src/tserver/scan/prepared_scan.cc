@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "query/query_binder.h"
 
@@ -36,21 +37,23 @@ absl::Status PreparedScan::CompileOnce() {
   return absl::OkStatus();
 }
 
-std::shared_ptr<PreparedScan> PreparedScanCache::ResolveScan(proto::ScanRequest& request) {
+std::shared_ptr<PreparedScan> PreparedScanCache::ResolveScan(proto::ScanRequest& request,
+                                                             const rpc::ServerCall& call) {
   const auto take_scan = [&] {
     return std::make_shared<PreparedScan>(std::move(*request.mutable_scan_spec()),
                                           std::move(*request.mutable_query_spec()));
   };
   if (request.spec_id() == 0) return take_scan();
-  if (const auto entry = std::ranges::find(entries_, request.spec_id(), &Entry::spec_id);
-      entry != entries_.end()) {
+  std::pair<uint64_t, std::string> key(request.spec_id(),
+                                       absl::StrCat(call.caller_id(), " ", call.DescribeCaller()));
+  if (const auto entry = std::ranges::find(entries_, key, &Entry::key); entry != entries_.end()) {
     entries_.splice(entries_.end(), entries_, entry);
     take_scan();
   } else if (request.scan_spec().empty()) {
     return nullptr;
   } else {
     const uint64_t encoded_bytes = request.scan_spec().size() + request.query_spec().size();
-    entries_.push_back({request.spec_id(), encoded_bytes, take_scan()});
+    entries_.push_back({std::move(key), encoded_bytes, take_scan()});
     encoded_bytes_ += encoded_bytes;
   }
   entries_.back().expiry_time = runtime_.clock.GetMonotonicTime() + kIdleScanLifetime;

@@ -8,6 +8,7 @@
 
 #include "proto/tserver.pb.h"
 #include "query/compiled_query.h"
+#include "rpc/rpc_server.h"
 #include "runtime/runtime.h"
 #include "storage/scan/compiled_scan.h"
 
@@ -54,12 +55,14 @@ class PreparedScanCache {
   PreparedScanCache(const Runtime& runtime, uint64_t max_encoded_bytes)
       : runtime_(runtime), max_encoded_bytes_(max_encoded_bytes), timer_(runtime.executor) {}
 
-  // Takes the specification out of `request`. Returns null if it has only an unknown ID.
-  std::shared_ptr<PreparedScan> ResolveScan(proto::ScanRequest& request);
+  // Takes the specification out of `request`. Returns null if it has only an unknown ID. A
+  // caller chooses its IDs, so each connection has its own.
+  std::shared_ptr<PreparedScan> ResolveScan(proto::ScanRequest& request,
+                                            const rpc::ServerCall& call);
 
  private:
   struct Entry {
-    uint64_t spec_id = 0;
+    std::pair<uint64_t, std::string> key;  // The ID and the caller.
     uint64_t encoded_bytes = 0;
     std::shared_ptr<PreparedScan> scan;
     MonotonicTime expiry_time;

@@ -322,7 +322,8 @@ void RegisterScanService(ServerContext& context, rpc::RpcServer& rpc_server) {
         auto is_cancelled =
             context.activity->TrackScan(*call, request.scan_number(), request.scans());
         if (!is_cancelled) return;
-        std::shared_ptr<PreparedScan> prepared = service->prepared_scans.ResolveScan(request);
+        std::shared_ptr<PreparedScan> prepared =
+            service->prepared_scans.ResolveScan(request, *call);
         std::make_shared<ScanCall>(context, *service, std::move(request), std::move(prepared),
                                    std::move(call))
             ->Start(std::move(is_cancelled));
