@@ -88,6 +88,31 @@ absl::StatusOr<ScanOptions> ImportScanOptions(const Table& table, const NyalaSca
   return options;
 }
 
+bool HasReplacedColumn(const schema::Schema& old_schema, const schema::Schema& new_schema) {
+  return std::ranges::any_of(old_schema.columns(), [&](const Column& column) {
+    const std::optional<size_t> index = new_schema.FindColumnByName(column.name);
+    return index && new_schema.column(*index).id != column.id;
+  });
+}
+
+// Returns `plan(options)`. A condition's values are converted with the cached schema, but planning
+// may fetch one in which a name means another column. They are then converted again.
+template <typename Plan>
+std::invoke_result_t<Plan, ScanOptions> PlanScan(const Table& table, const NyalaScanOptions* input,
+                                                 int64_t timeout_ms, Plan plan) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const schema::SchemaRef schema = table.GetDescription()->schema;
+    NYALA_ASSIGN_OR_RETURN(ScanOptions options, ImportScanOptions(table, input, timeout_ms));
+    const bool has_condition = options.query.condition.has_value();
+    auto result = plan(std::move(options));
+    if (!has_condition || !HasReplacedColumn(*schema, *table.GetDescription()->schema))
+      return result;
+  }
+  return absl::UnavailableError(
+      "the table's columns were replaced during each attempt to open the scan");
+}
+
 absl::StatusOr<GetResult> GetRow(const Table& table, const NyalaList* key, Duration timeout) {
   const schema::SchemaRef schema = table.GetDescription()->schema;
   std::vector<PrimaryKey> keys(1);
@@ -117,16 +142,17 @@ NyalaError* NyalaGetRow(const NyalaTable* table, const NyalaList* key, int64_t t
 
 NyalaError* NyalaOpenScan(const NyalaTable* table, const NyalaScanOptions* options,
                           int64_t timeout_ms, NyalaScanner** scanner) {
-  absl::StatusOr<ScanOptions> imported = ImportScanOptions(table->table, options, timeout_ms);
-  if (!imported.ok()) return ExportStatus(imported.status());
-  return ExportResult(table->table.OpenScan(*std::move(imported)), scanner);
+  const auto open_scan = [&](ScanOptions imported) {
+    return table->table.OpenScan(std::move(imported));
+  };
+  return ExportResult(PlanScan(table->table, options, timeout_ms, open_scan), scanner);
 }
 
 NyalaError* NyalaCreateScanTokens(const NyalaTable* table, const NyalaScanOptions* options,
                                   int64_t timeout_ms, NyalaList** tokens) {
-  absl::StatusOr<ScanOptions> imported = ImportScanOptions(table->table, options, timeout_ms);
-  if (!imported.ok()) return ExportStatus(imported.status());
-  absl::StatusOr<ScanTokens> result = table->table.CreateScanTokens(*std::move(imported));
+  absl::StatusOr<ScanTokens> result = PlanScan(
+      table->table, options, timeout_ms,
+      [&](ScanOptions imported) { return table->table.CreateScanTokens(std::move(imported)); });
   if (!result.ok()) return ExportStatus(result.status());
   auto list = std::make_unique<OwnedList>();
   for (std::string& token : result->tokens)
