@@ -1,6 +1,6 @@
 """A table as a pyarrow dataset, through which DuckDB pushes projections and filters down."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import pyarrow as pa
@@ -26,10 +26,12 @@ class Scanner:
     consumer. This one reads only when asked, on the consumer's thread.
     """
 
-    def __init__(self, scan: Scan, dataset_schema: pa.Schema) -> None:
-        self._scan = scan
+    def __init__(self, open_scan: Callable[[int | None], Scan], dataset_schema: pa.Schema) -> None:
+        """`open_scan` takes a limit."""
+        self._open_scan = open_scan
+        self._scan = open_scan(None)
         self.dataset_schema = dataset_schema
-        self.projected_schema = scan.schema
+        self.projected_schema = self._scan.schema
 
     def to_reader(self) -> pa.RecordBatchReader:
         return self._scan.to_reader()
@@ -44,14 +46,7 @@ class Scanner:
         return self._scan.count_rows()
 
     def head(self, num_rows: int) -> pa.Table:
-        batches = []
-        remaining_count = num_rows
-        for batch in self.to_batches():
-            batches.append(batch.slice(0, remaining_count))
-            remaining_count -= batches[-1].num_rows
-            if remaining_count == 0:
-                break
-        return pa.Table.from_batches(batches, self.projected_schema)
+        return self._open_scan(num_rows).to_arrow()
 
 
 def check_distinct_names(kind: str, names: Sequence[str]) -> None:
@@ -99,9 +94,13 @@ class Dataset(ds.FileSystemDataset):
         if isinstance(columns, dict):
             raise InvalidArgument("columns must be a list of names, not a dict of expressions")
         names = self.schema.names if columns is None else columns
-        scan = self._table.scan(names, self._add_filter(filter), self.timestamp)
-        self._check_column_types()
-        return Scanner(scan, self.schema)
+
+        def open_scan(limit: int | None) -> Scan:
+            scan = self._table.scan(names, self._add_filter(filter), self.timestamp, limit=limit)
+            self._check_column_types()
+            return scan
+
+        return Scanner(open_scan, self.schema)
 
     def _check_column_types(self) -> None:
         """The consumer reads the buffers by the types that it was first given."""

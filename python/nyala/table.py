@@ -421,7 +421,7 @@ class Table(WriteOperations[WriteResult]):
             "skips_all_dropped_ranges": skips_all_dropped_ranges,
             "limit": steps.limit if steps.filter is None else None,
             "ordered": bool(ordered),
-            "repeatable_order": repeatable_order,
+            "repeatable_order": repeatable_order or bool(steps.filter is not None and steps.limit),
             "replicas": SCAN_REPLICAS.index(replicas),
             "timeout": timeout,
         }

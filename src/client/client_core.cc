@@ -180,6 +180,7 @@ void ClientCore::CreateScanTokens(const TableHandle& table, ScanOptions options,
     return core.Defer(std::move(on_done))(absl::InvalidArgumentError(
         "a scan with groups, aggregates or sort keys cannot be split into tokens"));
   }
+  options = MakeLimitRepeatable(std::move(options));
   PlanScan(core.scan_services, core.GetTable(table), {.options = options, .confirms_schema = true},
            core.ComputeDeadline(options.timeout),
            [&core, options, on_done = core.Defer(std::move(on_done))](auto plan) mutable {

@@ -13,6 +13,11 @@ class TableRows(NamedTuple):
     table: Table
     conditions: tuple[Expression, ...] = ()
 
+    def fence_timestamp(self, timestamp: int | None) -> int:
+        """Returns `timestamp` or the present one. Later writes to these rows get higher ones."""
+        query = Query(self.conditions)
+        return self.table._open_scan([], query, timestamp, LocalSteps(limit=0)).timestamp
+
 
 class Snapshot:
     """Unless a timestamp is given, the first scan fixes one that covers the writes to `scope`.
@@ -36,11 +41,12 @@ class Snapshot:
     def fix_timestamp(self) -> int:
         with self._lock:
             if not self._has_timestamp():
-                scans = (
-                    table._open_scan([], Query(conditions), None, LocalSteps(limit=0))
-                    for table, conditions in self.scope
-                )
-                self._set_timestamp(max((scan.timestamp for scan in scans), default=0))
+                timestamps = [rows.fence_timestamp(None) for rows in self.scope]
+                max_timestamp = max(timestamps, default=0)
+                for rows, timestamp in zip(self.scope, timestamps, strict=True):
+                    if timestamp < max_timestamp:
+                        rows.fence_timestamp(max_timestamp)
+                self._set_timestamp(max_timestamp)
             self._is_in_use = True
             return self._timestamp
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "query/batch_conversion.h"
 #include "query/final_result.h"
+#include "query/first_groups.h"
 #include "query/query_evaluator.h"
 
 namespace nyala::client {
@@ -24,6 +25,7 @@ class MergedScan : public ScanStream, public std::enable_shared_from_this<Merged
         plan_(partials->GetPlan()),
         rescan_options_{
             .timestamp = plan_.timestamp, .timeout = options.timeout, .replicas = options.replicas},
+        has_limit_(options.limit.has_value()),
         remaining_row_count_(options.limit.value_or(std::numeric_limits<uint64_t>::max())),
         partials_(std::move(partials)) {
     ResetMerger();
@@ -65,6 +67,14 @@ class MergedScan : public ScanStream, public std::enable_shared_from_this<Merged
     if (!batch) {
       partials_.reset();
       NYALA_ASSIGN_OR_RETURN(query::Batch merged, merger_->Finish());
+      if (has_limit_ && !query.group_column_indexes.empty()) {
+        merged =
+            query::SelectFirstGroups(query, std::move(merged), first_groups_, remaining_row_count_);
+        if (!unread_ranges_.empty()) {
+          first_groups_ = std::move(merged);
+          return absl::OkStatus();
+        }
+      }
       NYALA_ASSIGN_OR_RETURN(result_,
                              query::FinalizeResult(query, GetColumns(), std::move(merged)));
       return absl::OkStatus();
@@ -117,7 +127,9 @@ class MergedScan : public ScanStream, public std::enable_shared_from_this<Merged
   CachedTable& table_;
   const ScanPlan plan_;
   const ScanOptions rescan_options_;
+  const bool has_limit_;
   uint64_t remaining_row_count_;
+  query::Batch first_groups_{{}};  // With a limit, those of the ranges that were read.
   std::vector<query::HashRange> unread_ranges_;
   ReadCallback on_read_;
   absl::Status status_;

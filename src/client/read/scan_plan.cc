@@ -13,6 +13,20 @@ constexpr uint64_t kReplicasFormatVersion = 2;
 constexpr uint64_t kQueryFormatVersion = 3;
 constexpr char kIsDeletedColumnName[] = "_is_deleted";
 
+// Rows that tie would otherwise be chosen by their order of arrival.
+query::Query AddTieBreakers(query::Query query, const schema::Schema& schema) {
+  for (const uint32_t index : schema.key_column_indexes()) {
+    const std::string& name = schema.column(index).name;
+    if (std::ranges::none_of(query.order_by, [&](const query::SortKey& key) {
+          return key.expression.kind == query::ExpressionKind::kColumn &&
+                 key.expression.column == name;
+        })) {
+      query.order_by.push_back({query::MakeColumn(name)});
+    }
+  }
+  return query;
+}
+
 absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
   const schema::Schema& schema = *plan.table->schema;
   schema::ScanSpec& spec = plan.spec;
@@ -33,10 +47,15 @@ absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
     NYALA_ASSIGN_OR_RETURN(spec.predicates.emplace_back(),
                            schema::MakePredicate(*column, filter.kind, filter.values));
   }
-  NYALA_ASSIGN_OR_RETURN(plan.encoded_query, query::BindQuery(options.query, schema, spec));
+  const bool breaks_ties = !options.query.order_by.empty() && !options.returns_partial_results;
+  NYALA_ASSIGN_OR_RETURN(plan.encoded_query,
+                         breaks_ties
+                             ? query::BindQuery(AddTieBreakers(options.query, schema), schema, spec)
+                             : query::BindQuery(options.query, schema, spec));
   if (options.change_start_timestamp) {
     if (options.IsOrderedWithinTablets() || !plan.encoded_query.empty()) {
-      return absl::InvalidArgumentError("a scan of changes cannot have an order or a query");
+      return absl::InvalidArgumentError(
+          "a scan of changes cannot have an order, a limit or a query");
     }
     if (schema.FindColumnByName(kIsDeletedColumnName)) {
       return absl::InvalidArgumentError(absl::StrCat("a scan of changes adds the column '",
@@ -108,6 +127,11 @@ absl::StatusOr<ScanToken> ScanToken::Decode(std::string_view bytes) {
   }
   NYALA_ASSIGN_OR_RETURN(token.spec, schema::ScanSpec::Decode(encoded_spec));
   return token;
+}
+
+ScanOptions MakeLimitRepeatable(ScanOptions options) {
+  options.has_repeatable_order |= options.limit > 0U && !options.query.IsReduction();
+  return options;
 }
 
 absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan) {

@@ -72,6 +72,9 @@ struct ScanPlan {
   std::vector<TabletFence> fences;  // Of `tablets`. Empty with ScanReplicas::kLeader.
 };
 
+// Gives a scan of rows with a limit an order, so that each repetition keeps the same rows.
+ScanOptions MakeLimitRepeatable(ScanOptions options);
+
 // Resolves the names and values of `query` in the schema of `plan.table`, and sets the members of
 // `plan` from `spec` to `page_types`.
 absl::Status BindScanQuery(const ScanQuery& query, ScanPlan& plan);

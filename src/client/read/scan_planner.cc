@@ -1,7 +1,7 @@
 #include "client/read/scan_planner.h"
 
+#include <algorithm>
 #include <deque>
-#include <limits>
 
 #include "absl/strings/str_cat.h"
 #include "base/callback_guard.h"
@@ -56,6 +56,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
           planner(&planner),
           tablet_index(tablet_index) {
       is_for_followers = !planner.plan_.fences.empty();
+      // A timestamp that a server refuses must not replace the one in another call's request.
+      if (planner.min_fence_ > planner.context_.observed_timestamp()) group_id = planner.min_fence_;
+      min_fence = planner.min_fence_;
     }
 
     bool IsAbandoned() const override { return planner == nullptr; }
@@ -84,12 +87,22 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       return LookUp(*missing_key);
 
     plan_.timestamp = context_.observed_timestamp();
-    common_fence_ = plan_.tablets.empty() ? 0 : std::numeric_limits<Timestamp>::max();
     if (query_.options.replicas != ScanReplicas::kLeader) plan_.fences.resize(plan_.tablets.size());
     plan_.tablets.GroupByLeader();
+    fenced_timestamps_.assign(plan_.tablets.size(), 0);
+    ConfirmTablets(/*min_fence=*/0);
+  }
+
+  // With zero, asks every tablet. Otherwise asks those that are not yet fenced at `min_fence`.
+  void ConfirmTablets(Timestamp min_fence) {
+    min_fence_ = min_fence;
     dispatched_count_ = 0;
     bulk_guard_.emplace();
     DispatchCalls();
+  }
+
+  bool IsFenced(size_t index) const {
+    return min_fence_ != 0 && fenced_timestamps_[index] >= min_fence_;
   }
 
   void RemoveCall(size_t call_index) {
@@ -99,8 +112,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   }
 
   void RecordConfirmation(size_t index, const proto::GetTimestampResponse::TabletResult& result) {
-    plan_.planning_timestamp = std::max(plan_.planning_timestamp, result.min_snapshot_timestamp());
-    common_fence_ = std::min(common_fence_, result.fenced_timestamp());
+    fenced_timestamps_[index] = result.fenced_timestamp();
+    if (min_fence_ == 0) {
+      plan_.planning_timestamp =
+          std::max(plan_.planning_timestamp, result.min_snapshot_timestamp());
+    }
     if (plan_.fences.empty()) return;
     plan_.fences[index] = {result.fenced_timestamp(), result.fence_entry().index(),
                            result.fence_entry().timestamp()};
@@ -109,8 +125,11 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   void DispatchCalls() {
     while (dispatched_count_ < plan_.tablets.size() && bulk_request_count_ < kMaxBulkRequestCount) {
       const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_);
-      if (Server* leader =
-              plan_.tablets.ExceedsWindow() ? plan_.tablets.FindHealthyLeader(index) : nullptr) {
+      if (IsFenced(index)) {
+        ++dispatched_count_;
+      } else if (Server* leader = plan_.tablets.ExceedsWindow()
+                                      ? plan_.tablets.FindHealthyLeader(index)
+                                      : nullptr) {
         SendBulkRequest(*leader);
       } else {
         queued_indexes_.push_back(index);
@@ -123,21 +142,24 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
           calls_.emplace_back(std::make_shared<Call>(*this, queued_indexes_.front())));
       queued_indexes_.pop_front();
     }
-    if (calls_.empty() && bulk_request_count_ == 0) FixTimestamp();
+    if (!calls_.empty() || bulk_request_count_ != 0) return;
+    min_fence_ == 0 ? FixTimestamp() : CheckFences();
   }
 
   // Takes the next tablets for as long as `leader` leads them.
   void SendBulkRequest(Server& leader) {
     proto::GetTimestampRequest message;
     message.set_is_for_followers(!plan_.fences.empty());
+    message.mutable_header()->set_observed_timestamp(min_fence_);
     std::vector<std::optional<uint32_t>> indexes;  // Unset once the tablet has answered.
     while (dispatched_count_ < plan_.tablets.size() &&
            indexes.size() < context_.options().request_tablet_count) {
       const size_t index = plan_.tablets.GetIndexByLeader(dispatched_count_);
       if (plan_.tablets.FindHealthyLeader(index) != &leader) break;
+      ++dispatched_count_;
+      if (IsFenced(index)) continue;
       message.add_tablet_ids(plan_.tablets.GetTabletId(index).value());
       indexes.emplace_back(index);
-      ++dispatched_count_;
     }
     ++bulk_request_count_;
     services_.bulk_sender.SendRequest<proto::GetTimestampResponse>(
@@ -213,7 +235,40 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   // later one.
   void FixTimestamp() {
     plan_.timestamp = query_.options.timestamp.value_or(
-        std::max({plan_.timestamp, plan_.planning_timestamp, common_fence_}));
+        std::max({plan_.timestamp, plan_.planning_timestamp, GetCommonFence()}));
+    // A write that begins after the scan has opened must get a higher timestamp, also on a tablet
+    // whose first page is read later or never.
+    if (!plan_.tablets.empty() && GetCommonFence() < plan_.timestamp) {
+      return ConfirmTablets(plan_.timestamp);
+    }
+    FenceCatalog();
+  }
+
+  Timestamp GetCommonFence() const {
+    return fenced_timestamps_.empty() ? 0 : std::ranges::min(fenced_timestamps_);
+  }
+
+  // A server ignores a timestamp that is too far ahead of its clock. The scan keeps its timestamp
+  // meanwhile, since a new one would be just as far ahead under continuous writes.
+  void CheckFences() {
+    if (GetCommonFence() >= plan_.timestamp) {
+      query_.clock_refusal = absl::OkStatus();
+      return FenceCatalog();
+    }
+    const std::string message =
+        absl::StrCat("timestamp ", plan_.timestamp, " is too far ahead of the server's clock, ",
+                     GetCommonFence());
+    if (query_.IsTimestampImplausible(context_.observed_timestamp())) {
+      return Finish(AddTableName(*plan_.table, absl::InvalidArgumentError(message)));
+    }
+    query_.clock_refusal = absl::OutOfRangeError(message);
+    context_.scheduler().RecordFailure(fence_retry_);
+    context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->ConfirmTablets(self->plan_.timestamp);
+    });
+  }
+
+  void FenceCatalog() {
     if (!query_.confirms_schema && !plan_.tablets.empty() && !MayMatchOutsideRanges()) {
       return CheckSnapshot();
     }
@@ -333,7 +388,8 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
   std::deque<size_t> queued_indexes_;  // Of the tablets that wait for room in the window.
   size_t bulk_request_count_ = 0;
   std::optional<CallbackGuard> bulk_guard_;
-  Timestamp common_fence_ = 0;  // The lowest of the tablets that have answered.
+  std::vector<Timestamp> fenced_timestamps_;  // Of `plan_.tablets`.
+  Timestamp min_fence_ = 0;                   // As in ConfirmTablets().
 };
 
 }  // namespace

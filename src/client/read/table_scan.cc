@@ -101,7 +101,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
 
   void StartReading(ScanPlan plan) {
     plan_ = std::move(plan);
-    if (query_.options.is_ordered && plan_.encoded_query.empty() &&
+    if (query_.options.IsOrderedWithinTablets() && plan_.encoded_query.empty() &&
         remaining_row_count_ <= kMaxShortScanRowCount) {
       plan_.spec.max_page_row_count = remaining_row_count_;
     }
@@ -482,6 +482,7 @@ class TableScan : public PlannedScan, public std::enable_shared_from_this<TableS
 
 void OpenTableScan(const ScanServices& services, CachedTable& table, ScanQuery query,
                    ResultCallback<std::shared_ptr<PlannedScan>> on_done) {
+  query.options = MakeLimitRepeatable(std::move(query.options));
   std::make_shared<TableScan>(services, table, std::move(query), std::move(on_done))->Plan();
 }
 

@@ -114,7 +114,8 @@ void TabletDispatcher::StartRequest(const RequestRef& request) {
 }
 
 void TabletDispatcher::FillHeader(const Request& request, proto::RequestHeader& header) const {
-  header.set_observed_timestamp(context_.observed_timestamp());
+  header.set_observed_timestamp(
+      std::max(header.observed_timestamp(), context_.observed_timestamp()));
   if (const Server* suspect = request.destination.suspect) {
     header.set_suspect_server_id(suspect->id.value());
     header.set_suspect_address(suspect->address);

@@ -10,12 +10,14 @@ TimestampDispatcher::TimestampDispatcher(CoreContext& context, ServerDirectory& 
 
 void TimestampDispatcher::SendRequest(const RequestRef& request) {
   proto::GetTimestampRequest message;
+  Timestamp min_fence = 0;
   for (const TabletCallRef& call : request->calls) {
     message.add_tablet_ids(call->tablet->id.value());
-    if (static_cast<const TimestampCall&>(*call).is_for_followers) {
-      message.set_is_for_followers(true);
-    }
+    const auto& timestamp_call = static_cast<const TimestampCall&>(*call);
+    if (timestamp_call.is_for_followers) message.set_is_for_followers(true);
+    min_fence = std::max(min_fence, timestamp_call.min_fence);
   }
+  message.mutable_header()->set_observed_timestamp(min_fence);
   Send<proto::GetTimestampResponse>(
       request, proto::METHOD_GET_TIMESTAMP, rpc::Lane::kInteractive, message, {},
       [this, &request = *request](const auto& result, ByteReader&, const SharedBuffer&) {

@@ -12,6 +12,7 @@ struct TimestampCall : TabletCall {
   virtual void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) = 0;
 
   bool is_for_followers = false;  // As in GetTimestampRequest.
+  Timestamp min_fence = 0;        // The server's clock advances to it, unless it is far ahead.
 };
 
 class TimestampDispatcher : public TabletDispatcher {
