@@ -84,7 +84,9 @@ struct TableAlteration {
   std::optional<Duration> history_retention;
   std::optional<RollingRanges> rolling_ranges;
   bool stops_rolling = false;
-  std::string expected_name;  // Unless empty, the alteration fails if the table has another name.
+  // For restores. Unless empty, the alteration fails if the table has another name, and a rename
+  // ends the scans of earlier timestamps.
+  std::string expected_name;
 };
 
 // One version of a table's catalog entry.

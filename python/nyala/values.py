@@ -7,6 +7,7 @@ store 1.5 as 1 in an integer column.
 
 import math
 import numbers
+import re
 import reprlib
 import struct
 from collections.abc import Callable
@@ -28,7 +29,7 @@ UTC_EPOCH = EPOCH.replace(tzinfo=UTC)
 MICROSECOND = timedelta(microseconds=1)
 UTC_ZONE_NAMES = ("UTC", "Etc/UTC", "+00:00")
 MICROSECONDS_PER_DAY = timedelta(days=1) // MICROSECOND
-COARSE_UNITS = ("[Y]", "[M]", "[W]", "[D]", "[h]", "[m]")  # Of NumPy; pyarrow lacks them.
+NUMPY_TIME_PATTERN = re.compile(r"datetime64(?:\[\d*(?:(\ws)|\w)\])?")
 MAX_DECIMAL_EXPONENT = 400
 FLOAT32_DIGIT_COUNT = 9
 
@@ -105,14 +106,19 @@ class DistantTime(NamedTuple):
 
 def _unwrap_scalar(value: Any) -> Any:
     """Returns the Python object of a pyarrow, NumPy or pandas scalar."""
-    if type(value).__module__.partition(".")[0] in ("numpy", "pandas"):
-        if type(value).__name__ == "datetime64" and value.dtype.name.endswith(COARSE_UNITS):
-            value = value.astype("datetime64[s]")
-        value = pa.scalar(value, from_pandas=True)
+    module = type(value).__module__.partition(".")[0]
+    type_name = str(getattr(value, "dtype", "")) if module == "numpy" else ""
+    if match := NUMPY_TIME_PATTERN.fullmatch(type_name):
+        # pyarrow lacks the units above a second, and ignores a multiplier as in "10s".
+        value = pa.scalar(value.astype(f"datetime64[{match[1] or 's'}]"), from_pandas=True)
+    elif module in ("numpy", "pandas"):
+        value = pa.scalar(value, from_pandas=module == "pandas")
     if not isinstance(value, pa.Scalar):
         raise TypeError
-    if pa.types.is_timestamp(value.type):
-        value = value.cast(pa.timestamp("us", value.type.tz))  # Refuses nanoseconds.
+    if pa.types.is_timestamp(value.type) or value.type == pa.date64():
+        value = value.cast(
+            pa.timestamp("us", getattr(value.type, "tz", None))
+        )  # Refuses nanoseconds.
     try:
         return value.as_py()
     except OverflowError:

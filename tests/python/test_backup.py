@@ -424,3 +424,30 @@ def test_tablet_whose_changes_have_expired_is_stored_in_full(client, archive, ta
     assert plan.base_number == 1
     create_backup(client, archive)
     assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+def test_backup_of_all_tables_does_not_complete_one_of_some(client, archive, table):
+    plan_backup(client, archive, [table.name], plan_only=False)
+    with pytest.raises(nyala.InvalidArgument, match="other options"):
+        plan_backup(client, archive)
+
+
+def test_restore_continues_after_a_newer_backup_and_leaves_no_history(start_cluster, archive):
+    with start_cluster(master_count=1, tserver_count=3).connect() as client:
+        table = create_filled_table(client, "rows")
+        client.create_table("scratch", SIMPLE_SCHEMA, ["id"], replication_factor=1)
+        expected, names = list_rows(table), {"rows": "restored"}
+        plan_backup(client, archive)
+        create_backup(client, archive)
+        restore_backup(client, archive, new_names=names, shard=Shard(0, 2))
+        staged_tables = [each for each in client.describe_tables() if each.name[0] == "_"]
+        assert [each.replication_factor for each in staged_tables] == [3, 3]
+        timestamp = table.delete([{"id": 1}]).timestamp
+        assert list(plan_backup(client, archive).tables) == ["rows", "scratch"]
+        create_backup(client, archive)
+
+        assert restore_backup(client, archive, new_names=names).number == 1
+        assert client.list_tables() == ["restored", "rows", "scratch"]
+        assert list_rows(client.open_table("restored")) == expected
+        with pytest.raises(nyala.Error, match="scan at timestamp"):
+            client.open_table("restored").scan(timestamp=timestamp)

@@ -274,3 +274,16 @@ def test_reader_keeps_failing_after_an_error(client, table):
     for _ in range(2):
         with pytest.raises(nyala.Error):
             reader.read_next_batch()
+
+
+@pytest.mark.parametrize("unit", ["15m", "10s", "100ms"])
+def test_numpy_time_keeps_the_multiplier_of_its_unit(client, table_name, unit):
+    table = create_value_table(client, table_name, pa.timestamp("us"))
+    table.upsert([{"id": 1, "value": np.datetime64(NOON).astype(f"datetime64[{unit}]")}])
+    assert table.get({"id": 1})["value"] == NOON
+
+
+def test_numpy_nan_is_not_null(client, table_name):
+    table = create_value_table(client, table_name, pa.float32())
+    table.upsert([{"id": 1, "value": np.float32("nan")}])
+    assert np.isnan(table.get({"id": 1})["value"])

@@ -9,6 +9,7 @@ import pyarrow as pa
 from nyala.backup.archive import PLAN_NAME, Archive
 from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup, TableBackup, TabletPlan
+from nyala.backup.restoring import RESTORE_TABLE_PATTERN
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, NotFound, Unavailable
 from nyala.expressions import Aggregate, AggregateFunction, Expression, Kind, Query
@@ -26,25 +27,39 @@ def plan_backup(
     table_names: Sequence[str] = (),
     full: bool = False,
     restart: bool = False,
+    plan_only: bool = True,
 ) -> Backup:
-    """Returns the unfinished backup, or fixes the snapshot of a new one (default: all tables)."""
+    """Returns the unfinished backup, or fixes the snapshot of a new one (default: all tables).
+
+    With `plan_only`, a later call without `table_names` continues this backup.
+    """
     if not restart and (plan := find_unfinished_plan(archive)):
         is_incremental = any(table.base_number for table in plan.tables.values())
-        if (table_names and set(table_names) != set(plan.tables)) or (full and is_incremental):
+        has_same_tables = (
+            set(table_names) == set(plan.tables) if table_names else plan.accepts_plain_run
+        )
+        if not has_same_tables or (full and is_incremental):
             raise InvalidArgument(
                 f"backup {plan.number} of {', '.join(plan.tables)} was begun with other options; "
                 + RESTART_ADVICE
             )
         return plan
+    accepts_plain_run = plan_only or not table_names
     for _ in range(MAX_REPLAN_COUNT):
-        names = list(table_names) or client.list_tables()
+        names = list(table_names) or _list_user_tables(client)
         try:
-            return _plan_new_backup(client, archive, names, full)
+            return _plan_new_backup(client, archive, names, full, accepts_plain_run)
         except Error as error:
             # A table was dropped or renamed after it was listed.
-            if table_names or not (isinstance(error, NotFound) or names != client.list_tables()):
+            if table_names or not (
+                isinstance(error, NotFound) or names != _list_user_tables(client)
+            ):
                 raise
-    return _plan_new_backup(client, archive, client.list_tables(), full)
+    return _plan_new_backup(client, archive, _list_user_tables(client), full, accepts_plain_run)
+
+
+def _list_user_tables(client: Client) -> list[str]:
+    return [name for name in client.list_tables() if not RESTORE_TABLE_PATTERN.match(name)]
 
 
 def find_unfinished_plan(archive: Archive) -> Backup | None:
@@ -56,7 +71,11 @@ def find_unfinished_plan(archive: Archive) -> Backup | None:
 
 
 def _plan_new_backup(
-    client: Client, archive: Archive, table_names: Sequence[str], full: bool
+    client: Client,
+    archive: Archive,
+    table_names: Sequence[str],
+    full: bool,
+    accepts_plain_run: bool,
 ) -> Backup:
     tables = {name: client.open_table(name) for name in table_names}
     if not tables:
@@ -67,6 +86,7 @@ def _plan_new_backup(
     plan = Backup(
         number=max(archive.list_numbers(), default=0) + 1,
         plan_id=uuid.uuid4().hex,
+        accepts_plain_run=accepts_plain_run,
         cluster_id=client.get_cluster_status()["cluster_id"],
         timestamp=max(table.get_snapshot_timestamp() for table in tables.values()),
         tables={},

@@ -74,6 +74,8 @@ class Backup(Record):
     number: int
     # Random, because the number of a deleted backup is used again. None in release 0.3.0.
     plan_id: str | None = None
+    # False if only a command with the same tables may complete it.
+    accepts_plain_run: bool = True
     cluster_id: str
     timestamp: int
     tables: dict[str, TableBackup]

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import hashlib
+import re
 from collections.abc import Mapping
 
 import pyarrow as pa
@@ -23,6 +24,7 @@ from nyala.errors import AlreadyExists, Error, InvalidArgument, NotFound, RowErr
 from nyala.files.definitions import create_table_from_definition, import_rolling_ranges
 from nyala.table import Table
 
+RESTORE_TABLE_PATTERN = re.compile(r"_restore_[0-9a-f]{12}(_|$)")
 # A row says that a tablet of the backup is loaded into the staging table with that ID.
 PROGRESS_SCHEMA = pa.schema([("table_id", pa.string()), ("tablet_id", pa.string())])
 LARGE_ROWS_MARKER = "large rows"  # In place of a tablet ID: those of all tablets are loaded.
@@ -52,14 +54,13 @@ def restore_backup(
     With `shard`, only loads that share. With `keep_expired`, rolling ranges lose their retention.
     Returns the backup with only those tables.
     """
-    backup = _read_manifest(archive, number)
+    backup = _read_manifest(archive, number or _find_unfinished_number(client, archive, new_names))
     new_names = new_names or {name: name for name in backup.tables}
     for name in new_names.keys() - backup.tables.keys():
         raise NotFound(f"backup {backup.number} has only {', '.join(backup.tables)}, not {name!r}")
     if len(set(new_names.values())) < len(new_names):
         raise InvalidArgument(f"two tables cannot get the same name: {dict(new_names)}")
-    digest = hashlib.sha256(repr((backup.timestamp, sorted(new_names.items()))).encode())
-    progress_name = f"_restore_{digest.hexdigest()[:12]}"
+    progress_name = _get_progress_name(backup, new_names)
     staging_names = {name: f"{progress_name}_{backup.tables[name].table_id}" for name in new_names}
     for name, new_name in new_names.items():
         if _is_restored(client, new_name, progress_name):
@@ -98,6 +99,24 @@ def _read_manifest(archive: Archive, number: int | None) -> Backup:
     if backup := next(archive.read_manifests(), None):
         return backup
     raise NotFound(f"{archive.uri} has no complete backup")
+
+
+def _get_progress_name(backup: Backup, new_names: Mapping[str, str] | None) -> str:
+    pairs = new_names.items() if new_names else ((name, name) for name in backup.tables)
+    digest = hashlib.sha256(repr((backup.timestamp, sorted(pairs))).encode())
+    return f"_restore_{digest.hexdigest()[:12]}"
+
+
+def _find_unfinished_number(
+    client: Client, archive: Archive, new_names: Mapping[str, str] | None
+) -> int | None:
+    """Returns the backup that this restore has begun with, which may no longer be the newest."""
+    if names := set(filter(RESTORE_TABLE_PATTERN.match, client.list_tables())):
+        for number in reversed(archive.list_numbers()):
+            with contextlib.suppress(Error):  # Damage to another backup does not matter.
+                if _get_progress_name(archive.read_manifest(number), new_names) in names:
+                    return number
+    return None
 
 
 def _get_loaded_name(staging_name: str) -> str:

@@ -9,6 +9,7 @@
 #include "master/catalog/name_history.h"
 #include "master/ddl/table_limits.h"
 #include "schema/partition_schema.h"
+#include "schema/pending_timestamp.h"
 #include "schema/schema_alteration.h"
 
 namespace nyala::master {
@@ -274,6 +275,7 @@ OperationPlan PlanOperation(const DdlEnvironment& environment,
                                    request.add_ranges(), request.has_rolling_ranges(), command));
   if (!is_renamed) return command;
   RenameTable(environment.catalog, request.new_name(), target);
+  if (!request.expected_name().empty()) target.set_name_timestamp(schema::kPendingTimestamp);
   return ReassignAliasFirst(environment.catalog, std::move(command));
 }
 
