@@ -19,7 +19,8 @@ class Bucket:
     """A group key: `column`, rounded down to a multiple of `width`.
 
     `width` is an int for an integer column. For a date or a timestamp it is a timedelta, and the
-    buckets start at 1970-01-01 00:00 UTC.
+    buckets start at 1970-01-01 00:00 UTC. One that would start below the lowest finite value of the
+    type starts there.
     """
 
     column: str

@@ -81,7 +81,8 @@ GroupTable::GroupTable(const CompiledQuery& query)
     const CompiledExpression& key = query.columns[query.group_column_indexes[index]];
     keys_[index].word_index = word_columns_.size();
     word_columns_.resize(word_columns_.size() + (key.type.kind == TypeKind::kDecimal128 ? 2 : 1));
-    if (key.kind != ExpressionKind::kBucket) continue;
+    // The buckets at the ends of the dates are narrower, although within kMaxShiftedWord.
+    if (key.kind != ExpressionKind::kBucket || key.type.kind == TypeKind::kDate) continue;
     const int64_t width = std::get<int64_t>(key.constant);
     if (width <= kMaxShiftedWord) word_columns_.back().shift = std::bit_width<uint64_t>(width) - 1;
   }

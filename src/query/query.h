@@ -62,9 +62,9 @@ inline Expression MakeCall(ExpressionKind kind, std::vector<Expression> argument
 }
 
 // Rounds an integer, a date or a timestamp down to a multiple of `width`, which is in days for a
-// date and in microseconds for a timestamp. An integer gives an int64. A value less than `width`
-// above the minimum of the result's type stays as it is, and so does the maximum date or timestamp:
-// SQL engines use those for infinity.
+// date and in microseconds for a timestamp. An integer gives an int64. A bucket that would start
+// below the lowest finite value of the result's type starts there. The highest and the two lowest
+// dates and timestamps stay as they are: SQL engines use those for infinity.
 inline Expression MakeBucket(Expression argument, int64_t width) {
   return {ExpressionKind::kBucket, {std::move(argument)}, {width}};
 }

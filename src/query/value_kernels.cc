@@ -59,11 +59,13 @@ NYALA_VECTORIZED void WriteDivisions(Kind kind, std::span<const int64_t> values,
   } else if (kind == Kind::kBucket) {
     const int64_t minimum = std::numeric_limits<int64_t>::min() >> (64 - 8 * GetFixedWidth(type));
     const int64_t infinity = IsInteger(type) ? minimum : ~minimum;
+    const int64_t finite_minimum = IsInteger(type) ? minimum : minimum + 2;
     for (size_t row = 0; row < values.size(); ++row) {
       const int64_t value = values[row];
-      const int64_t multiple =
-          value == infinity || value < minimum + divisor ? value : results[row] * divisor;
-      results[row] = multiple - (multiple > value ? divisor : 0);
+      const int64_t multiple = results[row] * divisor;
+      const int64_t start =
+          multiple <= value ? multiple : std::max(multiple, finite_minimum + divisor) - divisor;
+      results[row] = value == infinity || value < finite_minimum ? value : start;
     }
   }
 }

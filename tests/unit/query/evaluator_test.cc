@@ -56,8 +56,9 @@ Cell GetCell(const Batch& batch, size_t column, size_t row) {
 }
 
 Cell RoundDown(Cell cell, int64_t width) {
-  if (!cell || *cell < std::numeric_limits<int64_t>::min() + width) return cell;
-  return *cell - (*cell % width + width) % width;
+  if (!cell) return cell;
+  const Int128 start = *cell - (Int128{*cell} % width + width) % width;
+  return static_cast<int64_t>(std::max<Int128>(start, std::numeric_limits<int64_t>::min()));
 }
 
 TEST(QueryEvaluatorTest, GroupsAsAnOrderedMapDoes) {
