@@ -19,9 +19,12 @@ that hold a part of it.
 
 Reading the scan path showed a twin. The cache of large scan specifications was keyed by an ID that the caller
 chooses, so a reader could plant another filter for someone else's scan. The key now includes the connection.
+A projection could name one large column a thousand times; more than four are now refused.
 
-**Tests.** `ReaderLimitsTest.*`.
+**Tests.** `ReaderLimitsTest.*`, `ScanLimitTest.ProjectionCannotMultiplyAColumn`.
 
 **Cost.** One more pass over requests above 4 KiB, and an allocation per get result beyond 64 KiB. A response covers
 about 65,536 keys. Two connections no longer share a compiled specification. A client of release 0.1.0 gets at most
 a quarter of the divisible memory from one tablet at a time.
+
+**What remains.** By the code, a query with hundreds of aggregates of one large column holds a copy for each.

@@ -37,3 +37,4 @@ With two tablet servers and no earlier estimate, a slow clock holds back the tim
 **What remains.** Nothing outvotes the clock of a cluster on one machine, or most of a server's peers. Timestamps
 that are already ahead stay there, since lowering them would reorder writes. A tablet server without a peer trusts
 its own clock while its masters run release 0.3.0.
+A master that hears only one or two of many registered tablet servers keeps its last estimate, also if all clocks step.

@@ -11,6 +11,8 @@ constexpr uint8_t kChangeScanFormatVersion = 2;
 constexpr uint8_t kDeletionScanFormatVersion = 3;
 constexpr size_t kMaxPredicateCount = 10'000;
 constexpr size_t kMaxOperandCount = 1'000'000;  // In all predicates together.
+// A page holds a copy for each, and at least one block of rows.
+constexpr size_t kMaxColumnRepetitionCount = 4;
 
 absl::Status MakeLimitError() {
   return absl::InvalidArgumentError(
@@ -96,10 +98,17 @@ absl::Status ScanSpec::Validate(const Schema& schema) const {
     return absl::InvalidArgumentError(
         "a scan of deletes needs a version column, and cannot be a scan of changes");
   }
+  std::vector<size_t> repetition_counts(schema.columns().size());
   for (const ColumnId id : projection) {
-    if (!schema.FindColumnById(id)) {
+    const std::optional<size_t> index = schema.FindColumnById(id);
+    if (!index) {
       return absl::InvalidArgumentError(
           absl::StrCat("the projection names column ID ", id, ", which does not exist"));
+    }
+    if (++repetition_counts[*index] > kMaxColumnRepetitionCount) {
+      return absl::InvalidArgumentError(absl::StrCat("the projection names column '",
+                                                     schema.column(*index).name, "' more than ",
+                                                     kMaxColumnRepetitionCount, " times"));
     }
   }
   for (const Predicate& predicate : predicates) {

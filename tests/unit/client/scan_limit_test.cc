@@ -1,4 +1,4 @@
-// Which rows a limit keeps.
+// Which rows a limit keeps, and the limits of a scan itself.
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -36,6 +36,13 @@ TEST_F(ScanLimitTest, PrimaryKeyBreaksTiesOfTopRows) {
   CreateTable(DefineHashTable(), MakePairs(0, kRowCount));
   const query::Query query{.order_by = {{query::MakeColumn("amount")}}, .rows_per_group = 5};
   EXPECT_EQ(*client().ScanSorted({.query = query}), MakePairs(0, 5));
+}
+
+TEST_F(ScanLimitTest, ProjectionCannotMultiplyAColumn) {
+  CreateTable(DefineHashTable());
+  EXPECT_THAT(client().OpenScan({.columns = std::vector<std::string>(4, "amount")}), IsOk());
+  EXPECT_THAT(client().OpenScan({.columns = std::vector<std::string>(5, "amount")}),
+              HasError(absl::StatusCode::kInvalidArgument, "'amount' more than 4 times"));
 }
 
 TEST_F(ScanLimitTest, ScanOfChangesRefusesALimit) {
