@@ -25,16 +25,37 @@ def make_wait_option(default: float) -> Callable[[Callable[..., None]], Callable
     )
 
 
-def _wait_until_zero(client: Client, address: str, count_name: str, wait_seconds: float) -> None:
-    """Polls the server's `count_name`, and reports the progress on standard error."""
+def _list_server_ids(client: Client, address: str) -> set[str]:
+    servers = client.get_cluster_status()["tservers"]
+    return {server["server_id"] for server in servers if server["address"] == address}
+
+
+def _set_mode_and_wait(
+    client: Client, address: str, mode: str, count_name: str, wait_seconds: float
+) -> str:
+    """Sets the server's `mode`, and waits until its `count_name` is 0. Returns its last address.
+
+    The server is identified by its ID, since it may restart on another address meanwhile. The
+    progress goes to standard error.
+    """
+    server_ids = _list_server_ids(client, address)
+    client.set_server_mode(address, mode)
+    server_ids |= _list_server_ids(client, address)
     noun = count_name.removesuffix("_count") + "s"
     start_time = last_report_time = time.monotonic()
     while True:
         status = client.get_cluster_status()
-        servers = [server for server in status["tservers"] if server["address"] == address]
+        servers = [server for server in status["tservers"] if server["server_id"] in server_ids]
+        address = next((server["address"] for server in servers if server["mode"] == mode), address)
+        # The same process has a new ID if it has lost its data.
+        servers = [
+            server
+            for server in status["tservers"]
+            if server in servers or server["address"] == address
+        ]
         count = sum(server[count_name] for server in servers)
         if count == 0:
-            return
+            return address
         if all(server["mode"] == "normal" for server in servers):
             raise click.ClickException(f"{address} was returned to normal mode meanwhile")
         message = f"{address} still has {count} {noun}"
@@ -60,8 +81,7 @@ def drain_server(client: Client, address: str, wait_seconds: float, cancel: bool
         client.set_server_mode(address, "normal")
         click.echo(f"{address} is in normal service.")
         return
-    client.set_server_mode(address, "draining")
-    _wait_until_zero(client, address, "replica_count", wait_seconds)
+    address = _set_mode_and_wait(client, address, "draining", "replica_count", wait_seconds)
     click.echo(f"{address} is drained; its process can be stopped and its disk removed.")
 
 
@@ -76,8 +96,7 @@ def maintenance() -> None:
 @make_wait_option(60)
 def enter_maintenance(client: Client, address: str, wait_seconds: float) -> None:
     """Move the leaderships off ADDRESS, and suspend the repair of its replicas."""
-    client.set_server_mode(address, "maintenance")
-    _wait_until_zero(client, address, "leader_count", wait_seconds)
+    address = _set_mode_and_wait(client, address, "maintenance", "leader_count", wait_seconds)
     click.echo(f"{address} is in maintenance mode and leads no tablet; it can be stopped.")
 
 
