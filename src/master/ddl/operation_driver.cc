@@ -1,6 +1,7 @@
 #include "master/ddl/operation_driver.h"
 
 #include "absl/strings/str_cat.h"
+#include "master/ddl/range_sealer.h"
 #include "master/ddl/tablet_alterer.h"
 #include "master/ddl/tablet_creator.h"
 
@@ -76,7 +77,10 @@ std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
   proto::AlterTabletsRequest change;
   if (table.operation->stage() == proto::TableOperation::SEALING) {
     change.set_seal(true);
-    return std::make_unique<TabletAlterer>(context_, table.ListDroppedTablets(), std::move(change));
+    auto sealer =
+        std::make_unique<TabletAlterer>(context_, table.ListDroppedTablets(), std::move(change));
+    if (table.operation->is_drop()) return sealer;
+    return std::make_unique<RangeSealer>(context_, std::move(sealer));
   }
   change.set_schema(table.info.schema());
   change.set_history_retention_ms(table.info.history_retention_ms());

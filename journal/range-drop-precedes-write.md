@@ -1,0 +1,17 @@
+# A range's drop had a lower timestamp than an earlier write
+
+Found by a model that tested histories and wrote none of the code, with `range_drop_precedes_write_timestamp`.
+
+**Symptom.** With 20 ms of skew, a batch wrote to two ranges, one of them was dropped, and the scan at the batch's
+timestamp silently lacked its row.
+
+**Cause.** The drop's timestamp followed only the seals of the dropped tablets.
+
+**Fix.** After the seals, the master observes the clock of every live tablet server. That also covers a write to
+another table. A server that is not live has been silent for 2 s, and a clock leads its peers' by at most 0.5 s.
+
+**Rejected.** Fencing every kept tablet needs a majority of each. One unavailable tablet would then block an expiry,
+and with it the new ranges of a rolling table.
+
+**Tests.** `RangeDropTest.*`. **Cost.** One call to each tablet server per drop, and a wait of up to 2 s after a server
+has failed.
