@@ -8,6 +8,7 @@
 #include "master/ddl/operation_driver.h"
 #include "master/master_membership.h"
 #include "master/placement/replica_manager.h"
+#include "master/recovery/rollback_detector.h"
 #include "master/recovery/tablet_recovery.h"
 #include "master/upgrade_service.h"
 
@@ -18,6 +19,7 @@ namespace nyala::master {
 struct Leader {
   Leader(MasterContext& context, Term leader_term)
       : term(leader_term),
+        rollback_detector(context),
         catalog_writer(context),
         ddl_service(context),
         operation_driver(context),
@@ -35,6 +37,7 @@ struct Leader {
     replica_manager.NoteChanges(changes);
     garbage_collector.NoteChanges(changes);
 
+    if (!rollback_detector.CheckCatalog()) return;
     catalog_writer.RunStep();
     ddl_service.RunStep();
     operation_driver.RunStep();
@@ -46,6 +49,7 @@ struct Leader {
   }
 
   Term term;
+  RollbackDetector rollback_detector;
   CatalogWriter catalog_writer;
   DdlService ddl_service;
   OperationDriver operation_driver;

@@ -13,6 +13,18 @@
 namespace nyala::tserver {
 namespace {
 
+// Until its creation has finished, a tablet gets neither rows nor alterations.
+absl::Status CheckRepeatedCreation(const Tablet& existing, const TableMetadata& table,
+                                   const schema::KeyRange& partition) {
+  if (existing.table().table_id() == table.table_id() && existing.partition() == partition &&
+      existing.schema().encoded() == table.schema()->encoded() && !existing.HasRows()) {
+    return absl::OkStatus();
+  }
+  return absl::AlreadyExistsError(
+      absl::StrCat("tablet ", existing.id().value(), " already exists in table ",
+                   existing.table().table_id().value(), ", with rows or with another definition"));
+}
+
 absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplicasRequest& request,
                                const proto::CreateReplicasRequest::TabletGroup& group,
                                const TableMetadata& table) {
@@ -37,11 +49,13 @@ absl::Status CreateTabletGroup(ServerContext& context, const proto::CreateReplic
       return absl::InvalidArgumentError(
           absl::StrCat("tablet ", tablet_id, " has a reserved ID, or an invalid bucket or member"));
     }
-    NYALA_RETURN_IF_ERROR(
-        context.host->CreateReplica(TabletId(tablet_id), configuration,
-                                    {.state = Tablet::EncodeInitialState(schema::MakePartition(
-                                         static_cast<uint32_t>(bucket), range)),
-                                     .common_state = table.encoded()}));
+    const schema::KeyRange partition = schema::MakePartition(static_cast<uint32_t>(bucket), range);
+    if (const Tablet* existing = context.tablets.FindTablet(TabletId(tablet_id))) {
+      NYALA_RETURN_IF_ERROR(CheckRepeatedCreation(*existing, table, partition));
+    }
+    NYALA_RETURN_IF_ERROR(context.host->CreateReplica(
+        TabletId(tablet_id), configuration,
+        {.state = Tablet::EncodeInitialState(partition), .common_state = table.encoded()}));
     context.runtime.executor.ReportProgress();
   }
   return absl::OkStatus();

@@ -14,17 +14,19 @@ namespace {
 struct FinalState {
   schema::SchemaRef schema;
   bool is_sealed = false;
+  bool has_rows = false;
   uint64_t history_retention_ms = 0;
 };
 
 // The catalog commits an alteration before any tablet logs it, so an uncommitted entry counts too.
 absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& tablet) {
-  FinalState state{tablet.table().schema(), tablet.is_sealed()};
+  FinalState state{tablet.table().schema(), tablet.is_sealed(), tablet.HasRows()};
   state.history_retention_ms = tablet.table().GetHistoryRetention() / 1ms;
   NYALA_ASSIGN_OR_RETURN(const auto commands, host.ListUnappliedCommands(tablet.id()));
   for (const replication::CommittedCommand& encoded : commands) {
     NYALA_ASSIGN_OR_RETURN(const auto command, TabletCommand::Decode(encoded.payload.view()));
     state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
+    state.has_rows |= command.kind == TabletCommand::Kind::kWrite;
     if (command.kind == TabletCommand::Kind::kAlterSchema) {
       NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
     } else if (command.HasPatch()) {
@@ -42,8 +44,9 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   proto::DescribeTabletsResponse response;
   response.set_server_id(host.GetServerId().value());
   response.set_timestamp(host.GetHybridClock().GetTimestamp());
+  response.set_feature_level(host.GetFeatureLevel());
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
-  std::set<std::string> peer_addresses;
+  std::set<ServerId> member_ids;
   for (const TabletId tablet_id : host.ListTablets()) {
     const Tablet& tablet = *context.tablets.FindTablet(tablet_id);
     const TableMetadata& table = tablet.table();
@@ -62,12 +65,20 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
     output.set_partition_end(tablet.partition().upper);
     output.set_bucket_count(table.partition_schema().bucket_count());
     output.set_is_sealed(state.is_sealed);
+    output.set_has_rows(state.has_rows);
     *output.mutable_configuration() = tablet.replica().GetStatus().committed_configuration();
     for (const proto::Member& member : output.configuration().members()) {
-      peer_addresses.insert(host.GetServerAddress(ServerId(member.server_id())));
+      member_ids.emplace(member.server_id());
     }
   }
-  response.mutable_peer_addresses()->Assign(peer_addresses.begin(), peer_addresses.end());
+  for (const ServerId member_id : member_ids) {
+    const std::string address = host.GetServerAddress(member_id);
+    if (address.empty()) continue;
+    response.add_peer_addresses(address);
+    proto::ServerAddress& member = *response.add_members();
+    member.set_server_id(member_id.value());
+    member.set_address(address);
+  }
   return response;
 }
 

@@ -170,6 +170,11 @@ void Tablet::OnLeadershipChanged() {
   context_.tablets.OnLeadershipChanged(id_);
 }
 
+bool Tablet::HasRows() const {
+  const storage::TabletStoreStatistics statistics = store_->GetStatistics();
+  return statistics.stored_bytes + statistics.memtable_bytes > 0;
+}
+
 bool Tablet::UpdateDataBytes() {
   const storage::TabletStoreStatistics statistics = store_->GetStatistics();
   const uint64_t byte_count = statistics.stored_bytes + statistics.memtable_bytes;
@@ -189,7 +194,7 @@ void Tablet::CreateSnapshot(SnapshotCallback on_done) {
 }
 
 std::optional<proto::TabletError> Tablet::CheckAccess(schema::SchemaVersion schema_version) const {
-  if (is_sealed_) {
+  if (is_sealed_ || context_.tablets.IsUnknownToCatalog(id_)) {
     return MakeTabletError(proto::TabletError::TABLET_DROPPED,
                            absl::StrCat("tablet ", id_.value(), " was dropped"));
   }

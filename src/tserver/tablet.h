@@ -76,6 +76,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   const schema::Schema& schema() const { return *table_->schema(); }
   const schema::KeyRange& partition() const { return partition_; }
   bool is_sealed() const { return is_sealed_; }
+  bool HasRows() const;  // Including deleted ones that the history still has.
   storage::TabletStore& store() { return *store_; }
   RetryRecords& retry_records() { return retry_records_; }
   WritePipeline& pipeline() { return pipeline_; }

@@ -56,6 +56,20 @@ void TabletDirectory::VisitTablets(absl::FunctionRef<void(Tablet&)> visitor) con
   for (const auto& [tablet_id, tablet] : tablets_) visitor(*tablet);
 }
 
+void TabletDirectory::AdoptRecoveredCatalog(std::vector<uint64_t> unknown_tablet_id_bounds) {
+  const auto get_end = [](const auto& bounds) { return bounds.empty() ? 0 : bounds.back(); };
+  if (get_end(unknown_tablet_id_bounds) <= get_end(unknown_tablet_id_bounds_)) return;
+  unknown_tablet_id_bounds_ = std::move(unknown_tablet_id_bounds);
+  // The lost masters may have created these replicas without starting their elections.
+  std::vector<TabletId> new_ids;
+  for (const auto& [tablet_id, tablet] : tablets_) {
+    if (!tablet->replica().GetTerm()) new_ids.push_back(tablet_id);
+  }
+  std::ranges::sort(new_ids);
+  for (const TabletId tablet_id : new_ids)
+    FindTablet(tablet_id)->replica().ScheduleFirstElection({});
+}
+
 proto::TabletError TabletDirectory::MakeRoutingError(TabletId tablet_id) const {
   const Tablet* tablet = FindTablet(tablet_id);
   return tablet != nullptr ? tablet->replica().MakeNotLeaderError()

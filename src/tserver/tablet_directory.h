@@ -1,6 +1,7 @@
 // Finds the tablets of a server, and holds requests for them during elections.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -42,6 +43,16 @@ class TabletDirectory {
   // In an unspecified order, which must not affect what `visitor` does.
   void VisitTablets(absl::FunctionRef<void(Tablet&)> visitor) const;
 
+  // Takes CatalogSnapshot.unknown_tablet_id_bounds, unless it has those of a later recovery.
+  void AdoptRecoveredCatalog(std::vector<uint64_t> unknown_tablet_id_bounds);
+
+  // Whether a recovery of the catalog has left the tablet out. No client could find a row that such
+  // a tablet stored. It is not sealed, because a later recovery may include it.
+  bool IsUnknownToCatalog(TabletId tablet_id) const {
+    const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
+    return (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 != 0;
+  }
+
   // NOT_LEADER with a hint, or REPLICA_NOT_FOUND.
   proto::TabletError MakeRoutingError(TabletId tablet_id) const;
 
@@ -71,6 +82,7 @@ class TabletDirectory {
   ServerId server_id_;
   absl::flat_hash_map<TabletId, Tablet*> tablets_;
   std::map<TabletId, std::vector<HeldRequest>> held_requests_;
+  std::vector<uint64_t> unknown_tablet_id_bounds_;
   Timer timeout_timer_;
   Metric& held_counter_;
 };

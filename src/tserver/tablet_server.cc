@@ -52,8 +52,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });
     context_.activity = ActivityService::Create(context_, *rpc_server_, *rpc_client_);
     write_service_.Start();
-    reporter_ =
-        std::make_unique<MasterReporter>(runtime, context_.options, *host_, context_.suspects);
+    reporter_ = std::make_unique<MasterReporter>(runtime, context_.options, *host_,
+                                                 context_.suspects, context_.tablets);
     RegisterReadService(context_, *rpc_server_);
     RegisterScanService(context_, *rpc_server_);
     RegisterDescriptionService(context_, *rpc_server_);

@@ -66,7 +66,8 @@ def _describe_recovery(recovery: dict[str, Any]) -> str:
             f"The most recent copy of the catalog is on {recovery['source']}, from {copy_time}.",
             "The tablet servers show:",
             *(f"  - {finding}" for finding in findings),
-            "Table renames, unfinished DDL and server modes from after that time are lost.",
+            "Table renames, unfinished DDL, and changes of rolling ranges and hash buckets from "
+            "after that time are lost, as are all server modes.",
         ]
     )
 

@@ -100,7 +100,13 @@ class Catalog {
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
-  FeatureLevel feature_level() const { return feature_level_; }  // See CatalogSnapshot.
+  // See CatalogSnapshot for these three.
+  FeatureLevel feature_level() const { return feature_level_; }
+  const std::vector<uint64_t>& unknown_tablet_id_bounds() const {
+    return unknown_tablet_id_bounds_;
+  }
+  Timestamp recovery_timestamp() const { return recovery_timestamp_; }
+  TabletId next_tablet_id() const { return TabletId(next_tablet_id_); }
 
   const Table& GetTable(TableId table_id) const { return tables_.at(table_id); }
   const Table* FindVisibleTable(TableId table_id) const;
@@ -159,6 +165,7 @@ class Catalog {
   std::map<TabletId, ServerId> survivor_ids_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;
   std::vector<uint64_t> retired_master_ids_;
+  Timestamp recovery_timestamp_ = 0;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
 

@@ -41,7 +41,7 @@ void RenameTable(const Catalog& catalog, const std::string& new_name, proto::Tab
            (other.name() == new_name || ContainsName(other.aliases(), new_name) ||
             ContainsName(other.reassigned_names(), new_name));
   });
-  target.set_name_timestamp(is_reused ? schema::kPendingTimestamp : 0);
+  target.set_name_timestamp(is_reused ? schema::kPendingTimestamp : catalog.recovery_timestamp());
   RemoveName(*target.mutable_aliases(), new_name);
   RemoveName(*target.mutable_reassigned_names(), new_name);
   target.add_aliases(target.name());
@@ -56,7 +56,7 @@ void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
     former.set_end_timestamp(std::min<Timestamp>(former.end_timestamp(), timestamp));
     if (former_names.size() - expired_count > kMaxFormerColumnNameCount ||
         (timestamp - former.end_timestamp()) / 1'000'000 > info.history_retention_ms()) {
-      info.set_min_scan_timestamp(former.end_timestamp());
+      info.set_min_scan_timestamp(std::max(info.min_scan_timestamp(), former.end_timestamp()));
       ++expired_count;
     }
   }

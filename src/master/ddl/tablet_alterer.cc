@@ -1,5 +1,6 @@
 #include "master/ddl/tablet_alterer.h"
 
+#include <algorithm>
 #include <map>
 
 #include "master/ddl/table_limits.h"
@@ -23,7 +24,7 @@ bool TabletAlterer::RunStep(const Table& table) {
     ready_ids_.pop_back();
     if (const ServerId leader_id = context_.view.FindLiveLeader(tablet_id)) {
       ids_by_leader[leader_id].insert(tablet_id);
-    } else if (!HasOnlyLostMembers(tablet_id)) {
+    } else if (!IsTabletLost(tablet_id)) {
       deferred_ids_.push_back(tablet_id);
     }
   }
@@ -32,10 +33,34 @@ bool TabletAlterer::RunStep(const Table& table) {
   return ready_ids_.empty() && deferred_ids_.empty() && sent_tablet_count_ == 0;
 }
 
-bool TabletAlterer::HasOnlyLostMembers(TabletId tablet_id) const {
-  const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
-  return context_.catalog.CountLostMembers(configuration) == configuration.members.size() &&
-         !context_.view.newer_configurations().contains(tablet_id);
+bool TabletAlterer::IsTabletLost(TabletId tablet_id) const {
+  const Catalog& catalog = context_.catalog;
+  const ServerId survivor_id = catalog.FindSurvivor(tablet_id);
+  if (context_.view.newer_configurations().contains(tablet_id) ||
+      (survivor_id && !catalog.lost_server_ids().contains(survivor_id))) {
+    return false;
+  }
+  const Configuration& configuration = catalog.tablets().Find(tablet_id)->configuration;
+  size_t remaining_count = 0;
+  for (const Member& member : configuration.members) {
+    if (catalog.lost_server_ids().contains(member.id.server_id)) continue;
+    // A silent member may have a newer configuration.
+    const ServerView* server = context_.view.FindServer(member.id.server_id);
+    if (server == nullptr || !server->IsLive()) return false;
+    if (member.role != Role::kLearner &&
+        (server->inventory.contains(tablet_id) || !AreAllReplicasReported(tablet_id))) {
+      ++remaining_count;
+    }
+  }
+  return remaining_count < GetMajority(ListFinalServers(configuration).size());
+}
+
+bool TabletAlterer::AreAllReplicasReported(TabletId tablet_id) const {
+  const std::vector<uint64_t>& bounds = context_.catalog.unknown_tablet_id_bounds();
+  return !bounds.empty() && tablet_id.value() < bounds.back() &&
+         std::ranges::all_of(context_.view.servers(), [](const auto& entry) {
+           return entry.second.IsLive() || entry.second.state == ServerState::kLost;
+         });
 }
 
 void TabletAlterer::SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids) {

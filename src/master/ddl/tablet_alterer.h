@@ -20,8 +20,12 @@ class TabletAlterer final : public StageTask {
   bool RunStep(const Table& table) override;
 
  private:
-  // An operator has given up such a tablet, so it needs no change and its table can be dropped.
-  bool HasOnlyLostMembers(TabletId tablet_id) const;
+  // Such a tablet can never elect a leader, so it needs no change and its table can be dropped. A
+  // later forced recovery repeats the change.
+  bool IsTabletLost(TabletId tablet_id) const;
+  // Whether a recovery of the catalog may have kept the tablet although it was dropped, and no
+  // silent server can have its replicas.
+  bool AreAllReplicasReported(TabletId tablet_id) const;
   void SendChange(ServerId leader_id, absl::btree_set<TabletId> tablet_ids);
 
   MasterContext& context_;

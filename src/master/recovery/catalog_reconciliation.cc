@@ -4,26 +4,36 @@
 #include <set>
 
 #include "absl/strings/str_format.h"
+#include "absl/time/time.h"
 #include "base/check.h"
+#include "master/recovery/range_selection.h"
 #include "schema/partition_schema.h"
 
 namespace nyala::master {
 namespace {
 
-// Above the number of IDs and table versions that the lost catalog may have used without a trace.
-constexpr uint64_t kIdGap = uint64_t{1} << 24;
-
+using Operation = proto::TableOperation;
 using TableState = TabletInventory::TableState;
-using RangeBounds = std::pair<std::string, std::string>;  // An empty upper bound is unbounded.
-using RangeMap = std::map<RangeBounds, std::vector<TabletId>>;  // One tablet per bucket.
+using EvidenceMap = std::map<TabletId, TabletEvidence>;
 
-bool OverlapsAnyRange(const RangeMap& ranges, const RangeBounds& bounds) {
-  const auto reaches = [](const RangeBounds& left, const RangeBounds& right) {
-    return left.second.empty() || left.second > right.first;
-  };
-  const auto next = ranges.lower_bound(bounds);
-  return (next != ranges.end() && reaches(bounds, next->first)) ||
-         (next != ranges.begin() && reaches(std::prev(next)->first, bounds));
+// The placements of an unfinished operation may never have committed, and a later leader may have
+// assigned the same IDs to other tablets. Returns the first ID that may be affected.
+uint64_t FindFirstUncertainTabletId(const proto::CatalogSnapshot& copy) {
+  uint64_t first_id = copy.next_tablet_id();
+  for (const proto::CatalogSnapshot::Table& table : copy.tables()) {
+    const Operation& operation = table.operation();
+    if (table.has_operation() &&
+        (operation.stage() == Operation::CREATING || operation.is_drop())) {
+      first_id = std::min(first_id, operation.first_new_tablet_id());
+    }
+  }
+  return first_id;
+}
+
+// A leader places tablets only after the creation has committed.
+bool IsCreationCommitted(const Table& table) {
+  return table.operation &&
+         std::ranges::any_of(table.operation->tablet_ids(), [](uint64_t id) { return id != 0; });
 }
 
 class Reconciler {
@@ -34,6 +44,7 @@ class Reconciler {
   absl::StatusOr<ReconciledCatalog> Reconcile() {
     proto::CatalogSnapshot& snapshot = result_.snapshot;
     NYALA_CHECK(snapshot.ParseFromString(copy_.EncodeSnapshot()));
+    first_uncertain_tablet_id_ = FindFirstUncertainTabletId(snapshot);
     snapshot.clear_tables();
     std::set<TableId> table_ids;
     for (const auto& [table_id, table] : copy_.tables()) table_ids.insert(table_id);
@@ -46,97 +57,136 @@ class Reconciler {
                    inventory_.tables.contains(id) ? inventory_.tables.at(id) : unreported_table));
       snapshot.set_next_table_id(std::max(snapshot.next_table_id(), id.value()));
     }
-    snapshot.set_next_table_id(snapshot.next_table_id() + kIdGap);
+    snapshot.set_next_table_id(ComputeUnusedNumber(snapshot.next_table_id()));
     snapshot.set_tablets(EncodeTablets(TabletMap<Tablet>::Snapshot(tablets_)));
+    snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
+    snapshot.set_recovery_timestamp(timestamp_);
     ReserveTabletIds();
+    UpdateServers();
     return std::move(result_);
   }
 
  private:
-  bool IsDropped(TabletId tablet_id, const TableState& state) const {
-    if (const auto reported = state.tablets.find(tablet_id); reported != state.tablets.end()) {
-      return reported->second.is_sealed();
-    }
-    const auto& members = copy_.tablets().Find(tablet_id)->configuration.members;
-    const size_t answer_count = std::ranges::count_if(members, [&](const Member& member) {
-      return inventory_.server_ids.contains(member.id.server_id);
-    });
-    return answer_count >= GetMajority(members.size());
+  uint64_t ComputeUnusedNumber(uint64_t max_known_number) const {
+    return std::max(max_known_number + 1, ComputeFirstUnusedNumber(timestamp_));
   }
 
-  RangeMap ListSurvivingRanges(const Table& table, const TableState& state) const {
-    RangeMap ranges;
-    auto first = table.tablet_ids.begin();
-    for (const proto::KeyRange& range : table.info.ranges()) {
-      const auto last = first + range.bucket_count();
-      if (std::none_of(first, last, [&](TabletId id) { return IsDropped(id, state); })) {
-        ranges[{range.lower(), range.upper()}].assign(first, last);
-      }
-      first = last;
-    }
-    return ranges;
+  bool IsDroppedInCopy(TabletId tablet_id) const {
+    return tablet_id.value() < first_uncertain_tablet_id_ && copy_.IsTabletDropped(tablet_id);
   }
 
-  // Adds each range whose tablets all exist, and are unknown to `table`.
-  static void AddNewRanges(const Table& table, const TableState& state, RangeMap& ranges) {
-    const std::set<TabletId> known_ids(table.tablet_ids.begin(), table.tablet_ids.end());
-    RangeMap candidates;
-    // A tablet with a higher ID has replaced one whose creation was abandoned.
-    for (const auto& [tablet_id, tablet] : state.tablets) {
-      const uint32_t bucket = schema::PartitionSchema::GetBucket(tablet.partition_start());
-      if (known_ids.contains(tablet_id) || bucket >= tablet.bucket_count()) continue;
-      const schema::KeyRange range =
-          schema::PartitionSchema::GetRange(tablet.partition_start(), tablet.partition_end());
-      std::vector<TabletId>& tablet_ids = candidates[{range.lower, range.upper}];
-      if (tablet_ids.size() != tablet.bucket_count()) tablet_ids.assign(tablet.bucket_count(), {});
-      tablet_ids[bucket] = tablet.is_sealed() ? TabletId() : tablet_id;
-    }
-    for (auto& [bounds, tablet_ids] : candidates) {
-      if (std::ranges::count(tablet_ids, TabletId()) == 0 && !OverlapsAnyRange(ranges, bounds)) {
-        ranges[bounds] = std::move(tablet_ids);
+  void AddFinding(const proto::TableInfo& info, std::string_view text) {
+    result_.findings.push_back(absl::StrFormat("table '%s' %s", info.name(), text));
+  }
+
+  EvidenceMap CollectEvidence(const Table& table, const TableState& state) const {
+    EvidenceMap tablets;
+    for (int index = 0; index < table.info.ranges_size(); ++index) {
+      const proto::KeyRange& range = table.info.ranges(index);
+      uint32_t bucket = 0;
+      for (const TabletId id : table.GetRangeTablets(index)) {
+        tablets[id] = {.id = id,
+                       .bounds = {range.lower(), range.upper()},
+                       .bucket = bucket++,
+                       .bucket_count = range.bucket_count(),
+                       .configuration = copy_.tablets().Find(id)->configuration,
+                       .is_listed = true};
       }
     }
+    for (const auto& [id, reported] : state.tablets) {
+      const proto::DescribeTabletsResponse::Tablet& description = reported.description;
+      const uint32_t bucket = schema::PartitionSchema::GetBucket(description.partition_start());
+      if (IsDroppedInCopy(id) || bucket >= description.bucket_count()) continue;
+      const schema::KeyRange range = schema::PartitionSchema::GetRange(
+          description.partition_start(), description.partition_end());
+      TabletEvidence& tablet =
+          tablets.insert({id, {id, {range.lower, range.upper}, bucket, description.bucket_count()}})
+              .first->second;
+      tablet.is_sealed = description.is_sealed();
+      tablet.has_rows = description.has_rows();
+      if (description.configuration().index() >= tablet.configuration.index) {
+        tablet.configuration =
+            replication::FromProto(description.configuration()).value_or(tablet.configuration);
+      }
+    }
+    for (auto& [id, tablet] : tablets) {
+      const auto reported = state.tablets.find(id);
+      CountReplicas(reported == state.tablets.end() ? ServerIds() : reported->second.server_ids,
+                    tablet);
+    }
+    return tablets;
   }
 
-  absl::Status AddTable(TableId table_id, const Table& table, TableState state) {
-    std::erase_if(state.tablets,
-                  [&](const auto& entry) { return copy_.IsTabletDropped(entry.first); });
+  // A server that was down during a drop still has its replica, unsealed.
+  void CountReplicas(const ServerIds& reporter_ids, TabletEvidence& tablet) const {
+    size_t voter_count = 0;
+    size_t present_count = 0;
+    size_t missing_count = 0;
+    for (const Member& member : tablet.configuration.members) {
+      if (member.role == Role::kLearner) continue;
+      ++voter_count;
+      if (std::ranges::count(reporter_ids, member.id.server_id) != 0) {
+        ++present_count;
+      } else if (inventory_.server_ids.contains(member.id.server_id)) {
+        ++missing_count;
+      }
+    }
+    tablet.has_majority = present_count >= GetMajority(voter_count);
+    tablet.has_missing_replica = missing_count > 0;
+    tablet.is_deleted = missing_count >= GetMajority(voter_count) &&
+                        reporter_ids.size() + inventory_.silent_server_count <
+                            ListFinalServers(tablet.configuration).size();
+  }
+
+  absl::Status AddTable(TableId table_id, const Table& table, const TableState& state) {
     const bool is_new = table.info.version() == 0;
+    const bool is_name_lost = is_new && !IsCreationCommitted(table);
     proto::CatalogSnapshot::Table output;
     proto::TableInfo& info = *output.mutable_info() =
-        is_new && table.operation ? table.operation->target() : table.info;
+        is_new && !is_name_lost ? table.operation->target() : table.info;
     info.set_table_id(table_id.value());
-    if (info.name().empty()) info.set_name(ChooseName(table_id));
+    if (is_name_lost) info.set_name(ChooseName(table_id));
     output.set_bucket_count(table.initial_bucket_count);
     NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(state, output));
 
-    RangeMap ranges = ListSurvivingRanges(table, state);
-    const size_t kept_count = ranges.size();
+    const EvidenceMap evidence = CollectEvidence(table, state);
+    const RangeMap ranges = SelectRanges(evidence);
+    const size_t kept_count = std::ranges::count_if(ranges, [](const auto& range) {
+      return std::ranges::all_of(range.second, &TabletEvidence::is_listed);
+    });
     const size_t dropped_count = table.info.ranges_size() - kept_count;
-    AddNewRanges(table, state, ranges);
-    const auto add_finding = [&](std::string_view text) {
-      result_.findings.push_back(absl::StrFormat("table '%s' %s", info.name(), text));
-    };
+    if (is_new && table.operation && (is_name_lost || ranges.empty())) {
+      AddFinding(table.operation->target(), "was being created, and is not in the new catalog");
+    }
     if (ranges.empty() && (dropped_count > 0 || !table.IsVisible())) {
-      if (table.IsVisible()) add_finding("was dropped");
+      if (table.IsVisible()) AddFinding(info, "was dropped");
       return absl::OkStatus();
     }
     const bool has_new_ranges = dropped_count > 0 || ranges.size() > kept_count;
-    if (table.operation) add_finding("had a DDL operation in progress; check it, and repeat it");
-    if (is_new && !table.operation) add_finding("was created, and its name is lost; rename it");
-    if (!is_new && has_new_schema) add_finding("has altered columns");
+    if (is_name_lost) {
+      AddFinding(info, "was created, and its name and any rolling ranges are lost; set them again");
+    } else if (table.operation) {
+      AddFinding(info, "had a DDL operation in progress; check it, and repeat it");
+    }
+    if (!is_new && has_new_schema) AddFinding(info, "has altered columns");
     if (!is_new && has_new_ranges) {
-      add_finding(absl::StrFormat("has %d added and %d dropped ranges", ranges.size() - kept_count,
-                                  dropped_count));
+      AddFinding(info, absl::StrFormat("has %d added and %d dropped ranges",
+                                       ranges.size() - kept_count, dropped_count));
     }
 
     // Version 1 has its creation time only in the timestamp that is replaced here.
     if (info.version() == 1) info.set_min_scan_timestamp(info.timestamp());
-    info.set_version(info.version() + kIdGap);
+    info.set_version(ComputeUnusedNumber(info.version()));
     info.set_timestamp(timestamp_);
-    // The times of these changes are unknown, so an earlier snapshot could give other rows now.
-    if (has_new_schema || has_new_ranges) info.set_min_scan_timestamp(timestamp_);
-    AddRanges(ranges, state, output);
+    AddRanges(ranges, output);
+    if (has_new_schema || has_new_ranges) {
+      // The times of these changes are unknown, so an earlier snapshot could give other rows now.
+      info.set_min_scan_timestamp(timestamp_);
+    } else {
+      RecordGapsAsDropped(info);
+    }
+    SuspendExpiry(info);
+    NYALA_RETURN_IF_ERROR(CheckDefaultBucketCount(ranges, is_name_lost, info));
     if (has_new_schema || table.operation) SendSchemaAgain(output);
     *result_.snapshot.add_tables() = std::move(output);
     return absl::OkStatus();
@@ -167,33 +217,83 @@ class Reconciler {
     return true;
   }
 
-  void AddRanges(const RangeMap& ranges, const TableState& state,
-                 proto::CatalogSnapshot::Table& output) {
+  void AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
     proto::TableInfo& info = *output.mutable_info();
     info.clear_ranges();
     size_t max_member_count = 0;
-    for (const auto& [bounds, tablet_ids] : ranges) {
+    size_t unavailable_count = 0;
+    for (const auto& [bounds, tablets] : ranges) {
       proto::KeyRange& range = *info.add_ranges();
       range.set_lower(bounds.first);
       range.set_upper(bounds.second);
-      range.set_bucket_count(static_cast<uint32_t>(tablet_ids.size()));
-      for (const TabletId tablet_id : tablet_ids) {
-        output.add_tablet_ids(tablet_id.value());
-        const Tablet* known = copy_.tablets().Find(tablet_id);
-        Tablet& tablet = tablets_.FindOrInsert(tablet_id);
-        tablet = known != nullptr ? *known : Tablet{TableId(info.table_id())};
-        const auto reported = state.tablets.find(tablet_id);
-        if (reported != state.tablets.end() &&
-            reported->second.configuration().index() >= tablet.configuration.index) {
-          tablet.configuration = replication::FromProto(reported->second.configuration())
-                                     .value_or(tablet.configuration);
-        }
+      range.set_bucket_count(static_cast<uint32_t>(tablets.size()));
+      for (const TabletEvidence* tablet : tablets) {
+        output.add_tablet_ids(tablet->id.value());
+        tablets_.FindOrInsert(tablet->id) = {TableId(info.table_id()), tablet->configuration};
         max_member_count =
-            std::max(max_member_count, ListFinalServers(tablet.configuration).size());
+            std::max(max_member_count, ListFinalServers(tablet->configuration).size());
+        if (!tablet->has_majority) ++unavailable_count;
       }
     }
     // A replication factor is odd, and a tablet may be short of a member.
     if (info.replication_factor() == 0) info.set_replication_factor(max_member_count | 1);
+    if (unavailable_count == 0) return;
+    AddFinding(info, absl::StrFormat("has %d tablets without a majority on the servers that "
+                                     "answered; they are kept, but may have been dropped",
+                                     unavailable_count));
+  }
+
+  // A range that was added and dropped after the copy leaves no trace, and may have been in any gap
+  // between the ranges.
+  void RecordGapsAsDropped(proto::TableInfo& info) const {
+    const auto record_gap = [&](const std::string& lower, const std::string& upper) {
+      proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();
+      record.mutable_range()->set_lower(lower);
+      record.mutable_range()->set_upper(upper);
+      record.set_timestamp(timestamp_);
+    };
+    std::string gap_start;
+    for (const proto::KeyRange& range : info.ranges()) {
+      if (gap_start < range.lower()) record_gap(gap_start, range.lower());
+      if (range.upper().empty()) return;
+      gap_start = range.upper();
+    }
+    record_gap(gap_start, "");
+  }
+
+  // The tablets do not store the policy, so it may have been extended or stopped after the copy.
+  void SuspendExpiry(proto::TableInfo& info) {
+    if (!info.has_rolling_ranges()) return;
+    const uint64_t retention_ms = info.rolling_ranges().retention_ms();
+    info.mutable_rolling_ranges()->clear_retention_ms();
+    AddFinding(info,
+               absl::StrFormat(
+                   "has rolling ranges, whose retention in the copy is %s; ranges are added, "
+                   "but none expires until you set its rolling ranges again",
+                   retention_ms == 0 ? "unlimited"
+                                     : absl::FormatDuration(absl::Milliseconds(retention_ms))));
+  }
+
+  // The tablets store only the bucket counts of their own ranges, which may differ from the
+  // default.
+  absl::Status CheckDefaultBucketCount(const RangeMap& ranges, bool is_default_lost,
+                                       proto::TableInfo& info) {
+    const auto newest = std::ranges::max_element(
+        ranges, {}, [](const auto& range) { return range.second.front()->id; });
+    if (newest == ranges.end() || newest->second.front()->is_listed) return absl::OkStatus();
+    const uint32_t bucket_count = newest->second.front()->bucket_count;
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(info.schema()));
+    NYALA_ASSIGN_OR_RETURN(auto partition_schema,
+                           schema::PartitionSchema::Decode(*schema, info.partition_schema()));
+    if (is_default_lost) {
+      NYALA_ASSIGN_OR_RETURN(partition_schema, partition_schema.WithBucketCount(bucket_count));
+      info.set_partition_schema(partition_schema.Encode());
+    } else if (partition_schema.bucket_count() != bucket_count) {
+      AddFinding(info, absl::StrFormat("has %d hash buckets in its newest range, but gives %d to "
+                                       "new ranges; check its hash_buckets",
+                                       bucket_count, partition_schema.bucket_count()));
+    }
+    return absl::OkStatus();
   }
 
   // Some tablets may not have received the schema before the masters were lost.
@@ -220,29 +320,55 @@ class Reconciler {
     tablets_.VisitAll([&](TabletId id, const Tablet& /*tablet*/) { decided_ids.insert(id); });
     uint64_t max_id = snapshot.next_tablet_id();
     size_t orphan_count = 0;
+    size_t nonempty_orphan_count = 0;
     for (const auto& [table_id, state] : inventory_.tables) {
       for (const auto& [id, tablet] : state.tablets) {
         max_id = std::max(max_id, id.value());
-        if (copy_.IsTabletDropped(id)) continue;
-        if (tablet.is_sealed()) decided_ids.insert(id);
-        if (!decided_ids.contains(id)) ++orphan_count;
+        if (IsDroppedInCopy(id)) continue;
+        if (tablet.description.is_sealed()) decided_ids.insert(id);
+        if (decided_ids.contains(id)) continue;
+        ++orphan_count;
+        if (tablet.description.has_rows()) ++nonempty_orphan_count;
       }
     }
-    invert_range(snapshot.next_tablet_id(), max_id + kIdGap);
-    copy_.tablets().VisitAll(
-        [&](TabletId id, const Tablet& /*tablet*/) { invert_range(id.value(), id.value() + 1); });
+    snapshot.set_next_tablet_id(ComputeUnusedNumber(max_id));
+    invert_range(first_uncertain_tablet_id_, snapshot.next_tablet_id());
+    copy_.tablets().VisitAll([&](TabletId id, const Tablet& /*tablet*/) {
+      if (id.value() < first_uncertain_tablet_id_) invert_range(id.value(), id.value() + 1);
+    });
     for (const TabletId id : decided_ids) invert_range(id.value(), id.value() + 1);
     snapshot.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
-    snapshot.set_next_tablet_id(max_id + kIdGap);
     if (orphan_count == 0) return;
     result_.findings.push_back(absl::StrFormat(
-        "%d tablets form no complete range; they belong to no table, and stay on their servers",
-        orphan_count));
+        "%d tablets, %d of them with rows, were dropped or form no complete range; they belong to "
+        "no table, stop serving, and stay on their servers",
+        orphan_count, nonempty_orphan_count));
+  }
+
+  // Ends the modes, and adds the members that joined after the copy, so that they can be named.
+  void UpdateServers() {
+    for (proto::ServerRecord& record : *result_.snapshot.mutable_servers()) {
+      if (record.mode() == proto::SERVER_MODE_NORMAL) continue;
+      result_.findings.push_back(absl::StrFormat(
+          "tablet server %s is %s in the copy, and returns to normal mode", record.address(),
+          record.mode() == proto::SERVER_MODE_DRAINING ? "draining" : "in maintenance"));
+      record.set_mode(proto::SERVER_MODE_NORMAL);
+    }
+    for (const auto& [server_id, address] : inventory_.member_addresses) {
+      if (copy_.servers().contains(server_id) || copy_.lost_server_ids().contains(server_id)) {
+        continue;
+      }
+      proto::ServerRecord& record = *result_.snapshot.add_servers();
+      record.set_server_id(server_id.value());
+      record.set_address(address);
+      record.set_has_moved(true);  // Unknown. Every server then learns its address.
+    }
   }
 
   const Catalog& copy_;
   const TabletInventory& inventory_;
   const Timestamp timestamp_;
+  uint64_t first_uncertain_tablet_id_ = 0;
   TabletMap<Tablet> tablets_;
   ReconciledCatalog result_;
 };
@@ -250,7 +376,12 @@ class Reconciler {
 }  // namespace
 
 absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& response) {
-  server_ids.emplace(response.server_id());
+  const ServerId server_id(response.server_id());
+  if (!server_ids.insert(server_id).second) return absl::OkStatus();  // It has two addresses.
+  feature_level = std::max(feature_level, response.feature_level());
+  for (const proto::ServerAddress& member : response.members()) {
+    member_addresses.try_emplace(ServerId(member.server_id()), member.address());
+  }
   for (const auto& table : response.tables()) {
     NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(table.schema()));
     TableState& state = tables[TableId(table.table_id())];
@@ -265,9 +396,12 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
       return absl::UnavailableError(
           absl::StrCat("the description of tablet ", tablet.tablet_id(), " is incomplete"));
     }
-    auto& merged =
-        table->second.tablets.try_emplace(TabletId(tablet.tablet_id()), tablet).first->second;
+    TabletState& state =
+        table->second.tablets.insert({TabletId(tablet.tablet_id()), {tablet}}).first->second;
+    state.server_ids.push_back(server_id);
+    proto::DescribeTabletsResponse::Tablet& merged = state.description;
     merged.set_is_sealed(merged.is_sealed() || tablet.is_sealed());
+    merged.set_has_rows(merged.has_rows() || tablet.has_rows());
     if (tablet.configuration().index() > merged.configuration().index()) {
       *merged.mutable_configuration() = tablet.configuration();
     }

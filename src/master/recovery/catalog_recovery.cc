@@ -1,5 +1,6 @@
 #include "master/recovery/catalog_recovery.h"
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -87,7 +88,9 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   void AskServers() {
     for (const std::string& address : context_.options.master_addresses) CheckOtherMaster(address);
     for (const ClusterView* view : {&copy_view_, &context_.view}) {
-      for (const auto& [server_id, server] : view->servers()) DescribeTablets(server.address);
+      for (const auto& [server_id, server] : view->servers()) {
+        if (!IsLost(server_id)) DescribeTablets(server.address);
+      }
     }
     for (const std::string& address : context_.unregistered_addresses) DescribeTablets(address);
   }
@@ -115,17 +118,35 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
          .timeout = context_.options.rpc_timeout},
         proto::METHOD_DESCRIBE_TABLETS, proto::DescribeTabletsRequest(), {},
         [this, self = shared_from_this(), address](const auto& reply) {
-          if (reply.ok()) {
+          if (!reply.ok()) {
+            silent_addresses_.insert(address);
+          } else if (!IsLost(ServerId(reply->message.server_id()))) {
             status_.Update(inventory_.AddResponse(reply->message));
             context_.host.GetHybridClock().ObserveTimestamp(reply->message.timestamp());
             for (const std::string& peer : reply->message.peer_addresses()) DescribeTablets(peer);
-          } else {
-            response_.add_findings(absl::StrFormat(
-                "tablet server %s does not answer; DDL that only its replicas know is lost",
-                address));
           }
           FinishCall();
         });
+  }
+
+  // The replicas of such a server are outdated, and it quarantines them when it reaches a master.
+  bool IsLost(ServerId server_id) const { return copy_.lost_server_ids().contains(server_id); }
+
+  // Leaves out an address if each server that had it is lost, or has answered at another one.
+  void CountSilentServers() {
+    std::map<std::string, bool> has_silent_server;
+    const auto add_server = [&](ServerId server_id, const std::string& address) {
+      has_silent_server[address] |=
+          !inventory_.server_ids.contains(server_id) && !IsLost(server_id);
+    };
+    for (const auto& [id, server] : copy_view_.servers()) add_server(id, server.address);
+    for (const auto& [id, address] : inventory_.member_addresses) add_server(id, address);
+    for (const std::string& address : silent_addresses_) {
+      if (!has_silent_server.try_emplace(address, true).first->second) continue;
+      ++inventory_.silent_server_count;
+      response_.add_findings(absl::StrFormat(
+          "tablet server %s does not answer; DDL that only its replicas know is lost", address));
+    }
   }
 
   void FinishCall() {
@@ -139,6 +160,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   absl::Status RebuildCatalog() {
     replication::HybridClock& clock = context_.host.GetHybridClock();
     clock.ObserveTimestamp(response_.copy().last_timestamp());
+    CountSilentServers();
     NYALA_ASSIGN_OR_RETURN(ReconciledCatalog rebuilt,
                            ReconcileCatalog(copy_, inventory_, clock.IssueTimestamp()));
     for (std::string& finding : rebuilt.findings) response_.add_findings(std::move(finding));
@@ -164,7 +186,13 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     context_.runtime.logger.LogWarning(
         "An operator rebuilt the master group from %s. DDL after its index %d may be lost",
         response_.directory_name(), response_.copy().last_index());
-    return host.FoundGroup(response_.copy(), snapshot.SerializeAsString());
+    // The group must also follow those that earlier recoveries have founded from the same copy.
+    proto::QuarantinedReplica origin = response_.copy();
+    const uint64_t unused_number = ComputeFirstUnusedNumber(snapshot.recovery_timestamp());
+    origin.set_last_term(std::max(origin.last_term(), unused_number));
+    origin.set_last_index(std::max(origin.last_index(), unused_number));
+    origin.set_last_timestamp(snapshot.recovery_timestamp());
+    return host.FoundGroup(origin, snapshot.SerializeAsString());
   }
 
   MasterContext& context_;
@@ -175,6 +203,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   ClusterView copy_view_{copy_, context_.options};
   TabletInventory inventory_;
   std::set<std::string> asked_addresses_;
+  std::set<std::string> silent_addresses_;
   size_t open_call_count_ = 1;
   absl::Status status_;
 };

@@ -262,6 +262,8 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
     result.set_refusal("the survivor did not answer; repeat the command");
     if (!survivor_id) continue;
     requests[survivor_id].add_tablet_ids(tablet_id.value());
+    *requests[survivor_id].add_configurations() =
+        ToProto(context_.catalog.tablets().Find(tablet_id)->configuration);
     if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
       *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());
     }

@@ -82,6 +82,8 @@ bool ClusterView::ApplyReport(ServerView& server, std::string_view report) {
   replication::ReplicaReportReader reader(report);
   const std::vector<TabletId>& tablet_ids = reader.tablet_ids();
   const bool is_large = tablet_ids.size() >= kMinLargeReportSize;
+  for (const TabletId id : tablet_ids)
+    max_reported_tablet_id_ = std::max(max_reported_tablet_id_, id);
   const size_t old_inventory_size = server.inventory.size();
   for (size_t index = kPrefetchDistance; const auto* status = reader.ReadStatus(); ++index) {
     if (is_large && !status->is_leader() && status->committed_configuration().index() == 0 &&

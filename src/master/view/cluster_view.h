@@ -169,6 +169,8 @@ class ClusterView final : public CatalogObserver {
   // change.
   const absl::btree_map<uint64_t, DirectoryEntry>& directory() const { return directory_; }
 
+  TabletId max_reported_tablet_id() const { return max_reported_tablet_id_; }
+
   // Rises with each addition to ClusterChanges::server_ids.
   uint64_t server_version() const { return server_version_; }
 
@@ -227,6 +229,7 @@ class ClusterView final : public CatalogObserver {
   absl::btree_map<TabletId, CountedChange> counted_changes_;
   absl::btree_map<TabletId, Configuration> newer_configurations_;
   ClusterChanges changes_;
+  TabletId max_reported_tablet_id_;
   uint64_t server_version_ = 0;
 };
 

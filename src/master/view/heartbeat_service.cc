@@ -22,6 +22,15 @@ absl::Status MakeDivergenceError() {
       "restored from a backup, start this tablet server with an empty --data-dir");
 }
 
+void AddUnknownTabletIds(const Catalog& catalog, const proto::DirectoryVersion& known_version,
+                         proto::HeartbeatResponse& response) {
+  const std::vector<uint64_t>& bounds = catalog.unknown_tablet_id_bounds();
+  if (bounds.empty()) return;
+  response.mutable_directory_version()->set_last_unknown_tablet_id_bound(bounds.back());
+  if (known_version.last_unknown_tablet_id_bound() == bounds.back()) return;
+  response.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
+}
+
 }  // namespace
 
 HeartbeatService::HeartbeatService(MasterContext& context, rpc::RpcServer& rpc_server)
@@ -121,6 +130,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
     response.add_retired_master_ids(id);
   context_.host.SetServerAddress(server_id, request.server().address());
   AddLeavingServers(request.directory_version(), response);
+  AddUnknownTabletIds(context_.catalog, request.directory_version(), response);
   replication::HybridClock& clock = context_.host.GetHybridClock();
   clock.ObserveTimestamp(request.timestamp());
   response.set_timestamp(clock.GetLatestTimestamp());

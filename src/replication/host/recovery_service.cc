@@ -27,6 +27,17 @@ void FinishStep(ReplicaSet& replicas, const std::shared_ptr<RecoveryCall>& recov
       [recovery] { recovery->call->Respond(recovery->response); });
 }
 
+// The replica may have missed a change of membership.
+raft::Configuration GetLatestConfiguration(const HostedReplica& replica,
+                                           const proto::RecoverReplicasRequest& request) {
+  const raft::Configuration& active = replica.group().GetActiveConfiguration();
+  const auto index = std::ranges::find(request.tablet_ids(), replica.GetTabletId().value()) -
+                     request.tablet_ids().begin();
+  if (index >= request.configurations_size()) return active;
+  const auto committed = FromProto(request.configurations(static_cast<int>(index)));
+  return committed.ok() && committed->index > active.index ? *committed : active;
+}
+
 // Returns an empty string if the replica may be recovered.
 std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* replica,
                           const proto::RecoverReplicasRequest& request) {
@@ -39,7 +50,7 @@ std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* repli
       })) {
     return "a server that was declared lost is reachable";
   }
-  const raft::Configuration& configuration = replica->group().GetActiveConfiguration();
+  const raft::Configuration configuration = GetLatestConfiguration(*replica, request);
   // An interrupted import. Its configuration may be long outdated.
   if (replica->group().self().added_index > replica->group().log().last_index()) return "";
   const bool has_majority = configuration.HasQuorum([&](size_t position) {

@@ -38,7 +38,8 @@ void ObserveMasterClock(const proto::HeartbeatResponse& response, const Clock& c
 }  // namespace
 
 MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                               replication::Host& host, SuspectList& suspects)
+                               replication::Host& host, SuspectList& suspects,
+                               TabletDirectory& tablets)
     : runtime_(runtime),
       options_(options),
       host_(host),
@@ -47,6 +48,7 @@ MasterReporter::MasterReporter(const Runtime& runtime, const TabletServerOptions
       relaying_client_(runtime, *rpc_client_,
                        [this](const auto& /*target*/) { return SelectRelay(); }),
       suspects_(suspects),
+      tablets_(tablets),
       heartbeat_timer_(runtime.executor),
       report_timer_(runtime.executor) {
   UpdateLinks();
@@ -235,6 +237,8 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
   for (const uint64_t master_id : response.retired_master_ids()) {
     if (banned_master_ids_.insert(master_id).second) host_.BanServer(ServerId(master_id));
   }
+  tablets_.AdoptRecoveredCatalog(
+      {response.unknown_tablet_id_bounds().begin(), response.unknown_tablet_id_bounds().end()});
   link.state = Link::State::kConfirmed;
   has_been_confirmed_ = true;
   link.reports.OnResponse(response);

@@ -16,6 +16,7 @@
 #include "tserver/report/quarantine_cleaner.h"
 #include "tserver/report/replica_report_queue.h"
 #include "tserver/suspect_list.h"
+#include "tserver/tablet_directory.h"
 #include "tserver/tablet_server_options.h"
 
 namespace nyala::tserver {
@@ -25,7 +26,7 @@ class MasterReporter {
  public:
   // The arguments outlive the reporter.
   MasterReporter(const Runtime& runtime, const TabletServerOptions& options,
-                 replication::Host& host, SuspectList& suspects);
+                 replication::Host& host, SuspectList& suspects, TabletDirectory& tablets);
 
   void Start();
 
@@ -74,6 +75,7 @@ class MasterReporter {
   std::unique_ptr<rpc::RpcClient> rpc_client_;
   rpc::RelayingClient relaying_client_;
   SuspectList& suspects_;
+  TabletDirectory& tablets_;
   std::vector<LinkRef> links_;  // The configured addresses come first.
   QuarantineCleaner quarantine_cleaner_{runtime_, host_, *rpc_client_};
   absl::btree_set<uint64_t> banned_master_ids_;

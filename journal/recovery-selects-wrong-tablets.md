@@ -1,0 +1,32 @@
+# A recovery of the masters selected the wrong tablets, and the others kept serving
+
+Found by models that tested the catalog and durability and wrote none of the code, with
+`recovery_revives_dropped_range` and `recovery_orphans_serving_tablets`.
+
+**Symptom.** One server that had been down during a drop revived the range or table, which then hung for good and
+displaced the range that had replaced it. After an unfinished replacement, the empty new tablets were selected, and
+the old ones acknowledged writes that no new client could read.
+
+**Cause.** Any one replica counted as a tablet, the higher ID always won, and nothing told a server that its tablet
+was left out.
+
+**Fix.** `SelectRanges` weighs the evidence.
+
+- A tablet is deleted if a majority of its voters answered without it, and the silent servers are too few to hold
+  it. The second condition is new: a tablet that had moved to a silent server used to count as dropped.
+- In doubt the tablet stays, and the command says so. Once all servers are live or declared lost, a drop no longer
+  waits for the seal of such a tablet.
+- A tablet with rows was visible, so it precedes an empty one. IDs separate the generations of a range.
+- Heartbeat responses carry the IDs that the catalog does not know, and those tablets answer `TABLET_DROPPED`.
+  They also start the first elections that the lost masters owed.
+
+**Rejected.** Sealing what is left out is durable, but a seal is the proof for deletion: the repetition of a recovery
+that had missed a server would have deleted the rows that it was meant to find.
+
+**Tests.** `ThreeServerRecoveryTest.*`, `MasterRecoveryTest.StaleReplicaDoesNotDisplaceTheRangeThatReplacedIt`,
+`IncompleteRangeStopsServingUntilALaterRecoveryFindsAllOfIt`, `TabletThatMovedToASilentServerIsKept`,
+`DroppedTableThatWasKeptInDoubtCanBeDropped`, `CatalogReconciliationTest.GenerationsOfARangeAreNotMixed`.
+
+**Cost.** Each access to a tablet searches the unknown IDs, which are empty without a recovery. The stale replicas of a
+dropped tablet keep their space. A server learns the IDs from a master and does not store them, so one that has
+reached no master since the recovery, or since its start, still serves such a tablet.

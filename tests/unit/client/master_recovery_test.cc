@@ -1,0 +1,356 @@
+// What clients see after the masters were rebuilt from an old copy of the catalog.
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using simulation::CrashKind;
+using simulation::DiskImage;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+using Findings = std::vector<std::string>;
+
+class MasterRecoveryTest : public SimulatedClusterFixture {
+ protected:
+  explicit MasterRecoveryTest(int tserver_count = 4) : SimulatedClusterFixture(tserver_count) {}
+
+  DiskImage BackUpMaster() {
+    world().RunFor(2s);
+    return GetNode(master_addresses()[0]).disk().SaveImage();
+  }
+
+  void StartMastersOnBackup(const DiskImage& backup) {
+    for (const std::string& address : master_addresses()) {
+      if (GetNode(address).is_running()) GetNode(address).Crash(CrashKind::kKill);
+      GetNode(address).disk().Wipe();
+    }
+    GetNode(master_addresses()[0]).disk().RestoreImage(backup);
+    for (const std::string& address : master_addresses()) GetNode(address).Start();
+  }
+
+  // Leaves a group of one master.
+  Findings RecoverMasters() {
+    world().RunFor(4s);
+    const auto result = client().Run<absl::StatusOr<MasterRecoveryResult>>(
+        [&](auto on_done) { client().core().RecoverMasters(false, 2min, on_done); });
+    world().RunFor(4s);
+    return result.value().findings;
+  }
+
+  Findings RecoverFromBackup(const DiskImage& backup) {
+    StartMastersOnBackup(backup);
+    return RecoverMasters();
+  }
+
+  absl::StatusOr<Pairs> ScanByName(const std::string& name, ScanOptions options = {}) {
+    TestClient& reader = AddClient();
+    NYALA_RETURN_IF_ERROR(reader.OpenTable(name));
+    return reader.ScanSorted(std::move(options));
+  }
+
+  // Returns the client that has created it, and the timestamp of the write.
+  std::pair<TestClient*, Timestamp> CreateNamedTable(const std::string& name, const Pairs& pairs) {
+    TestClient& owner = AddClient();
+    TableDefinition definition = DefineHashTable(2);
+    definition.name = name;
+    EXPECT_THAT(owner.CreateTable(definition), IsOk());
+    return {&owner, owner.Write(Operation::kInsert, pairs).timestamp};
+  }
+
+  absl::StatusOr<std::vector<TabletRecoveryResult>> DeclareLost(const Findings& addresses) {
+    return client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>(
+        [&](auto on_done) { client().core().RecoverTablets(addresses, false, 60s, on_done); });
+  }
+
+  absl::Status SetServerMode(const std::string& address, ServerMode mode) {
+    return client()
+        .Run<absl::StatusOr<ServerModeProgress>>(
+            [&](auto on_done) { client().core().SetServerMode(address, mode, 10s, on_done); })
+        .status();
+  }
+};
+
+// Every server has a replica of every tablet.
+class ThreeServerRecoveryTest : public MasterRecoveryTest {
+ protected:
+  ThreeServerRecoveryTest() : MasterRecoveryTest(3) {}
+};
+
+TEST_F(MasterRecoveryTest, RetentionOfTheCopyDropsNothingUntilItIsSetAgain) {
+  TableDefinition definition = DefineHashTable(2);
+  definition.columns[0].type.kind = TypeKind::kTimestamp;
+  definition.range_columns = {"id"};
+  definition.rolling_ranges = {10s, 30s, /*ahead_count=*/2};
+  CreateTable(definition);
+  const auto get_time = [&] {
+    return (simulation::SimulatedClock::kInitialWallTime + world().now()) / 1us;
+  };
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = RollingRanges{10s, 1h, 2}}), IsOk());
+  const Pairs old_rows = {{get_time(), 1}};
+  ASSERT_THAT(client().Write(Operation::kInsert, old_rows), IsOk());
+  world().RunFor(1min);
+
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("retention in the copy is 30s")));
+  world().RunFor(1min);
+  EXPECT_EQ(ScanByName("events").value(), old_rows);
+  const Pairs new_rows = {{get_time(), 2}};
+  EXPECT_THAT(client().Write(Operation::kInsert, new_rows), IsOk());
+  ASSERT_THAT(client().AlterTable({.rolling_ranges = definition.rolling_ranges}), IsOk());
+  world().RunFor(3s);
+  EXPECT_EQ(ScanByName("events").value(), new_rows);
+}
+
+TEST_F(MasterRecoveryTest, ServerModesOfTheCopyEnd) {
+  ASSERT_THAT(SetServerMode("tserver0:7051", ServerMode::kDraining), IsOk());
+  ASSERT_THAT(SetServerMode("tserver1:7051", ServerMode::kMaintenance), IsOk());
+  EXPECT_THAT(RecoverFromBackup(BackUpMaster()), Contains(HasSubstr("to normal mode")).Times(2));
+  const auto status = client().Run<absl::StatusOr<ClusterStatus>>(
+      [&](auto on_done) { client().core().GetClusterStatus(10s, on_done); });
+  EXPECT_THAT(status.value().tservers,
+              testing::Each(testing::Field(&TabletServerStatus::mode, ServerMode::kNormal)));
+}
+
+TEST_F(MasterRecoveryTest, AlteredBucketCountIsReported) {
+  CreateTable(DefineRangeTable());
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.hash_bucket_count = 3}), IsOk());
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("has 3 hash buckets in its newest")));
+}
+
+TEST_F(ThreeServerRecoveryTest, StaleReplicasReviveNoRangeAndNoTable) {
+  CreateTable(DefineRangeTable(), MakePairs(0, 200));
+  CreateNamedTable("listed", MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  CreateNamedTable("unlisted", MakePairs(0, 10));
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  world().RunFor(1s);
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  ASSERT_THAT(client().DropTable("listed"), IsOk());
+  ASSERT_THAT(client().DropTable("unlisted"), IsOk());
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(100, 300)}}), IsOk());
+  world().RunFor(3s);
+  CrashMasters();
+  GetNode("tserver0").Start();
+
+  const Findings findings = RecoverFromBackup(backup);
+  EXPECT_THAT(findings, Contains(HasSubstr("'listed' was dropped")));
+  EXPECT_THAT(findings, Not(Contains(HasSubstr("was created"))));
+  EXPECT_THAT(findings, Contains(HasSubstr("0 added and 1 dropped ranges")));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 100));
+  EXPECT_THAT(client().CheckCluster().problems, testing::IsEmpty());
+}
+
+TEST_F(MasterRecoveryTest, StaleReplicaDoesNotDisplaceTheRangeThatReplacedIt) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_columns.clear();
+  definition.hash_bucket_count = 0;
+  CreateTable(definition, MakePairs(0, 100));
+  const DiskImage backup = BackUpMaster();
+  simulation::SimulatedNode& stale_node = GetNode(LocateId(0).voter_addresses.at(0));
+  stale_node.Crash(CrashKind::kKill);
+  world().RunFor(3s);
+  const Range range = MakeRange(0, 100);
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {range}, .add_ranges = {range}}), IsOk());
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(5, 10, 1)), IsOk());
+  world().RunFor(3s);
+  CrashMasters();
+  stale_node.Start();
+  RecoverFromBackup(backup);
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(5, 10, 1));
+}
+
+TEST_F(ThreeServerRecoveryTest, UnfinishedReplacementLeavesTheRangeWithItsRows) {
+  CreateTable(DefineRangeTable());
+  const DiskImage backup = BackUpMaster();
+  const Range range = MakeRange(200, 300);
+  ASSERT_THAT(client().AlterTable({.add_ranges = {range}}), IsOk());
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(200, 250)), IsOk());
+  GetNode("tserver0").Pause();
+  ASSERT_THAT(client().Run<absl::Status>([&](auto on_done) {
+    client().core().AlterTable(client().table(), {.drop_ranges = {range}, .add_ranges = {range}},
+                               500ms, on_done);
+  }),
+              Not(IsOk()));
+  CrashMasters();
+  GetNode("tserver0").Resume();
+
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("2 tablets, 0 of them with rows")));
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(250, 300)), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(200, 300));
+}
+
+TEST_F(ThreeServerRecoveryTest, TabletsOfAnUnfinishedAdditionServeAtOnce) {
+  CreateTable(DefineRangeTable());
+  const DiskImage backup = BackUpMaster();
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  ASSERT_THAT(client().Run<absl::Status>([&](auto on_done) {
+    GetNode("tserver1").SetDiskHanging(true);
+    client().core().AlterTable(client().table(), {.add_ranges = {MakeRange(200, 300)}}, 300ms,
+                               on_done);
+  }),
+              Not(IsOk()));
+  CrashMasters();
+  GetNode("tserver1").SetDiskHanging(false);
+  GetNode("tserver0").Start();
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("1 added and 0 dropped ranges")));
+  EXPECT_THAT(OpenOtherClient().Write(Operation::kInsert, MakePairs(200, 300), 5s), IsOk());
+}
+
+TEST_F(MasterRecoveryTest, IncompleteRangeStopsServingUntilALaterRecoveryFindsAllOfIt) {
+  TableDefinition definition = DefineRangeTable();
+  definition.hash_bucket_count = 4;
+  definition.replication_factor = 1;
+  CreateTable(definition);
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(200, 300)), IsOk());
+  const std::string silent_address = LocateId(200).leader_address;
+  int64_t id = 200;
+  while (LocateId(id).leader_address == silent_address) ++id;
+  GetNode(silent_address).Crash(CrashKind::kKill);
+
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("form no complete range")));
+  const WriteResult result = writer.Write(Operation::kUpdate, {{id, 1}}, 10s);
+  EXPECT_FALSE(result.status.ok() && result.row_errors.empty());
+  GetNode(silent_address).Start();
+  world().RunFor(1min);
+  RecoverFromBackup(backup);
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(200, 300));
+  EXPECT_THAT(writer.Write(Operation::kUpdate, {{id, 1}}, 10s), IsOk());
+}
+
+TEST_F(MasterRecoveryTest, TabletThatMovedToASilentServerIsKept) {
+  TableDefinition definition = DefineHashTable(0);
+  definition.hash_columns.clear();
+  definition.replication_factor = 1;
+  CreateTable(definition, MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  const std::string old_address = LocateId(0).leader_address;
+  ASSERT_THAT(SetServerMode(old_address, ServerMode::kDraining), IsOk());
+  world().RunFor(20s);
+  const std::string new_address = LocateId(0).leader_address;
+  ASSERT_NE(new_address, old_address);
+  GetNode(new_address).Crash(CrashKind::kKill);
+
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("they are kept")));
+  GetNode(new_address).Start();
+  world().RunFor(5s);
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+}
+
+TEST_F(MasterRecoveryTest, DroppedTableThatWasKeptInDoubtCanBeDropped) {
+  CreateTable(DefineHashTable(2), MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().DropTable(), IsOk());
+  world().RunFor(3s);
+  const Findings silent_names = {"tserver0", "tserver1", "tserver2"};
+  for (const std::string& name : silent_names) GetNode(name).Crash(CrashKind::kKill);
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("they are kept")));
+  for (const std::string& name : silent_names) GetNode(name).Start();
+  EXPECT_THAT(client().DropTable(), IsOk());
+}
+
+TEST_F(MasterRecoveryTest, SecondRecoveryFromTheSameCopyReusesNoIdOrVersion) {
+  CreateTable(DefineRangeTable(), MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  RecoverFromBackup(backup);
+  for (const Duration retention : {25h, 26h, 27h}) {
+    ASSERT_THAT(client().AlterTable({.history_retention = retention}), IsOk());
+  }
+  TestClient& dropped = *CreateNamedTable("temporary", {{1, 1}}).first;
+  const uint64_t dropped_tablet_id = dropped.ListTablets().back().tablet_id;
+  ASSERT_THAT(client().DropTable("temporary"), IsOk());
+  world().RunFor(3s);
+  RecoverFromBackup(backup);
+
+  TestClient& other = OpenOtherClient();
+  EXPECT_GT(other.table().GetDescription()->version, client().table().GetDescription()->version);
+  TestClient& created = *CreateNamedTable("accounts", {}).first;
+  EXPECT_GT(created.table().GetDescription()->id, dropped.table().GetDescription()->id);
+  EXPECT_GT(created.ListTablets().front().tablet_id, dropped_tablet_id);
+}
+
+TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails) {
+  CreateTable(DefineRangeTable());
+  const Timestamp hash_timestamp = CreateNamedTable("hashed", MakePairs(0, 10)).second;
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  const Timestamp timestamp = client().Write(Operation::kInsert, MakePairs(190, 210)).timestamp;
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
+  world().RunFor(3s);
+  RecoverFromBackup(backup);
+
+  const auto is_refused = HasError(absl::StatusCode::kFailedPrecondition, "was dropped");
+  EXPECT_THAT(ScanByName("events", {.timestamp = timestamp}), is_refused);
+  EXPECT_THAT(ScanByName("events", {.change_start_timestamp = timestamp}), is_refused);
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
+  EXPECT_EQ(ScanByName("hashed", {.timestamp = hash_timestamp}).value(), MakePairs(0, 10));
+}
+
+TEST_F(MasterRecoveryTest, NameThatPassedToAnotherTableAfterTheCopyIsRefused) {
+  TestClient& staging = *CreateNamedTable("staging", {{1, 1}}).first;
+  TestClient& left = *CreateNamedTable("left", {{2, 2}}).first;
+  TestClient& right = *CreateNamedTable("right", {{3, 3}}).first;
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(left.AlterTable({.new_name = "temporary"}), IsOk());
+  ASSERT_THAT(right.AlterTable({.new_name = "left"}), IsOk());
+  ASSERT_THAT(left.AlterTable({.new_name = "right"}), IsOk());
+  const Timestamp timestamp = CreateNamedTable("current", {{4, 4}}).second;
+  ASSERT_THAT(client().DropTable("current"), IsOk());
+  world().RunFor(3s);
+  RecoverFromBackup(backup);
+
+  const Timestamp later_timestamp = staging.Write(Operation::kUpsert, {{1, 5}}).timestamp;
+  ASSERT_THAT(staging.AlterTable({.new_name = "current"}), IsOk());
+  for (const char* name : {"current", "left", "right"}) {
+    EXPECT_THAT(ScanByName(name, {.timestamp = timestamp}), Not(IsOk())) << name;
+  }
+  EXPECT_EQ(ScanByName("current", {.timestamp = later_timestamp}).value(), (Pairs{{1, 5}}));
+}
+
+TEST_F(MasterRecoveryTest, CreationThatADeposedLeaderNeverCommittedNamesNoTable) {
+  const auto status = client().Run<absl::StatusOr<ClusterStatus>>(
+      [&](auto on_done) { client().core().GetClusterStatus(10s, on_done); });
+  simulation::SimulatedNode& leader = GetNode(status.value().leader_master);
+  world().network().Partition({leader.name(), client().name()});
+  TableDefinition abandoned = DefineHashTable(2);
+  abandoned.columns[1] = MakeColumn("time", TypeKind::kTimestamp);
+  ASSERT_THAT(client().Run<absl::StatusOr<TableHandleRef>>(
+                  [&](auto on_done) { client().core().CreateTable(abandoned, 50ms, on_done); }),
+              Not(IsOk()));
+  leader.Crash(CrashKind::kKill);
+  const DiskImage deposed_disk = leader.disk().SaveImage();
+  world().network().Heal();
+  CreateNamedTable("rows", MakePairs(0, 10, 1));
+
+  EXPECT_THAT(RecoverFromBackup(deposed_disk), Contains(HasSubstr("'events' was being created")));
+  EXPECT_THAT(ScanByName("events"), HasError(absl::StatusCode::kNotFound, "events"));
+  EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 10, 1));
+}
+
+TEST_F(MasterRecoveryTest, ServersThatJoinedAfterTheCopyCanBeDeclaredLost) {
+  const Findings new_addresses = {"tserver0:7051", "tserver1:7051"};
+  // With empty disks they get new IDs.
+  for (const std::string& address : new_addresses) {
+    GetNode(address).Crash(CrashKind::kKill);
+    GetNode(address).disk().Wipe();
+  }
+  const DiskImage backup = BackUpMaster();
+  for (const std::string& address : new_addresses) GetNode(address).Start();
+  world().RunFor(5s);
+  CreateTable(DefineHashTable(), MakePairs(0, 100));
+  world().RunFor(1s);
+  for (const std::string& address : new_addresses) GetNode(address).Crash(CrashKind::kKill);
+  RecoverFromBackup(backup);
+  world().RunFor(kRepairDelay);
+  EXPECT_THAT(DeclareLost(new_addresses).value(), Not(testing::IsEmpty()));
+  EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 100));
+}
+
+}  // namespace
+}  // namespace nyala::client

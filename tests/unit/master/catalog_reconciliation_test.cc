@@ -1,0 +1,156 @@
+// Copies of the catalog and sets of replicas that are hard to produce in a running cluster.
+#include "master/recovery/catalog_reconciliation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "master/catalog/name_history.h"
+#include "schema/partition_schema.h"
+#include "unit/master/model/cluster_model.h"
+
+namespace nyala::master {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Timestamp kRecoveryTimestamp = 1'800'000'000'000'000'000;
+
+struct ReportedTablet {
+  uint64_t id = 0;
+  uint32_t bucket = 0;
+  bool has_rows = false;
+  bool is_sealed = false;
+  uint64_t table_id = 1;
+  int64_t lower_bound = 10;
+};
+
+// Each table has two buckets. The copy's table 1 has the range [0, 10), with the tablets 2 and 3.
+class CatalogReconciliationTest : public ::testing::Test {
+ protected:
+  CatalogReconciliationTest() {
+    copy_.AddServers(3);
+    copy_.CreateTable("events", 2);
+  }
+
+  void BeginRangeAddition() {
+    proto::AlterTableRequest request;
+    request.set_table_id(1);
+    *request.add_add_ranges() = MakeTimeRange(10, 20);
+    ASSERT_TRUE(copy_.BeginOperation(request).ok());
+  }
+
+  // All three servers have the copy's tablets and `tablets`.
+  void Reconcile(std::vector<ReportedTablet> tablets, FeatureLevel feature_level = 0) {
+    tablets.push_back({.id = 2, .bucket = 0, .lower_bound = 0});
+    tablets.push_back({.id = 3, .bucket = 1, .lower_bound = 0});
+    const proto::TableInfo& info = copy_.catalog.GetTable(TableId(1)).info;
+    proto::DescribeTabletsResponse response;
+    response.set_feature_level(feature_level);
+    for (const ReportedTablet& tablet : tablets) {
+      auto& table = *response.add_tables();
+      table.set_table_id(tablet.table_id);
+      table.set_schema(info.schema());
+      table.set_partition_schema(info.partition_schema());
+      const proto::KeyRange range = MakeTimeRange(tablet.lower_bound, tablet.lower_bound + 10);
+      const auto partition = schema::MakePartition(tablet.bucket, {range.lower(), range.upper()});
+      auto& output = *response.add_tablets();
+      output.set_tablet_id(tablet.id);
+      output.set_table_id(tablet.table_id);
+      output.set_partition_start(partition.lower);
+      output.set_partition_end(partition.upper);
+      output.set_bucket_count(2);
+      output.set_has_rows(tablet.has_rows);
+      output.set_is_sealed(tablet.is_sealed);
+      *output.mutable_configuration() = ToProto(copy_.GetConfiguration(TabletId(2)));
+    }
+    TabletInventory inventory;
+    for (const uint64_t server_id : {1, 2, 3}) {
+      response.set_server_id(server_id);
+      ASSERT_EQ(inventory.AddResponse(response), absl::OkStatus());
+    }
+    const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp);
+    ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
+              absl::OkStatus());
+  }
+
+  // Those of table 1 after its first range.
+  std::vector<uint64_t> ListAddedTablets() const {
+    std::vector<uint64_t> ids;
+    for (const TabletId id : result_.GetTable(TableId(1)).tablet_ids) {
+      if (id.value() > 3) ids.push_back(id.value());
+    }
+    return ids;
+  }
+
+  ClusterModel copy_;
+  ClusterModel result_model_;
+  Catalog& result_ = result_model_.catalog;
+};
+
+TEST_F(CatalogReconciliationTest, UncommittedPlacementsClaimNoTabletOfAnotherTable) {
+  BeginRangeAddition();
+  copy_.PlaceBatch(TableId(1));
+  Reconcile({{.id = 4, .table_id = 2}, {.id = 5, .bucket = 1, .table_id = 2}});
+  EXPECT_THAT(ListAddedTablets(), IsEmpty());
+  EXPECT_EQ(result_.tablets().Find(TabletId(4))->table_id, TableId(2));
+}
+
+TEST_F(CatalogReconciliationTest, UncommittedReplacementOfATabletDeletesNothing) {
+  BeginRangeAddition();
+  copy_.PlaceBatch(TableId(1));
+  proto::CatalogCommand command;
+  command.mutable_place_tablets()->set_table_id(1);
+  command.mutable_place_tablets()->add_slots(2);
+  for (const uint64_t id : {1, 2, 3}) command.mutable_place_tablets()->add_server_ids(id);
+  copy_.ApplyCommand(command);
+  ASSERT_TRUE(copy_.catalog.IsTabletDropped(TabletId(4)));
+
+  Reconcile({{.id = 4, .has_rows = true}, {.id = 5, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 5));
+  Reconcile({});
+  EXPECT_FALSE(result_.IsTabletDropped(TabletId(4)));
+}
+
+TEST_F(CatalogReconciliationTest, GenerationsOfARangeAreNotMixed) {
+  // The successor is incomplete.
+  Reconcile({{.id = 4, .has_rows = true}, {.id = 5, .bucket = 1}, {.id = 7, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 5));
+  // One bucket of the visible generation is missing.
+  Reconcile({{.id = 4, .has_rows = true}, {.id = 6}, {.id = 7, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), IsEmpty());
+  // The drop has begun.
+  Reconcile({{.id = 4, .is_sealed = true},
+             {.id = 5, .bucket = 1, .has_rows = true},
+             {.id = 6},
+             {.id = 7, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(6, 7));
+  EXPECT_TRUE(result_.IsTabletDropped(TabletId(4)));
+  EXPECT_FALSE(result_.IsTabletDropped(TabletId(5)));
+}
+
+TEST_F(CatalogReconciliationTest, RangeWithRowsPrecedesAnEmptyOneWithOtherBounds) {
+  Reconcile({{.id = 4, .has_rows = true, .lower_bound = 15},
+             {.id = 5, .bucket = 1, .lower_bound = 15},
+             {.id = 6},
+             {.id = 7, .bucket = 1}});
+  EXPECT_THAT(ListAddedTablets(), ElementsAre(4, 5));
+}
+
+TEST_F(CatalogReconciliationTest, FeatureLevelIsThatOfTheTabletServers) {
+  Reconcile({}, /*feature_level=*/2);
+  EXPECT_EQ(result_.feature_level(), 2);
+}
+
+TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {
+  proto::TableInfo info;
+  info.set_history_retention_ms(1000);
+  info.add_former_column_names()->set_end_timestamp(kRecoveryTimestamp / 2);
+  info.set_min_scan_timestamp(kRecoveryTimestamp);
+  CompleteNameHistory(kRecoveryTimestamp + 1, info);
+  EXPECT_EQ(info.former_column_names_size(), 0);
+  EXPECT_EQ(info.min_scan_timestamp(), kRecoveryTimestamp);
+}
+
+}  // namespace
+}  // namespace nyala::master

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include "proto/tserver.pb.h"
+#include "replication/proto_conversion.h"
+#include "unit/master/model/table_requests.h"
+#include "unit/master_cluster/test_cluster.h"
+
+namespace nyala::master {
+namespace {
+
+// The test creates the replica itself, so no witness can have seen the lost catalog commands.
+TEST(CatalogRollbackTest, LeaderThatLacksAReportedTabletQuarantinesItsCatalog) {
+  TestCluster cluster(1);
+  cluster.InitializeCluster();
+  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 1, 1, 1)).value();
+  TestServer& server = cluster.tservers[0];
+  proto::CreateReplicasRequest request;
+  request.set_boot_id(server.GetHost().GetBootId().value());
+  request.set_table_id(2);
+  request.set_schema(table.schema());
+  request.set_partition_schema(table.partition_schema());
+  request.set_history_retention_ms(table.history_retention_ms());
+  *request.add_servers() =
+      replication::MakeServerAddress(server.GetHost().GetServerId(), server.GetAddress());
+  request.add_groups()->set_bucket_count(1);
+  AppendVarint(*request.mutable_groups(0)->mutable_tablets(), /*tablet_id=*/3, 0, 1, 0);
+  ASSERT_TRUE(
+      cluster
+          .CallServer<proto::CreateReplicasResponse>(server, proto::METHOD_CREATE_REPLICAS, request)
+          .ok());
+  cluster.world.RunFor(1s);
+
+  EXPECT_FALSE(cluster.CreateTable(MakeCreateRequest("b", 1, 1, 1)).ok());
+  EXPECT_GE(std::ranges::count_if(
+                cluster.masters,
+                [](const TestServer& master) { return master.GetHost().HasQuarantinedData(); }),
+            2);
+  EXPECT_NE(server.GetHost().FindReplica(TabletId(3)), nullptr);
+}
+
+}  // namespace
+}  // namespace nyala::master
