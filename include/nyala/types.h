@@ -196,7 +196,8 @@ struct ScanOptions {
   // For backups: leaves out every dropped range, also one that existed at `timestamp`.
   bool skips_all_dropped_ranges = false;
   // For backups of a table with a version column: returns instead the remembered deletes after
-  // this, with only their key and version. One whose key was written again may be left out.
+  // this, with only their key and version. Below feature level 3, one whose key was written again
+  // may be left out.
   std::optional<Timestamp> deletion_start_timestamp;
 
   bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }

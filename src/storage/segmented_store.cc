@@ -228,6 +228,7 @@ void SegmentedStore::CreateSnapshot(SnapshotCallback on_done) {
   FlushTask task{.store_id = id_,
                  .is_cancelled = GetCancellationFlag(),
                  .history_floor = history_floor_,
+                 .keeps_history_tombstones = KeepsHistoryTombstones(),
                  .has_older_segments = !segments_->live.empty()};
   const auto& resources = scheduler_.resources();
   // A memtable releases the counter after it has subtracted its bytes.
@@ -266,8 +267,18 @@ std::optional<CompactionTask> SegmentedStore::StartCompaction() {
   is_compacting_ = true;
   if (plan.merged == segments_->live) extra_visit_count_ = 0;
   if (!plan.merged.empty()) RaiseHistoryFloor();
-  return CompactionTask{id_, GetCancellationFlag(), std::move(plan), snapshot_schema_,
-                        history_floor_};
+  return CompactionTask{id_,
+                        GetCancellationFlag(),
+                        std::move(plan),
+                        snapshot_schema_,
+                        history_floor_,
+                        KeepsHistoryTombstones()};
+}
+
+// A backup needs the versions of the deletes at its snapshot, also of keys that were written again.
+bool SegmentedStore::KeepsHistoryTombstones() const {
+  return schema_->version_column_index() &&
+         scheduler_.options().get_feature_level() >= kFencingFeatureLevel;
 }
 
 void SegmentedStore::CompleteCompaction(const CompactionPlan& plan,

@@ -72,6 +72,7 @@ class SegmentedStore final : public TabletStore {
   void CountScan();
   void CountUnpreparedSegments(std::span<const SegmentRef> segments);
   void UpdatePreparationUrgency();
+  bool KeepsHistoryTombstones() const;
   void RaiseHistoryFloor();
   void DropExpiredHistory();
   void DeliverSnapshot(SnapshotCallback on_done);

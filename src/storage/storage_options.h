@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
+#include "base/release.h"
 #include "base/units.h"
 
 namespace nyala::storage {
@@ -23,6 +25,9 @@ struct SegmentOptions {
 };
 
 struct StorageOptions {
+  // Called on the loop. Selects the formats that are written.
+  std::function<FeatureLevel()> get_feature_level = [] { return kLatestFeatureLevel; };
+
   // Shared by all memtables. Flushes start when two thirds of it are in use.
   uint64_t memtable_budget_bytes = 1 * kGiB;
   // A tablet is flushed when its memtable reaches either limit.

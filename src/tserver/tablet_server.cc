@@ -47,8 +47,10 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
         host_, replication::Host::Open(runtime, context_.options.host, *rpc_server_, *rpc_client_));
     context_.host = host_.get();
     context_.tablets.SetServerId(host_->GetServerId());
+    storage::StorageOptions storage_options = context_.options.storage;
+    storage_options.get_feature_level = [this] { return host_->GetFeatureLevel(); };
     context_.storage = storage::StorageEngine::Create(
-        runtime, context_.options.storage, host_->GetExtentStore(),
+        runtime, storage_options, host_->GetExtentStore(),
         [this] { return host_->GetHybridClock().GetPhysicalTime(); });
     context_.activity = ActivityService::Create(context_, *rpc_server_, *rpc_client_);
     write_service_.Start();

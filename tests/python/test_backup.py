@@ -451,3 +451,25 @@ def test_restore_continues_after_a_newer_backup_and_leaves_no_history(start_clus
         assert list_rows(client.open_table("restored")) == expected
         with pytest.raises(nyala.Error, match="scan at timestamp"):
             client.open_table("restored").scan(timestamp=timestamp)
+
+
+def test_restored_table_remembers_deletes_of_keys_that_were_written_again(start_cluster, archive):
+    with start_cluster(master_count=1, tserver_count=3, memory_limit="64MiB").connect() as client:
+        table = client.create_table("versioned", SIMPLE_SCHEMA, ["id"], version_column="count")
+
+        def flush_and_merge():
+            for _ in range(100):
+                table.upsert([{"id": 0, "name": "x" * 2**20, "count": 5}])
+
+        table.delete([{"id": 1, "count": 10}])
+        flush_and_merge()  # A merge supersedes this tombstone, and a flush the next.
+        table.delete([{"id": 2, "count": 10}])
+        plan = plan_backup(client, archive, [table.name])
+        table.upsert([{"id": key, "count": 20} for key in (1, 2)])
+        flush_and_merge()
+        assert table.scan(["id"], timestamp=plan.timestamp).to_arrow()["id"].to_pylist() == [0]
+        create_backup(client, archive)
+
+        restored = restore_table(client, archive, table)
+        restored.upsert([{"id": key, "count": 5} for key in (1, 2)])
+        assert [row["id"] for row in list_rows(restored)] == [0]

@@ -70,7 +70,8 @@ absl::Status CompactionJob::ContinueMerge(CompactionTask& task) {
     history_writer_.StartSegment(SegmentKind::kHistory, *task.schema);
     merger_.emplace(
         task.plan.merged,
-        SegmentMerger::Settings{*task.schema, task.history_floor, task.plan.keeps_tombstones},
+        SegmentMerger::Settings{*task.schema, task.history_floor, task.plan.keeps_tombstones,
+                                task.keeps_history_tombstones},
         resources_->caches, live_writer_, history_writer_);
   }
   const uint64_t previous_bytes = merger_->merged_bytes();

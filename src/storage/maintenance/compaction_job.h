@@ -21,6 +21,7 @@ struct CompactionTask {
   CompactionPlan plan;
   schema::SchemaRef schema;
   Timestamp history_floor = 0;
+  bool keeps_history_tombstones = false;
 
   absl::Status read_status;  // After an error, the outputs are not used.
   std::vector<SegmentFile::PendingSegment> merge_outputs;  // At most one of each kind.

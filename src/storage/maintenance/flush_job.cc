@@ -71,7 +71,8 @@ void FlushMemtable(const Memtable& memtable, bool keeps_tombstones, FlushTask& t
                    SegmentWriter& writer) {
   const auto index = memtable.GetSortedVersions(memtable.version_count());
   const auto is_history = [&](const SortedVersion& row) {
-    return row.end != kNeverSuperseded && row.version->is_tombstone == 0 &&
+    return row.end != kNeverSuperseded &&
+           (row.version->is_tombstone == 0 || task.keeps_history_tombstones) &&
            row.end > std::max(row.begin, task.history_floor);
   };
   keeps_tombstones |= memtable.schema()->version_column_index().has_value();

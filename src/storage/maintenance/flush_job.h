@@ -20,6 +20,7 @@ struct FlushTask {
   CancellationFlag is_cancelled;
   std::vector<std::shared_ptr<const Memtable>> memtables;  // Frozen, oldest first.
   Timestamp history_floor = 0;
+  bool keeps_history_tombstones = false;
   bool has_older_segments = false;  // Without any, a tombstone hides nothing and is left out.
 
   std::vector<SegmentFile::PendingSegment> outputs;  // The live ones are oldest first.

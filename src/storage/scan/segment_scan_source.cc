@@ -276,6 +276,10 @@ absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
                                                   const BlockDirectory& directory) {
   const Timestamp timestamp = context_.timestamp;
   uint8_t* mask = context_.mask.data();
+  if (block.has_tombstones) {
+    NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
+    KeepRowsAtMost(*flags, 0, mask);
+  }
   if (block.max_timestamp > timestamp) {
     NYALA_ASSIGN_OR_RETURN(const auto begins, reader_.GetSystemPage(directory, kBeginColumn));
     KeepRowsAtMost(*begins, timestamp, mask);
@@ -288,10 +292,6 @@ absl::Status SegmentScanSource::MaskInvisibleRows(const BlockEntry& block,
       }
       return absl::OkStatus();
     }
-  }
-  if (block.has_tombstones) {
-    NYALA_ASSIGN_OR_RETURN(const auto flags, reader_.GetSystemPage(directory, kTombstoneColumn));
-    KeepRowsAtMost(*flags, 0, mask);
   }
   NYALA_ASSIGN_OR_RETURN(const auto marks, mark_finder_.GetMarks(segment_index_, block, timestamp));
   if (marks) marks->MaskRows(timestamp, mask);

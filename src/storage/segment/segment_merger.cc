@@ -207,7 +207,8 @@ absl::Status SegmentMerger::AdvanceTop() {
 }
 
 void SegmentMerger::AppendHistory(const Cursor& cursor, Timestamp end) {
-  if (end > settings_.history_floor && !cursor.IsTombstone()) {
+  if (end > settings_.history_floor &&
+      (settings_.keeps_history_tombstones || !cursor.IsTombstone())) {
     history_->AppendRow(cursor, end - cursor.GetUnsigned(kBeginColumn));
   }
 }

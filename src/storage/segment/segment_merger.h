@@ -20,6 +20,7 @@ class SegmentMerger {
     const schema::Schema& schema;
     Timestamp history_floor = 0;
     bool keeps_tombstones = true;
+    bool keeps_history_tombstones = false;
   };
 
   // `inputs` are of one kind, oldest first. The arguments must outlive the merger. The caller
