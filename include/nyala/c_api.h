@@ -51,6 +51,8 @@ enum NyalaType {
   kNyalaTimestamp = 11,  // `integer` microseconds since the Unix epoch, without a time zone.
   kNyalaDecimal = 12,    // `scale`, and the unscaled number in 16 little-endian `bytes`.
   kNyalaInstant = 13,    // Like kNyalaTimestamp, for a column with a time zone.
+  // A value of the calling language that no type holds. `bytes` and `size` are the error message.
+  kNyalaUnrepresentable = 14,
 };
 
 typedef struct NyalaValue {
@@ -135,9 +137,11 @@ NyalaError* NyalaAlterTable(const NyalaTable* table, const NyalaTableAlteration*
                             int64_t timeout_ms);
 void NyalaFreeTable(NyalaTable* table);
 
-// Both describe the latest version that the client has seen.
+// These describe the latest version that the client has seen.
 void NyalaExportTableSchema(const NyalaTable* table, struct ArrowSchema* schema);
 NyalaList* NyalaGetPrimaryKey(const NyalaTable* table);
+NyalaList* NyalaGetColumnNames(const NyalaTable* table);
+NyalaList* NyalaGetVersionColumn(const NyalaTable* table);  // One name, or none.
 
 // Linearizable. `row` gets each column's name and value in turn, or nothing if there is no row.
 NyalaError* NyalaGetRow(const NyalaTable* table, const NyalaList* key, int64_t timeout_ms,
@@ -161,7 +165,20 @@ enum NyalaRowErrorCode {
   kNyalaKeyNotFound = 1,
   kNyalaInvalidValue = 2,
   kNyalaNoRange = 3,
+  kNyalaNotWritten = 4,  // The row may be valid: the write failed after other rows were applied.
 };
+
+// The fields are those of nyala::TaskAttempt.
+typedef struct NyalaTaskAttempt {
+  uint64_t job_id;
+  uint64_t scheduler_id;
+  uint64_t start_timestamp;
+  uint64_t task_index;
+  uint64_t attempt_number;
+} NyalaTaskAttempt;
+
+// As Client::SetTaskAttempt().
+void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt);
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table);
 void NyalaFreeWriter(NyalaWriter* writer);  // Does not wait for its writes.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "base/task_attempt.h"
 #include "nyala/future.h"
 #include "nyala/scanner.h"
 #include "nyala/table.h"
@@ -46,6 +47,10 @@ class Client {
   // Ends every operation in progress, and every later one, with Cancelled. A write in progress ends
   // with kUnknown.
   void Close() const;
+
+  // For connectors, before the first write. A tablet refuses this client's writes once it has
+  // applied one of an attempt that supersedes `attempt`.
+  void SetTaskAttempt(const TaskAttempt& attempt) const;
 
   // DDL. After Unavailable, the change may still happen, entirely or not at all.
 

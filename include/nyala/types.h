@@ -123,7 +123,8 @@ struct TableDescription {
 using TableDescriptionRef = std::shared_ptr<const TableDescription>;
 
 struct RowError {
-  enum class Code { kKeyExists, kKeyNotFound, kInvalidValue, kNoRange };
+  // With kNotWritten the row may be valid: the write failed after other rows were applied.
+  enum class Code { kKeyExists, kKeyNotFound, kInvalidValue, kNoRange, kNotWritten };
 
   size_t index = 0;  // Within the RowBatch.
   Code code = Code::kInvalidValue;

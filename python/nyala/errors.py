@@ -43,6 +43,7 @@ class RowErrorCode(Enum):
     KEY_NOT_FOUND = 1
     INVALID_VALUE = 2
     NO_RANGE = 3
+    NOT_WRITTEN = 4  # The row may be valid: the write failed after other rows were applied.
 
 
 class RowError(NamedTuple):

@@ -1,4 +1,6 @@
 // The functions of the C interface that read rows.
+#include <cmath>
+
 #include "absl/strings/str_cat.h"
 #include "c_api/values.h"
 #include "query/query_binder.h"
@@ -17,6 +19,27 @@ using query::ExpressionKind;
 static_assert(kNyalaIsNotNull == static_cast<int>(PredicateKind::kIsNotNull) &&
               kNyalaAnd == static_cast<int>(ExpressionKind::kAnd) &&
               kNyalaAverage == static_cast<int>(query::AggregateFunction::kAverage));
+
+// The OR of an equality with each of `values`. PredicateKind::kIn is not that: it is unknown for a
+// null cell even without values, and it matches null, NaN and the sign of a zero by identity.
+Expression MakeInCondition(const std::string& column_name, std::vector<Value> values) {
+  const auto make_predicate = [&](PredicateKind kind, std::vector<Value> operands = {}) {
+    return query::MakePredicate(query::MakeColumn(column_name), kind, std::move(operands));
+  };
+  if (values.empty()) {
+    return query::MakeCall(ExpressionKind::kAnd, {make_predicate(PredicateKind::kIsNull),
+                                                  make_predicate(PredicateKind::kIsNotNull)});
+  }
+  const bool has_null = std::erase(values, Value()) > 0;
+  std::erase_if(values, [](const Value& value) {
+    return std::holds_alternative<double>(value) && std::isnan(std::get<double>(value));
+  });
+  if (std::erase(values, Value(0.0)) > 0) values.insert(values.end(), {0.0, -0.0});
+  Expression condition = make_predicate(PredicateKind::kIn, std::move(values));
+  if (!has_null) return condition;
+  return query::MakeCall(ExpressionKind::kOr,
+                         {std::move(condition), make_predicate(PredicateKind::kEqual, {Value()})});
+}
 
 absl::StatusOr<Expression> ImportCondition(const NyalaCondition& condition,
                                            const schema::Schema& schema, size_t depth = 0) {
@@ -41,6 +64,7 @@ absl::StatusOr<Expression> ImportCondition(const NyalaCondition& condition,
   if (condition.kind == kNyalaLike) {
     return Expression{ExpressionKind::kLike, {query::MakeColumn(column->name)}, std::move(values)};
   }
+  if (condition.kind == kNyalaIn) return MakeInCondition(column->name, std::move(values));
   if (condition.kind < kNyalaEqual || condition.kind > kNyalaIsNotNull) {
     return absl::InvalidArgumentError(absl::StrCat(condition.kind, " is not a NyalaConditionKind"));
   }

@@ -174,5 +174,21 @@ NyalaList* NyalaGetPrimaryKey(const NyalaTable* table) {
   return list.release();
 }
 
+NyalaList* NyalaGetColumnNames(const NyalaTable* table) {
+  const schema::SchemaRef schema = table->table.GetDescription()->schema;
+  auto list = std::make_unique<OwnedList>();
+  for (const Column& column : schema->columns()) list->AppendText(column.name);
+  return list.release();
+}
+
+NyalaList* NyalaGetVersionColumn(const NyalaTable* table) {
+  const schema::SchemaRef schema = table->table.GetDescription()->schema;
+  auto list = std::make_unique<OwnedList>();
+  if (const std::optional<uint32_t> index = schema->version_column_index()) {
+    list->AppendText(schema->column(*index).name);
+  }
+  return list.release();
+}
+
 }  // extern "C"
 }  // namespace nyala::c_api

@@ -13,7 +13,8 @@ static_assert(kNyalaBool == static_cast<int>(TypeKind::kBool) &&
               kNyalaDecimal == static_cast<int>(TypeKind::kDecimal128));
 
 bool HasBytes(const NyalaValue& value) {
-  return value.type == kNyalaString || value.type == kNyalaBinary || value.type == kNyalaDecimal;
+  return value.type == kNyalaString || value.type == kNyalaBinary || value.type == kNyalaDecimal ||
+         value.type == kNyalaUnrepresentable;
 }
 
 absl::StatusOr<SourceValue> ReadValue(const NyalaValue& value) {
@@ -44,6 +45,8 @@ absl::StatusOr<SourceValue> ReadValue(const NyalaValue& value) {
         return absl::InvalidArgumentError("a decimal must have 16 bytes and a scale from 0 to 38");
       }
       return SourceValue{Kind::kExact, LoadFixed<schema::Int128>(value.bytes), value.scale};
+    case kNyalaUnrepresentable:
+      return absl::InvalidArgumentError({value.bytes, value.size});
     default:
       return absl::InvalidArgumentError(absl::StrCat(value.type, " is not a NyalaType"));
   }

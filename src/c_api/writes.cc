@@ -18,7 +18,7 @@ namespace nyala::c_api {
 namespace {
 
 static_assert(kNyalaIncrement == static_cast<int>(Operation::kIncrement) &&
-              kNyalaNoRange == static_cast<int>(RowError::Code::kNoRange));
+              kNyalaNotWritten == static_cast<int>(RowError::Code::kNotWritten));
 
 NyalaWrite* ExportWrite(const Table& table, Future<WriteResult> future) {
   std::promise<WriteResult> promise;
@@ -44,6 +44,11 @@ NyalaError* StartWrite(NyalaWriter& writer, int32_t operation, absl::StatusOr<Ro
 }  // namespace
 
 extern "C" {
+
+void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt) {
+  client->client.SetTaskAttempt({attempt->job_id, attempt->scheduler_id, attempt->start_timestamp,
+                                 attempt->task_index, attempt->attempt_number});
+}
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table) {
   return CreateHandle<NyalaWriter>(table->table, Writer(table->table));

@@ -143,6 +143,10 @@ void ClientCore::ListTablets(const TableHandle& table, Duration timeout,
                              core.Defer(std::move(on_done)));
 }
 
+void ClientCore::SetTaskAttempt(const TaskAttempt& attempt) {
+  components_->batches.SetTaskAttempt(attempt);
+}
+
 void ClientCore::Write(std::shared_ptr<WriteOperation> operation, Duration timeout,
                        WriteCallback on_done) {
   Components& core = *components_;

@@ -8,6 +8,7 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "base/task_attempt.h"
 #include "client/core_context.h"
 #include "client/core_options.h"
 #include "client/scan_stream.h"
@@ -43,6 +44,8 @@ class ClientCore {
                     ResultCallback<TableDescriptionRef> on_done);
   void ListTablets(const TableHandle& table, Duration timeout,
                    ResultCallback<std::vector<TabletLocation>> on_done);
+
+  void SetTaskAttempt(const TaskAttempt& attempt);
 
   // Starts an operation from PrepareWrite(). Given WriteResult::operation, waits for it again.
   void Write(std::shared_ptr<WriteOperation> operation, Duration timeout, WriteCallback on_done);

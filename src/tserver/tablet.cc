@@ -16,11 +16,14 @@ namespace {
 
 constexpr uint8_t kEmbeddedTableFormatVersion = 1;
 constexpr uint8_t kSnapshotFormatVersion = 2;
+// Attempt records follow the retry records. A tablet has them only from kFencingFeatureLevel.
+constexpr uint8_t kAttemptRecordsFormatVersion = 3;
 
 // A snapshot's state continues with the retry records, and ends with the store's state.
-std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed) {
+std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed,
+                              uint8_t format_version = kSnapshotFormatVersion) {
   std::string state;
-  AppendVarint(state, kSnapshotFormatVersion, is_sealed);
+  AppendVarint(state, format_version, is_sealed);
   AppendLengthPrefixed(state, partition.lower);
   AppendLengthPrefixed(state, partition.upper);
   return state;
@@ -44,12 +47,15 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
   if (format_version == kEmbeddedTableFormatVersion) {
     snapshot.common_state =
         std::make_shared<const replication::CommonState>(std::string(reader.ReadLengthPrefixed()));
-  } else if (format_version != kSnapshotFormatVersion || !snapshot.common_state) {
+  } else if ((format_version != kSnapshotFormatVersion &&
+              format_version != kAttemptRecordsFormatVersion) ||
+             !snapshot.common_state) {
     reader.MarkFailed();
   }
   tablet->partition_.lower = reader.ReadLengthPrefixed();
   tablet->partition_.upper = reader.ReadLengthPrefixed();
   tablet->retry_records_.ReadFrom(reader);
+  if (format_version == kAttemptRecordsFormatVersion) tablet->attempt_records_.ReadFrom(reader);
   if (!reader.ok()) {
     return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
                                             " is malformed or has an unknown format version"));
@@ -82,6 +88,8 @@ void Tablet::Apply(const replication::CommittedCommand& command) {
   const absl::StatusOr<TabletCommand> decoded = TabletCommand::Decode(command.payload.view());
   if (!decoded.ok()) return FailEntry(command.index, decoded.status());
   if (decoded->kind == TabletCommand::Kind::kWrite) {
+    if (decoded->task_attempt)
+      attempt_records_.AddRecord(*decoded->task_attempt, command.timestamp);
     return FinishWrite(command.index, command.timestamp, decoded->identity, decoded->row_errors,
                        StageRows(*decoded, command.timestamp));
   }
@@ -100,7 +108,8 @@ void Tablet::PrefetchForApply(int depth, std::string_view payload) const {
 
 Task Tablet::StageCommand(const replication::CommittedCommand& command) {
   const absl::StatusOr<TabletCommand> decoded = TabletCommand::Decode(command.payload.view());
-  if (!decoded.ok() || decoded->kind != TabletCommand::Kind::kWrite) return nullptr;
+  if (!decoded.ok() || decoded->kind != TabletCommand::Kind::kWrite || decoded->task_attempt)
+    return nullptr;
   return [this, index = command.index, timestamp = command.timestamp, identity = decoded->identity,
           row_errors = std::string(decoded->row_errors),
           row_count = StageRows(*decoded, command.timestamp)] {
@@ -185,8 +194,11 @@ bool Tablet::UpdateDataBytes() {
 }
 
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
-  std::string state = EncodeStateHeader(partition_, is_sealed_);
+  std::string state = EncodeStateHeader(
+      partition_, is_sealed_,
+      attempt_records_.empty() ? kSnapshotFormatVersion : kAttemptRecordsFormatVersion);
   retry_records_.AppendTo(state);
+  if (!attempt_records_.empty()) attempt_records_.AppendTo(state);
   store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
     on_done({std::move(state) + snapshot.state, std::move(snapshot.extents), std::move(table)});

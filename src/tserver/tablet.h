@@ -13,6 +13,7 @@
 #include "replication/state_machine.h"
 #include "storage/tablet_store.h"
 #include "tserver/table_metadata.h"
+#include "tserver/write/attempt_records.h"
 #include "tserver/write/retry_records.h"
 #include "tserver/write/write_pipeline.h"
 
@@ -79,6 +80,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   bool HasRows() const;  // Including deleted ones that the history still has.
   storage::TabletStore& store() { return *store_; }
   RetryRecords& retry_records() { return retry_records_; }
+  const AttemptRecords& attempt_records() const { return attempt_records_; }
   WritePipeline& pipeline() { return pipeline_; }
 
  private:
@@ -103,6 +105,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   Timestamp max_scan_timestamp_ = 0;
   uint64_t written_row_count_ = 0;
   RetryRecords retry_records_;
+  AttemptRecords attempt_records_;
   WritePipeline pipeline_;
   schema::KeyRange partition_;
   uint64_t data_bytes_ = 0;

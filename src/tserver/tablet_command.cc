@@ -4,18 +4,27 @@
 
 #include "base/coding.h"
 #include "base/release.h"
+#include "tserver/write/attempt_records.h"
 
 namespace nyala::tserver {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxHeaderBytes = 2 + 2 * sizeof(uint64_t) + 4 * kMaxVarintBytes;
+// The stored kind of a kWrite that has a task attempt.
+constexpr auto kAttemptWriteKind = static_cast<TabletCommand::Kind>(6);
+constexpr size_t kMaxHeaderBytes = 2 + 2 * sizeof(uint64_t) + 9 * kMaxVarintBytes;
 
 }  // namespace
 
 SharedBuffer TabletCommand::Encode() const {
-  std::array<char, kMaxHeaderBytes> header{kFormatVersion, static_cast<char>(kind)};
+  std::array<char, kMaxHeaderBytes> header{
+      kFormatVersion, static_cast<char>(task_attempt ? kAttemptWriteKind : kind)};
   char* end = header.data() + 2;
+  if (task_attempt) {
+    std::string encoded_attempt;
+    AppendTaskAttempt(encoded_attempt, *task_attempt);
+    end = std::ranges::copy(encoded_attempt, end).out;
+  }
   if (kind == Kind::kWrite) {
     StoreFixed(end, identity.writer_id.value());
     StoreFixed(end + sizeof(uint64_t), identity.issue_timestamp);
@@ -38,6 +47,10 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
   ByteReader reader(payload);
   reader.ReadFixed<uint8_t>();
   TabletCommand command{reader.ReadFixed<Kind>()};
+  if (command.kind == kAttemptWriteKind) {
+    command.kind = Kind::kWrite;
+    command.task_attempt = ReadTaskAttempt(reader);
+  }
   WriteIdentity& identity = command.identity;
   if (command.kind == Kind::kWrite) {
     identity.writer_id = WriterId(reader.ReadFixed<uint64_t>());
@@ -62,7 +75,8 @@ bool TabletCommand::IsKnown(std::string_view payload) {
   const Kind kind = reader.ReadFixed<Kind>();
   return (kind >= Kind::kWrite && kind <= Kind::kPatchSchema) ||
          (kind == Kind::kPatchTable &&
-          GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel);
+          GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel) ||
+         (kind == kAttemptWriteKind && GetRelease().feature_levels.max >= kFencingFeatureLevel);
 }
 
 WriterId TabletCommand::PeekWriterId(std::string_view payload) {

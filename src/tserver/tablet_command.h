@@ -1,12 +1,14 @@
 // The commands in a tablet's log. See docs/formats/tablet.md.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "base/ids.h"
 #include "base/shared_buffer.h"
+#include "base/task_attempt.h"
 #include "proto/tserver.pb.h"
 #include "schema/schema.h"
 
@@ -48,6 +50,8 @@ struct TabletCommand {
   // For kPatchSchema and kPatchTable, the result of EncodeSchemaPatch().
   std::string_view body;
   uint64_t history_retention_ms = 0;  // kPatchTable only. 0 keeps the tablet's.
+  // kWrite only. The tablet records it. Needs kFencingFeatureLevel.
+  std::optional<TaskAttempt> task_attempt;
 };
 
 // Only INVALID_VALUE has a `message`, which is not empty; the other codes imply theirs.

@@ -64,6 +64,10 @@ absl::StatusOr<Client> Client::Connect(ClientOptions options) {
 
 void Client::Close() const { host_->Close(); }
 
+void Client::SetTaskAttempt(const TaskAttempt& attempt) const {
+  host_->RunOnCore([attempt](ClientCore& core) { core.SetTaskAttempt(attempt); });
+}
+
 Future<absl::StatusOr<Table>> Client::CreateTableAsync(TableDefinition definition,
                                                        Duration timeout) const {
   return host_->StartOperation<absl::StatusOr<Table>>(

@@ -21,7 +21,8 @@ ClientLoop::~ClientLoop() {
 absl::StatusOr<std::shared_ptr<ClientLoop>> StartTlsClientLoop(std::string certificate_directory) {
   NYALA_ASSIGN_OR_RETURN(
       std::unique_ptr<posix::PosixRuntime> runtime,
-      posix::PosixRuntime::Create({.certificate_directory = std::move(certificate_directory)}));
+      posix::PosixRuntime::Create({.certificate_directory = std::move(certificate_directory),
+                                   .discards_unsent_bytes = true}));
   return std::make_shared<ClientLoop>(std::move(runtime));
 }
 

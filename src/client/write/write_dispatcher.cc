@@ -22,6 +22,14 @@ void WriteDispatcher::SendRequest(const RequestRef& request) {
   message.set_writer_id(writer_id_.value());
   message.set_watermark(*unresolved_numbers_.begin());
   message.set_resends_deferred_rows(true);
+  if (task_attempt_.job_id != 0) {
+    proto::WriteRequest::TaskAttempt& attempt = *message.mutable_task_attempt();
+    attempt.set_job_id(task_attempt_.job_id);
+    attempt.set_scheduler_id(task_attempt_.scheduler_id);
+    attempt.set_start_timestamp(task_attempt_.start_timestamp);
+    attempt.set_task_index(task_attempt_.task_index);
+    attempt.set_attempt_number(task_attempt_.attempt_number);
+  }
   message.mutable_writes()->Reserve(static_cast<int>(request->calls.size()));
   schema::ByteBuffer rows;
   char* target = rows.Extend(request->byte_count);

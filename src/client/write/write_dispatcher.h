@@ -7,6 +7,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
+#include "base/task_attempt.h"
 #include "client/routing/tablet_dispatcher.h"
 #include "client/write/write_operation.h"
 
@@ -41,6 +42,8 @@ class WriteDispatcher : public TabletDispatcher {
  public:
   WriteDispatcher(CoreContext& context, ServerDirectory& servers);
 
+  void SetTaskAttempt(const TaskAttempt& attempt) { task_attempt_ = attempt; }
+
   // Gives `batch` its identity, and holds the watermark at it.
   void IssueBatch(WriteBatch& batch);
 
@@ -51,6 +54,7 @@ class WriteDispatcher : public TabletDispatcher {
   void SendRequest(const RequestRef& request) override;
 
   const WriterId writer_id_;
+  TaskAttempt task_attempt_;
   uint64_t last_sequence_number_ = 0;
   absl::btree_set<uint64_t> unresolved_numbers_;
 };

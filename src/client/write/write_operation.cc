@@ -45,18 +45,14 @@ void WriteOperation::RecordRejected(size_t row_index, RowError::Code code,
 
 void WriteOperation::RecordInvalid(size_t row_index) {
   if (!encoded_rows_->status().ok()) {
-    if (failed_row_count_++ == 0) {
-      failure_cause_ = AddTableName(encoded_rows_->table(), encoded_rows_->status());
-    }
+    return RecordFailed(row_index, AddTableName(encoded_rows_->table(), encoded_rows_->status()));
   }
   RecordRejected(row_index, RowError::Code::kInvalidValue, encoded_rows_->GetRowProblem(row_index));
 }
 
 void WriteOperation::RecordFailed(size_t row_index, const absl::Status& cause) {
   if (failed_row_count_++ == 0) failure_cause_ = cause;
-  RecordRejected(row_index,
-                 absl::IsNotFound(cause) ? RowError::Code::kNoRange : RowError::Code::kInvalidValue,
-                 std::string(cause.message()));
+  RecordRejected(row_index, RowError::Code::kNotWritten, std::string(cause.message()));
 }
 
 void WriteOperation::RecordUnknown(size_t row_count, const absl::Status& cause) {

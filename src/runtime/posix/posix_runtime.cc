@@ -53,8 +53,8 @@ class AsioRuntime final : public PosixRuntime, private Process {
 
   ~AsioRuntime() override { DestroyTasks(); }
 
-  absl::Status CreateNetwork(const std::string& certificate_directory) {
-    network_ = CreateTcpNetwork(loop_);
+  absl::Status CreateNetwork(const std::string& certificate_directory, bool discards_unsent_bytes) {
+    network_ = CreateTcpNetwork(loop_, discards_unsent_bytes);
     if (!certificate_directory.empty()) {
       NYALA_ASSIGN_OR_RETURN(network_, CreateTlsNetwork(std::move(network_), certificate_directory,
                                                         loop_, *logger_, metrics_));
@@ -144,7 +144,8 @@ absl::StatusOr<std::unique_ptr<PosixRuntime>> PosixRuntime::Create(
   } catch (const boost::system::system_error& error) {
     return absl::ErrnoToStatus(error.code().value(), "cannot create the event loop");
   }
-  NYALA_RETURN_IF_ERROR(runtime->CreateNetwork(options.certificate_directory));
+  NYALA_RETURN_IF_ERROR(
+      runtime->CreateNetwork(options.certificate_directory, options.discards_unsent_bytes));
   return runtime;
 }
 

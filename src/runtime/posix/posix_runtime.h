@@ -30,6 +30,10 @@ struct PosixRuntimeOptions {
 
   // If not empty, every connection uses mutual TLS with ca.crt, tls.crt and tls.key from here.
   std::string certificate_directory;
+
+  // Closing an outgoing connection, or the end of the process, resets it. Otherwise the kernel
+  // retransmits its bytes for minutes, so an abandoned write could follow that of a successor.
+  bool discards_unsent_bytes = false;
 };
 
 // Why PosixRuntime::Run() returned.

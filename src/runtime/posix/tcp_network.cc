@@ -60,18 +60,22 @@ class TcpSocket : public std::enable_shared_from_this<TcpSocket> {
   TcpSocket(EventLoop& loop, SocketSenders& senders, tcp::socket socket)
       : loop_(loop), senders_(senders), socket_(std::move(socket)) {}
 
-  void Connect(const std::string& address, HostResolver& resolver) {
+  void Connect(const std::string& address, HostResolver& resolver, bool discards_unsent_bytes) {
     absl::StatusOr<HostAndPort> parsed = ParseAddress(address);
     if (!parsed.ok()) {
       Fail(parsed.status());
       return;
     }
     const auto connector = std::make_shared<TcpConnector>(
-        loop_, resolver, *std::move(parsed), [this](absl::StatusOr<tcp::socket> socket) {
+        loop_, resolver, *std::move(parsed),
+        [this, discards_unsent_bytes](absl::StatusOr<tcp::socket> socket) {
           const std::shared_ptr<TcpSocket> self = shared_from_this();
           connector_.reset();
           if (!socket.ok()) return Fail(socket.status());
           socket_ = *std::move(socket);
+          error_code ignored_error;  // As in HandleConnected().
+          if (discards_unsent_bytes)
+            socket_.set_option(tcp::socket::linger(true, 0), ignored_error);
           HandleConnected();
         });
     connector_ = connector;
@@ -389,7 +393,8 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}
+  TcpNetwork(EventLoop& loop, bool discards_unsent_bytes)
+      : loop_(loop), discards_unsent_bytes_(discards_unsent_bytes) {}
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
@@ -405,20 +410,21 @@ class TcpNetwork final : public Network {
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
     auto socket = std::make_shared<TcpSocket>(loop_, senders_, tcp::socket(loop_.io_context()));
-    socket->Connect(address, resolver_);
+    socket->Connect(address, resolver_, discards_unsent_bytes_);
     return std::make_unique<TcpStream>(std::move(socket));
   }
 
  private:
   EventLoop& loop_;
+  const bool discards_unsent_bytes_;
   SocketSenders senders_{loop_};
   HostResolver resolver_{loop_};
 };
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop) {
-  return std::make_unique<TcpNetwork>(loop);
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, bool discards_unsent_bytes) {
+  return std::make_unique<TcpNetwork>(loop, discards_unsent_bytes);
 }
 
 }  // namespace nyala::posix

@@ -9,6 +9,7 @@
 namespace nyala::posix {
 
 // Its streams call StreamHandler::OnBytesRead() directly after GetReadBuffer(), if at all.
-std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop);
+// `discards_unsent_bytes` is as in PosixRuntimeOptions.
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, bool discards_unsent_bytes);
 
 }  // namespace nyala::posix

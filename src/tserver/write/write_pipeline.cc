@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "base/release.h"
 #include "tserver/server_context.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_errors.h"
@@ -148,6 +149,10 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
     RefuseFirstWrite(*std::move(error));
     return true;
   }
+  if (std::optional<proto::TabletError> error = CheckTaskAttempt(write.task_attempt)) {
+    RefuseFirstWrite(*std::move(error));
+    return true;
+  }
   if (const absl::Status status = tablet_.replica().CheckDiskSpace(); !status.ok()) {
     context.runtime.metrics.CountEvent("writes_refused_for_disk_space_total");
     proto::TabletError error =
@@ -160,6 +165,26 @@ bool WritePipeline::ResolveWithoutExecuting(Write& write) {
   if (write.batch_status.ok()) return false;
   RefuseFirstWrite(MakeInvalidRequestError(write.batch_status));
   return true;
+}
+
+// A proposal may never commit, so only a record makes the refusal final.
+std::optional<proto::TabletError> WritePipeline::CheckTaskAttempt(
+    const TaskAttempt& attempt) const {
+  if (attempt.job_id == 0) return std::nullopt;
+  const Runtime& runtime = tablet_.context().runtime;
+  if (tablet_.attempt_records().IsSuperseded(attempt)) {
+    runtime.metrics.CountEvent("superseded_writes_total");
+    return MakeInvalidRequestError(absl::FailedPreconditionError(
+        absl::StrCat("attempt ", attempt.attempt_number, " of task ", attempt.task_index,
+                     " is superseded: a later attempt of its job has written to tablet ",
+                     tablet_.id().value())));
+  }
+  const auto supersedes_attempt = [&](const Write& proposal) {
+    return proposal.task_attempt.Supersedes(attempt);
+  };
+  if (std::ranges::none_of(proposals_, supersedes_attempt)) return std::nullopt;
+  return MakeOverloadedError("a write of a later attempt of the job is being committed",
+                             runtime.random.AddJitter(20ms));
 }
 
 void WritePipeline::RefuseFirstWrite(proto::TabletError error) {
@@ -327,7 +352,12 @@ void WritePipeline::ProposeFirstWrite() {
   }
   const bool is_changed =
       evaluation_ && (!command.row_errors.empty() || command.body != write.rows);
-  if (write.payload.empty() || is_changed) EncodeCommand(command, write);
+  if (write.task_attempt.job_id != 0 &&
+      tablet_.context().host->GetFeatureLevel() >= kFencingFeatureLevel &&
+      tablet_.attempt_records().NeedsRecord(write.task_attempt)) {
+    command.task_attempt = write.task_attempt;
+  }
+  if (write.payload.empty() || is_changed || command.task_attempt) EncodeCommand(command, write);
   write.logged_rows = write.payload.view().substr(write.payload.size() - command.body.size());
   const absl::StatusOr<replication::Proposal> proposal =
       tablet_.replica().ProposePrepared(std::move(write.prepared_command));

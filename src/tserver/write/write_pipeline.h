@@ -35,6 +35,7 @@ struct WriteAttempt {
   WriteIdentity identity;
   std::string_view rows;          // Untrusted; lies in the attachment of `call`.
   uint64_t max_merged_bytes = 0;  // Its share of TabletServerOptions::max_merged_bytes.
+  TaskAttempt task_attempt = {};
 
   // Set by WritePipeline::ValidateRows(), for `schema_version`.
   bool is_validated = false;
@@ -115,6 +116,7 @@ class WritePipeline {
   // Answers, or attaches to its earlier attempt, a write at the head of the queue that must not be
   // executed. Returns whether it did.
   bool ResolveWithoutExecuting(Write& write);
+  std::optional<proto::TabletError> CheckTaskAttempt(const TaskAttempt& attempt) const;
   void RefuseFirstWrite(proto::TabletError error);
   void MoveFirstWriteToProposals(std::list<Write>::iterator position);
 

@@ -31,6 +31,11 @@ absl::Status ValidateRequest(const proto::WriteRequest& request, size_t attachme
   return absl::OkStatus();
 }
 
+TaskAttempt DecodeTaskAttempt(const proto::WriteRequest::TaskAttempt& message) {
+  return {message.job_id(), message.scheduler_id(), message.start_timestamp(), message.task_index(),
+          message.attempt_number()};
+}
+
 }  // namespace
 
 WriteService::WriteService(ServerContext& context, rpc::RpcServer& rpc_server)
@@ -55,6 +60,7 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
   std::vector<TabletWrite> writes;
   writes.reserve(request.writes_size());
   ByteReader rows(attachment);
+  const TaskAttempt task_attempt = DecodeTaskAttempt(request.task_attempt());
   for (const auto& write : request.writes()) {
     const WriteIdentity identity{WriterId(request.writer_id()), write.sequence_number(),
                                  request.watermark(), write.issue_timestamp()};
@@ -65,7 +71,7 @@ void WriteService::HandleWrite(const proto::WriteRequest& request, rpc::ServerCa
             : kMaxWriteBytes;
     writes.push_back({TabletId(write.tablet_id()),
                       {call, static_cast<uint32_t>(writes.size()), write.schema_version(), identity,
-                       rows.ReadBytes(write.rows_size()), max_merged_bytes}});
+                       rows.ReadBytes(write.rows_size()), max_merged_bytes, task_attempt}});
   }
   if (const std::optional<proto::TabletError> error = CheckRequest(request)) {
     return RefuseWrites(writes, *error);

@@ -114,6 +114,7 @@ void RecordRowError(PendingWrite& write, const RowError& error) {
       slot->order.sequence_id = 0;
       break;
     case RowError::Code::kInvalidValue:
+    case RowError::Code::kNotWritten:
       CheckColumnMayBeMissing(write, error.message);
       slot.reset();
       break;

@@ -1,7 +1,5 @@
 package nyala.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;
 import java.util.ArrayList;
@@ -41,7 +39,7 @@ final class Arena implements AutoCloseable {
     if (text.indexOf('\0') >= 0) {
       throw new IllegalArgumentException("a name cannot hold a null character: " + text);
     }
-    byte[] bytes = (text + '\0').getBytes(UTF_8);
+    byte[] bytes = ValueList.encodeText(text + '\0');
     long address = allocateBytes(bytes.length);
     new Pointer(address).write(0, bytes, 0, bytes.length);
     return address;

@@ -79,6 +79,23 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  /**
+   * For connectors, before the first write. A tablet refuses this client's writes once it has
+   * applied one of an attempt that supersedes {@code attempt}.
+   */
+  public void setTaskAttempt(TaskAttempt attempt) {
+    try (Arena arena = new Arena()) {
+      long fields =
+          arena.addStruct(
+              attempt.jobId(),
+              attempt.schedulerId(),
+              attempt.startTimestamp(),
+              attempt.taskIndex(),
+              attempt.attemptNumber());
+      NativeApi.setTaskAttempt(arena.addHandle(handle), fields);
+    }
+  }
+
   /** Ends every operation of this client and of its tables. A write's outcome becomes unknown. */
   @Override
   public void close() {

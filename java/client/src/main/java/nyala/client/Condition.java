@@ -1,9 +1,13 @@
 package nyala.client;
 
 import java.io.Serializable;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -64,19 +68,19 @@ public final class Condition implements Serializable {
   }
 
   public static Condition less(String column, Object value) {
-    return new Condition(Kind.LESS, column, value);
+    return createBound(Kind.LESS, Kind.LESS_OR_EQUAL, column, value);
   }
 
   public static Condition lessOrEqual(String column, Object value) {
-    return new Condition(Kind.LESS_OR_EQUAL, column, value);
+    return createBound(Kind.LESS_OR_EQUAL, Kind.LESS_OR_EQUAL, column, value);
   }
 
   public static Condition greater(String column, Object value) {
-    return new Condition(Kind.GREATER, column, value);
+    return createBound(Kind.GREATER, Kind.GREATER, column, value);
   }
 
   public static Condition greaterOrEqual(String column, Object value) {
-    return new Condition(Kind.GREATER_OR_EQUAL, column, value);
+    return createBound(Kind.GREATER_OR_EQUAL, Kind.GREATER, column, value);
   }
 
   public static Condition in(String column, Collection<?> values) {
@@ -114,6 +118,17 @@ public final class Condition implements Serializable {
         arena.addText(column),
         arena.addValues(Arrays.asList(values)),
         arena.addPointers(List.of(operands), operand -> operand.copyTo(arena)));
+  }
+
+  /** For a time between two microseconds, {@code floorKind} of the earlier one is equivalent. */
+  private static Condition createBound(Kind kind, Kind floorKind, String column, Object value) {
+    Object floor = value;
+    if (value instanceof Instant instant) {
+      floor = instant.truncatedTo(ChronoUnit.MICROS);
+    } else if (value instanceof LocalDateTime time) {
+      floor = time.truncatedTo(ChronoUnit.MICROS);
+    }
+    return new Condition(Objects.equals(floor, value) ? kind : floorKind, column, floor);
   }
 
   /** A chain of one operator stays flat, because the depth of a condition is limited. */

@@ -77,7 +77,13 @@ final class NativeApi {
 
   static native long getPrimaryKey(long table);
 
+  static native long getColumnNames(long table);
+
+  static native long getVersionColumn(long table);
+
   static native long getRow(long table, long key, long timeoutMillis, long[] row);
+
+  static native void setTaskAttempt(long client, long attempt);
 
   static native long createWriter(long table);
 

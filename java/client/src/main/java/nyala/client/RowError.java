@@ -9,6 +9,8 @@ public record RowError(long index, Code code, String message) implements Seriali
     KEY_EXISTS,
     KEY_NOT_FOUND,
     INVALID_VALUE,
-    NO_RANGE
+    NO_RANGE,
+    /** The row may be valid: the write failed after other rows were applied. */
+    NOT_WRITTEN
   }
 }

@@ -38,6 +38,20 @@ public final class Table {
     }
   }
 
+  /** Returns the names in {@link #getSchema}, without the need for Arrow. */
+  public List<String> getColumnNames() {
+    try (Arena arena = new Arena()) {
+      return ValueList.takeValues(NativeApi.getColumnNames(arena.addHandle(handle)), String.class);
+    }
+  }
+
+  public Optional<String> getVersionColumn() {
+    try (Arena arena = new Arena()) {
+      long names = NativeApi.getVersionColumn(arena.addHandle(handle));
+      return ValueList.takeValues(names, String.class).stream().findFirst();
+    }
+  }
+
   /** Applies all steps of the alteration, or none. */
   public void alter(TableAlteration alteration) {
     try (Arena arena = new Arena()) {
@@ -68,7 +82,10 @@ public final class Table {
     return createWriter(error -> false);
   }
 
-  /** The writer passes each rejected row to {@code isTolerated}, and throws only for the others. */
+  /**
+   * The writer passes each rejected row to {@code isTolerated}, and throws only for the others. It
+   * always throws for {@link RowError.Code#NOT_WRITTEN}.
+   */
   public Writer createWriter(Predicate<RowError> isTolerated) {
     return new Writer(this, createWriterHandle(), isTolerated);
   }
@@ -96,6 +113,21 @@ public final class Table {
       long nativeOptions = options.copyTo(arena);
       return new Scanner(
           getOutput(scanner -> NativeApi.openScan(table, nativeOptions, timeoutMillis, scanner)));
+    }
+  }
+
+  /**
+   * Returns a snapshot timestamp that covers the acknowledged writes of the rows that satisfy
+   * {@code condition}, or of all rows if that is null.
+   */
+  public long readLatestTimestamp(Condition condition) {
+    try (Arena arena = new Arena()) {
+      long table = arena.addHandle(handle);
+      long options =
+          new ScanOptions().setColumns().setCondition(condition).setLimit(0).copyTo(arena);
+      long scanner = getOutput(output -> NativeApi.openScan(table, options, timeoutMillis, output));
+      arena.runOnClose(() -> NativeApi.freeScanner(scanner));
+      return NativeApi.getScanTimestamp(scanner);
     }
   }
 

@@ -32,12 +32,16 @@ final class ValueList {
   private static final int TIMESTAMP = 11;
   private static final int DECIMAL = 12;
   private static final int INSTANT = 13;
+  private static final int UNREPRESENTABLE = 14;
 
   // A NyalaValue is the type with the scale, the number or address, and the size.
   private static final int WORDS_PER_VALUE = 3;
   private static final int DECIMAL_BYTES = 16;
   private static final int MAX_DECIMAL_DIGITS = 38;
   private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final int NANOS_PER_MICRO = 1000;
+  private static final Instant MIN_INSTANT = Instant.EPOCH.plus(Long.MIN_VALUE, ChronoUnit.MICROS);
+  private static final Instant MAX_INSTANT = Instant.EPOCH.plus(Long.MAX_VALUE, ChronoUnit.MICROS);
 
   private long[] words = new long[16 * WORDS_PER_VALUE];
   private int wordCount;
@@ -52,20 +56,36 @@ final class ValueList {
     bytes.clear();
   }
 
-  /** Adds all of {@code values}, or throws and adds none. */
+  /**
+   * Adds all of {@code values}, or none if one has an unsupported class. The library rejects a
+   * value that no column type holds unchanged, like any other that does not fit its column.
+   */
   void addAll(Object[] values) {
     int oldWordCount = wordCount;
     int oldPosition = bytes.position();
     for (Object value : values) {
       try {
         addValue(value);
-      } catch (IllegalArgumentException | ArithmeticException error) {
+      } catch (UnsupportedOperationException error) {
         wordCount = oldWordCount;
         bytes.position(oldPosition);
-        throw new IllegalArgumentException(
-            "no column type holds the " + value.getClass().getName() + " " + value, error);
+        throw new IllegalArgumentException(describeError(value, error), error);
+      } catch (IllegalArgumentException error) {
+        addBytes(UNREPRESENTABLE, describeError(value, error).getBytes(UTF_8));
       }
     }
+  }
+
+  /** Unlike {@link String#getBytes}, does not replace an unpaired surrogate with '?'. */
+  static byte[] encodeText(String text) {
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException("the text has an unpaired surrogate at index " + index);
+      }
+      index += Character.charCount(codePoint);
+    }
+    return text.getBytes(UTF_8);
   }
 
   long copyTo(Arena arena) {
@@ -74,7 +94,7 @@ final class ValueList {
     new Pointer(bytesAddress).write(0, bytes.array(), 0, bytes.position());
     for (int index = 0; index < wordCount; index += WORDS_PER_VALUE) {
       int type = (int) words[index];
-      if (type == STRING || type == BINARY || type == DECIMAL) {
+      if (type == STRING || type == BINARY || type == DECIMAL || type == UNREPRESENTABLE) {
         words[index + 1] = bytesAddress;
         bytesAddress += words[index + 2];
       }
@@ -112,7 +132,7 @@ final class ValueList {
         || value instanceof Byte) {
       addWords(INT64, ((Number) value).longValue(), 0);
     } else if (value instanceof String text) {
-      addBytes(STRING, text.getBytes(UTF_8));
+      addBytes(STRING, encodeText(text));
     } else if (value instanceof byte[] array) {
       addBytes(BINARY, array);
     } else if (value instanceof Double || value instanceof Float) {
@@ -128,8 +148,13 @@ final class ValueList {
     } else if (value instanceof BigDecimal number) {
       addDecimal(number.stripTrailingZeros());
     } else {
-      throw new IllegalArgumentException("the class is not supported");
+      throw new UnsupportedOperationException("the class is not supported");
     }
+  }
+
+  private static String describeError(Object value, RuntimeException cause) {
+    return "no column type holds the %s %.100s: %s"
+        .formatted(value.getClass().getName(), value, cause.getMessage());
   }
 
   private void addDecimal(BigDecimal number) {
@@ -166,8 +191,15 @@ final class ValueList {
   }
 
   private static long toMicros(Instant instant) {
-    return Math.addExact(
-        Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND), instant.getNano() / 1000L);
+    if (instant.getNano() % NANOS_PER_MICRO != 0) {
+      throw new IllegalArgumentException(
+          "it is not a whole number of microseconds; use truncatedTo(ChronoUnit.MICROS)");
+    }
+    if (instant.isBefore(MIN_INSTANT) || instant.isAfter(MAX_INSTANT)) {
+      throw new IllegalArgumentException("it is outside " + MIN_INSTANT + " to " + MAX_INSTANT);
+    }
+    // Near MIN_INSTANT the product wraps around, and the sum wraps back.
+    return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / NANOS_PER_MICRO;
   }
 
   private static Object decodeValue(long typeAndScale, long number, int size) {

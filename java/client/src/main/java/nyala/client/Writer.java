@@ -105,7 +105,11 @@ public final class Writer implements AutoCloseable {
     try {
       write.get();
     } catch (RowErrorsException exception) {
-      List<RowError> errors = exception.getErrors().stream().filter(isTolerated.negate()).toList();
+      List<RowError> errors =
+          exception.getErrors().stream()
+              .filter(
+                  error -> error.code() == RowError.Code.NOT_WRITTEN || !isTolerated.test(error))
+              .toList();
       if (!errors.isEmpty()) {
         String message =
             errors.size() + " rows were rejected; the first: " + errors.get(0).message();

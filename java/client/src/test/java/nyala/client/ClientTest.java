@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -193,6 +194,93 @@ class ClientTest {
         IllegalStateException.class, () -> writer.writeRow(Operation.INSERT, COLUMNS, 5, 7));
     assertThat(readRows(table.openScan(new ScanOptions().setOrdered(true))))
         .containsExactly(List.of(1L, 7L), List.of(3L, 7L));
+  }
+
+  @Test
+  void valueThatWouldChangeRejectsItsRow() {
+    Table table =
+        client.createTable(
+            new TableDefinition(name)
+                .addColumn("id", ArrowType.Utf8.INSTANCE)
+                .addColumn("time", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC"))
+                .addColumn("wall", new ArrowType.Timestamp(TimeUnit.MICROSECOND, null))
+                .addColumn("price", new ArrowType.Decimal(9, 2, 128))
+                .setPrimaryKey("id"));
+    List<RowError> errors = new ArrayList<>();
+    String pair = "𠮷";
+    try (Writer writer = table.createWriter(errors::add)) {
+      List<String> columns = List.of("id", "time", "wall", "price");
+      writer.writeRow(Operation.UPSERT, columns, pair.substring(0, 1), null, null, null);
+      writer.writeRow(Operation.UPSERT, columns, "?", Instant.ofEpochSecond(0, 1), null, null);
+      writer.writeRow(Operation.UPSERT, columns, "?", Instant.ofEpochSecond(1L << 50), null, null);
+      writer.writeRow(
+          Operation.UPSERT, columns, "?", null, LocalDate.EPOCH.atTime(0, 0, 0, 1), null);
+      writer.writeRow(Operation.UPSERT, columns, "?", null, null, BigDecimal.ONE.movePointLeft(50));
+      writer.writeRow(Operation.UPSERT, columns, pair, null, null, null);
+    }
+    assertThat(errors).extracting(RowError::index).containsExactly(0L, 1L, 2L, 3L, 4L);
+    assertThat(table.getRow("?")).isEmpty();
+    assertThat(table.getRow(pair)).isPresent();
+    assertFailure(
+        NyalaException.Code.INVALID_ARGUMENT, "surrogate", () -> table.getRow(pair.substring(1)));
+    assertThrows(IllegalArgumentException.class, () -> client.dropTable(pair.substring(1)));
+  }
+
+  private Table createValueTable(ArrowType type, Object... values) {
+    Table table = client.createTable(definition.addColumn("value", type));
+    for (int index = 0; index < values.length; index++) {
+      table.writeRow(Operation.INSERT, List.of("id", "value"), index, values[index]);
+    }
+    return table;
+  }
+
+  private static List<Object> selectIds(Table table, Condition condition) throws IOException {
+    ScanOptions options =
+        new ScanOptions().setColumns("id").setOrdered(true).setCondition(condition);
+    return readRows(table.openScan(options)).stream().map(row -> row.get(0)).toList();
+  }
+
+  @Test
+  void boundBetweenTwoMicrosecondsIsExact() throws IOException {
+    Instant time = Instant.ofEpochSecond(-1);
+    Table table =
+        createValueTable(
+            new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC"), time, time.plusNanos(1000));
+    Instant bound = time.plusNanos(1);
+    assertThat(selectIds(table, Condition.less("value", bound))).containsExactly(0L);
+    assertThat(selectIds(table, Condition.lessOrEqual("value", bound))).containsExactly(0L);
+    assertThat(selectIds(table, Condition.greater("value", bound))).containsExactly(1L);
+    assertThat(selectIds(table, Condition.greaterOrEqual("value", bound))).containsExactly(1L);
+  }
+
+  @Test
+  void inConditionIsTheDisjunctionOfEqualities() throws IOException {
+    Double[] values = {1.0, -0.0, Double.NaN, null};
+    Table table = createValueTable(Types.MinorType.FLOAT8.getType(), (Object[]) values);
+    for (Double first : values) {
+      for (Double second : new Double[] {0.0, Double.NaN, null}) {
+        Condition actual = Condition.in("value", Arrays.asList(first, second));
+        Condition expected = Condition.equal("value", first).or(Condition.equal("value", second));
+        assertThat(selectIds(table, actual)).isEqualTo(selectIds(table, expected));
+        assertThat(selectIds(table, actual.negate()))
+            .isEqualTo(selectIds(table, expected.negate()));
+      }
+    }
+    assertThat(selectIds(table, Condition.in("value", List.of()))).isEmpty();
+    assertThat(selectIds(table, Condition.in("value", List.of()).negate())).hasSize(4);
+  }
+
+  @Test
+  void writerNeverToleratesRowsThatTheirTabletRefused() {
+    Table table = client.createTable(definition);
+    client.setTaskAttempt(new TaskAttempt(7, 0, 0, 0, 1));
+    table.writeRow(Operation.UPSERT, COLUMNS, 1, 1);
+    client.setTaskAttempt(new TaskAttempt(7, 0, 0, 0, 0));
+    Writer writer = table.createWriter(error -> true);
+    IntStream.range(0, 50).forEach(id -> writer.writeRow(Operation.UPSERT, COLUMNS, id, 2));
+    assertThat(assertThrows(RowErrorsException.class, writer::close).getErrors())
+        .extracting(RowError::code)
+        .containsOnly(RowError.Code.NOT_WRITTEN);
   }
 
   @Test

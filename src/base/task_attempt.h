@@ -1,0 +1,32 @@
+// The fencing token of a write from a job that runs its tasks again after a failure.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace nyala {
+
+// One execution of a task. See docs/guarantees.md#superseded-attempts.
+struct TaskAttempt {
+  // Whether a tablet that has applied a write of this attempt refuses the writes of `other`.
+  // With equal start timestamps the first write wins, and the other scheduler's task restarts.
+  bool Supersedes(const TaskAttempt& other) const {
+    if (job_id != other.job_id) return false;
+    if (scheduler_id != other.scheduler_id) return start_timestamp >= other.start_timestamp;
+    return task_index == other.task_index && attempt_number > other.attempt_number;
+  }
+
+  friend bool operator==(const TaskAttempt&, const TaskAttempt&) = default;
+
+  uint64_t job_id = 0;  // 0 if the writes belong to no job.
+  // Changes whenever the job's tasks or attempts are numbered anew.
+  uint64_t scheduler_id = 0;
+  // A snapshot timestamp of the table from before the attempt read any input. Orders the attempts
+  // of different schedulers. 0 if the job has only one scheduler.
+  Timestamp start_timestamp = 0;
+  uint64_t task_index = 0;
+  uint64_t attempt_number = 0;  // Starts at 0.
+};
+
+}  // namespace nyala

@@ -1,0 +1,121 @@
+// The fence against the writes of superseded task attempts.
+#include "base/task_attempt.h"
+
+#include "tserver/write/attempt_records.h"
+#include "unit/client/simulated_cluster_fixture.h"
+
+namespace nyala::client {
+namespace {
+
+using testing::HasSubstr;
+
+class TaskAttemptTest : public SimulatedClusterFixture {
+ protected:
+  TestClient& OpenAttemptClient(const TaskAttempt& attempt) {
+    TestClient& writer = OpenOtherClient();
+    writer.core().SetTaskAttempt(attempt);
+    return writer;
+  }
+
+  static void ExpectRefusal(TestClient& writer) {
+    const WriteResult result = writer.Write(Operation::kUpsert, {{1, -1}});
+    EXPECT_EQ(result.outcome, WriteOutcome::kNotApplied);
+    EXPECT_THAT(std::string(result.status.message()), HasSubstr("is superseded"));
+  }
+
+  void SetLinksBlocked(const TestClient& sender, bool is_blocked) {
+    for (int index = 0; index < 5; ++index) {
+      world().network().SetLinkBlocked(sender.name(), absl::StrCat("tserver", index), is_blocked);
+    }
+  }
+};
+
+TEST_F(TaskAttemptTest, DelayedWriteOfAnEarlierAttemptIsRefused) {
+  CreateTable(DefineHashTable(1));
+  TestClient& first = OpenAttemptClient({.job_id = 7});
+  EXPECT_THAT(first.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  SetLinksBlocked(first, true);
+  const auto delayed_write = first.StartWrite(Operation::kUpsert, MakeRows({{1, 2}}));
+  TestClient& second = OpenAttemptClient({.job_id = 7, .attempt_number = 1});
+  EXPECT_THAT(second.Write(Operation::kUpsert, {{1, 2}}), IsOk());
+  EXPECT_THAT(client().Write(Operation::kUpsert, {{1, 3}}), IsOk());
+  SetLinksBlocked(first, false);
+  EXPECT_EQ(delayed_write.Await(world()).outcome, WriteOutcome::kNotApplied);
+  EXPECT_EQ(client().GetAmount(1), 3);
+}
+
+TEST_F(TaskAttemptTest, WriteBehindTheSuccessorsProposalIsRefused) {
+  CreateTable(DefineHashTable(1));
+  TestClient& first = OpenAttemptClient({.job_id = 7});
+  TestClient& second = OpenOtherClient();
+  EXPECT_THAT(first.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  EXPECT_THAT(second.Write(Operation::kUpsert, {{2, 1}}), IsOk());
+  second.core().SetTaskAttempt({.job_id = 7, .attempt_number = 1});
+  const auto set_disks_hanging = [&](bool is_hanging) {
+    for (int index = 0; index < 5; ++index) {
+      GetNode(absl::StrCat("tserver", index)).SetDiskHanging(is_hanging);
+    }
+  };
+  set_disks_hanging(true);
+  const auto new_write = second.StartWrite(Operation::kUpsert, MakeRows({{1, 3}}));
+  world().RunFor(20ms);
+  const auto old_write = first.StartWrite(Operation::kUpsert, MakeRows({{1, 2}}));
+  world().RunFor(20ms);
+  ASSERT_FALSE(new_write.is_ready());
+  set_disks_hanging(false);
+  EXPECT_THAT(new_write.Await(world()), IsOk());
+  EXPECT_EQ(old_write.Await(world()).outcome, WriteOutcome::kNotApplied);
+  EXPECT_EQ(client().GetAmount(1), 3);
+}
+
+TEST_F(TaskAttemptTest, OtherTasksAndJobsContinue) {
+  CreateTable(DefineHashTable(1));
+  TestClient& retry = OpenAttemptClient({.job_id = 7, .start_timestamp = 20, .attempt_number = 1});
+  TestClient& other_task = OpenAttemptClient({.job_id = 7, .start_timestamp = 10, .task_index = 1});
+  TestClient& other_job = OpenAttemptClient({.job_id = 8, .start_timestamp = 10});
+  for (TestClient* writer : {&retry, &other_task, &other_job, &retry}) {
+    EXPECT_THAT(writer->Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  }
+}
+
+TEST_F(TaskAttemptTest, LaterSchedulerSupersedesEveryTaskAlsoOnANewLeader) {
+  CreateTable(DefineHashTable(1));
+  TestClient& old_task =
+      OpenAttemptClient({.job_id = 7, .start_timestamp = 10, .task_index = 3, .attempt_number = 5});
+  TestClient& new_task = OpenAttemptClient({.job_id = 7, .scheduler_id = 1, .start_timestamp = 20});
+  EXPECT_THAT(old_task.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  EXPECT_THAT(new_task.Write(Operation::kUpsert, {{1, 2}}), IsOk());
+  ExpectRefusal(old_task);
+  GetNode(LocateId(1).leader_address).Crash(simulation::CrashKind::kKill);
+  ExpectRefusal(old_task);
+  EXPECT_EQ(client().GetAmount(1), 2);
+}
+
+TEST(AttemptRecordsTest, DropsRecordsByAgeAndByCount) {
+  constexpr Timestamp kDayNanos = Duration(24h).count();
+  tserver::AttemptRecords records;
+  records.AddRecord({.job_id = 1, .attempt_number = 1}, 0);
+  records.AddRecord({.job_id = 2, .attempt_number = 1}, 7 * kDayNanos);
+  EXPECT_TRUE(records.IsSuperseded({.job_id = 1}));
+  records.AddRecord({.job_id = 3, .attempt_number = 1}, 8 * kDayNanos);
+  EXPECT_FALSE(records.IsSuperseded({.job_id = 1}));
+  for (uint64_t index = 1; index < tserver::AttemptRecords::kMaxRecordCount; ++index) {
+    records.AddRecord({.job_id = 4, .task_index = index, .attempt_number = 1}, 8 * kDayNanos);
+  }
+  EXPECT_FALSE(records.IsSuperseded({.job_id = 2}));
+  EXPECT_TRUE(records.IsSuperseded({.job_id = 3}));
+}
+
+TEST_F(TaskAttemptTest, RefusalOfOneTabletIsNoInvalidValue) {
+  CreateTable(DefineRangeTable());
+  TestClient& first = OpenAttemptClient({.job_id = 7});
+  TestClient& second = OpenAttemptClient({.job_id = 7, .attempt_number = 1});
+  EXPECT_THAT(second.Write(Operation::kUpsert, {{150, 2}}), IsOk());
+  const WriteResult result = first.Write(Operation::kUpsert, {{7, 1}, {150, 1}});
+  ASSERT_EQ(result.row_errors.size(), 1);
+  EXPECT_EQ(result.row_errors[0].index, 1);
+  EXPECT_EQ(result.row_errors[0].code, RowError::Code::kNotWritten);
+}
+
+}  // namespace
+}  // namespace nyala::client
