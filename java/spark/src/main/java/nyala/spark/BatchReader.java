@@ -11,7 +11,6 @@ import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.ArrowUtils;
-import org.apache.spark.sql.vectorized.ArrowColumnVector;
 import org.apache.spark.sql.vectorized.ColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 
@@ -56,7 +55,9 @@ record BatchReader(Scanner scanner, VectorSchemaRoot batch)
   @Override
   public ColumnarBatch get() {
     ColumnVector[] columns =
-        batch.getFieldVectors().stream().map(ArrowColumnVector::new).toArray(ColumnVector[]::new);
+        batch.getFieldVectors().stream()
+            .map(ReusedColumnVector::wrapVector)
+            .toArray(ColumnVector[]::new);
     return new ColumnarBatch(columns, batch.getRowCount());
   }
 

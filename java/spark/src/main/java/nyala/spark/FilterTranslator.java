@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.Date;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.apache.spark.sql.sources.StringStartsWith;
 /** Translates the filters whose result on the servers is exactly Spark's. */
 final class FilterTranslator {
   private static final int MAX_DEPTH = 64;
+  // Spark shifts the timestamps before 1900 when it converts them to the hybrid calendar.
+  private static final Instant MIN_EXACT_INSTANT = Instant.parse("1900-01-03T00:00:00Z");
 
   private FilterTranslator() {}
 
@@ -109,12 +112,20 @@ final class FilterTranslator {
     return convertValue(text).map(value -> Condition.like(column, pattern));
   }
 
-  /** Empty for null, NaN, and text in which Spark may have replaced invalid UTF-8. */
+  /**
+   * Empty for null, NaN, and a literal that may stand for several of Spark's values: text with
+   * replaced invalid UTF-8, or a time in the hybrid calendar of java.sql, which skips some times.
+   */
   private static Optional<Object> convertValue(Object literal) {
     if (literal instanceof Timestamp time) {
-      return Optional.of(DateTimeUtils.microsToInstant(DateTimeUtils.fromJavaTimestamp(time)));
+      Instant instant = DateTimeUtils.microsToInstant(DateTimeUtils.fromJavaTimestamp(time));
+      return instant.isBefore(MIN_EXACT_INSTANT) ? Optional.empty() : Optional.of(instant);
     } else if (literal instanceof Date date) {
-      return Optional.of(LocalDate.ofEpochDay(DateTimeUtils.fromJavaDate(date)));
+      int day = DateTimeUtils.fromJavaDate(date);
+      boolean isExact =
+          DateTimeUtils.toJavaDate(day).equals(date)
+              && !DateTimeUtils.toJavaDate(day - 1).equals(date);
+      return isExact ? Optional.of(LocalDate.ofEpochDay(day)) : Optional.empty();
     }
     boolean isNan = isFloatingPoint(literal) && Double.isNaN(((Number) literal).doubleValue());
     boolean isReplaced =

@@ -30,7 +30,7 @@ public final class NyalaDataSource implements TableProvider, DataSourceRegister 
   @Override
   public SupportsRead getTable(
       StructType schema, Transform[] partitioning, Map<String, String> properties) {
-    SnapshotRule.registerRule(SparkSession.active());
+    OptimizerRules.registerRules(SparkSession.active());
     return new NyalaTable(schema, new CaseInsensitiveStringMap(properties));
   }
 }

@@ -1,7 +1,5 @@
 package nyala.spark;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import nyala.client.Condition;
 import nyala.client.ScanOptions;
 import nyala.client.Scanner;
@@ -29,24 +27,22 @@ final class NyalaScan implements Scan, Batch {
   private final TableAddress table;
   private final Pushdown pushdown;
   private final Long requestedTimestamp;
-  private QuerySnapshot snapshot;
+  private final QuerySnapshot snapshot = new QuerySnapshot(this::readLatestTimestamp);
+  private volatile boolean isSnapshotShared;
 
   NyalaScan(CaseInsensitiveStringMap options, Pushdown pushdown) {
     table = TableAddress.parseOptions(options);
     this.pushdown = pushdown;
     requestedTimestamp = options.containsKey("timestamp") ? options.getLong("timestamp", 0) : null;
-    joinSnapshot(new QuerySnapshot());
   }
 
   String getMasters() {
     return table.clientOptions().masters();
   }
 
-  void joinSnapshot(QuerySnapshot querySnapshot) {
-    snapshot = querySnapshot;
-    if (requestedTimestamp == null) {
-      snapshot.addScan(this::readLatestTimestamp);
-    }
+  QuerySnapshot shareSnapshot() {
+    isSnapshotShared = true;
+    return snapshot;
   }
 
   @Override
@@ -71,6 +67,9 @@ final class NyalaScan implements Scan, Batch {
 
   @Override
   public InputPartition[] planInputPartitions() {
+    if (!isSnapshotShared) {
+      throw OptimizerRules.createMissingRuleError(SnapshotRule.class);
+    }
     ScanOptions options = pushdown.options();
     options.setTimestamp(requestedTimestamp != null ? requestedTimestamp : snapshot.getTimestamp());
     if (pushdown.isAggregated()) {
@@ -87,12 +86,8 @@ final class NyalaScan implements Scan, Batch {
   }
 
   private long readLatestTimestamp() {
-    ScanOptions options =
-        new ScanOptions().setColumns().setCondition(pushdown.condition()).setLimit(0);
-    try (Scanner scanner = table.openTable().openScan(options)) {
-      return scanner.getTimestamp();
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    return requestedTimestamp != null
+        ? 0
+        : table.openTable().readLatestTimestamp(pushdown.condition());
   }
 }

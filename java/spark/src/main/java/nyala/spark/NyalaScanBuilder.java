@@ -90,7 +90,8 @@ final class NyalaScanBuilder
   @Override
   public Scan build() {
     if (!isAggregated) {
-      scanOptions.setColumns(resultType.fieldNames());
+      // Spark assumes that a partition repeats its order, which a flush or a compaction changes.
+      scanOptions.setColumns(resultType.fieldNames()).setOrdered(true);
     }
     String description =
         "PushedAggregation: %s, PushedLimit: %s, PushedFilters: %s"

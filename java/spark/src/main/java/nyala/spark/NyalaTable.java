@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
@@ -15,9 +16,20 @@ import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
-/** A table with the columns that Spark has inferred, or that the user has declared. */
-record NyalaTable(StructType rowType, CaseInsensitiveStringMap options)
-    implements SupportsRead, SupportsWrite {
+/**
+ * A table with the columns that Spark has inferred, or that the user has declared.
+ *
+ * <p>Equal only to itself, because Spark answers a query from the cached data of an equal table.
+ */
+final class NyalaTable implements SupportsRead, SupportsWrite {
+  private final StructType rowType;
+  private final CaseInsensitiveStringMap options;
+
+  NyalaTable(StructType rowType, CaseInsensitiveStringMap options) {
+    this.rowType = rowType;
+    this.options = options;
+  }
+
   @Override
   public String name() {
     return TableAddress.parseOptions(options).name();
@@ -30,8 +42,10 @@ record NyalaTable(StructType rowType, CaseInsensitiveStringMap options)
         .toArray(Column[]::new);
   }
 
+  /** The analysis of every query calls this, also in a session that has not loaded the table. */
   @Override
   public Set<TableCapability> capabilities() {
+    OptimizerRules.registerRules(SparkSession.active());
     return Set.of(
         TableCapability.BATCH_READ, TableCapability.BATCH_WRITE, TableCapability.STREAMING_WRITE);
   }

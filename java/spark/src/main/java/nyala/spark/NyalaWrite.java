@@ -1,9 +1,16 @@
 package nyala.spark;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import nyala.client.Operation;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfo;
@@ -15,7 +22,7 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** Rows become visible as tasks write them, so the driver has nothing to commit or to undo. */
-record NyalaWrite(RowWriter.Factory factory) implements Write, BatchWrite, StreamingWrite {
+final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   // Spark may run a task twice, so every operation must be idempotent.
   private static final Map<String, Operation> OPERATIONS =
       Map.of(
@@ -28,6 +35,20 @@ record NyalaWrite(RowWriter.Factory factory) implements Write, BatchWrite, Strea
           "delete",
           Operation.DELETE);
 
+  private static final Pattern OPERATION_OPTION =
+      Pattern.compile("(?is)INSERT\\b.*?\\bWITH\\s*\\([^)]*\\boperation['\"`]?[\\s=]*['\"](\\w*)");
+
+  private final TableAddress table;
+  private final StructType rowType;
+  private final Operation operation;
+  private BitSet omittedIndexes;
+
+  private NyalaWrite(TableAddress table, StructType rowType, Operation operation) {
+    this.table = table;
+    this.rowType = rowType;
+    this.operation = operation;
+  }
+
   static NyalaWrite create(StructType rowType, CaseInsensitiveStringMap options) {
     String name = options.getOrDefault("operation", "upsert");
     Operation operation = OPERATIONS.get(name.toLowerCase(Locale.ROOT));
@@ -38,8 +59,24 @@ record NyalaWrite(RowWriter.Factory factory) implements Write, BatchWrite, Strea
               + "', but must be one of "
               + new TreeSet<>(OPERATIONS.keySet()));
     }
-    return new NyalaWrite(
-        new RowWriter.Factory(TableAddress.parseOptions(options), rowType, operation));
+    return new NyalaWrite(TableAddress.parseOptions(options), rowType, operation);
+  }
+
+  /** Spark discards the options of INSERT INTO ... WITH (...) if the target is a view. */
+  void checkInsertClause(String clause) {
+    Matcher option = OPERATION_OPTION.matcher(clause);
+    if (option.lookingAt()
+        && OPERATIONS.get(option.group(1).toLowerCase(Locale.ROOT)) != operation) {
+      throw new IllegalArgumentException(
+          "Spark ignores the option operation in '"
+              + clause
+              + "'; set it in the OPTIONS of the view");
+    }
+  }
+
+  /** The fields at {@code indexes} are not written. A batch write needs this call. */
+  void setOmittedColumns(BitSet indexes) {
+    omittedIndexes = indexes;
   }
 
   @Override
@@ -54,12 +91,15 @@ record NyalaWrite(RowWriter.Factory factory) implements Write, BatchWrite, Strea
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-    return factory;
+    if (omittedIndexes == null) {
+      throw OptimizerRules.createMissingRuleError(AppendRule.class);
+    }
+    return createFactory(omittedIndexes);
   }
 
   @Override
   public StreamingDataWriterFactory createStreamingWriterFactory(PhysicalWriteInfo info) {
-    return factory;
+    return createFactory(new BitSet());
   }
 
   @Override
@@ -78,4 +118,20 @@ record NyalaWrite(RowWriter.Factory factory) implements Write, BatchWrite, Strea
 
   @Override
   public void abort(long epochId, WriterCommitMessage[] messages) {}
+
+  /** A speculative attempt runs beside the original one, so neither may fence the other. */
+  private RowWriter.Factory createFactory(BitSet skippedIndexes) {
+    boolean isSpeculative = SparkEnv.get().conf().getBoolean("spark.speculation", false);
+    List<Integer> fieldIndexes =
+        IntStream.range(0, rowType.size())
+            .filter(index -> !skippedIndexes.get(index))
+            .boxed()
+            .toList();
+    return new RowWriter.Factory(
+        table,
+        rowType,
+        fieldIndexes,
+        operation,
+        isSpeculative ? 0 : UUID.randomUUID().getLeastSignificantBits());
+  }
 }

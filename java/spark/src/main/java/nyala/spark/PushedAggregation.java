@@ -23,6 +23,9 @@ import org.apache.spark.sql.types.StructType;
 /** An aggregation of plain columns that the servers compute whole. */
 record PushedAggregation(
     List<String> groupColumns, List<Aggregate> aggregates, StructType resultType) {
+  // Spark's sum of a decimal has 10 more digits, but at most 38.
+  private static final int MAX_SUMMED_PRECISION = 28;
+
   static Optional<PushedAggregation> translateAggregation(
       Aggregation aggregation, StructType rowType) {
     List<String> groupColumns = new ArrayList<>();
@@ -47,6 +50,9 @@ record PushedAggregation(
       }
       // Spark then asks for the exact sum and the count.
       if (kind == Aggregate.Kind.AVERAGE && field.dataType() instanceof DecimalType) {
+        return Optional.empty();
+      }
+      if (kind == Aggregate.Kind.SUM && maySumOverflow(field.dataType())) {
         return Optional.empty();
       }
       String name = "_aggregate_" + aggregates.size();
@@ -89,6 +95,15 @@ record PushedAggregation(
             : DataTypes.createDecimalType(DecimalType.MAX_PRECISION(), scale);
       }
     };
+  }
+
+  /**
+   * Spark pushes down sum and try_sum alike, although they differ on overflow. Its result type for
+   * any narrower column holds the sum of 2^32 values.
+   */
+  private static boolean maySumOverflow(DataType type) {
+    return type.equals(DataTypes.LongType)
+        || (type instanceof DecimalType decimal && decimal.precision() > MAX_SUMMED_PRECISION);
   }
 
   private static boolean isFloatingPoint(DataType type) {

@@ -8,8 +8,9 @@ import nyala.client.Client;
 import nyala.client.Operation;
 import nyala.client.RowError;
 import nyala.client.Table;
+import nyala.client.TaskAttempt;
 import nyala.client.Writer;
-import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.util.DateTimeUtils;
 import org.apache.spark.sql.connector.write.DataWriter;
@@ -33,7 +34,13 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** Writes the rows of one task. Has its own client, whose closing ends a failed task's retries. */
 final class RowWriter implements DataWriter<InternalRow> {
-  record Factory(TableAddress table, StructType rowType, Operation operation)
+  /** Writes the fields at {@code fieldIndexes}. With a {@code jobId} of 0, nothing is fenced. */
+  record Factory(
+      TableAddress table,
+      StructType rowType,
+      List<Integer> fieldIndexes,
+      Operation operation,
+      long jobId)
       implements DataWriterFactory, StreamingDataWriterFactory {
     Factory {
       Stream.of(rowType.fields()).forEach(RowWriter::createConverter); // Fails on the driver.
@@ -41,27 +48,41 @@ final class RowWriter implements DataWriter<InternalRow> {
 
     @Override
     public DataWriter<InternalRow> createWriter(int partitionId, long taskId) {
-      return new RowWriter(this);
+      return new RowWriter(this, partitionId);
     }
 
     @Override
     public DataWriter<InternalRow> createWriter(int partitionId, long taskId, long epochId) {
-      return new RowWriter(this);
+      return new RowWriter(this, partitionId);
     }
   }
 
   private record Flushed() implements WriterCommitMessage {}
 
   private final Factory factory;
+  private final TaskAttempt attempt;
   private final StructField[] fields;
   private final List<UnaryOperator<Object>> converters;
   private Client client;
   private List<String> columns;
   private Writer writer;
 
-  private RowWriter(Factory factory) {
+  private RowWriter(Factory factory, int partitionId) {
     this.factory = factory;
-    fields = factory.rowType().fields();
+    // Each attempt of a stage numbers the attempts of its tasks from 0.
+    TaskContext task = TaskContext.get();
+    long attemptNumber = ((long) task.stageAttemptNumber() << Integer.SIZE) + task.attemptNumber();
+    attempt =
+        new TaskAttempt(
+            factory.jobId(),
+            /* schedulerId= */ 0,
+            /* startTimestamp= */ 0,
+            partitionId,
+            attemptNumber);
+    fields =
+        factory.fieldIndexes().stream()
+            .map(index -> factory.rowType().fields()[index])
+            .toArray(StructField[]::new);
     converters = Stream.of(fields).map(RowWriter::createConverter).toList();
   }
 
@@ -69,16 +90,17 @@ final class RowWriter implements DataWriter<InternalRow> {
   public void write(InternalRow row) {
     if (writer == null) {
       client = Client.connect(factory.table().clientOptions());
+      client.setTaskAttempt(attempt);
       Table table = client.openTable(factory.table().name());
-      List<String> storedNames =
-          table.getSchema().getFields().stream().map(Field::getName).toList();
+      List<String> storedNames = table.getColumnNames();
       columns = Stream.of(fields).map(field -> resolveName(field.name(), storedNames)).toList();
       writer = table.createWriter(this::isReplayError);
     }
     Object[] values = new Object[fields.length];
     for (int index = 0; index < fields.length; index++) {
-      if (!row.isNullAt(index)) {
-        values[index] = converters.get(index).apply(row.get(index, fields[index].dataType()));
+      int fieldIndex = factory.fieldIndexes().get(index);
+      if (!row.isNullAt(fieldIndex)) {
+        values[index] = converters.get(index).apply(row.get(fieldIndex, fields[index].dataType()));
       }
     }
     writer.writeRow(factory.operation(), columns, values);

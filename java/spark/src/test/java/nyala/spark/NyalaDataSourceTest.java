@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
 import nyala.client.Client;
 import nyala.client.Operation;
 import nyala.client.Table;
 import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.ForeachPartitionFunction;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.DataFrameReader;
@@ -26,7 +30,19 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.write.DataWriter;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.apache.spark.sql.vectorized.ArrowColumnVector;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +54,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NyalaDataSourceTest {
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(false);
   private static final AtomicInteger RETRIED_TASK_COUNT = new AtomicInteger();
+  private static final AtomicReference<DataWriter<InternalRow>> ABANDONED_WRITER =
+      new AtomicReference<>();
   @AutoClose private static SparkSession spark;
 
   @AutoClose private final Client client = Client.connect(CLUSTER.getMasters());
@@ -132,7 +150,7 @@ class NyalaDataSourceTest {
         "bytes > x'7F'",
         "day = DATE '1500-03-01'",
         "wall < TIMESTAMP_NTZ '1970-01-01'",
-        "instant = TIMESTAMP '1500-03-01 12:00:00.000001'",
+        "instant = TIMESTAMP '2027-01-01'",
         "price != 1.5"
       })
   void pushedFilterMatchesSpark(String filter) {
@@ -144,6 +162,7 @@ class NyalaDataSourceTest {
       strings = {
         "real = double('NaN')",
         "real IN (0, 1)",
+        "instant = TIMESTAMP '1500-03-01 12:00:00.000001'",
         "tiny NOT IN (1, 2, NULL)",
         "id % 2 = 0 OR flag"
       })
@@ -156,7 +175,7 @@ class NyalaDataSourceTest {
       strings = {
         "count(*), count(day), min(`a.text`), max(real), max(instant), sum(tiny) FROM $table",
         "avg(tiny), avg(price), sum(price), sum(real) FROM $table",
-        "count(*), sum(id), avg(id) FROM $table WHERE id > 9",
+        "count(*), sum(tiny), avg(id) FROM $table WHERE id > 9",
         "flag, count(*), min(real) FROM $table GROUP BY flag",
         "DISTINCT flag FROM $table"
       })
@@ -255,6 +274,226 @@ class NyalaDataSourceTest {
         .containsEntry("City", "Oslo")
         .containsEntry("x", null)
         .containsEntry("X", 2L);
+  }
+
+  /** Creates a table, and a temporary view of the same name. */
+  private Table createView(String name, String options) {
+    createTable(name, options);
+    prepareRead(name).load().createOrReplaceTempView(name);
+    return client.openTable(name);
+  }
+
+  /** Spark keeps an ArrowColumnVector while it reads ahead for a Python UDF. */
+  @Test
+  void scanDoesNotPresentReusedBuffersAsArrowVectors() throws Exception {
+    var scan =
+        (BatchScanExec)
+            prepareRead("stored").load().queryExecution().sparkPlan().collectLeaves().head();
+    int rowCount = 0;
+    for (InputPartition partition : scan.batch().planInputPartitions()) {
+      try (var reader = scan.readerFactory().createColumnarReader(partition)) {
+        while (reader.next()) {
+          assertThat(reader.get().column(0)).isNotInstanceOf(ArrowColumnVector.class);
+          rowCount += reader.get().numRows();
+        }
+      }
+    }
+    assertThat(rowCount).isEqualTo(4);
+  }
+
+  @Test
+  void everyKindOfAppendKeepsOmittedColumns() throws Exception {
+    final Table table = createView("partial", "--column weight:int64 --column status:string");
+    spark.sql(
+        "CREATE TABLE registered USING nyala OPTIONS (masters '%s', table 'partial')"
+            .formatted(CLUSTER.getMasters()));
+    prepareWrite(spark.range(9).selectExpr("id", "5L AS weight"), "partial").save();
+    spark.sql("SELECT 0 AS id, 'new' AS status").writeTo("registered").append();
+    spark
+        .sql("SELECT 'new' AS STATUS, 1L AS id")
+        .write()
+        .format("nyala")
+        .mode("append")
+        .saveAsTable("registered");
+    spark.sql("INSERT INTO registered BY NAME SELECT 2L AS id, 'new' AS status");
+    spark.sql("INSERT INTO registered (id, status) VALUES (3, 'new')");
+    spark.newSession().sql("INSERT INTO registered (id, status) VALUES (4, 'new')");
+    spark.sql("INSERT INTO partial (status, id) VALUES ('new', 5)");
+    spark.sql("INSERT INTO partial (id, status, weight) SELECT 6, 'new', NULL");
+    spark.sql(
+        "INSERT INTO partial SELECT 7L AS id, CAST(NULL AS BIGINT) AS weight, 'new' AS status");
+    spark
+        .sql("SELECT 8L AS id, 'new' AS status")
+        .to(spark.table("partial").schema())
+        .writeTo("registered")
+        .append();
+    for (long id = 0; id < 9; id++) {
+      assertThat(table.getRow(id).orElseThrow().values())
+          .containsExactly(id, id < 6 ? 5L : null, "new");
+    }
+  }
+
+  @Test
+  void insertIgnoreKeepsExistingRows() throws Exception {
+    final Table table = createView("ignoring", "--column amount:int64");
+    spark.sql(
+        "CREATE TABLE ignored USING nyala OPTIONS (masters '%s', table 'ignoring')"
+            .formatted(CLUSTER.getMasters()));
+    prepareRead("ignoring")
+        .option("operation", "insert_ignore")
+        .load()
+        .createOrReplaceTempView("keeping");
+    spark.sql("INSERT INTO ignoring SELECT id, 1 FROM range(6)");
+    spark.sql("INSERT INTO keeping VALUES (0, 2)");
+    spark.sql("INSERT INTO ignored WITH (operation 'insert_ignore') VALUES (1, 2)");
+    spark
+        .sql("SELECT 2L AS id, 2L AS amount")
+        .writeTo("ignored")
+        .option("operation", "insert_ignore")
+        .append();
+    spark
+        .sql("SELECT 3L, 2L")
+        .write()
+        .format("nyala")
+        .option("operation", "insert_ignore")
+        .insertInto("ignored");
+    assertThatThrownBy(
+            () -> spark.sql("INSERT INTO ignoring WITH (operation 'insert_ignore') VALUES (4, 2)"))
+        .hasMessageContaining("Spark ignores the option operation");
+    assertThatThrownBy(
+            () ->
+                spark.sql(
+                    "WITH t AS (SELECT 5, 2) insert into ignoring with ('x' = 'y',"
+                        + " 'Operation' = 'insert_ignore') TABLE t"))
+        .hasMessageContaining("Spark ignores the option operation");
+    spark.sql("INSERT INTO keeping SELECT 5, length(\"WITH (operation 'delete')\")");
+    assertThat(LongStream.range(0, 6).mapToObj(id -> table.getRow(id).orElseThrow().get("amount")))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void retriedTaskFencesItsFirstAttempt() {
+    final Table table = createView("fenced", "--column amount:int64");
+    StructType rowType = spark.table("fenced").schema();
+    NyalaWrite write =
+        NyalaWrite.create(rowType, new CaseInsensitiveStringMap(getOptions("fenced")));
+    write.setOmittedColumns(new BitSet());
+    DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
+    ForeachPartitionFunction<Long> runTask =
+        ids -> {
+          int attemptNumber = TaskContext.get().attemptNumber();
+          DataWriter<InternalRow> writer = factory.createWriter(0, attemptNumber);
+          writer.write(new GenericInternalRow(new Object[] {1L, (long) attemptNumber}));
+          if (attemptNumber == 0) {
+            ABANDONED_WRITER.set(writer);
+            throw new IllegalStateException("injected failure");
+          }
+          writer.commit();
+          writer.close();
+        };
+    spark.range(0, 1, 1, 1).foreachPartition(runTask);
+    assertThatThrownBy(ABANDONED_WRITER.get()::commit).hasMessageContaining("is superseded");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1L);
+  }
+
+  @Test
+  void trySumGivesNullOnOverflow() {
+    createView("summed", "--column amount:int64 '--column=price:decimal128(38,0)'");
+    spark.sql(
+        "INSERT INTO summed SELECT id, shiftleft(1L, 62), %sBD FROM range(5)"
+            .formatted("9".repeat(38)));
+    assertThat(spark.sql("SELECT try_sum(amount) FROM summed").first().isNullAt(0)).isTrue();
+    assertThat(spark.sql("SELECT try_sum(price) FROM summed").first().isNullAt(0)).isTrue();
+  }
+
+  @Test
+  void filterDistinguishesTheDaysThatTheHybridCalendarSkips() {
+    createView("dated", "--column day:date '--column=time:timestamp[UTC]'");
+    spark.sql(
+        "INSERT INTO dated SELECT id, make_date(1582, 10, id), make_timestamp(1582, 10, id,"
+            + " 0, 0, 0) FROM range(1, 20)");
+    for (String filter : List.of("day = DATE '1582-10-10'", "time = TIMESTAMP '1582-10-10'")) {
+      assertThat(spark.sql("SELECT id FROM dated WHERE " + filter).collectAsList())
+          .containsExactly(RowFactory.create(10L));
+    }
+  }
+
+  @Test
+  void secondSessionReadsOneSnapshot() throws Exception {
+    Table table = createView("shared", "");
+    table.writeRow(Operation.INSERT, List.of("id"), 1);
+    spark.table("shared").createGlobalTempView("shared");
+    Dataset<Row> query =
+        spark
+            .newSession()
+            .sql("SELECT id FROM global_temp.shared UNION ALL SELECT id FROM global_temp.shared");
+    // Fixes the timestamp of the first scan only.
+    var relation =
+        (DataSourceV2ScanRelation) query.queryExecution().optimizedPlan().collectLeaves().head();
+    relation.scan().toBatch().planInputPartitions();
+    table.writeRow(Operation.INSERT, List.of("id"), 2);
+    assertThat(query.collectAsList()).containsExactly(RowFactory.create(1L), RowFactory.create(1L));
+  }
+
+  @Test
+  void everyIterationOfRecursionReadsOneSnapshot() {
+    createView("legs", "--column amount:int64")
+        .writeRow(Operation.INSERT, List.of("id", "amount"), 1, 0);
+    UDF1<Long, Long> writeAmount =
+        depth -> {
+          try (Client writer = Client.connect(CLUSTER.getMasters())) {
+            writer
+                .openTable("legs")
+                .writeRow(Operation.UPDATE, List.of("id", "amount"), 1, depth + 1);
+          }
+          return depth + 1;
+        };
+    spark.udf().register("write_amount", writeAmount, DataTypes.LongType);
+    String query =
+        "WITH RECURSIVE route AS (SELECT 0L AS depth, amount FROM legs UNION ALL"
+            + " SELECT write_amount(depth), legs.amount FROM route, legs WHERE depth < 3)"
+            + " SELECT depth, amount FROM route";
+    assertThat(spark.sql(query).collectAsList()).hasSize(4).allMatch(row -> row.getLong(1) == 0);
+  }
+
+  @Test
+  void cacheOfOneViewDoesNotServeAnother() {
+    createView("cached", "--column amount:int64");
+    spark.sql("CACHE TABLE cached");
+    prepareWrite(spark.range(1), "cached").save();
+    assertThat(prepareRead("cached").load().count()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE", "TEMPORARY VIEW"})
+  void insertRefreshesTheCacheOfItsTarget(String kind) {
+    String name = "refreshed" + kind.length();
+    createTable(name, "");
+    spark.sql(
+        "CREATE %s %s USING nyala OPTIONS (masters '%s', table '%s')"
+            .formatted(kind, name, CLUSTER.getMasters(), name));
+    spark.sql("CACHE TABLE " + name);
+    spark.sql("INSERT INTO " + name + " VALUES 1");
+    assertThat(spark.table(name).count()).isOne();
+    assertThat(spark.catalog().isCached(name)).isTrue();
+    spark.sql("UNCACHE TABLE " + name);
+    assertThat(spark.catalog().isCached(name)).isFalse();
+  }
+
+  @Test
+  void partitionIsInKeyOrderWhereverItsRowsAreStored() {
+    CLUSTER.runScript(
+        "nyala table create ordered --column id:int64 --column note:string --primary-key id"
+            + " --hash-buckets 1");
+    prepareWrite(
+            spark
+                .range(0, 200_000, 1, 1)
+                .selectExpr("id * 7919 % 200000 AS id", "sha2(string(id), 512) AS note"),
+            "ordered")
+        .save();
+    assertThat(prepareRead("ordered").load().select("id").as(Encoders.LONG()).collectAsList())
+        .hasSize(200_000)
+        .isSorted();
   }
 
   @Test

@@ -1,0 +1,60 @@
+package nyala.spark;
+
+import java.util.BitSet;
+import java.util.List;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.Origin;
+import org.apache.spark.sql.catalyst.trees.SQLQueryContext;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.BoxedUnit;
+
+/**
+ * An optimizer rule that gives a write what Spark's interface withholds: the columns that its query
+ * lacks, which Spark sets to null, and the text of its INSERT clause.
+ */
+final class AppendRule extends Rule<LogicalPlan> {
+  @Override
+  public LogicalPlan apply(LogicalPlan plan) {
+    plan.foreach(
+        node -> {
+          if (node instanceof AppendData append
+              && append.write().isDefined()
+              && append.write().get() instanceof NyalaWrite write
+              && append.analyzedQuery().isDefined()) {
+            write.checkInsertClause(getSqlFragment(append.origin()));
+            write.setOmittedColumns(findOmittedColumns(append.analyzedQuery().get()));
+          }
+          return BoxedUnit.UNIT;
+        });
+    return plan;
+  }
+
+  private static String getSqlFragment(Origin origin) {
+    return origin.context() instanceof SQLQueryContext context ? context.fragment() : "";
+  }
+
+  /**
+   * Unless a query already has the table's columns, the analyzer projects it to them, each as an
+   * alias with the column's metadata. A null of the query is there a reference, and not a constant.
+   */
+  private static BitSet findOmittedColumns(LogicalPlan analyzedQuery) {
+    BitSet omittedIndexes = new BitSet();
+    if (analyzedQuery instanceof Project project) {
+      List<NamedExpression> columns = CollectionConverters.asJava(project.projectList());
+      for (int index = 0; index < columns.size(); index++) {
+        if (!(columns.get(index) instanceof Alias alias) || alias.explicitMetadata().isEmpty()) {
+          return new BitSet();
+        }
+        Expression value = alias.child();
+        omittedIndexes.set(index, value.foldable() && value.eval(null) == null);
+      }
+    }
+    return omittedIndexes;
+  }
+}

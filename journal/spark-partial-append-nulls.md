@@ -1,0 +1,33 @@
+# A Spark append erased the columns that it lacked
+
+**Found by.** A model that tested the connectors and wrote none of the code.
+
+**Symptom.** `spark_partial_append_nulls`: `writeTo().append()`, `saveAsTable`, `INSERT ... BY NAME` and `INSERT`
+with a column list set the other columns to null. Only `save()` kept them.
+
+**Cause.** Spark's analyzer projects the query to the table's columns, with null for a missing one, before the
+connector sees the schema.
+
+**Fix.** `AppendRule` finds those constant nulls in the analyzer's projection, and the write leaves their columns
+out. An explicit null is a column reference in that projection, and is written. A batch write fails if the rule has
+not run.
+
+**Tests.** `NyalaDataSourceTest.everyKindOfAppendKeepsOmittedColumns` and `insertIgnoreKeepsExistingRows`.
+
+**Cost.** Such appends are now partial upserts, which read the stored row. The rule depends on the shape of Spark
+4.3's analyzed plan.
+
+## Rejected
+
+- `ACCEPT_ANY_SCHEMA` turns off Spark's casts, and the connector cannot tell a positional `INSERT` from one by name.
+- Declaring the columns `NOT NULL` refuses the append, but also every explicit null, and misleads the optimizer.
+
+## The lost `insert_ignore`
+
+A lead said that `insert_ignore` overwrites rows when Spark does not pass the option on. Of six forms, two did:
+
+- `INSERT INTO view WITH (operation 'insert_ignore')`. Spark drops the options when it resolves a temporary view.
+  The plan's origin still has the clause's text, so the rule refuses the statement.
+- `write.option("operation", ...).insertInto(table)` without `format("nyala")`. `DataFrameWriter.insertIntoCommand`
+  builds the same plan as without the option, so no connector can tell the two apart. This remains, and the manual
+  says so.
