@@ -9,6 +9,7 @@ import nyala.client.ClientOptions;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.SerializableFunction;
 
 /**
@@ -22,6 +23,9 @@ public final class NyalaSink<T> implements Sink<T> {
   final String tableName;
   final Map<String, SerializableFunction<T, ?>> gettersByColumn = new LinkedHashMap<>();
   SerializableFunction<T, Boolean> deletePredicate = record -> false;
+  // Set for the changelog of a SQL query, instead of deletePredicate.
+  SerializableFunction<T, RowKind> rowKindGetter;
+  boolean hasAlignedCheckpoints = true;
   Set<String> declaredPrimaryKey = Set.of();
   Duration maxBufferDelay = Duration.ofMillis(100);
   boolean skipsRejectedRows;

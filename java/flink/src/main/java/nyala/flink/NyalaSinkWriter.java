@@ -12,6 +12,7 @@ import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.metrics.Counter;
+import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.SerializableFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,16 +20,25 @@ import org.slf4j.LoggerFactory;
 /** One subtask of a {@link NyalaSink}. Has no state of its own at a checkpoint. */
 final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(NyalaSinkWriter.class);
+  // A retraction waits for longer than Flink's heartbeat timeout, after which a stalled input fails
+  // the job. The wait is counted in ticks, so that a pause of this task does not shorten it.
+  private static final long TICK_MILLIS = 1000;
+  private static final int MAX_RETRACTION_TICK_COUNT = 60;
 
   private final NyalaSink<T> sink;
   private final Client client;
+  private final Table table;
   private final Writer writer;
+  private final RetractionBuffer retractions;
+  private final boolean hasVersionColumn;
   private final List<String> columns;
   private final List<SerializableFunction<T, ?>> getters;
   private final ProcessingTimeService timers;
   private final Counter sentCounter;
   private final Counter rejectedCounter;
+  private boolean omitsColumns;
   private boolean isTimerPending;
+  private boolean isTickPending;
 
   NyalaSinkWriter(NyalaSink<T> sink, Client client, WriterInitContext context) {
     this.sink = sink;
@@ -38,18 +48,28 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     timers = context.getProcessingTimeService();
     sentCounter = context.metricGroup().getNumRecordsSendCounter();
     rejectedCounter = context.metricGroup().getNumRecordsSendErrorsCounter();
-    Table table = client.openTable(sink.tableName);
+    table = client.openTable(sink.tableName);
     checkPrimaryKey(table.getPrimaryKey());
+    client.setTaskAttempt(TaskAttempts.createAttempt(context, table));
     writer = table.createWriter(this::tolerateError);
+    hasVersionColumn = table.getVersionColumn().isPresent();
+    omitsColumns = !columns.containsAll(table.getColumnNames());
+    retractions =
+        new RetractionBuffer(
+            table.getPrimaryKey().stream().mapToInt(columns::indexOf).toArray(),
+            table.getVersionColumn().map(columns::indexOf).orElse(-1),
+            values -> writeRow(Operation.DELETE, values));
   }
 
   @Override
   public void write(T record, Context context) {
     Object[] values = new Object[getters.size()];
     Arrays.setAll(values, index -> getters.get(index).apply(record));
-    writer.writeRow(
-        sink.deletePredicate.apply(record) ? Operation.DELETE : Operation.UPSERT, columns, values);
-    sentCounter.inc();
+    if (sink.rowKindGetter != null) {
+      writeChange(sink.rowKindGetter.apply(record), values);
+    } else {
+      writeRow(sink.deletePredicate.apply(record) ? Operation.DELETE : Operation.UPSERT, values);
+    }
     if (!isTimerPending) {
       isTimerPending = true;
       long sendTime = timers.getCurrentProcessingTime() + sink.maxBufferDelay.toMillis();
@@ -59,6 +79,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
 
   @Override
   public void flush(boolean endOfInput) {
+    retractions.releaseAllRetractions();
     writer.flush();
   }
 
@@ -68,8 +89,61 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     client.close();
   }
 
+  private void writeRow(Operation operation, Object[] values) {
+    writer.writeRow(operation, columns, values);
+    sentCounter.inc();
+  }
+
+  private void writeChange(RowKind kind, Object[] values) {
+    boolean isUpdate = kind == RowKind.UPDATE_BEFORE;
+    if (!isUpdate && kind != RowKind.DELETE) {
+      retractions.resolveRetraction(values);
+      writeRow(Operation.UPSERT, values);
+      return;
+    }
+    if (isUpdate && !sink.hasAlignedCheckpoints && mayDeleteLoseData()) {
+      throw new IllegalArgumentException(
+          "a checkpoint could split an update of this query into a delete and an insert,"
+              + " which loses data because table '"
+              + sink.tableName
+              + "' has a version column or columns that the sink omits; use aligned"
+              + " checkpoints in the mode EXACTLY_ONCE");
+    }
+    retractions.addRetraction(values, isUpdate);
+    if (!isUpdate && !omitsColumns) {
+      retractions.releaseRetraction(values);
+    }
+  }
+
+  /** Whether a delete and an upsert can leave another row than the upsert alone. */
+  private boolean mayDeleteLoseData() {
+    return omitsColumns || hasVersionColumn;
+  }
+
   private void sendBufferedRows() {
     isTimerPending = false;
+    if (!retractions.isEmpty()) {
+      omitsColumns = !columns.containsAll(table.getColumnNames());
+      if (!mayDeleteLoseData()) {
+        retractions.releaseAllRetractions();
+      }
+      scheduleTick();
+    }
+    writer.sendBufferedRows();
+  }
+
+  private void scheduleTick() {
+    if (!isTickPending && !retractions.isEmpty()) {
+      isTickPending = true;
+      long tickTime = timers.getCurrentProcessingTime() + TICK_MILLIS;
+      var unused = timers.registerTimer(tickTime, time -> releaseExpiredRetractions());
+    }
+  }
+
+  private void releaseExpiredRetractions() {
+    isTickPending = false;
+    retractions.advanceTick(MAX_RETRACTION_TICK_COUNT);
+    scheduleTick();
     writer.sendBufferedRows();
   }
 

@@ -24,11 +24,13 @@ import org.apache.flink.util.function.SerializableFunction;
 final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
   private final ReadableConfig options;
   private final ResolvedSchema schema;
+  private final boolean hasAlignedCheckpoints;
   private List<String> targetColumns;
 
-  NyalaTableSink(ReadableConfig options, ResolvedSchema schema) {
+  NyalaTableSink(ReadableConfig options, ResolvedSchema schema, boolean hasAlignedCheckpoints) {
     this.options = options;
     this.schema = schema;
+    this.hasAlignedCheckpoints = hasAlignedCheckpoints;
     targetColumns = schema.getColumnNames();
   }
 
@@ -51,9 +53,8 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
     NyalaSink<RowData> sink = NyalaTableFactory.createSink(options);
     schema.getPrimaryKey().ifPresent(key -> sink.declaredPrimaryKey = Set.copyOf(key.getColumns()));
-    // The planner keeps UPDATE_BEFORE only where the UPDATE_AFTER may not follow.
-    sink.setDeletePredicate(
-        row -> row.getRowKind() == RowKind.DELETE || row.getRowKind() == RowKind.UPDATE_BEFORE);
+    sink.rowKindGetter = RowData::getRowKind;
+    sink.hasAlignedCheckpoints = hasAlignedCheckpoints;
     RowType rowType = (RowType) schema.toPhysicalRowDataType().getLogicalType();
     for (int index = 0; index < rowType.getFieldCount(); index++) {
       RowType.RowField field = rowType.getFields().get(index);
@@ -74,7 +75,7 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   @Override
   public DynamicTableSink copy() {
-    NyalaTableSink copy = new NyalaTableSink(options, schema);
+    NyalaTableSink copy = new NyalaTableSink(options, schema, hasAlignedCheckpoints);
     copy.targetColumns = targetColumns;
     return copy;
   }

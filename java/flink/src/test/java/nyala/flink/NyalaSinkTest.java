@@ -3,26 +3,36 @@ package nyala.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.ClientOptions;
+import nyala.client.Operation;
 import nyala.client.Table;
 import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.PipelineOptionsInternal;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
@@ -34,6 +44,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NyalaSinkTest {
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(false);
@@ -41,6 +53,7 @@ class NyalaSinkTest {
   // Events 3k and 3k + 1 write key k. Event 3k + 2 writes it again, or deletes it if k is odd.
   private static final long EVENT_COUNT = 3 * KEY_COUNT;
   private static final AtomicLong FIRST_REPLAYED_EVENT = new AtomicLong(-1);
+  private static final AtomicReference<SinkWriter<Long>> ABANDONED_WRITER = new AtomicReference<>();
 
   @AutoClose private final Client client = Client.connect(CLUSTER.getMasters());
 
@@ -240,6 +253,126 @@ class NyalaSinkTest {
     assertThatThrownBy(
             () -> declareSink("counts", "id INT, total BIGINT", "").executeSql(statement))
         .hasStackTraceContaining("needs a PRIMARY KEY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, COUNT(*) FROM events GROUP BY id HAVING COUNT(*) > 0",
+        "SELECT CAST(code AS BIGINT), COUNT(*) FROM events GROUP BY code ON CONFLICT DO DEDUPLICATE"
+      })
+  void sqlUpdateKeepsOmittedColumns(String query) throws Exception {
+    String name = UUID.randomUUID().toString();
+    Table table = createTable(name, "--column total:int64 --column owner:string");
+    table.writeRow(Operation.INSERT, List.of("id", "owner"), 1, "Diomira");
+    StreamTableEnvironment environment =
+        declareSink(name, "id BIGINT PRIMARY KEY NOT ENFORCED, total BIGINT", "");
+    environment.executeSql(
+        "CREATE VIEW events AS SELECT * FROM (VALUES (1, '1'), (1, '1'), (2, '2')) AS t(id, code)");
+    environment.executeSql("INSERT INTO sink " + query).await();
+    assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L, "owner", "Diomira"));
+  }
+
+  @Test
+  void sqlUpdateNeedsNoHigherVersion() throws Exception {
+    Table table =
+        createTable(
+            "totals", "--column total:int64 --column revision:int64 --version-column revision");
+    String statement =
+        "INSERT INTO sink SELECT id, COUNT(*), MAX(revision) FROM (VALUES (1, 3), (1, 2),"
+            + " (2, 1), (2, 2), (2, 3))"
+            + " AS t(id, revision) GROUP BY id HAVING COUNT(*) < 3";
+    StreamTableEnvironment environment =
+        declareSink("totals", "id INT PRIMARY KEY NOT ENFORCED, total BIGINT, revision INT", "");
+    environment.executeSql(statement).await();
+    assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L, "revision", 3L));
+    assertThat(table.getRow(2)).isEmpty();
+    environment
+        .getConfig()
+        .set("execution.checkpointing.interval", "1s")
+        .set("execution.checkpointing.unaligned.enabled", "true")
+        .set("restart-strategy.type", "none");
+    assertThatThrownBy(() -> environment.executeSql(statement).await())
+        .hasStackTraceContaining("use aligned checkpoints");
+  }
+
+  @Test
+  void retractionWaitsForItsTicksAndDeleteHidesEqualVersion() {
+    List<Object> deletedIds = new ArrayList<>();
+    var buffer = new RetractionBuffer(new int[] {0}, 1, values -> deletedIds.add(values[0]));
+    for (int id = 1; id <= 3; id++) {
+      buffer.addRetraction(new Object[] {id, 5L}, /* isUpdate= */ false);
+    }
+    buffer.resolveRetraction(new Object[] {1, 6L});
+    buffer.resolveRetraction(new Object[] {2, 5L});
+    buffer.advanceTick(1);
+    assertThat(deletedIds).containsExactly(2);
+    buffer.advanceTick(1);
+    assertThat(deletedIds).containsExactly(2, 3);
+  }
+
+  /** The first attempt of subtask 0 fails with a buffered row, and its writer stays open. */
+  private record AbandoningSink(NyalaSink<Long> sink) implements Sink<Long> {
+    @Override
+    public SinkWriter<Long> createWriter(WriterInitContext context) throws IOException {
+      SinkWriter<Long> writer = sink.createWriter(context);
+      if (context.getTaskInfo().getIndexOfThisSubtask() == 0
+          && context.getTaskInfo().getAttemptNumber() == 0) {
+        ((NyalaSinkWriter<Long>) writer).write(-1L, null);
+        ABANDONED_WRITER.set(writer);
+        throw new IOException("injected failure");
+      }
+      return writer;
+    }
+  }
+
+  @Test
+  void restartedSubtaskFencesOnlyItsEarlierAttempt() throws Exception {
+    final Table table = createTable("fenced", "--column event:int64");
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.getExecutionEnvironment(
+            Configuration.fromMap(
+                Map.of(
+                    "restart-strategy.type",
+                    "fixed-delay",
+                    "restart-strategy.fixed-delay.attempts",
+                    "1")));
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "fenced")
+            .setMaxBufferDelay(Duration.ofHours(1))
+            .addColumn("id", event -> 1)
+            .addColumn("event", event -> Math.min(event, 1));
+    var events = environment.fromSequence(1, 100).setParallelism(1).rebalance();
+    events.sinkTo(new AbandoningSink(sink));
+    events.sinkTo(sink);
+    environment.execute();
+    try (SinkWriter<Long> writer = ABANDONED_WRITER.get()) {
+      assertThatThrownBy(() -> writer.flush(false)).hasMessageContaining("is superseded");
+    }
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("event", 1L);
+  }
+
+  /** As after a failover of the job manager, the job keeps its ID and numbers attempts anew. */
+  @Test
+  void newExecutionGraphFencesTheEarlierOne() throws Exception {
+    createTable("resubmitted", "");
+    Configuration configuration =
+        new Configuration()
+            .set(PipelineOptionsInternal.PIPELINE_FIXED_JOB_ID, new JobID().toHexString());
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "resubmitted")
+            .setMaxBufferDelay(Duration.ofHours(1))
+            .addColumn("id", event -> 1);
+    var first = StreamExecutionEnvironment.getExecutionEnvironment(configuration);
+    first.fromSequence(1, 9).sinkTo(new AbandoningSink(sink)).uid("sink");
+    assertThatThrownBy(first::execute).hasStackTraceContaining("injected failure");
+    var second =
+        StreamExecutionEnvironment.getExecutionEnvironment(configuration).setParallelism(3);
+    second.fromSequence(1, 9).sinkTo(sink).uid("sink");
+    second.execute();
+    try (SinkWriter<Long> writer = ABANDONED_WRITER.get()) {
+      assertThatThrownBy(() -> writer.flush(false)).hasMessageContaining("is superseded");
+    }
   }
 
   @Test

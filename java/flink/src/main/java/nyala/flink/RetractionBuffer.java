@@ -1,0 +1,105 @@
+package nyala.flink;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Delays the retractions of a changelog, and drops one if a new row of its key follows.
+ *
+ * <p>Flink sends many updates as a retraction and a new row. A delete between the two rows would
+ * erase the columns that the sink omits, and would hide a new row of the same version.
+ */
+final class RetractionBuffer {
+  private static final int MAX_RETRACTION_COUNT = 100_000;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Retraction(Object[] values, boolean isUpdate, long tick) {}
+
+  private final int[] keyIndexes;
+  private final int versionIndex;
+  private final Consumer<Object[]> deleteRow;
+  private final Map<List<Object>, Retraction> retractionsByKey = new LinkedHashMap<>();
+  private long currentTick;
+
+  /** The indexes are of a row's values. {@code versionIndex} is -1 if they have no version. */
+  RetractionBuffer(int[] keyIndexes, int versionIndex, Consumer<Object[]> deleteRow) {
+    this.keyIndexes = keyIndexes.clone();
+    this.versionIndex = versionIndex;
+    this.deleteRow = deleteRow;
+  }
+
+  boolean isEmpty() {
+    return retractionsByKey.isEmpty();
+  }
+
+  /** {@code isUpdate} is true for an UPDATE_BEFORE, and false for a DELETE. */
+  void addRetraction(Object[] values, boolean isUpdate) {
+    releaseRetraction(values);
+    retractionsByKey.put(extractKey(values), new Retraction(values, isUpdate, currentTick));
+    if (retractionsByKey.size() > MAX_RETRACTION_COUNT) {
+      releaseOldestRetraction();
+    }
+  }
+
+  /** Precedes the upsert of {@code values}. A DELETE still hides the versions up to its own. */
+  void resolveRetraction(Object[] values) {
+    Retraction retraction = isEmpty() ? null : retractionsByKey.remove(extractKey(values));
+    if (retraction != null
+        && !retraction.isUpdate()
+        && versionIndex >= 0
+        && !isHigher(values[versionIndex], retraction.values()[versionIndex])) {
+      deleteRow.accept(retraction.values());
+    }
+  }
+
+  /** Releases the retractions that have waited for more than {@code maxTickCount} calls. */
+  void advanceTick(int maxTickCount) {
+    currentTick++;
+    while (!isEmpty()
+        && currentTick - retractionsByKey.values().iterator().next().tick() > maxTickCount) {
+      releaseOldestRetraction();
+    }
+  }
+
+  /** Deletes the row with the key of {@code values}, if its retraction is waiting. */
+  void releaseRetraction(Object[] values) {
+    Retraction retraction = retractionsByKey.remove(extractKey(values));
+    if (retraction != null) {
+      deleteRow.accept(retraction.values());
+    }
+  }
+
+  void releaseAllRetractions() {
+    while (!isEmpty()) {
+      releaseOldestRetraction();
+    }
+  }
+
+  private void releaseOldestRetraction() {
+    Iterator<Retraction> retractions = retractionsByKey.values().iterator();
+    deleteRow.accept(retractions.next().values());
+    retractions.remove();
+  }
+
+  private List<Object> extractKey(Object[] values) {
+    return Arrays.stream(keyIndexes)
+        .mapToObj(
+            index -> values[index] instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : values[index])
+        .toList();
+  }
+
+  @SuppressWarnings("unchecked") // Both are from one column.
+  private static boolean isHigher(Object version, Object other) {
+    if (version == null || other == null) {
+      return false;
+    }
+    return version instanceof byte[] bytes
+        ? Arrays.compareUnsigned(bytes, (byte[]) other) > 0
+        : ((Comparable<Object>) version).compareTo(other) > 0;
+  }
+}
