@@ -15,6 +15,7 @@ name that had passed to another table.
 callers would retry it in vain.
 
 **Tests.** `TaskAttemptTest.RefusalOfOneTabletIsNoInvalidValue` and
-`ClientTest.writerNeverToleratesRowsThatTheirTabletRefused`.
+`ClientTest.writerNeverToleratesRowsThatTheirTabletRefused`;
+`tests/python/test_refused_rows.py` for the import.
 
 **Cost.** One more row error code.

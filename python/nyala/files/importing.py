@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.errors import Error, InvalidArgument, RowErrors
+from nyala.errors import Error, InvalidArgument, RowErrorCode, RowErrors
 from nyala.files.csv_source import CsvSource
 from nyala.files.definitions import create_table_from_definition
 from nyala.files.formats import select_format
@@ -149,10 +149,12 @@ def import_file(table: Table, source: Source, operation: Operation) -> Iterator[
 def _wait_for_chunk(source: Source, chunk: PendingChunk) -> ChunkResult:
     error = None if chunk.future is None else chunk.future.exception()
     row_errors = error.errors if isinstance(error, RowErrors) else []
-    if error is not None and not row_errors:
+    failure = next((each for each in row_errors if each.code is RowErrorCode.NOT_WRITTEN), None)
+    if error is not None and (failure or not row_errors):
         raise Error(
             f"the import of {source.path} stopped at {source.position_name} {chunk.positions[0]}: "
-            f"{error}; some later rows may be written too, so repeat it with --upsert"
+            f"{failure.message if failure else error}; "
+            "some later rows may be written too, so repeat it with --upsert"
         )
     rejections = [Rejection(chunk.positions[each.index], each.message) for each in row_errors]
     imported_count = len(chunk.positions) - len(row_errors)
