@@ -7,7 +7,7 @@
 
 namespace nyala {
 
-// One execution of a task. See docs/guarantees.md#superseded-attempts.
+// One execution of a task. See docs/flink.md#superseded-attempts.
 struct TaskAttempt {
   // Whether a tablet that has applied a write of this attempt refuses the writes of `other`.
   // With equal start timestamps the first write wins, and the other scheduler's task restarts.
