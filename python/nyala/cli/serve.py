@@ -17,6 +17,7 @@ from nyala.client import Client, connect
 from nyala.errors import Error, InvalidArgument
 from nyala.flight.server import FlightSqlServer
 from nyala.flight.tls_proxy import create_tls_context, start_tls_proxy
+from nyala.flight.worker_pool import WorkerPool
 
 
 @click.command()
@@ -52,7 +53,7 @@ def serve(listen: str, masters: str, certs_dir: str | None, insecure: bool) -> N
         tempfile.tempdir = directory  # DuckDB's spill files are then removed with the directory.
         socket_path = Path(directory, "flight.sock")
         location = f"grpc+unix://{socket_path}" if tls_context else f"grpc://{listen}"
-        server = _start_server(client, location)
+        server = _start_server(client, WorkerPool(masters, certs_dir or ""), location)
         asyncio.run(
             _serve_until_signal(
                 host, port if tls_context else server.port, tls_context, socket_path
@@ -77,9 +78,9 @@ def _is_loopback(host: str) -> bool:
     return all(ipaddress.ip_address(address[0]).is_loopback for *_, address in addresses)
 
 
-def _start_server(client: Client, location: str) -> FlightSqlServer:
+def _start_server(client: Client, workers: WorkerPool, location: str) -> FlightSqlServer:
     try:
-        return FlightSqlServer(client, location)
+        return FlightSqlServer(client, workers, location)
     except pa.ArrowException as error:
         raise Error(f"cannot listen on {location}: {error}") from None
 

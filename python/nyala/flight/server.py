@@ -16,8 +16,8 @@ from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
+from nyala.flight.worker_pool import WorkerPool
 from nyala.sql.preparation import bind_parameters, describe_statement
-from nyala.sql.statement import open_result
 
 # gRPC clients refuse a message above 4 MiB by default.
 MAX_BATCH_BYTES = 2 << 20
@@ -99,8 +99,9 @@ def _convert_parameter_field(field: pa.Field) -> pa.Field:
 class FlightSqlServer(flight.FlightServerBase):
     """Serves `location` without TLS, from construction until `shutdown()`."""
 
-    def __init__(self, client: Client, location: str) -> None:
+    def __init__(self, client: Client, workers: WorkerPool, location: str) -> None:
         self._client = client
+        self._workers = workers
         super().__init__(location)
 
     @_translate_errors()
@@ -117,7 +118,7 @@ class FlightSqlServer(flight.FlightServerBase):
     def do_get(self, context: Any, ticket: flight.Ticket) -> flight.GeneratorStream:
         command = _parse_command(ticket.ticket)
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            schema, batches = open_result(self._client, command.query)
+            schema, batches = self._workers.open_result(command.query)
             decoded_schema = pa.schema(map(_decode_field, schema))
             if decoded_schema != schema:
                 batches = (batch.cast(decoded_schema) for batch in batches)
@@ -139,7 +140,9 @@ class FlightSqlServer(flight.FlightServerBase):
                     f"expected one row of parameters, but got {row_count} or more"
                 )
             values = [column[0] for column in batch.columns]
-        handle.bound_statement = bind_parameters(self._client, handle.statement, values)
+        handle.bound_statement = self._workers.call_function(
+            bind_parameters, handle.statement, values
+        )
         result = create_message(
             "DoPutPreparedStatementResult", prepared_statement_handle=handle.to_bytes()
         )
@@ -158,7 +161,9 @@ class FlightSqlServer(flight.FlightServerBase):
             raise InvalidArgument(f"{request.DESCRIPTOR.name} is not the body of {action.type}")
         if action.type == "ClosePreparedStatement":
             return []
-        result_schema, parameter_schema = describe_statement(self._client, request.query)
+        result_schema, parameter_schema = self._workers.call_function(
+            describe_statement, request.query
+        )
         result_schema = pa.schema(map(_decode_field, result_schema))
         parameter_schema = pa.schema(map(_convert_parameter_field, parameter_schema))
         result = create_message(
@@ -171,5 +176,6 @@ class FlightSqlServer(flight.FlightServerBase):
 
     def _describe_result(self, command: Message) -> pa.Schema:
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            return pa.schema(map(_decode_field, describe_statement(self._client, command.query)[0]))
+            schema, _ = self._workers.call_function(describe_statement, command.query)
+            return pa.schema(map(_decode_field, schema))
         return read_metadata(self._client, command).schema

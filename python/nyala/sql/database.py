@@ -17,6 +17,7 @@ STABLE_MACROS = frozenset(["ago", "date_add", "fdiv", "fmod", "nullif", "round_e
 class FunctionNames:
     stable: frozenset[str]  # Scalar functions whose result is fixed within a statement.
     aggregate: frozenset[str]
+    table: frozenset[str]
 
 
 class Database:
@@ -60,7 +61,11 @@ class Databases:
                 "bool_or(function_type = 'aggregate') FROM duckdb_functions() "
                 "WHERE function_type IN ('scalar', 'aggregate', 'macro') GROUP BY ALL"
             ).fetchall()
+            table_rows = connection.sql(
+                "SELECT function_name FROM duckdb_functions() WHERE function_type LIKE 'table%'"
+            ).fetchall()
         return FunctionNames(
             stable=STABLE_MACROS | {name for name, is_stable, _ in rows if is_stable},
             aggregate=frozenset(name for name, _, is_aggregate in rows if is_aggregate),
+            table=frozenset(name for (name,) in table_rows),
         )

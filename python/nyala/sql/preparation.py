@@ -3,23 +3,18 @@
 A value replaces its parameter in the syntax tree, so the servers evaluate it as any other constant.
 """
 
-import contextlib
 from collections.abc import Iterator, Sequence
 
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.conditions import Untranslatable
 from nyala.errors import InvalidArgument
 from nyala.sql.constants import SQL_TYPES, format_sql_type
+from nyala.sql.read_only import parse_statement
 from nyala.sql.registration import register_tables
+from nyala.sql.result_types import convert_result
 from nyala.sql.session import Session
-from nyala.sql.statement import (
-    check_statement,
-    create_session,
-    open_result,
-    translate_errors,
-)
+from nyala.sql.statement import create_session, open_result, translate_errors
 from nyala.sql.syntax import Node, quote_text, replace_node, walk_tree
 
 # Binding reads no row, so it needs no snapshot from the tablet servers.
@@ -33,7 +28,6 @@ def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Sc
     """
     session = create_session(client, UNUSED_TIMESTAMP)
     with session.connection, translate_errors(session):
-        check_statement(session.connection, statement)
         if root := _parse_query(session, statement):
             register_tables(session, client, statement, root)
             types = dict(_infer_parameter_types(session, root))
@@ -58,13 +52,12 @@ def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar])
 
 
 def _parse_query(session: Session, statement: str) -> Node | None:
-    with contextlib.suppress(Untranslatable, RecursionError):
-        return session.syntax.parse_query(statement)
-    return None
+    explain_prefix, _, root = parse_statement(session, statement)
+    return None if explain_prefix else root
 
 
 def _describe_query(session: Session, text: str) -> pa.Schema:
-    relation = session.connection.sql(text)
+    relation = convert_result(session.connection.sql(text))
     # limit() renames columns that have equal names.
     types = relation.limit(0).to_arrow_table().schema.types
     return pa.schema(zip(relation.columns, types, strict=True))

@@ -9,25 +9,23 @@ import duckdb
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.conditions import Untranslatable
 from nyala.errors import Error, InvalidArgument
 from nyala.scan import LocalSteps
 from nyala.sql.database import Database, Databases
 from nyala.sql.explanation import explain_source
 from nyala.sql.from_clause import find_source_of_query
 from nyala.sql.pushdown import rewrite_statement
+from nyala.sql.read_only import parse_statement
 from nyala.sql.registration import register_tables
+from nyala.sql.result_types import convert_result
 from nyala.sql.serial_attempt import SerialLimitExceeded
 from nyala.sql.session import Session
 from nyala.sql.source import combine_small_batches
 from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node
 
-# DuckDB expands PIVOT into several statements, which it calls MULTI.
-READING_STATEMENT_TYPES = ("SELECT", "EXPLAIN", "MULTI")
 BATCH_ROW_COUNT = 8192
 INTERRUPT_INTERVAL_SECONDS = 0.02
-MAX_EXPLAIN_PREFIX_TOKEN_COUNT = 8  # As in EXPLAIN (ANALYZE, FORMAT json).
 STATEMENT_ERRORS = (duckdb.ParserException, duckdb.BinderException, duckdb.CatalogException)
 
 Result = tuple[pa.Schema, Generator[pa.RecordBatch, None, None]]
@@ -97,13 +95,11 @@ class Statement:
         session = self.session
         with session.connection:
             with translate_errors(session):
-                check_statement(session.connection, self._text)
-                prefix, text, root = _parse_statement(session, self._text)
+                prefix, text, root = parse_statement(session, self._text)
             if root is not None and not prefix:
                 with contextlib.suppress(SerialLimitExceeded):
                     return self._execute_serially(text, root)
-        # EXPLAIN ANALYZE and PIVOT can wrap a statement that creates DuckDB objects, which later
-        # statements must not see.
+        # PIVOT creates DuckDB types, which later statements must not see.
         database = Database() if root is None else session.databases.parallel
         self.session = Session(session.databases, database, session.context)
         return self._execute_in_parallel()
@@ -117,7 +113,8 @@ class Statement:
                 text = rewrite_statement(session, text, root)
                 if result := _bypass_duckdb(session, root):
                     return result
-                reader = session.connection.sql(text).to_arrow_reader(BATCH_ROW_COUNT)
+                relation = convert_result(session.connection.sql(text))
+                reader = relation.to_arrow_reader(BATCH_ROW_COUNT)
                 batches = list(map(attempt.charge_batch, reader))
         return reader.schema, (batch for batch in batches)
 
@@ -132,14 +129,15 @@ class Statement:
 
         with contextlib.ExitStack() as cleanup, translate_errors(session):
             cleanup.enter_context(session.connection)
-            prefix, text, root = _parse_statement(session, self._text)
+            prefix, text, root = parse_statement(session, self._text)
             register_tables(session, self._client, self._text, root)
             if root is not None:
                 text = rewrite_statement(session, text, root)
                 if not prefix and (result := _bypass_duckdb(session, root)):
                     return result
             session.context.snapshot.fix_timestamp()
-            reader = session.connection.sql(prefix + text).to_arrow_reader(BATCH_ROW_COUNT)
+            relation = convert_result(session.connection.sql(prefix + text))
+            reader = relation.to_arrow_reader(BATCH_ROW_COUNT)
             cleanup.pop_all()
         return reader.schema, read_batches()
 
@@ -161,35 +159,8 @@ def _bypass_duckdb(session: Session, root: Node) -> Result | None:
     return schema, (batch.cast(schema) for batch in combine_small_batches(scan.to_batches()))
 
 
-def _parse_statement(session: Session, statement: str) -> tuple[str, str, Node | None]:
-    """Returns any EXPLAIN prefix, the rest, and its syntax tree if that is available."""
-    data = statement.encode()
-    offsets = [0]
-    if session.connection.extract_statements(statement)[0].type.name == "EXPLAIN":
-        offsets = [
-            offset
-            for offset, _ in duckdb.tokenize(statement)[1 : MAX_EXPLAIN_PREFIX_TOKEN_COUNT + 1]
-        ]
-    for offset in offsets:
-        with contextlib.suppress(Untranslatable, RecursionError):
-            text = data[offset:].decode()
-            return data[:offset].decode(), text, session.syntax.parse_query(text)
-    return "", statement, None
-
-
 def _explain_split(session: Session, text: str, schema: pa.Schema) -> pa.RecordBatch:
     """Returns the rows that precede DuckDB's own plan of `text`."""
     scans = "\n".join(explain_source(*item) for item in session.sources.items())
     scans = scans or "The tablet servers evaluate only the projections and filters of the scans."
     return pa.record_batch([["tablet_servers", "duckdb"], [scans, f"DuckDB runs {text}"]], schema)
-
-
-def check_statement(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
-    statements = connection.extract_statements(statement)
-    if len(statements) != 1:
-        raise InvalidArgument(f"expected one SQL statement, but got {len(statements)}")
-    if statements[0].type.name not in READING_STATEMENT_TYPES:
-        raise InvalidArgument(
-            f"nyala sql is read-only, and does not run {statements[0].type.name} statements; "
-            "`nyala table` and the clients change data"
-        )

@@ -1,0 +1,63 @@
+"""The process in which `nyala serve` calls DuckDB, for one request at a time.
+
+The server sends a function and its arguments. The reply is ("result", value) or ("error", error).
+"""
+
+import os
+import sys
+import tempfile
+import threading
+from collections.abc import Generator
+from multiprocessing.connection import Connection
+from typing import Any
+
+import pyarrow as pa
+
+from nyala.client import Client, connect
+from nyala.errors import Error
+from nyala.sql.statement import open_result
+
+
+def stream_result(client: Client, statement: str) -> Generator[Any, None, None]:
+    """Yields the result's schema, and then each batch as an Arrow IPC stream."""
+    schema, batches = open_result(client, statement)
+    yield schema
+    for batch in batches:
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, batch.schema) as writer:
+            writer.write_batch(batch)
+        yield sink.getvalue()
+
+
+def _exit_with_server() -> None:
+    """The server holds the other end of standard input, and writes nothing to it."""
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def _answer_request(client: Client, connection: Connection) -> None:
+    """A generator's values precede the reply, each as ("element", value)."""
+    function, arguments = connection.recv()
+    try:
+        result = function(client, *arguments)
+        if isinstance(result, Generator):
+            for element in result:
+                connection.send(("element", element))
+            result = None
+    except Exception as error:
+        connection.send(("error", error if isinstance(error, Error) else Error(repr(error))))
+    else:
+        connection.send(("result", result))
+
+
+def run_worker(descriptor: int, masters: str, certs_dir: str, directory: str) -> None:
+    threading.Thread(target=_exit_with_server, daemon=True).start()
+    tempfile.tempdir = directory
+    connection = Connection(descriptor)
+    client = connect(masters, certs_dir)
+    connection.send(("result", None))
+    try:
+        while True:
+            _answer_request(client, connection)
+    except (EOFError, ConnectionError):
+        os._exit(0)
