@@ -24,10 +24,12 @@ The rolling ranges count the master only among fewer than three tablet servers.
 **Rejected designs.**
 - One median over masters and tablet servers: the two processes of the wrong machine confirm each other when it
   boots first or is cut off. For the same reason a master keeps its estimate while it hears only a minority.
+- Counting a majority from the catalog alone: 5 of 600 simulated runs failed, because a master that had no catalog
+  yet took the tablet server on its machine for the whole cluster. One sample now needs a second master, or a sole one.
 - Trusting a sole voter's clock, as a review proposed: that is the case of the sole master.
 - Choosing a copy's source by its floor: no floor is wrong any more, and discarded versions do not come back.
 
-**Tests.** `WrongClockTest.*` and `TabletClockTest.BootWithAFastClockDiscardsNoHistory`. The simulator had skew and
+**Tests.** `WrongClockTest.*`, `ClockEstimatorTest.*` and `TabletClockTest.BootWithAFastClockDiscardsNoHistory`. The simulator had skew and
 jumps already, but no check that they could fail. It now has `boot_with_wrong_clock`, and fails a seed in which an
 entry is 2 hours in the future.
 
@@ -38,3 +40,5 @@ With two tablet servers and no earlier estimate, a slow clock holds back the tim
 that are already ahead stay there, since lowering them would reorder writes. A tablet server without a peer trusts
 its own clock while its masters run release 0.3.0.
 A master that hears only one or two of many registered tablet servers keeps its last estimate, also if all clocks step.
+A server with only tablets of one replica that boots while no master runs has no estimate. Its writes get timestamps
+just above its last one, which may be older than the retention, until a master returns.

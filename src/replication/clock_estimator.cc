@@ -62,6 +62,8 @@ void ClockEstimator::UpdateMasterEstimate(const Population& population) {
       (estimate_ || !population.has_heard_running_servers)) {
     return;
   }
+  // So may the only one that a new or lagging master knows of.
+  if (offsets.size() == 1 && peer_offsets_.size() < 2 && !population.is_sole_master) return;
   Duration offset = ComputeMajorityOffset(offsets, estimate_);
   if (offsets.size() == 1 && !peer_offsets_.empty()) {
     offset = std::min(offset, ComputeMajorityOffset(peer_offsets_));

@@ -25,6 +25,7 @@ class ClockEstimator {
   struct Population {
     size_t server_count = 0;
     bool has_heard_running_servers = false;  // A silent one is down, and not only late.
+    bool is_sole_master = false;
     Duration max_sample_age{};
   };
 

@@ -163,6 +163,8 @@ proto::ClockEstimate HeartbeatService::UpdateClockEstimate(const proto::Heartbea
              std::max(context_.catalog.servers().size(), context_.unregistered_addresses.size()),
          .has_heard_running_servers =
              context_.host.IsActive() && first_confirmation_time_ && HaveWitnessesAnswered(),
+         .is_sole_master =
+             context_.FindCatalogReplica() != nullptr && context_.ListMasters().size() == 1,
          .max_sample_age = context_.view.GetLivenessTimeout()});
   }
   proto::ClockEstimate message;
