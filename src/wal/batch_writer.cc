@@ -1,6 +1,7 @@
 #include "wal/batch_writer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -28,7 +29,18 @@ uint32_t Batch::AppendRecord(std::initializer_list<std::string_view> pieces) {
 BatchWriter::BatchWriter(const LogDirectory& directory, const LogOptions& options)
     : directory_(directory),
       max_prewrite_bytes_(std::min(options.max_prewrite_bytes, options.file_bytes)),
+      sector_bytes_(
+          std::clamp<uint64_t>(std::bit_floor(options.file_bytes / 16), 1, options.sector_bytes)),
       parity_(std::min(options.parity_bytes, options.file_bytes / 8), '\0') {}
+
+uint64_t BatchWriter::PadBatch(Batch& batch) const {
+  const uint64_t end_position = batch.file.GetPosition(batch.offset) + batch.bytes.size();
+  uint64_t byte_count = (sector_bytes_ - end_position % sector_bytes_) % sector_bytes_;
+  if (byte_count == 0) return 0;
+  while (byte_count < kRecordHeaderBytes + kMinPaddingBytes) byte_count += sector_bytes_;
+  batch.AppendRecord({EncodePadding(byte_count - kRecordHeaderBytes)});
+  return byte_count;
+}
 
 absl::Status BatchWriter::WriteBatch(Batch& batch) {
   if (batch.file.sequence != file_sequence_) {
@@ -42,7 +54,7 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const uint64_t position = batch.file.GetPosition(batch.offset);
   const uint64_t end_position = position + batch.bytes.size();
   std::string zeros;
-  const uint64_t trailer_bytes = kBatchHeaderBytes + parity_.size();
+  const uint64_t trailer_bytes = 2 * (kBatchHeaderBytes + parity_.size());
   if (end_position + trailer_bytes > file_bytes_) {
     const uint64_t prewrite_bytes =
         std::min(max_prewrite_bytes_, std::max(kMinPrewriteBytes, position));
@@ -60,7 +72,8 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const std::string marker =
       EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size(), parity_.size());
   AddToParity(parity_, position, batch.bytes);
-  const absl::Status status = file_->Write(end_position, {{marker, parity_}});
+  // One damaged range can include the end of the batch and the first marker, but not the second.
+  const absl::Status status = file_->Write(end_position, {{marker, parity_, marker, parity_}});
   // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }

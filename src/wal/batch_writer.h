@@ -25,12 +25,17 @@ class BatchWriter {
  public:
   BatchWriter(const LogDirectory& directory, const LogOptions& options);
 
+  // Extends `batch` to the end of a sector, so that no later write touches a sector with one of its
+  // records. Returns the number of added bytes. May run on any thread.
+  uint64_t PadBatch(Batch& batch) const;
+
   // Seals `batch`, and returns when it is durable.
   absl::Status WriteBatch(Batch& batch);
 
  private:
   const LogDirectory& directory_;
   const uint64_t max_prewrite_bytes_;
+  const uint64_t sector_bytes_;
   std::string parity_;  // Of the batches in `file_`.
   std::unique_ptr<File> file_;
   uint64_t file_sequence_ = 0;

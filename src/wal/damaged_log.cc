@@ -14,8 +14,9 @@ namespace {
 
 // Bounds the search for the records after a damaged one, which hashes every plausible size.
 constexpr uint64_t kMaxSearchBytesPerRegion = 4 * kGiB;
-// Bounds the search for flipped bits in one log to several seconds.
-constexpr int64_t kMaxBitSearchBytes = 64 * kGiB;
+// Bounds the failed searches for a flipped bit in one file to several seconds. One damaged range
+// causes at most two failures of 32 GiB.
+constexpr int64_t kMaxBitSearchBytes = 65 * kGiB;
 
 struct SurveyedFile {
   LogFile identity;  // Without batches, its start offset is zero.
@@ -108,12 +109,15 @@ absl::StatusOr<std::optional<Region>> ReadRegion(FileScanner& scanner, const Sur
 // Empty unless a sync marker with parity is at `end_position`.
 absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
                                             uint64_t end_position) {
+  NYALA_ASSIGN_OR_RETURN(const auto marker,
+                         scanner.FindHeader(end_position, salt, FileScanner::kReadAheadBytes));
+  if (!marker || marker->position != end_position ||
+      marker->header.payload_bytes != BatchHeader::kSyncMarker) {
+    return "";
+  }
   NYALA_ASSIGN_OR_RETURN(std::string_view bytes,
-                         scanner.ReadRange(end_position, kBatchHeaderBytes));
-  const std::optional<BatchHeader> marker = DecodeBatchHeader(bytes, salt, end_position);
-  if (!marker || marker->payload_bytes != BatchHeader::kSyncMarker) return "";
-  NYALA_ASSIGN_OR_RETURN(
-      bytes, scanner.ReadRange(end_position + kBatchHeaderBytes, marker->retained_sequence));
+                         scanner.ReadRange(end_position + marker->copy_distance + kBatchHeaderBytes,
+                                           marker->header.retained_sequence));
   std::string syndrome(bytes);
   NYALA_ASSIGN_OR_RETURN(bytes,
                          scanner.ReadRange(kFileHeaderBytes, end_position - kFileHeaderBytes));
@@ -123,7 +127,7 @@ absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
 
 // Returns the number of corrections.
 absl::StatusOr<int> CorrectBatches(FileScanner& scanner, const SurveyedFile& file,
-                                   int64_t& budget_bytes) {
+                                   int64_t budget_bytes) {
   const LogFile& identity = file.identity;
   int correction_count = 0;
   uint64_t position = kFileHeaderBytes;
@@ -154,10 +158,15 @@ absl::StatusOr<int> CorrectBatches(FileScanner& scanner, const SurveyedFile& fil
   return correction_count + 1;
 }
 
-absl::Status RepairBatches(const Runtime& runtime, const LogDirectory& directory,
-                           const SurveyedFile& file, int64_t& budget_bytes) {
+absl::Status RepairUsedFile(const Runtime& runtime, const LogDirectory& directory,
+                            const SurveyedFile& file) {
   NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, file.identity.sequence));
-  NYALA_ASSIGN_OR_RETURN(const int correction_count, CorrectBatches(scanner, file, budget_bytes));
+  NYALA_ASSIGN_OR_RETURN(const int correction_count,
+                         CorrectBatches(scanner, file, kMaxBitSearchBytes));
+  if (!file.has_valid_header) {
+    NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(0, EncodeFileHeader(file.identity)));
+  }
+  NYALA_RETURN_IF_ERROR(scanner.SaveChanges(directory, file.identity.sequence));
   if (correction_count > 0) {
     runtime.metrics.GetMetric("wal_corrections_total").Add(correction_count);
     runtime.logger.LogWarning("Corrected damage in %d ranges of %s", correction_count,
@@ -178,7 +187,7 @@ class LogSalvager {
     uint64_t last_sequence = 0;
     for (const SurveyedFile& file : files) {
       if (!file.is_used()) {
-        result_.has_read_errors |= file.is_start_unreadable;
+        if (file.is_start_unreadable) ++result_.unreadable_block_count;
         result_.is_end_unreadable |=
             file.is_start_unreadable && file.identity.sequence == last_sequence + 1;
         continue;
@@ -194,8 +203,7 @@ class LogSalvager {
 
  private:
   absl::Status SalvageFile(FileScanner& scanner, const SurveyedFile& file) {
-    int64_t bit_search_bytes = 0;
-    NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, bit_search_bytes).status());
+    NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, /*budget_bytes=*/0).status());
     if (result_.end_offset != 0 && result_.end_offset != file.identity.start_offset) {
       options_.on_gap();
     }
@@ -219,7 +227,7 @@ class LogSalvager {
     const auto header = DecodeBatchHeader(bytes, file.identity.salt, position);
     const bool has_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
     result_.is_end_unreadable = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
-    result_.has_read_errors |= scanner.HasUnreadableBlock(0, UINT64_MAX);
+    result_.unreadable_block_count += scanner.CountUnreadableBlocks();
     return absl::OkStatus();
   }
 
@@ -234,7 +242,8 @@ class LogSalvager {
       const LogOffset offset = result_.end_offset + index;
       if (size != 0 && IsRecordValid(record, salt, offset)) {
         if (index != expected_index) options_.on_gap();
-        NYALA_RETURN_IF_ERROR(visit_record_({offset, size}, record.substr(kRecordHeaderBytes)));
+        const std::string_view contents = record.substr(kRecordHeaderBytes);
+        if (!IsPadding(contents)) NYALA_RETURN_IF_ERROR(visit_record_({offset, size}, contents));
         expected_index = index += record.size();
       } else {
         if (size < record.size()) searched_bytes += size;
@@ -262,23 +271,23 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   const auto spares_begin = std::find_if(files.rbegin(), files.rend(), [](const auto& file) {
                               return file.is_used();
                             }).base();
-  int64_t budget_bytes = kMaxBitSearchBytes;
   for (auto file = files.begin(); file != files.end(); ++file) {
     const uint64_t sequence = file->identity.sequence;
     if (file->is_used()) {
-      NYALA_RETURN_IF_ERROR(RepairBatches(runtime, directory, *file, budget_bytes));
+      NYALA_RETURN_IF_ERROR(RepairUsedFile(runtime, directory, *file));
     }
     if (file > spares_begin) {
       for (uint64_t missing = file[-1].identity.sequence + 1; missing < sequence; ++missing) {
         NYALA_RETURN_IF_ERROR(directory.CreateFile(make_spare(missing)));
       }
     }
-    // The first file without batches could also be a used one that has lost all of them.
-    const bool is_spare = file > spares_begin || file + 1 == files.end() || file->has_earlier_use ||
+    // A file's first batch shares a sector with the header, so a power loss can destroy both. But
+    // the first file of a log without batches could be a used one that has lost all of them.
+    const bool is_spare = (file >= spares_begin && file != files.begin()) ||
+                          file + 1 == files.end() || file->has_earlier_use ||
                           file->file_bytes == kFileHeaderBytes;
     if (file->has_valid_header || !(file->is_used() || is_spare)) continue;
-    NYALA_RETURN_IF_ERROR(
-        directory.ResetFile(file->is_used() ? file->identity : make_spare(sequence)));
+    if (!file->is_used()) NYALA_RETURN_IF_ERROR(directory.ResetFile(make_spare(sequence)));
     runtime.metrics.CountEvent("wal_restored_headers_total");
     runtime.logger.LogWarning("Restored the damaged header of %s", directory.GetFilePath(sequence));
   }

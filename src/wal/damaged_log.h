@@ -25,7 +25,7 @@ struct SalvageOptions {
 struct SalvageResult {
   LogOffset end_offset = 0;  // Of the last batch that is valid, or known to have been synced.
   bool lacks_oldest_file = false;
-  bool has_read_errors = false;
+  size_t unreadable_block_count = 0;
   bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
 };
 

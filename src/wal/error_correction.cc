@@ -33,12 +33,14 @@ bool CorrectRecord(std::span<char> bytes, uint64_t salt, LogOffset offset, int64
     return IsRecordValid(remaining.substr(0, kRecordHeaderBytes + get_size()), salt, offset);
   };
   if (CorrectBit(bytes.first(kRecordHeaderBytes), is_valid)) return true;
-  return budget_bytes > 0 &&
-         get_size() <= std::min(kMaxCorrectedRecordBytes, bytes.size() - kRecordHeaderBytes) &&
-         CorrectBit(bytes.subspan(kRecordHeaderBytes, get_size()), [&] {
-           budget_bytes -= static_cast<int64_t>(get_size());
-           return is_valid();
-         });
+  const size_t size = get_size();
+  if (budget_bytes <= 0 ||
+      size > std::min(kMaxCorrectedRecordBytes, bytes.size() - kRecordHeaderBytes)) {
+    return false;
+  }
+  if (CorrectBit(bytes.subspan(kRecordHeaderBytes, size), is_valid)) return true;
+  budget_bytes -= static_cast<int64_t>(8 * size * size);
+  return false;
 }
 
 bool AreBatchesValid(std::string_view bytes, uint64_t salt, uint64_t position) {

@@ -25,8 +25,8 @@ inline constexpr size_t kMaxCorrectedRecordBytes = 64 * kKiB;
 
 // `bytes` starts with a damaged batch at `position` of a file with `salt`. Corrects up to one bit
 // in the header and in each record. Returns whether the batch then passes all of its checksums, two
-// of which have 64 bits; otherwise `bytes` is unspecified. Subtracts the bytes that it hashes from
-// `budget_bytes`, and searches no record once that is negative.
+// of which have 64 bits; otherwise `bytes` is unspecified. Subtracts the bytes that a failed search
+// has hashed from `budget_bytes`, and searches no record unless that is positive.
 bool CorrectBatch(std::string& bytes, uint64_t salt, uint64_t position, int64_t& budget_bytes);
 
 }  // namespace nyala::wal

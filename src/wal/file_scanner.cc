@@ -43,12 +43,20 @@ absl::StatusOr<std::string_view> FileScanner::ReadRange(uint64_t position, uint6
 }
 
 absl::Status FileScanner::OverwriteRange(uint64_t position, std::string_view bytes) {
-  if (mode_ == Mode::kSalvage) {
-    bytes.copy(buffer_.get() + position, file_bytes_ - position);
-    return absl::OkStatus();
-  }
-  window_end_ = window_begin_;
-  NYALA_RETURN_IF_ERROR(file_->Write(position, {&bytes, 1}));
+  NYALA_RETURN_IF_ERROR(ReadRange(0, UINT64_MAX).status());
+  const size_t size = bytes.copy(buffer_.get() + position, file_bytes_ - position);
+  changed_begin_ = std::min(changed_begin_, position);
+  changed_end_ = std::max(changed_end_, position + size);
+  return absl::OkStatus();
+}
+
+absl::Status FileScanner::SaveChanges(const LogDirectory& directory, uint64_t sequence) {
+  if (changed_end_ == 0) return absl::OkStatus();
+  const std::string_view contents(buffer_.get(), file_bytes_);
+  absl::Status status = directory.ReplaceFile(sequence, contents);
+  if (!absl::IsResourceExhausted(status)) return status;
+  NYALA_RETURN_IF_ERROR(file_->Write(
+      changed_begin_, {{contents.substr(changed_begin_, changed_end_ - changed_begin_)}}));
   return file_->Sync();
 }
 
@@ -73,6 +81,7 @@ absl::StatusOr<std::optional<FileScanner::FoundHeader>> FileScanner::FindHeader(
     uint64_t position, std::optional<uint64_t> salt, uint64_t range_bytes) {
   const uint64_t end_position =
       std::min(file_bytes_, position + std::min(range_bytes, file_bytes_));
+  const uint64_t begin_position = position;
   std::string pattern;  // An empty one matches everywhere.
   if (salt) AppendFixed(pattern, *salt);
   for (; position < end_position; position += kReadAheadBytes) {
@@ -82,9 +91,15 @@ absl::StatusOr<std::optional<FileScanner::FoundHeader>> FileScanner::FindHeader(
     for (size_t index = chunk.find(pattern); index <= chunk.size() - kBatchHeaderBytes;
          index = chunk.find(pattern, index + 1)) {
       const std::string_view bytes = chunk.substr(index);
-      if (const std::optional<BatchHeader> header =
-              DecodeBatchHeader(bytes, LoadFixed<uint64_t>(bytes.data()), position + index)) {
-        return FoundHeader{position + index, *header};
+      const auto header = LoadFixed<BatchHeader>(bytes.data());
+      if (DecodeBatchHeader(bytes, header.salt, position + index)) {
+        return FoundHeader{position + index, header};
+      }
+      const uint64_t distance = kBatchHeaderBytes + header.retained_sequence;
+      if (header.payload_bytes == BatchHeader::kSyncMarker &&
+          distance <= position + index - begin_position &&
+          DecodeBatchHeader(bytes, header.salt, position + index - distance)) {
+        return FoundHeader{position + index - distance, header, distance};
       }
     }
   }

@@ -18,12 +18,13 @@ class FileScanner {
 
   enum class Mode {
     kStrict,   // A read error gives Unavailable: it proves no damage.
-    kSalvage,  // Reads and writes use a copy in memory, in which unreadable blocks are zeros.
+    kSalvage,  // Reads use a copy in memory, in which unreadable blocks are zeros.
   };
 
   struct FoundHeader {
     uint64_t position = 0;
     BatchHeader header;
+    uint64_t copy_distance = 0;  // Nonzero if only the second copy of a sync marker was found.
   };
 
   static absl::StatusOr<FileScanner> Open(const LogDirectory& directory, uint64_t sequence,
@@ -37,8 +38,14 @@ class FileScanner {
   // The result is shorter than `size` if the file ends, and is valid until the next call.
   absl::StatusOr<std::string_view> ReadRange(uint64_t position, uint64_t size);
 
-  // Writes and syncs.
+  size_t CountUnreadableBlocks() const { return unreadable_positions_.size(); }
+
+  // Changes a copy of the file in memory. `bytes` must not point into that copy.
   absl::Status OverwriteRange(uint64_t position, std::string_view bytes);
+
+  // Replaces the file by that copy, durably, since a power loss could destroy the sectors of an
+  // overwrite. Only a full disk makes it write in place. No call but a read may follow.
+  absl::Status SaveChanges(const LogDirectory& directory, uint64_t sequence);
 
   // The first valid batch header or sync marker in about `range_bytes` from `position` on. Without
   // `salt`, one with any salt is accepted, which is much slower.
@@ -56,6 +63,8 @@ class FileScanner {
   uint64_t capacity_ = 0;
   uint64_t window_begin_ = 0;  // The buffer holds this range of the file.
   uint64_t window_end_ = 0;
+  uint64_t changed_begin_ = UINT64_MAX;
+  uint64_t changed_end_ = 0;
   std::vector<uint64_t> unreadable_positions_;
 };
 

@@ -21,6 +21,7 @@ absl::Status LogBuilder::SyncRecords() {
   if (batch_.bytes.empty()) return absl::OkStatus();
   batch_.file = {batch_.file.sequence + 1, GenerateSalt(random_), batch_.offset};
   NYALA_RETURN_IF_ERROR(directory_.CreateFile(batch_.file));
+  writer_.PadBatch(batch_);
   NYALA_RETURN_IF_ERROR(writer_.WriteBatch(batch_));
   batch_.offset += batch_.bytes.size();
   batch_.bytes.clear();

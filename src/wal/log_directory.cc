@@ -44,15 +44,20 @@ absl::StatusOr<std::unique_ptr<File>> LogDirectory::OpenFile(uint64_t sequence,
 }
 
 absl::Status LogDirectory::CreateFile(const LogFile& file) const {
-  absl::Status status = WriteHeader(GetUnfinishedPath(), OpenMode::kCreateNew, file);
-  if (status.ok()) status = RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
+  return ReplaceFile(file.sequence, EncodeFileHeader(file));
+}
+
+absl::Status LogDirectory::ReplaceFile(uint64_t sequence, std::string_view contents) const {
+  absl::Status status = WriteDurably(GetUnfinishedPath(), OpenMode::kCreateNew, contents);
+  if (status.ok()) status = RenameDurably(GetUnfinishedPath(), GetFilePath(sequence));
   if (absl::IsResourceExhausted(status)) file_system_.Remove(GetUnfinishedPath()).IgnoreError();
   return status;
 }
 
 absl::Status LogDirectory::RecycleFile(uint64_t oldest_sequence, const LogFile& file) const {
   NYALA_RETURN_IF_ERROR(RenameDurably(GetFilePath(oldest_sequence), GetUnfinishedPath()));
-  NYALA_RETURN_IF_ERROR(WriteHeader(GetUnfinishedPath(), OpenMode::kReadWrite, file));
+  NYALA_RETURN_IF_ERROR(
+      WriteDurably(GetUnfinishedPath(), OpenMode::kReadWrite, EncodeFileHeader(file)));
   return RenameDurably(GetUnfinishedPath(), GetFilePath(file.sequence));
 }
 
@@ -62,16 +67,15 @@ absl::Status LogDirectory::RemoveFile(uint64_t oldest_sequence) const {
 }
 
 absl::Status LogDirectory::ResetFile(const LogFile& file) const {
-  return WriteHeader(GetFilePath(file.sequence), OpenMode::kReadWrite, file);
+  return WriteDurably(GetFilePath(file.sequence), OpenMode::kReadWrite, EncodeFileHeader(file));
 }
 
 std::string LogDirectory::GetUnfinishedPath() const { return path_ + "/" + kUnfinishedName; }
 
-absl::Status LogDirectory::WriteHeader(const std::string& path, OpenMode mode,
-                                       const LogFile& file) const {
+absl::Status LogDirectory::WriteDurably(const std::string& path, OpenMode mode,
+                                        std::string_view bytes) const {
   NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened, file_system_.OpenFile(path, mode));
-  const std::string header = EncodeFileHeader(file);
-  NYALA_RETURN_IF_ERROR(opened->Write(0, {{header}}));
+  NYALA_RETURN_IF_ERROR(opened->Write(0, {&bytes, 1}));
   return opened->Sync();
 }
 

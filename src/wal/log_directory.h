@@ -35,12 +35,15 @@ class LogDirectory {
 
   absl::Status RemoveFile(uint64_t oldest_sequence) const;
 
+  // Replaces the contents of an existing file atomically.
+  absl::Status ReplaceFile(uint64_t sequence, std::string_view contents) const;
+
   // Stores a new salt in an existing file, which invalidates everything in it.
   absl::Status ResetFile(const LogFile& file) const;
 
  private:
   std::string GetUnfinishedPath() const;
-  absl::Status WriteHeader(const std::string& path, OpenMode mode, const LogFile& file) const;
+  absl::Status WriteDurably(const std::string& path, OpenMode mode, std::string_view bytes) const;
   absl::Status RenameDurably(const std::string& old_path, const std::string& new_path) const;
 
   FileSystem& file_system_;

@@ -1,5 +1,7 @@
 #include "wal/log_format.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 
@@ -35,7 +37,26 @@ void StoreBatchHeader(char* target, const BatchHeader& header, uint64_t position
              ComputeHeaderChecksum(target, position));
 }
 
+// Release 0.3.0 visits padding, and reads it as a server record with one unknown Protobuf field.
+std::array<char, kMinPaddingBytes> EncodePaddingPrefix(size_t size) {
+  const size_t zero_count = size - kMinPaddingBytes;
+  return {'\x01', '\xfa', '\x7f', static_cast<char>(zero_count | 0x80),
+          static_cast<char>(zero_count >> 7)};
+}
+
 }  // namespace
+
+std::string EncodePadding(size_t size) {
+  std::string contents(size, '\0');
+  std::ranges::copy(EncodePaddingPrefix(size), contents.begin());
+  return contents;
+}
+
+bool IsPadding(std::string_view contents) {
+  return contents.size() >= kMinPaddingBytes &&
+         std::ranges::equal(contents.substr(0, kMinPaddingBytes),
+                            EncodePaddingPrefix(contents.size()));
+}
 
 std::string EncodeFileHeader(const LogFile& file) {
   std::string bytes(kMagic);
@@ -117,8 +138,11 @@ absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
                           WriteAheadLog::RecordVisitor visit_record) {
   for (size_t index = 0; index < payload.size();) {
     const auto size = LoadFixed<uint32_t>(payload.data() + index);
-    NYALA_RETURN_IF_ERROR(visit_record({header.offset + kBatchHeaderBytes + index, size},
-                                       payload.substr(index + kRecordHeaderBytes, size)));
+    const std::string_view contents = payload.substr(index + kRecordHeaderBytes, size);
+    if (!IsPadding(contents)) {
+      NYALA_RETURN_IF_ERROR(
+          visit_record({header.offset + kBatchHeaderBytes + index, size}, contents));
+    }
     index += kRecordHeaderBytes + size;
   }
   return absl::OkStatus();

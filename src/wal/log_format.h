@@ -13,7 +13,6 @@
 namespace nyala::wal {
 
 inline constexpr uint64_t kFirstFileSequence = 1;
-// The header has a sector to itself, which no batch rewrites.
 inline constexpr uint64_t kFileHeaderBytes = 512;
 inline constexpr LogOffset kFirstLogOffset = kFileHeaderBytes;
 inline constexpr size_t kBatchHeaderBytes = 48;
@@ -62,9 +61,15 @@ std::string EncodeSyncMarker(const LogFile& file, LogOffset offset, uint64_t par
 std::optional<BatchHeader> DecodeBatchHeader(std::string_view bytes, uint64_t salt,
                                              uint64_t position);
 
+// The contents of a record that only fills a batch, and is not visited. `size` is at least
+// kMinPaddingBytes, and below 16 KiB.
+inline constexpr size_t kMinPaddingBytes = 5;
+std::string EncodePadding(size_t size);
+bool IsPadding(std::string_view contents);
+
 bool IsPayloadValid(const BatchHeader& header, std::string_view payload);
 
-// `payload` must be valid.
+// `payload` must be valid. Skips padding.
 absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
                           WriteAheadLog::RecordVisitor visit_record);
 

@@ -120,7 +120,8 @@ class LogReplayer {
                            scanner.ReadRange(position, end_position - position));
     // No marker follows: part of one could complete the header of a discarded batch at
     // `end_position`. The first batch of the next file proves this sync.
-    return scanner.OverwriteRange(position, batch);
+    NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(position, std::string(batch)));
+    return scanner.SaveChanges(directory_, file.sequence);
   }
 
   const LogDirectory& directory_;

@@ -46,7 +46,9 @@ absl::StatusOr<std::vector<SharedBuffer>> ReadRecordsFromFiles(
     const LogOffset begin_offset = locations[remaining.front()].offset;
     for (; is_in_later_file(begin_offset); ++file) opened_file.reset();
     if (!opened_file) {
-      NYALA_ASSIGN_OR_RETURN(opened_file, directory.OpenFile(file->sequence, OpenMode::kReadOnly));
+      auto opened = directory.OpenFile(file->sequence, OpenMode::kReadOnly);
+      if (absl::IsNotFound(opened.status())) return absl::DataLossError(opened.status().message());
+      NYALA_ASSIGN_OR_RETURN(opened_file, std::move(opened));
     }
 
     LogOffset end_offset = GetEndOffset(locations[remaining.front()]);

@@ -85,7 +85,7 @@ class FileLog final : public WriteAheadLog {
   LogOptions options_;
   Task on_synced_;
   const LogDirectory directory_;
-  BatchWriter writer_;  // Used on the log thread only.
+  BatchWriter writer_;  // Writes on the log thread only.
 
   // The files on disk are these three runs, in this order. `files_.back()` takes the appends.
   std::deque<ReleasedFile> released_files_;
@@ -149,6 +149,7 @@ Batch& FileLog::GetOpenBatch() {
   // Without a spare file the current one keeps growing, so a sync never waits for a new file.
   const uint64_t max_bytes = files_.back().sequence == ended_sequence_ ? 1 : options_.file_bytes;
   if (appended_offset_ - files_.back().start_offset >= max_bytes && !spare_files_.empty()) {
+    if (!unsynced_batches_.empty()) appended_offset_ += writer_.PadBatch(unsynced_batches_.back());
     files_.push_back(spare_files_.front());
     files_.back().start_offset = appended_offset_;
     spare_files_.pop_front();
@@ -173,6 +174,7 @@ void FileLog::RequestSync() {
 void FileLog::StartSync() {
   is_sync_requested_ = false;
   sync_start_time_ = runtime_.clock.GetMonotonicTime();
+  appended_offset_ += writer_.PadBatch(unsynced_batches_.back());
   syncing_batches_ = std::exchange(unsynced_batches_, {});
   WriteSyncingBatches();
 }
@@ -298,9 +300,10 @@ void FileLog::MaintainFiles() {
           NYALA_RETURN_IF_ERROR(directory_.CreateFile(spare));
           return true;
         }
-        NYALA_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                               directory_.OpenFile(*released_sequence, OpenMode::kReadOnly));
-        NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->GetSize());
+        const auto file = directory_.OpenFile(*released_sequence, OpenMode::kReadOnly);
+        if (absl::IsNotFound(file.status())) return false;
+        NYALA_RETURN_IF_ERROR(file.status());
+        NYALA_ASSIGN_OR_RETURN(const uint64_t file_bytes, (*file)->GetSize());
         // An oversized file would keep its space for ever.
         const bool is_recycled = has_room && file_bytes <= max_file_bytes;
         NYALA_RETURN_IF_ERROR(is_recycled ? directory_.RecycleFile(*released_sequence, spare)

@@ -37,6 +37,9 @@ struct LogOptions {
   // Lets RepairLog() restore any 4 KiB of each file. A small file gets at most an eighth of its
   // size. See journal/log-repair.md.
   uint64_t parity_bytes = 4608;
+  // Each batch is padded to a multiple of this size, since a power loss can destroy a whole sector
+  // that is being written. A file below 64 KiB uses at most a sixteenth of its size.
+  uint64_t sector_bytes = kDeviceBlockBytes;
 };
 
 // Used on the loop only. A failed write or sync calls Process::Terminate(), and nothing is reported

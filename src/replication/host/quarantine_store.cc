@@ -110,7 +110,8 @@ void QuarantineStore::Start() {
         [this, &directory](absl::StatusOr<SalvagedLog> log) {
           --unloaded_count_;
           if (log.ok()) AddReplicas(directory, log->replay);
-          if (log.ok() && log->files.has_read_errors) unreadable_names_.insert(directory.name());
+          if (log.ok() && log->files.unreadable_block_count > 0)
+            unreadable_names_.insert(directory.name());
           environment_.runtime.logger.LogWarning(
               "%s holds %d readable quarantined replicas%s", GetPath(directory.name()),
               directory.replicas_size(), log.ok() ? "" : ": " + log.status().ToString());

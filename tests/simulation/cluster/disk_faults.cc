@@ -28,6 +28,7 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"bit_flip_while_down", 1, [this] { return DamageWhileDown(&DiskFaults::FlipRandomBit); }},
       {"lost_log_records", 4, [this] { return DamageWhileDown(&DiskFaults::DestroyLogRecords); }},
       {"transient_read_errors", 2, [this] { return InjectTransientReadErrors(); }},
+      {"garbled_sector", 3, [this] { return GarbleSectorsInProgress(); }},
       {"unreadable_blocks", 2, [this] { return MakeBlocksUnreadable(); }},
       {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
       {"restored_disk_in_outage", 3, [this] { return LoseDataInOutage(/*restores_image=*/true); }},
@@ -103,6 +104,25 @@ std::string DiskFaults::InjectTransientReadErrors() {
   if (environment_.random().GenerateBool()) node.Crash(CrashKind::kKill);
   return node.name() +
          environment_.ScheduleRecovery([&node] { node.disk().SetReadFault(nullptr); });
+}
+
+// All servers lose power, one of them during a file operation, and their writes destroy a sector.
+std::string DiskFaults::GarbleSectorsInProgress() {
+  SimulatedServer& first_server = environment_.ChooseServer();
+  const std::vector<SimulatedServer*>& servers = environment_.cluster().servers();
+  for (SimulatedServer* server : servers) {
+    server->node.disk().SetGarbledSectorBytes(SimulatedFileContents::kSectorBytes);
+  }
+  if (first_server.node.is_running()) {
+    first_server.node.CrashBeforeFileOperation(environment_.random().GenerateInRange(1, 10),
+                                               CrashKind::kPowerLoss);
+    std::ignore = environment_.context().world().RunUntil(
+        [&] { return !first_server.node.is_running(); }, 1s);
+  }
+  for (SimulatedServer* server : servers) server->node.Crash(CrashKind::kPowerLoss);
+  return first_server.node.name() + environment_.ScheduleRecovery([&servers] {
+    for (SimulatedServer* server : servers) server->node.disk().SetGarbledSectorBytes(0);
+  });
 }
 
 // One in up to 64 of the disk's blocks fails every read.

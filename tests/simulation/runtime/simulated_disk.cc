@@ -337,7 +337,7 @@ void SimulatedDisk::MakeDurable(const DirectoryChange& change) {
 }
 
 void SimulatedDisk::RevertToDurableState(Inode& inode, uint64_t loss_percent) {
-  inode.contents.LoseUnsyncedWrites(random_, loss_percent);
+  inode.contents.LoseUnsyncedWrites(random_, loss_percent, garbled_sector_bytes_);
   inode.entries = inode.durable_entries;
   for (const auto& [name, child] : inode.entries) RevertToDurableState(*child, loss_percent);
 }

@@ -55,6 +55,9 @@ class SimulatedDisk final : public FileSystem {
   uint64_t GetUsedBytes() const { return GetTreeBytes(*root_) + reserve_bytes_; }
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // Unless `byte_count` is zero, a power loss destroys a sector of that size in each file that has
+  // unsynced writes.
+  void SetGarbledSectorBytes(uint64_t byte_count) { garbled_sector_bytes_ = byte_count; }
   // Unless `status` is OK, File::Read() returns it.
   void SetReadStatus(absl::Status status) { read_status_ = std::move(status); }
   // File::Read() gives DataLoss whenever `is_failing`, which may be null, returns true.
@@ -124,6 +127,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t capacity_bytes_ = kDefaultCapacityBytes;
   uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;
+  uint64_t garbled_sector_bytes_ = 0;
   absl::Status read_status_;
   ReadFault is_read_failing_;
   uint64_t operation_count_ = 0;

@@ -54,12 +54,23 @@ std::map<uint64_t, std::string> SimulatedFileContents::ChooseLostSectors(
   return lost_sectors;
 }
 
-void SimulatedFileContents::LoseUnsyncedWrites(SeededRandom& random, uint64_t loss_percent) {
+void SimulatedFileContents::LoseUnsyncedWrites(SeededRandom& random, uint64_t loss_percent,
+                                               uint64_t garbled_bytes) {
   stale_sectors_.merge(ChooseLostSectors(random, loss_percent));
   for (const auto& [sector, version] : stale_sectors_) {
     bytes_.replace(sector * kSectorBytes, version.size(), version);
   }
   stale_sectors_.clear();
+  if (garbled_bytes != 0 && !undo_records_.empty()) {
+    const UndoRecord& record = random.ChooseElement(undo_records_);
+    // The first sector of a write is the one that may hold earlier data.
+    const uint64_t offset =
+        record.offset + (random.GenerateBool() ? 0 : random.GenerateBelow(record.size));
+    const uint64_t begin = offset / garbled_bytes * garbled_bytes;
+    for (uint64_t index = begin; index < std::min(begin + garbled_bytes, bytes_.size()); ++index) {
+      bytes_[index] = static_cast<char>(random.GenerateUint64());
+    }
+  }
   if (bytes_.size() > synced_size_ && random.GenerateBool(loss_percent)) {
     bytes_.resize(random.GenerateBool() ? synced_size_
                                         : random.GenerateInRange(synced_size_, bytes_.size()));

@@ -30,7 +30,9 @@ class SimulatedFileContents {
   void FailSync(SeededRandom& random);
 
   // Reverts each unsynced sector, with a probability of `loss_percent`, to an earlier version.
-  void LoseUnsyncedWrites(SeededRandom& random, uint64_t loss_percent);
+  // Unless `garbled_bytes` is zero, one aligned range of that size with an unsynced write gets
+  // random contents.
+  void LoseUnsyncedWrites(SeededRandom& random, uint64_t loss_percent, uint64_t garbled_bytes);
 
   void FlipBit(uint64_t bit_index);
 

@@ -102,6 +102,9 @@ TEST(CopyTest, LaggingReplicaGetsOnlyTheExtentsThatItLacks) {
   cluster.GetNode(2).Crash(CrashKind::kKill);
   ASSERT_TRUE(cluster.ReplaceReplica(kTablet, lost_server_id, 3).ok());
   ASSERT_TRUE(WaitForConvergence(cluster));
+  // With two of four servers down, the witnesses would have no quorum.
+  cluster.GetNode(2).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster));
   const int64_t whole_bytes = cluster.GetCounter("copy_bytes_received_total");
   cluster.GetNode(3).Pause();
   cluster.AppendToAll(400);

@@ -40,7 +40,8 @@ TEST(DamageTest, RunningLeaderReplacesItsDamagedLogByCheckpoints) {
   cluster.GetNode(2).Crash(CrashKind::kKill);
   cluster.AppendToAll(200);
   simulation::SimulatedNode& leader = cluster.GetNode(0);
-  for (uint64_t position = 600; position < 12'000; ++position) {
+  const uint64_t end_position = cluster.GetHost(0).GetBootHistory().positions(0).offset();
+  for (uint64_t position = 600; position < end_position / 2; ++position) {
     leader.disk().FlipBit("/data/current/log/000000000001.wal", 8 * position);
   }
   cluster.GetNode(2).Start();

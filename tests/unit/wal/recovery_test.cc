@@ -133,7 +133,7 @@ TEST(WalRecoveryTest, RemainsOfACutTailNeverBecomeValid) {
       return image->files.at(path) != old_bytes;
     }));
     std::string& bytes = image->files.at(path);
-    bytes.replace(checked.log().GetAppendedOffset(), kBatchHeaderBytes, kBatchHeaderBytes, '\0');
+    std::fill(bytes.begin() + checked.log().GetAppendedOffset(), bytes.end(), '\0');  // Markers.
     return *image;
   };
   constexpr size_t kLostPosition = 2 * kFileHeaderBytes;
@@ -295,7 +295,7 @@ TEST(WalRecoveryTest, MissingOrTruncatedFileIsDataLoss) {
 }
 
 // Only the first bytes of the second batch's salt, which end a sector, are missing. A sync marker
-// in its position would start with the same bytes.
+// in its position would start with the same bytes. Release 0.3.0 wrote such unpadded batches.
 TEST(WalRecoveryTest, DiscardedBatchStaysInvalidAfterAnotherPowerLoss) {
   constexpr size_t kMissingBytes = 3;
   constexpr size_t kTornPosition = 2 * kFileHeaderBytes - kMissingBytes;
@@ -311,7 +311,8 @@ TEST(WalRecoveryTest, DiscardedBatchStaysInvalidAfterAnotherPowerLoss) {
         ++replayed_count;
         return absl::OkStatus();
       };
-      auto opened = WriteAheadLog::Open(node.runtime(), {"/log"}, count_record, [] {});
+      auto opened = WriteAheadLog::Open(node.runtime(), {.directory = "/log", .sector_bytes = 1},
+                                        count_record, [] {});
       if (!opened.ok()) return opened.status();
       WriteAheadLog& log = node.Own(*std::move(opened));
       for (; batch_count > 0; --batch_count) {

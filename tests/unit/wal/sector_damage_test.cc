@@ -1,0 +1,98 @@
+// Damage at the end of a log file, to many records, and to whole files.
+#include <gtest/gtest.h>
+
+#include "base/check.h"
+#include "unit/wal/checked_log.h"
+#include "wal/batch_writer.h"
+#include "wal/damaged_log.h"
+#include "wal/error_correction.h"
+
+namespace nyala::wal {
+namespace {
+
+using simulation::CrashKind;
+using simulation::DiskImage;
+
+absl::Status OpenWithRepair(CheckedLog& checked) {
+  if (absl::Status status = checked.Open(); !absl::IsDataLoss(status)) return status;
+  NYALA_RETURN_IF_ERROR(RepairLog(checked.node().runtime(), "/data/wal"));
+  return checked.Open();
+}
+
+void AppendBatches(CheckedLog& checked, int batch_count, size_t max_record_bytes) {
+  for (int index = 0; index < batch_count && checked.node().is_running(); ++index) {
+    checked.AppendRecord(max_record_bytes);
+    checked.SyncAndWait();
+  }
+}
+
+// The crashes also interrupt the start, which stores the last batch again.
+TEST(WalSectorDamageTest, GarbledSectorInProgressLosesNoSyncedRecord) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    CheckedLog checked(seed, 64 * kKiB);
+    ASSERT_EQ(checked.Open(), absl::OkStatus());
+    AppendBatches(checked, 1, 300);
+    checked.node().disk().SetGarbledSectorBytes(kDeviceBlockBytes);
+    for (int boot = 0; boot < 10; ++boot) {
+      checked.Crash(CrashKind::kPowerLoss);
+      checked.node().Start();
+      checked.node().CrashBeforeFileOperation(checked.world().random().GenerateLogUniform(1, 80),
+                                              CrashKind::kPowerLoss);
+      const absl::Status status = OpenWithRepair(checked);
+      ASSERT_TRUE(status.ok() || !checked.node().is_running()) << status << ", seed " << seed;
+      if (status.ok()) AppendBatches(checked, 20, 1000);
+      checked.node().disk().RunBeforeOperation(0, nullptr);
+    }
+  }
+}
+
+TEST(WalSectorDamageTest, RangeThatIncludesTheSyncMarkerIsRepaired) {
+  for (const bool is_newest_file : {false, true}) {
+    CheckedLog checked(1, 1 * kMiB);
+    ASSERT_EQ(checked.Open(), absl::OkStatus());
+    AppendBatches(checked, 5, 6000);
+    const LogOffset end_position = checked.confirmed_offset();
+    checked.Crash(CrashKind::kKill);
+    if (!is_newest_file) {
+      ASSERT_EQ(checked.Open(), absl::OkStatus());
+      AppendBatches(checked, 1, 300);
+    }
+    const DiskImage image = checked.node().disk().SaveImage();
+    for (size_t distance = 0; distance <= kDeviceBlockBytes; distance += 128) {
+      DiskImage damaged_image = image;
+      damaged_image.files.begin()->second.replace(end_position - distance, kDeviceBlockBytes,
+                                                  kDeviceBlockBytes, 'x');
+      checked.Crash(CrashKind::kKill);
+      checked.node().disk().RestoreImage(damaged_image);
+      ASSERT_EQ(OpenWithRepair(checked), absl::OkStatus()) << "distance " << distance;
+    }
+  }
+}
+
+TEST(WalSectorDamageTest, SuccessfulBitSearchesUseNoBudget) {
+  const LogFile file{.sequence = 1, .salt = 1, .start_offset = kFirstLogOffset};
+  Batch batch{.bytes = std::string(kBatchHeaderBytes, '\0')};
+  for (const char letter : {'a', 'b', 'c'}) batch.AppendRecord({std::string(100, letter)});
+  SealBatch(file, kFirstLogOffset, 1, batch.bytes);
+  std::string damaged = batch.bytes;
+  for (const char letter : {'a', 'b', 'c'}) damaged[damaged.find(std::string(100, letter))] ^= 1;
+  int64_t budget_bytes = 1;
+  ASSERT_TRUE(CorrectBatch(damaged, file.salt, kFileHeaderBytes, budget_bytes));
+  EXPECT_EQ(damaged, batch.bytes);
+}
+
+TEST(WalSectorDamageTest, MissingFileGivesDataLossAndCanBeReleased) {
+  CheckedLog checked(1, 1 * kKiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 20, 300);
+  ASSERT_EQ(checked.node().disk().Remove(checked.ListFiles().front()), absl::OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(checked.ReadAndWait({checked.records().front().location}).status()));
+  checked.ReleaseBefore(checked.records().back().location.offset);
+  checked.world().RunFor(1s);
+  ASSERT_TRUE(checked.node().is_running());
+  checked.Crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(checked.Open(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace nyala::wal
