@@ -155,6 +155,20 @@ void Group::Flush() {
   if (is_leader()) FlushLeader();
 }
 
+void Group::ForceReplaceUncommittedEntries(std::span<const Entry> entries) {
+  LogIndex index = commit_index_ + 1;
+  while (!entries.empty() && index <= log_.last_index() && log_.GetTerm(index) == entries[0].term) {
+    entries = entries.subspan(1);
+    ++index;
+  }
+  if (index <= log_.last_index()) TruncateLogFrom(index);
+  if (!entries.empty() && entries.back().term > term()) {
+    hard_state_ = {.term = entries.back().term, .has_voted = true};
+    environment_.StoreHardState(hard_state_);
+  }
+  for (const Entry& entry : entries) AppendEntry(entry);
+}
+
 void Group::ForceCommit() {
   commit_index_ = log_.last_index();
   // A leader that was removing itself would delete the group's last replica.

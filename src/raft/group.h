@@ -111,6 +111,8 @@ class Group {
   // Treats the whole log as committed, except that this replica stays a member. Unsafe, unless the
   // other members are lost for good.
   void ForceCommit();
+  // Precedes ForceCommit(). Makes `entries` those after the commit index.
+  void ForceReplaceUncommittedEntries(std::span<const Entry> entries);
 
   // Applying.
 

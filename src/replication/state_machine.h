@@ -76,6 +76,9 @@ class StateMachine {
   // requests many snapshots in one loop iteration, so that they can share a file.
   virtual void CreateSnapshot(SnapshotCallback on_done) = 0;
 
+  // After Replica::ReportCorruption(), all extents have passed their checksums.
+  virtual void OnCorruptionCleared() {}
+
   // For ReplicaStatus.data_bytes.
   virtual uint64_t GetDataBytes() const { return 0; }
 };

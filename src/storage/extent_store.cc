@@ -370,6 +370,11 @@ class PackedExtentStore final : public ExtentStore {
         location);
   }
 
+  std::shared_ptr<void> RetainExistingFiles() override {
+    const std::lock_guard lock(mutex_);
+    return std::make_shared<decltype(listed_files_)>(listed_files_);
+  }
+
   std::shared_ptr<void> FinishRecovery() override {
     const std::lock_guard lock(mutex_);
     std::erase_if(listed_files_, [](const auto& entry) { return entry.second.use_count() > 1; });

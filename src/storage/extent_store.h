@@ -90,6 +90,10 @@ class ExtentStore {
   // Stands in for an extent for which RecoverExtent() gave DataLoss. So do reads of its lost bytes.
   virtual ExtentRef ReferenceLostExtent(const ExtentLocation& location) = 0;
 
+  // Keeps every file that existed at the start until the result is destroyed. Only allowed before
+  // FinishRecovery().
+  virtual std::shared_ptr<void> RetainExistingFiles() = 0;
+
   // Removes the files in which no extent is referenced. No file is removed before this call.
   // Those that have no extent now stay until the result is destroyed.
   virtual std::shared_ptr<void> FinishRecovery() = 0;

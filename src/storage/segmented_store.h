@@ -27,6 +27,7 @@ class SegmentedStore final : public TabletStore {
   void SetSchema(schema::SchemaRef schema) override;
   void SetHistoryRetention(Duration retention) override { options_.history_retention = retention; }
   const schema::SchemaRef& GetSchema() const override { return schema_; }
+  void ClearCorruption() override { is_corrupt_ = false; }
   RowPresence LookUpInMemory(std::string_view key, std::string* value) override;
   TabletView CreateLookupView() override;
   absl::StatusOr<TabletView> CreateScanView(Timestamp timestamp) override;

@@ -80,6 +80,9 @@ class TabletStore {
   // A longer retention does not bring back versions that were already discarded.
   virtual void SetHistoryRetention(Duration retention) = 0;
 
+  // Resumes compactions, and reports the next corruption again.
+  virtual void ClearCorruption() = 0;
+
   // Looks for the latest version of `key` in memory. For kPresent, replaces `*value` (unless it is
   // null) with the row value in GetSchema(). For kUnknown, the answer at this moment is that of a
   // lookup view which is created before the next write.

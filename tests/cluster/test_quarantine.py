@@ -81,9 +81,6 @@ def test_each_tablet_recovers_from_its_most_recent_replica(
     other_table = create_filled_table(cluster.connect(), "other_rows")
     *damaged, lagging = cluster.list_processes("tserver")
     cluster.kill(lagging.name)
-    # Completes the elections, since one around a lost record can mark its replica as damaged too.
-    for each in (table, other_table):
-        each.upsert(make_rows(0, 100))
     rows = [{"id": 100, "name": Random(index).randbytes(16).hex(), "count": 0} for index in (0, 1)]
     for each, row in zip([table, other_table], rows, strict=True):
         each.insert([row])

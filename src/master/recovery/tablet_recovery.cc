@@ -275,6 +275,13 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
       request.add_lost_server_ids(lost_id.value());
     }
+    for (const auto& [server_id, replicas] : recovery->surveyed_replicas) {
+      *request.add_entry_sources() = context_.GetTabletServerAddress(server_id);
+    }
+    for (const auto& [server_id, replicas] : recovery->quarantined_replicas) {
+      if (recovery->surveyed_replicas.contains(server_id)) continue;
+      *request.add_entry_sources() = context_.GetTabletServerAddress(server_id);
+    }
     context_.CallTabletServer<proto::RecoverReplicasResponse>(
         survivor_id, proto::METHOD_RECOVER_REPLICAS, request,
         guard_.Wrap([this, recovery](const auto& reply) {

@@ -3,18 +3,25 @@
 #include <algorithm>
 
 #include "replication/host/data_directory.h"
-#include "replication/log/log_rebuild.h"
+#include "replication/log/damaged_logs.h"
 
 namespace nyala::replication {
 
-DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store)
+DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
+                             size_t unreadable_block_count)
     : replicas_(replicas),
       environment_(replicas.dependencies().environment),
       extent_store_(extent_store),
-      timer_(environment_.runtime.executor) {}
+      unreadable_block_count_(unreadable_block_count),
+      timer_(environment_.runtime.executor),
+      retry_timer_(environment_.runtime.executor) {}
 
 void DamageCleaner::Start() {
   if (std::exchange(is_started_, true)) return;
+  if (unreadable_block_count_ > 0) {
+    retained_files_ = extent_store_.RetainExistingFiles();
+    ScheduleReadRetry();
+  }
   unreferenced_files_ = extent_store_.FinishRecovery();
   CheckReplicas();
 }
@@ -36,6 +43,45 @@ void DamageCleaner::CheckReplicas() {
   timer_.Start(environment_.GetTime() + kCheckInterval, [this] { CheckReplicas(); });
 }
 
+bool DamageCleaner::HasDamagedReplicaWithoutLeader() const {
+  return unreferenced_files_ != nullptr &&
+         std::ranges::any_of(
+             replicas_.dependencies().server_state.damaged_replicas(), [&](const auto& entry) {
+               const HostedReplica* replica = replicas_.FindReplica(entry.first);
+               return replica == nullptr || !replica->GetLeaderId() || replica->is_corrupt();
+             });
+}
+
+void DamageCleaner::ScheduleReadRetry() {
+  constexpr Duration kMaxRetryDelay = 5min;
+  if (unreferenced_files_ == nullptr && retained_files_ == nullptr) return;
+  retry_timer_.Start(environment_.GetTime() + retry_delay_, [this] { RetryReads(); });
+  retry_delay_ = std::min(retry_delay_ * 3 / 2, kMaxRetryDelay);
+}
+
+void DamageCleaner::RetryReads() {
+  if (!HasDamagedReplicaWithoutLeader()) return ScheduleReadRetry();
+  ComputeOnWorker(
+      environment_.runtime.executor, WorkQueue::kBackground,
+      [&file_system = environment_.runtime.file_system,
+       directory = GetStateDirectory(environment_.options)] {
+        SalvagedLog log;
+        return MergeDamagedLogs(file_system, directory, SalvageMode::kProvenEntries, log).ok()
+                   ? log.files.unreadable_block_count
+                   : SIZE_MAX;
+      },
+      [this](size_t unreadable_block_count) {
+        if (unreadable_block_count >= unreadable_block_count_ ||
+            !HasDamagedReplicaWithoutLeader()) {
+          return ScheduleReadRetry();
+        }
+        environment_.runtime.logger.LogWarning(
+            "Restarting, since only %d of %d blocks of the damaged log are still unreadable",
+            unreadable_block_count, unreadable_block_count_);
+        environment_.runtime.process.Restart();
+      });
+}
+
 void DamageCleaner::OnClusterHealthy() {
   const auto has_replica = [&](const auto& entry) { return replicas_.FindReplica(entry.first); };
   if (std::ranges::none_of(replicas_.dependencies().server_state.damaged_replicas(), has_replica)) {
@@ -45,17 +91,18 @@ void DamageCleaner::OnClusterHealthy() {
 
 void DamageCleaner::RemoveFiles() {
   if (unreferenced_files_ == nullptr) return;
-  replicas_.dependencies().log.RunAfterSync([this, files = std::move(unreferenced_files_)] {
-    const Runtime& runtime = environment_.runtime;
-    runtime.executor.RunOnWorker(
-        WorkQueue::kBackground,
-        [&runtime, directory = GetStateDirectory(environment_.options)] {
-          const absl::Status status = RemoveDamagedLogs(runtime.file_system, directory);
-          if (status.ok()) return;
-          runtime.logger.LogWarning("Cannot remove a damaged log: %s", status.ToString());
-        },
-        nullptr);
-  });
+  replicas_.dependencies().log.RunAfterSync(
+      [this, files = std::move(unreferenced_files_), retained_files = std::move(retained_files_)] {
+        const Runtime& runtime = environment_.runtime;
+        runtime.executor.RunOnWorker(
+            WorkQueue::kBackground,
+            [&runtime, directory = GetStateDirectory(environment_.options)] {
+              const absl::Status status = RemoveDamagedLogs(runtime.file_system, directory);
+              if (status.ok()) return;
+              runtime.logger.LogWarning("Cannot remove a damaged log: %s", status.ToString());
+            },
+            nullptr);
+      });
 }
 
 }  // namespace nyala::replication

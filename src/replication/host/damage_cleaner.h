@@ -1,5 +1,6 @@
 // Removes a damaged log, and the extent files that its lost records may have named, once every
-// replica that lost records has them again.
+// replica that lost records has them again. Restarts the server if more of that log has become
+// readable, so that the start restores those records.
 #pragma once
 
 #include "replication/replicas/replica_set.h"
@@ -9,7 +10,8 @@ namespace nyala::replication {
 
 class DamageCleaner {
  public:
-  DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store);
+  DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
+                size_t unreadable_block_count);
 
   // Requires a confirmed boot: a log that has lost its end does not name the newest extent files.
   void Start();
@@ -21,11 +23,19 @@ class DamageCleaner {
   bool HasRecovered(TabletId tablet_id, LogIndex added_index) const;
   void CheckReplicas();
   void RemoveFiles();
+  bool HasDamagedReplicaWithoutLeader() const;
+  void ScheduleReadRetry();
+  void RetryReads();
 
   ReplicaSet& replicas_;
   HostEnvironment& environment_;
   storage::ExtentStore& extent_store_;
+  const size_t unreadable_block_count_;  // See DataDirectory.
   Timer timer_;
+  Timer retry_timer_;
+  Duration retry_delay_ = 4s;
+  // A checkpoint in an unreadable block may name any of them.
+  std::shared_ptr<void> retained_files_;
   std::shared_ptr<void> unreferenced_files_;  // Null once their removal has begun.
   bool is_started_ = false;
 };

@@ -73,8 +73,18 @@ absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environme
     data = status.ok() ? ReadDataDirectory(environment) : status;
   }
   if (absl::IsDataLoss(data.status()) || absl::IsUnavailable(data.status())) {
-    NYALA_ASSIGN_OR_RETURN(const bool is_rebuilt, RebuildLog(environment, directory));
-    if (is_rebuilt) data = ReadDataDirectory(environment);
+    const absl::StatusOr<bool> is_rebuilt = RebuildLog(environment, directory);
+    if (absl::IsUnavailable(is_rebuilt.status())) {
+      if (!absl::IsUnavailable(data.status())) data = is_rebuilt.status();
+    } else {
+      NYALA_RETURN_IF_ERROR(is_rebuilt.status());
+      if (*is_rebuilt) data = ReadDataDirectory(environment);
+    }
+  }
+  if (data.ok() && !data->replay.server().damaged_replicas.empty()) {
+    NYALA_ASSIGN_OR_RETURN(const auto restoration, RestoreLostRecords(environment, directory));
+    if (restoration.is_log_replaced) data = ReadDataDirectory(environment);
+    if (data.ok()) data->unreadable_block_count = restoration.unreadable_block_count;
   }
   if (absl::IsUnavailable(data.status())) {
     return absl::UnavailableError(absl::StrFormat(

@@ -15,7 +15,9 @@ absl::Status ExtentVerifier::ReadNextBytes(uint64_t max_bytes,
   std::vector<char> buffer(std::min(kReadBytes, end_offset - offset_));
   while (offset_ < end_offset) {
     const std::span part = std::span(buffer).first(std::min(kReadBytes, end_offset - offset_));
-    NYALA_RETURN_IF_ERROR(extent_.Read(offset_, part, CacheMode::kBypass));
+    const absl::Status status = extent_.Read(offset_, part, CacheMode::kBypass);
+    has_read_error_ = !status.ok();
+    NYALA_RETURN_IF_ERROR(status);
     const std::string_view bytes(part.data(), part.size());
     checksum_.Append(bytes);
     offset_ += bytes.size();

@@ -18,11 +18,15 @@ class ExtentVerifier {
   // that reaches the end gives DataLoss unless the extent matches its checksum. Blocks.
   absl::Status ReadNextBytes(uint64_t max_bytes, storage::ExtentFileWriter* copy_writer = nullptr);
 
+  // Whether a failure came from the device, and not from a checksum.
+  bool has_read_error() const { return has_read_error_; }
+
   uint64_t GetRemainingBytes() const { return extent_.location().size - offset_; }
 
  private:
   const storage::Extent& extent_;
   uint64_t offset_ = 0;
+  bool has_read_error_ = false;
   ChecksumBuilder checksum_;
 };
 

@@ -12,6 +12,7 @@
 #include "replication/entry_coding.h"
 #include "replication/health/health_monitor.h"
 #include "replication/host/admin_service.h"
+#include "replication/host/corruption_rechecker.h"
 #include "replication/host/damage_cleaner.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/leadership_handover.h"
@@ -325,15 +326,17 @@ class AssembledHost final : public Host {
   }
 
   ReplicaSet::Callbacks MakeReplicaCallbacks() {
-    return {
-        .on_copy_order =
-            [this](const auto&... arguments) { copy_receiver_.OnCopyOrder(arguments...); },
-        .on_replica_corrupt =
-            [this](const HostedReplica& replica) { copy_receiver_.RequestRestoration(replica); },
-        .on_sending_deferred =
-            [this](ServerId server_id, TabletId tablet_id) {
-              catch_up_sender_.AddTablet(server_id, tablet_id);
-            }};
+    return {.on_copy_order =
+                [this](const auto&... arguments) { copy_receiver_.OnCopyOrder(arguments...); },
+            .on_replica_corrupt =
+                [this](const HostedReplica& replica) {
+                  copy_receiver_.RequestRestoration(replica);
+                  rechecker_.AddTablet(replica.GetTabletId());
+                },
+            .on_sending_deferred =
+                [this](ServerId server_id, TabletId tablet_id) {
+                  catch_up_sender_.AddTablet(server_id, tablet_id);
+                }};
   }
 
   // Each part refers only to those before it.
@@ -361,7 +364,7 @@ class AssembledHost final : public Host {
                        MakeReplicaCallbacks()};
   QuarantineStore quarantine_{environment_, *data_.extent_store, data_.quarantined_names};
   LogSummarizer summarizer_{replicas_};
-  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store};
+  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store, data_.unreadable_block_count};
   CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;
@@ -369,6 +372,7 @@ class AssembledHost final : public Host {
       environment_, server_state_, transport_, liveness_,
       [this](ServerId server_id) { ApplyHealthVerdict(replicas_, health_.verdicts(), server_id); }};
   Scrubber scrubber_{environment_, replicas_};
+  CorruptionRechecker rechecker_{replicas_};
   ServerInfoCollector info_collector_{replicas_};
   bool is_rejoining_ = false;
 };

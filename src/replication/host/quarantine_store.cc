@@ -7,12 +7,16 @@
 #include "replication/entry_coding.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/extent_verification.h"
-#include "replication/log/log_salvage.h"
+#include "replication/host/salvaged_entry_transfer.h"
+#include "replication/log/damaged_logs.h"
 #include "replication/proto_conversion.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
+
+// A read error counts as damage once it has lasted this long. Until then a recovery waits.
+constexpr Duration kReadErrorTimeout = 30s;
 
 // Without FinishRecovery(), the store removes no file.
 absl::StatusOr<std::unique_ptr<storage::ExtentStore>> OpenExtents(const Runtime& runtime,
@@ -20,8 +24,15 @@ absl::StatusOr<std::unique_ptr<storage::ExtentStore>> OpenExtents(const Runtime&
   return storage::ExtentStore::Open(runtime, path + "/extents");
 }
 
-absl::StatusOr<SalvagedLog> ReadLog(const Runtime& runtime, const std::string& path) {
-  return SalvageReplicas(runtime.file_system, path + "/log", SalvageMode::kAllEntries);
+// Fails rather than lose what an earlier read, with `max_unreadable_block_count`, has found.
+absl::StatusOr<SalvagedLog> ReadLog(const Runtime& runtime, const std::string& path,
+                                    size_t max_unreadable_block_count) {
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog log, SalvageAllLogs(runtime.file_system, path));
+  if (log.files.unreadable_block_count <= max_unreadable_block_count) return log;
+  return absl::UnavailableError(absl::StrFormat(
+      "cannot read %d log blocks in %s; repeat the command, or restart the server to accept their "
+      "loss",
+      log.files.unreadable_block_count, path));
 }
 
 absl::StatusOr<RecoveredReplica> TakeReplica(LogReplay& replay, TabletId tablet_id) {
@@ -37,29 +48,29 @@ std::vector<storage::ExtentLocation> ListExtents(const RecoveredReplica& replica
   return locations;
 }
 
-absl::Status VerifyExtents(storage::ExtentStore& store,
-                           const std::vector<storage::ExtentLocation>& locations,
-                           storage::ExtentFileWriter* copy_writer) {
+absl::Status CopyExtents(storage::ExtentStore& store,
+                         const std::vector<storage::ExtentLocation>& locations,
+                         storage::ExtentFileWriter& writer) {
   for (const storage::ExtentLocation& location : locations) {
     NYALA_ASSIGN_OR_RETURN(const storage::ExtentRef extent, store.RecoverExtent(location));
-    NYALA_RETURN_IF_ERROR(VerifyExtent(*extent, copy_writer));
-    if (copy_writer != nullptr) copy_writer->EndExtent();
+    NYALA_RETURN_IF_ERROR(VerifyExtent(*extent, &writer));
+    writer.EndExtent();
   }
   return absl::OkStatus();
 }
 
 absl::StatusOr<ImportedDirectory> ImportDirectory(const Runtime& runtime, const std::string& path,
                                                   const std::vector<TabletId>& tablet_ids,
+                                                  size_t max_unreadable_block_count,
                                                   storage::ExtentStore& target_store) {
-  NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path));
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, max_unreadable_block_count));
   NYALA_ASSIGN_OR_RETURN(const auto source_store, OpenExtents(runtime, path));
   ImportedDirectory imported{std::move(log.replay.server())};
   for (const TabletId tablet_id : tablet_ids) {
     ImportedReplica& replica = imported.replicas[tablet_id];
     NYALA_ASSIGN_OR_RETURN(replica.recovered, TakeReplica(log.replay, tablet_id));
     const std::unique_ptr<storage::ExtentFileWriter> writer = target_store.CreateFileWriter();
-    NYALA_RETURN_IF_ERROR(
-        VerifyExtents(*source_store, ListExtents(replica.recovered), writer.get()));
+    NYALA_RETURN_IF_ERROR(CopyExtents(*source_store, ListExtents(replica.recovered), *writer));
     NYALA_ASSIGN_OR_RETURN(replica.extents, writer->Finish());
   }
   return imported;
@@ -77,6 +88,7 @@ proto::QuarantinedReplica SummarizeReplica(const RecoveredReplica& replica) {
     *summary.mutable_configuration() = ToProto(raft::DecodeConfiguration(reader));
   }
   summary.set_last_index(checkpoint.index() + replica.entries.size());
+  summary.set_commit_index(replica.GetCommitIndex());
   const bool has_entries = !replica.entries.empty();
   summary.set_last_term(has_entries ? replica.entries.back().term.value()
                                     : checkpoint.index_term());
@@ -100,23 +112,55 @@ std::string QuarantineStore::GetPath(const std::string& directory_name) const {
 }
 
 void QuarantineStore::Start() {
-  const Runtime& runtime = environment_.runtime;
   environment_.rpc_server.RegisterMethod<proto::InspectQuarantineRequest>(
       proto::METHOD_INSPECT_QUARANTINE, std::bind_front(&QuarantineStore::StartInspection, this));
-  for (proto::QuarantinedDirectory& directory : directories_) {
-    ComputeOnWorker(
-        runtime.scheduler, SchedulingGroup::kRepair,
-        [&runtime, path = GetPath(directory.name())] { return ReadLog(runtime, path); },
-        [this, &directory](absl::StatusOr<SalvagedLog> log) {
-          --unloaded_count_;
-          if (log.ok()) AddReplicas(directory, log->replay);
-          if (log.ok() && log->files.unreadable_block_count > 0)
-            unreadable_names_.insert(directory.name());
-          environment_.runtime.logger.LogWarning(
-              "%s holds %d readable quarantined replicas%s", GetPath(directory.name()),
-              directory.replicas_size(), log.ok() ? "" : ": " + log.status().ToString());
-        });
+  environment_.rpc_server.RegisterMethod<proto::ReadSalvagedEntriesRequest>(
+      proto::METHOD_READ_SALVAGED_ENTRIES,
+      std::bind_front(&QuarantineStore::ReadSalvagedEntries, this));
+  for (const proto::QuarantinedDirectory& directory : directories_) LoadDirectory(directory.name());
+}
+
+void QuarantineStore::LoadDirectory(const std::string& directory_name) {
+  ComputeOnWorker(
+      environment_.runtime.scheduler, SchedulingGroup::kRepair,
+      [&runtime = environment_.runtime, path = GetPath(directory_name)] {
+        return ReadLog(runtime, path, SIZE_MAX);
+      },
+      std::bind_front(&QuarantineStore::OnDirectoryRead, this, directory_name));
+}
+
+void QuarantineStore::OnDirectoryRead(const std::string& directory_name,
+                                      absl::StatusOr<SalvagedLog> log) {
+  constexpr Duration kMinRetryDelay = 1s;
+  constexpr Duration kMaxRetryDelay = 10min;
+  LogState& state = log_states_[directory_name];
+  proto::QuarantinedDirectory& directory =
+      *std::ranges::find(directories_, directory_name, &proto::QuarantinedDirectory::name);
+  if (log.ok() && log->files.unreadable_block_count < state.unreadable_block_count) {
+    state.unreadable_block_count = log->files.unreadable_block_count;
+    AddReplicas(directory, log->replay);
   }
+  if (absl::IsDataLoss(log.status()) || (log.ok() && state.unreadable_block_count > 0)) {
+    const bool is_damage = RecordReadError(state.first_read_error_time);
+    const MonotonicTime now = environment_.GetTime();
+    environment_.runtime.executor.ScheduleTimer(
+        now + std::clamp((now - state.first_read_error_time.value()) / 4, kMinRetryDelay,
+                         kMaxRetryDelay),
+        [this, directory_name] { LoadDirectory(directory_name); });
+    if (!is_damage) return;
+  } else {
+    state.first_read_error_time.reset();
+  }
+  if (std::exchange(state.is_loaded, true)) return;
+  --unloaded_count_;
+  environment_.runtime.logger.LogWarning("%s holds %d readable quarantined replicas%s",
+                                         GetPath(directory_name), directory.replicas_size(),
+                                         log.ok() ? "" : ": " + log.status().ToString());
+}
+
+bool QuarantineStore::RecordReadError(std::optional<MonotonicTime>& first_time) const {
+  if (!first_time) first_time = environment_.GetTime();
+  return environment_.GetTime() - *first_time >= kReadErrorTimeout;
 }
 
 void QuarantineStore::AddReplicas(proto::QuarantinedDirectory& directory, LogReplay& replay) {
@@ -124,6 +168,8 @@ void QuarantineStore::AddReplicas(proto::QuarantinedDirectory& directory, LogRep
     directory.set_cluster_id(identity->cluster_id());
     directory.set_server_id(identity->server_id());
   }
+  directory.clear_replicas();
+  for (auto& [tablet_id, copies] : replicas_) copies.erase(directory.name());
   for (const auto& [tablet_id, replica] : replay.replicas()) {
     const proto::QuarantinedReplica& summary = *directory.add_replicas() =
         SummarizeReplica(replica);
@@ -140,7 +186,10 @@ void QuarantineStore::StartInspection(proto::InspectQuarantineRequest request,
   std::map<std::string, std::vector<StoredReplica>> unverified;
   for (const uint64_t tablet_id : request.tablet_ids()) {
     for (auto& [name, replica] : replicas_[TabletId(tablet_id)]) {
-      if (replica.integrity != Integrity::kUnknown) continue;
+      if (replica.integrity == Integrity::kVerifying || replica.integrity == Integrity::kIntact ||
+          replica.integrity == Integrity::kCorrupt) {
+        continue;
+      }
       unverified[name].push_back(replica);
       replica.integrity = Integrity::kVerifying;
     }
@@ -152,25 +201,86 @@ void QuarantineStore::StartInspection(proto::InspectQuarantineRequest request,
 
 void QuarantineStore::VerifyReplicas(const std::string& directory_name,
                                      std::vector<StoredReplica> replicas) {
+  const auto verify_replica = [](storage::ExtentStore& store, StoredReplica& replica) {
+    for (storage::ExtentLocation& location : replica.extents) {
+      const absl::StatusOr<storage::ExtentRef> extent = store.RecoverExtent(location);
+      if (!extent.ok()) {
+        return absl::IsDataLoss(extent.status()) ? Integrity::kMissing : Integrity::kUnknown;
+      }
+      ExtentVerifier verifier(**extent);
+      const absl::Status status = verifier.ReadNextBytes(UINT64_MAX);
+      if (status.ok()) continue;
+      std::swap(location, replica.extents.front());  // So the next attempt fails early.
+      if (!absl::IsDataLoss(status)) return Integrity::kUnknown;
+      return verifier.has_read_error() ? Integrity::kUnreadable : Integrity::kCorrupt;
+    }
+    return Integrity::kIntact;
+  };
   ComputeOnWorker(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
-      [&runtime = environment_.runtime, path = GetPath(directory_name),
+      [&runtime = environment_.runtime, path = GetPath(directory_name), verify_replica,
        replicas = std::move(replicas)]() mutable {
         const auto store = OpenExtents(runtime, path);
         for (StoredReplica& replica : replicas) {
-          const absl::Status status =
-              store.ok() ? VerifyExtents(**store, replica.extents, nullptr) : store.status();
-          if (status.ok()) replica.integrity = Integrity::kIntact;
-          if (absl::IsDataLoss(status)) replica.integrity = Integrity::kCorrupt;
+          replica.integrity = store.ok() ? verify_replica(**store, replica) : Integrity::kUnknown;
         }
         return std::move(replicas);
       },
-      [this, directory_name](const std::vector<StoredReplica>& verified) {
-        for (const StoredReplica& replica : verified) {
+      [this, directory_name](std::vector<StoredReplica> verified) {
+        for (StoredReplica& replica : verified) {
+          if (replica.integrity == Integrity::kUnreadable &&
+              !RecordReadError(replica.first_read_error_time)) {
+            replica.integrity = Integrity::kUnknown;
+          }
           auto& copies = replicas_[TabletId(replica.summary.tablet_id())];
-          if (copies.contains(directory_name)) copies[directory_name].integrity = replica.integrity;
+          // A later read of the log may have found another checkpoint.
+          if (const auto copy = copies.find(directory_name);
+              copy != copies.end() &&
+              copy->second.summary.SerializeAsString() == replica.summary.SerializeAsString()) {
+            copy->second = std::move(replica);
+          }
         }
         std::erase_if(inspections_, std::bind_front(&QuarantineStore::AnswerInspection, this));
+      });
+}
+
+void QuarantineStore::ReadSalvagedEntries(proto::ReadSalvagedEntriesRequest request,
+                                          rpc::ServerCallPtr call) {
+  if (!IsLoaded()) {
+    return call->RespondWithError(absl::UnavailableError("the quarantined logs are being read"));
+  }
+  std::map<std::string, size_t> unreadable_counts;  // By path.
+  for (const proto::QuarantinedDirectory& directory : directories_) {
+    const size_t count = log_states_[directory.name()].unreadable_block_count;
+    if (count != SIZE_MAX &&
+        (directory.cluster_id() == 0 || directory.cluster_id() == request.cluster_id())) {
+      unreadable_counts[GetPath(directory.name())] = count;
+    }
+  }
+  // The flag tells whether the damaged logs outside of quarantine had read errors.
+  using Result = absl::StatusOr<std::pair<proto::ReadSalvagedEntriesResponse, bool>>;
+  ComputeOnWorker(
+      environment_.runtime.scheduler, SchedulingGroup::kRepair,
+      [&runtime = environment_.runtime, state_directory = GetStateDirectory(environment_.options),
+       unreadable_counts = std::move(unreadable_counts), request = std::move(request)]() -> Result {
+        SalvagedLog damaged;
+        NYALA_RETURN_IF_ERROR(MergeDamagedLogs(runtime.file_system, state_directory,
+                                               SalvageMode::kAllEntries, damaged)
+                                  .status());
+        EntryPoolMap pools;
+        CollectRequestedEntries(request, damaged, pools);
+        for (const auto& [path, unreadable_count] : unreadable_counts) {
+          NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, unreadable_count));
+          CollectRequestedEntries(request, log, pools);
+        }
+        return std::pair(EncodeSalvagedEntries(pools), damaged.files.unreadable_block_count > 0);
+      },
+      [this, call = std::move(call)](const Result& result) {
+        if (!result.ok()) return call->RespondWithError(result.status());
+        if (result->second && !RecordReadError(first_damaged_log_error_time_)) {
+          return call->RespondWithError(absl::UnavailableError("a damaged log gives read errors"));
+        }
+        call->Respond(result->first);
       });
 }
 
@@ -213,8 +323,10 @@ void QuarantineStore::ImportReplicas(
   ++import_count_;
   ComputeOnWorker(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
-      [this, path = GetPath(directory_name), tablet_ids = std::move(tablet_ids)] {
-        return ImportDirectory(environment_.runtime, path, tablet_ids, extent_store_);
+      [this, path = GetPath(directory_name), tablet_ids = std::move(tablet_ids),
+       unreadable_count = log_states_[directory_name].unreadable_block_count] {
+        return ImportDirectory(environment_.runtime, path, tablet_ids, unreadable_count,
+                               extent_store_);
       },
       [this, on_done = std::move(on_done)](absl::StatusOr<ImportedDirectory> imported) mutable {
         --import_count_;
@@ -228,8 +340,9 @@ void QuarantineStore::ReadReplica(
   ComputeOnWorker(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
       [&runtime = environment_.runtime, path = GetPath(directory_name),
+       unreadable_count = log_states_[directory_name].unreadable_block_count,
        tablet_id]() -> absl::StatusOr<ReplicaContents> {
-        NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path));
+        NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, unreadable_count));
         NYALA_ASSIGN_OR_RETURN(const RecoveredReplica replica, TakeReplica(log.replay, tablet_id));
         ReplicaContents contents{replica.checkpoint->state()};
         NYALA_ASSIGN_OR_RETURN(contents.commands,
@@ -241,7 +354,7 @@ void QuarantineStore::ReadReplica(
 
 void QuarantineStore::RemoveDirectory(const std::string& directory_name) {
   // A read error may have hidden replicas from the proof.
-  if (unreadable_names_.contains(directory_name)) return;
+  if (log_states_[directory_name].first_read_error_time) return;
   if (!IsLoaded() || std::erase_if(directories_, [&](const auto& directory) {
                        return directory.name() == directory_name;
                      }) == 0) {

@@ -3,12 +3,11 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "replication/host_environment.h"
-#include "replication/log/log_replay.h"
+#include "replication/log/log_salvage.h"
 #include "replication/quarantine.h"
 
 namespace nyala::replication {
@@ -28,7 +27,7 @@ class QuarantineStore final : public Quarantine {
   QuarantineStore(HostEnvironment& environment, storage::ExtentStore& extent_store,
                   const std::vector<std::string>& directory_names);
 
-  // Starts to read the directories, and serves InspectQuarantine.
+  // Starts to read the directories, and serves InspectQuarantine and ReadSalvagedEntries.
   void Start();
 
   // The directory of a replica that InspectQuarantine has listed.
@@ -48,13 +47,21 @@ class QuarantineStore final : public Quarantine {
   void RemoveDirectory(const std::string& directory_name) override;
 
  private:
-  enum class Integrity { kUnknown, kVerifying, kIntact, kCorrupt };
+  // Only kIntact and kCorrupt are final. Each inspection verifies the others again.
+  enum class Integrity { kUnknown, kVerifying, kIntact, kMissing, kUnreadable, kCorrupt };
 
   struct StoredReplica {
     proto::QuarantinedReplica summary;
     ClusterId cluster_id;  // Zero if unknown.
     std::vector<storage::ExtentLocation> extents;
     Integrity integrity = Integrity::kUnknown;
+    std::optional<MonotonicTime> first_read_error_time;
+  };
+
+  struct LogState {
+    std::optional<MonotonicTime> first_read_error_time;
+    size_t unreadable_block_count = SIZE_MAX;  // In the read that `replicas_` reflects.
+    bool is_loaded = false;
   };
 
   struct Inspection {
@@ -63,7 +70,13 @@ class QuarantineStore final : public Quarantine {
   };
 
   std::string GetPath(const std::string& directory_name) const;
+  void LoadDirectory(const std::string& directory_name);
+  void OnDirectoryRead(const std::string& directory_name, absl::StatusOr<SalvagedLog> log);
+  // Sets `first_time` if it is empty, and returns whether the errors have lasted long enough to
+  // count as damage.
+  bool RecordReadError(std::optional<MonotonicTime>& first_time) const;
   void AddReplicas(proto::QuarantinedDirectory& directory, LogReplay& replay);
+  void ReadSalvagedEntries(proto::ReadSalvagedEntriesRequest request, rpc::ServerCallPtr call);
   void StartInspection(proto::InspectQuarantineRequest request, rpc::ServerCallPtr call);
   void VerifyReplicas(const std::string& directory_name, std::vector<StoredReplica> replicas);
   // Returns false if a replica is still being verified.
@@ -74,7 +87,8 @@ class QuarantineStore final : public Quarantine {
   std::vector<proto::QuarantinedDirectory> directories_;
   std::map<TabletId, std::map<std::string, StoredReplica>> replicas_;  // Then by directory name.
   std::vector<Inspection> inspections_;
-  std::set<std::string> unreadable_names_;
+  std::map<std::string, LogState> log_states_;  // By directory name.
+  std::optional<MonotonicTime> first_damaged_log_error_time_;
   size_t unloaded_count_;
   size_t import_count_ = 0;
 };

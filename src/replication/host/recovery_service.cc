@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "proto/replication.pb.h"
+#include "replication/host/salvaged_entry_transfer.h"
 #include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/checkpointer.h"
@@ -19,6 +20,7 @@ struct RecoveryCall {
   rpc::ServerCallPtr call;
   proto::RecoverReplicasResponse response;
   size_t pending_count = 1;
+  EntryPoolMap pools;  // From the damaged logs of all reachable members.
 };
 
 void FinishStep(ReplicaSet& replicas, const std::shared_ptr<RecoveryCall>& recovery) {
@@ -99,14 +101,35 @@ absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index
   return status;
 }
 
+// Returns the last index that is known to be committed.
+LogIndex ExtendRunningLog(raft::Group& group, const EntryPool& pool) {
+  const LogIndex commit_index = group.commit_index();
+  const auto entries = group.log().GetEntriesFrom(commit_index + 1);
+  RecoveredReplica tail{.checkpoint = proto::Checkpoint(),
+                        .first_index = commit_index + 1,
+                        .entries = {entries.begin(), entries.end()}};
+  tail.checkpoint->set_index(commit_index);
+  tail.checkpoint->set_index_term(group.log().GetTerm(commit_index).value());
+  pool.ExtendLog(tail);
+  group.ForceReplaceUncommittedEntries(tail.entries);
+  return tail.GetCommitIndex();
+}
+
 void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
                     const std::shared_ptr<RecoveryCall>& recovery, TabletResult& result) {
   raft::Group& group = replica.GetGroupForInput();
+  const auto pool = recovery->pools.extract(replica.GetTabletId());
+  const LogIndex commit_index =
+      pool ? ExtendRunningLog(group, pool.mapped()) : group.commit_index();
   const LogIndex index = group.log().last_index();
-  result.set_uncommitted_entry_count(index - group.commit_index());
+  result.set_uncommitted_entry_count(index - commit_index);
+  // A deposed leader's uncommitted entries can be later than writes that its successor
+  // acknowledged.
+  result.set_last_timestamp(commit_index == group.applied_index()
+                                ? group.applied_timestamp()
+                                : group.log().GetEntry(commit_index).timestamp);
   group.ForceCommit();
   replica.Process();
-  result.set_last_timestamp(group.GetAppliedPosition().timestamp);
   ++recovery->pending_count;
   const TabletId tablet_id = replica.GetTabletId();
   replicas.checkpointer().RequestCheckpoint(tablet_id, [&replicas, &result, recovery, tablet_id,
@@ -169,6 +192,15 @@ void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
     }
     for (TabletResult* result : results) {
       const TabletId id(result->tablet_id());
+      // The log must have no entry of a replica before its checkpoint.
+      if (const auto pool = recovery->pools.extract(id); pool && status.ok()) {
+        RecoveredReplica& recovered = imported->replicas.at(id).recovered;
+        pool.mapped().ExtendLog(recovered);
+        for (const raft::Entry& entry : recovered.entries) {
+          environment.hybrid_clock.ObserveTimestamp(entry.timestamp);
+          recovered.hard_state.term = std::max(recovered.hard_state.term, entry.term);
+        }
+      }
       const absl::StatusOr<HostedReplica*> replica =
           status.ok() ? AddImportedReplica(replicas, id, std::move(imported->replicas.at(id)),
                                            imported->server)
@@ -183,14 +215,11 @@ void RecoverFromQuarantine(ReplicaSet& replicas, QuarantineStore& quarantine,
   quarantine.ImportReplicas(directory_name, std::move(tablet_ids), std::move(on_imported));
 }
 
-void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
-                     const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call) {
-  const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
-  // This server may have waited for the lost ones as its witnesses.
-  for (const uint64_t server_id : request.lost_server_ids()) {
-    replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
-  }
-  replicas.dependencies().publisher.UpdateWitnessedOffset();
+// `fetch_status` is that of `recovery->pools`.
+void RecoverTablets(ReplicaSet& replicas, QuarantineStore& quarantine,
+                    const proto::RecoverReplicasRequest& request,
+                    const std::shared_ptr<RecoveryCall>& recovery,
+                    const absl::Status& fetch_status) {
   std::map<uint64_t, std::optional<std::string>> directory_names;
   for (const proto::QuarantinedReplica& replica : request.quarantined_replicas()) {
     directory_names[replica.tablet_id()] = quarantine.FindDirectory(replica);
@@ -202,7 +231,9 @@ void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
     result.set_tablet_id(tablet_id);
     HostedReplica* replica = replicas.FindReplica(TabletId(tablet_id));
     const std::optional<std::string>& directory_name = directory_names[tablet_id];
-    if (replica != nullptr || !directory_name) {
+    if (!fetch_status.ok()) {
+      result.set_refusal(std::string(fetch_status.message()));
+    } else if (replica != nullptr || !directory_name) {
       result.set_refusal(CheckRecovery(replicas, replica, request));
     } else if (quarantine.is_importing()) {
       result.set_refusal("the server is still importing quarantined data; repeat the command");
@@ -219,6 +250,42 @@ void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
     RecoverFromQuarantine(replicas, quarantine, directory_name, results, recovery);
   }
   FinishStep(replicas, recovery);
+}
+
+proto::ReadSalvagedEntriesRequest MakeEntryRequest(const ReplicaSet& replicas,
+                                                   const proto::RecoverReplicasRequest& request) {
+  std::map<uint64_t, LogIndex> commit_indexes;
+  for (const proto::QuarantinedReplica& replica : request.quarantined_replicas()) {
+    commit_indexes[replica.tablet_id()] = replica.commit_index();
+  }
+  proto::ReadSalvagedEntriesRequest entry_request;
+  entry_request.set_cluster_id(replicas.dependencies().server_state.cluster_id().value());
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    const HostedReplica* replica = replicas.FindReplica(TabletId(tablet_id));
+    auto& tablet = *entry_request.add_tablets();
+    tablet.set_tablet_id(tablet_id);
+    tablet.set_first_index(
+        (replica != nullptr ? replica->group().commit_index() : commit_indexes[tablet_id]) + 1);
+  }
+  return entry_request;
+}
+
+void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
+                     const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call) {
+  const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
+  // This server may have waited for the lost ones as its witnesses.
+  for (const uint64_t server_id : request.lost_server_ids()) {
+    replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
+  }
+  replicas.dependencies().publisher.UpdateWitnessedOffset();
+  FetchSalvagedEntries(
+      replicas.dependencies().environment,
+      {request.entry_sources().begin(), request.entry_sources().end()},
+      MakeEntryRequest(replicas, request),
+      [&replicas, &quarantine, request, recovery](absl::StatusOr<EntryPoolMap> pools) {
+        if (pools.ok()) recovery->pools = std::move(*pools);
+        RecoverTablets(replicas, quarantine, request, recovery, pools.status());
+      });
 }
 
 }  // namespace

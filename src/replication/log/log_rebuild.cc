@@ -5,6 +5,7 @@
 #include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "replication/entry_coding.h"
+#include "replication/log/damaged_logs.h"
 #include "replication/log/log_record.h"
 #include "replication/log/log_salvage.h"
 #include "replication/proto_conversion.h"
@@ -13,9 +14,7 @@
 namespace nyala::replication {
 namespace {
 
-constexpr const char* kLogName = "log";
 constexpr const char* kRebuiltLogName = "rebuilt-log";
-constexpr const char* kDamagedLogPrefix = "damaged-log-";
 
 std::string JoinPath(const std::string& directory, const std::string& name) {
   return absl::StrCat(directory, "/", name);
@@ -56,6 +55,11 @@ absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, Recovere
     char buffer[EntryRecord::kMaxPrefixBytes];
     NYALA_RETURN_IF_ERROR(
         builder.AppendRecord({record.EncodePrefix(buffer), entry.payload.view()}));
+    const Term previous_term(replica.FindTerm(index - 1).value());
+    if (previous_term == entry.term) continue;
+    NYALA_RETURN_IF_ERROR(builder.AppendRecord(
+        {EncodeRecordType(RecordType::kServer),
+         MakeTermStartRecord(tablet_id, index, entry.term, previous_term).SerializeAsString()}));
   }
   return absl::OkStatus();
 }
@@ -78,41 +82,77 @@ absl::Status WriteLog(const HostEnvironment& environment, const std::string& dir
   return builder.SyncRecords();
 }
 
+// Returns the new path of the old log, or an empty string if the disk has no space.
+absl::StatusOr<std::string> ReplaceLog(const HostEnvironment& environment,
+                                       const std::string& state_directory, SalvagedLog& salvaged) {
+  FileSystem& file_system = environment.runtime.file_system;
+  const absl::Status status =
+      WriteLog(environment, JoinPath(state_directory, kRebuiltLogName), salvaged);
+  if (absl::IsResourceExhausted(status)) {
+    NYALA_RETURN_IF_ERROR(RecoverInterruptedRebuild(file_system, state_directory));
+    return "";
+  }
+  NYALA_RETURN_IF_ERROR(status);
+  const std::string damaged_name =
+      absl::StrFormat("%s%016x", kDamagedLogPrefix, environment.runtime.random.GenerateUint64());
+  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kLogName, damaged_name));
+  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kRebuiltLogName, kLogName));
+  return JoinPath(state_directory, damaged_name);
+}
+
+absl::StatusOr<SalvagedLog> SalvageCurrentLog(const HostEnvironment& environment,
+                                              const std::string& state_directory) {
+  return SalvageReplicas(environment.runtime.file_system, JoinPath(state_directory, kLogName),
+                         SalvageMode::kProvenEntries);
+}
+
 }  // namespace
 
 absl::StatusOr<bool> RebuildLog(const HostEnvironment& environment,
                                 const std::string& state_directory) {
   const Runtime& runtime = environment.runtime;
-  FileSystem& file_system = runtime.file_system;
-  NYALA_ASSIGN_OR_RETURN(SalvagedLog salvaged,
-                         SalvageReplicas(file_system, JoinPath(state_directory, kLogName),
-                                         SalvageMode::kProvenEntries));
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog salvaged, SalvageCurrentLog(environment, state_directory));
   const RecoveredServer& server = salvaged.replay.server();
+  std::string damaged_path;
   // A master has one replica, and `nyala master recover` reads that from the quarantine.
-  if (!server.identity || !salvaged.is_damage_known || salvaged.files.is_end_unreadable ||
-      server.identity->is_master() != environment.options.is_master ||
-      (server.identity->is_master() && !server.damaged_replicas.empty())) {
-    return false;
+  if (server.identity && salvaged.is_damage_known && !salvaged.files.is_end_unreadable &&
+      server.identity->is_master() == environment.options.is_master &&
+      (!server.identity->is_master() || server.damaged_replicas.empty())) {
+    NYALA_ASSIGN_OR_RETURN(damaged_path, ReplaceLog(environment, state_directory, salvaged));
   }
-  const absl::Status status =
-      WriteLog(environment, JoinPath(state_directory, kRebuiltLogName), salvaged);
-  if (absl::IsResourceExhausted(status)) {
-    NYALA_RETURN_IF_ERROR(RecoverInterruptedRebuild(file_system, state_directory));
-    return false;
+  if (damaged_path.empty()) {
+    if (salvaged.files.unreadable_block_count == 0) return false;
+    return absl::UnavailableError(absl::StrFormat("cannot read %d blocks of %s",
+                                                  salvaged.files.unreadable_block_count,
+                                                  JoinPath(state_directory, kLogName)));
   }
-  NYALA_RETURN_IF_ERROR(status);
-  const std::string damaged_name =
-      absl::StrFormat("%s%016x", kDamagedLogPrefix, runtime.random.GenerateUint64());
-  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kLogName, damaged_name));
-  NYALA_RETURN_IF_ERROR(RenameDurably(file_system, state_directory, kRebuiltLogName, kLogName));
   runtime.metrics.CountEvent("log_rebuilds_total");
   runtime.metrics.GetMetric("replicas_with_lost_records_total")
       .Add(std::ssize(server.damaged_replicas));
   runtime.logger.LogError(
       "Rebuilt a damaged log. %d replicas have lost records, and get them again from their "
       "leaders. Until then the old files stay in %s",
-      server.damaged_replicas.size(), JoinPath(state_directory, damaged_name));
+      server.damaged_replicas.size(), damaged_path);
   return true;
+}
+
+absl::StatusOr<RestorationResult> RestoreLostRecords(const HostEnvironment& environment,
+                                                     const std::string& state_directory) {
+  NYALA_ASSIGN_OR_RETURN(SalvagedLog salvaged, SalvageCurrentLog(environment, state_directory));
+  const bool is_log_intact = salvaged.files.unreadable_block_count == 0 && salvaged.is_damage_known;
+  NYALA_ASSIGN_OR_RETURN(const size_t restored_count,
+                         MergeDamagedLogs(environment.runtime.file_system, state_directory,
+                                          SalvageMode::kProvenEntries, salvaged));
+  RestorationResult result{.unreadable_block_count = salvaged.files.unreadable_block_count};
+  if (restored_count == 0 || !is_log_intact) return result;
+  NYALA_ASSIGN_OR_RETURN(const auto path, ReplaceLog(environment, state_directory, salvaged));
+  result.is_log_replaced = !path.empty();
+  if (result.is_log_replaced) {
+    environment.runtime.metrics.CountEvent("log_restorations_total");
+    environment.runtime.logger.LogWarning(
+        "Restored records of %d replicas from log blocks that are readable again", restored_count);
+  }
+  return result;
 }
 
 absl::Status RecoverInterruptedRebuild(FileSystem& file_system,
@@ -128,15 +168,6 @@ absl::Status RecoverInterruptedRebuild(FileSystem& file_system,
   const bool has_damaged_log = std::ranges::any_of(
       names, [](const std::string& name) { return name.starts_with(kDamagedLogPrefix); });
   return has_damaged_log ? file_system.SyncDirectory(state_directory) : absl::OkStatus();
-}
-
-absl::Status RemoveDamagedLogs(FileSystem& file_system, const std::string& state_directory) {
-  NYALA_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(state_directory));
-  for (const std::string& name : names) {
-    if (!name.starts_with(kDamagedLogPrefix)) continue;
-    NYALA_RETURN_IF_ERROR(file_system.Remove(JoinPath(state_directory, name)));
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace nyala::replication

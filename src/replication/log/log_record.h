@@ -7,6 +7,7 @@
 
 #include "base/coding.h"
 #include "base/ids.h"
+#include "proto/replica_storage.pb.h"
 
 namespace nyala::replication {
 
@@ -23,6 +24,17 @@ enum class RecordType : uint8_t {
 };
 
 inline std::string EncodeRecordType(RecordType type) { return {static_cast<char>(type)}; }
+
+inline proto::HostRecord MakeTermStartRecord(TabletId tablet_id, LogIndex index, Term term,
+                                             Term previous_term) {
+  proto::HostRecord record;
+  proto::TermStart& start = *record.mutable_term_start();
+  start.set_tablet_id(tablet_id.value());
+  start.set_index(index);
+  start.set_term(term.value());
+  start.set_previous_term(previous_term.value());
+  return record;
+}
 
 struct EntryRecord {
   static constexpr size_t kMaxPrefixBytes = 1 + sizeof(Timestamp) + 5 * kMaxVarintBytes;

@@ -42,6 +42,33 @@ void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_
 
 }  // namespace
 
+std::optional<uint64_t> RecoveredReplica::FindTerm(LogIndex index) const {
+  if (index - first_index < entries.size()) return entries[index - first_index].term.value();
+  if (checkpoint && checkpoint->index() == index) return checkpoint->index_term();
+  return std::nullopt;
+}
+
+std::optional<EntryId> RecoveredReplica::FindLastEntryId() const {
+  if (!entries.empty()) {
+    return EntryId{entries.back().term.value(), first_index + entries.size() - 1};
+  }
+  if (checkpoint) return EntryId{checkpoint->index_term(), checkpoint->index()};
+  return std::nullopt;
+}
+
+LogIndex RecoveredReplica::GetCommitIndex() const {
+  return std::clamp<LogIndex>(commit_index, checkpoint->index(),
+                              checkpoint->index() + entries.size());
+}
+
+void RecoveredReplica::ReplaceEntriesFrom(LogIndex index, raft::Entry entry) {
+  if (entries.empty() || index < first_index || index > first_index + entries.size()) {
+    first_index = index;
+  }
+  entries.resize(index - first_index);
+  entries.push_back(std::move(entry));
+}
+
 absl::Status LogReplay::AddRecord(wal::RecordLocation location, std::string_view record) {
   ByteReader reader(record);
   switch (reader.ReadFixed<RecordType>()) {
@@ -139,17 +166,11 @@ void LogReplay::AddEntry(wal::RecordLocation location, ByteReader& reader) {
 
   RecoveredReplica& replica = replicas_[record.tablet_id];
   replica.commit_index = std::max(replica.commit_index, record.commit_index);
-  std::vector<raft::Entry>& entries = replica.entries;
-  if (record.index < replica.first_index || record.index > replica.first_index + entries.size() ||
-      entries.empty()) {
-    entries.clear();
-    replica.first_index = record.index;
-  }
+  const std::vector<raft::Entry>& entries = replica.entries;
   const size_t position = record.index - replica.first_index;
   // An entry that was rewritten forward removes no later one: a crash may have ended the rewrite.
   if (position < entries.size() && entries[position].term == entry.term) return;
-  entries.resize(position);
-  entries.push_back(std::move(entry));
+  replica.ReplaceEntriesFrom(record.index, std::move(entry));
 }
 
 absl::Status LogReplay::CheckComplete() const {

@@ -35,6 +35,14 @@ struct RecoveredServer {
   std::optional<proto::LogSummary> summary;  // The last one.
 };
 
+// Ordered as logs are in an election.
+struct EntryId {
+  uint64_t term = 0;
+  LogIndex index = 0;
+
+  auto operator<=>(const EntryId&) const = default;
+};
+
 struct RecoveredReplica {
   std::optional<proto::Checkpoint> checkpoint;
   wal::RecordLocation checkpoint_location;
@@ -47,6 +55,17 @@ struct RecoveredReplica {
   bool IsComplete() const {
     return checkpoint && (entries.empty() || first_index == checkpoint->index() + 1);
   }
+
+  // Of an entry, or of the checkpoint's last entry. Empty if the replica lacks that.
+  std::optional<uint64_t> FindTerm(LogIndex index) const;
+  bool ContainsEntry(EntryId id) const { return FindTerm(id.index) == id.term; }
+  std::optional<EntryId> FindLastEntryId() const;
+
+  // The last index that it holds, and knows to be committed. Requires IsComplete().
+  LogIndex GetCommitIndex() const;
+
+  // Removes the entries from `index` on, or all if they do not reach it, and appends `entry`.
+  void ReplaceEntriesFrom(LogIndex index, raft::Entry entry);
 };
 
 // The oldest records may belong to replicas whose earlier records were released. A later checkpoint

@@ -10,35 +10,12 @@
 namespace nyala::replication {
 namespace {
 
-// Ordered as logs are in an election.
-struct EntryId {
-  uint64_t term = 0;
-  LogIndex index = 0;
-
-  auto operator<=>(const EntryId&) const = default;
-};
-
 EntryId GetLastEntryId(const proto::VotingState& state) {
   return {state.last_term(), state.last_index()};
 }
 
 EntryId GetLastEntryId(const proto::Checkpoint& checkpoint) {
   return {checkpoint.index_term(), checkpoint.index()};
-}
-
-std::optional<EntryId> GetLastEntryId(const RecoveredReplica& replica) {
-  if (!replica.entries.empty()) {
-    return EntryId{replica.entries.back().term.value(),
-                   replica.first_index + replica.entries.size() - 1};
-  }
-  return replica.checkpoint ? std::optional(GetLastEntryId(*replica.checkpoint)) : std::nullopt;
-}
-
-bool ContainsEntry(const RecoveredReplica& replica, EntryId id) {
-  const uint64_t vector_index = id.index - replica.first_index;
-  return vector_index < replica.entries.size()
-             ? replica.entries[vector_index].term.value() == id.term
-             : replica.checkpoint && GetLastEntryId(*replica.checkpoint) == id;
 }
 
 // After a gap, every replica is unverified: it holds an earlier state of its log, which the lost
@@ -52,7 +29,7 @@ class GapTolerantReplay {
     has_gap_ = has_gap_after_shared_state_ = true;
     has_summary_after_gap_ = false;
     contiguous_offset_ = UINT64_MAX;
-    if (mode_ == SalvageMode::kProvenEntries) detached_ = {};
+    detached_ = {};
     for (const auto& [tablet_id, replica] : replicas_) unverified_ids_.insert(tablet_id);
   }
 
@@ -63,7 +40,13 @@ class GapTolerantReplay {
       case RecordType::kServer:
         return AddServerRecord(location, record);
       case RecordType::kEntry:
-        if (!AttachEntry(EntryRecord::Decode(reader))) return detached_.AddRecord(location, record);
+        if (const EntryRecord entry = EntryRecord::Decode(reader); !AttachEntry(entry)) {
+          // AddTermStart() needs only the no-ops, which have no payload.
+          if (mode_ == SalvageMode::kAllEntries || entry.payload.empty()) {
+            pools_[entry.tablet_id].AddRecord(entry);
+          }
+          return detached_.AddRecord(location, record);
+        }
         break;
       case RecordType::kCheckpoint:
         if (proto::Checkpoint checkpoint;
@@ -92,6 +75,9 @@ class GapTolerantReplay {
       if (damaged.added_index() == state.added_index()) ExtendLog(state, GetLastEntryId(damaged));
       damaged = state;
     }
+    for (const auto& [tablet_id, replica] : replicas_) {
+      if (!IsUsable(replica)) KeepEntriesInPool(tablet_id);
+    }
     std::erase_if(replicas_, [&](const auto& entry) { return !IsUsable(entry.second); });
     log_.files = files;
     log_.is_damage_known = has_summary_after_gap_ || !(has_gap_ || files.lacks_oldest_file);
@@ -112,7 +98,12 @@ class GapTolerantReplay {
     return state_id == 0 || server_.common_states.contains(state_id);
   }
 
+  void KeepEntriesInPool(TabletId tablet_id) {
+    if (mode_ == SalvageMode::kAllEntries) pools_[tablet_id].AddEntries(replicas_[tablet_id]);
+  }
+
   void MarkVerified(TabletId tablet_id) {
+    pools_.erase(tablet_id);
     unverified_ids_.erase(tablet_id);
     detached_.replicas().erase(tablet_id);
   }
@@ -123,13 +114,12 @@ class GapTolerantReplay {
     voting_states_.erase(tablet_id);
   }
 
-  // The first entry of a term does not prove its predecessor, but such a record precedes it.
   void VerifyByHardState(ByteReader& reader) {
     const TabletId tablet_id(reader.ReadVarint());
     reader.ReadVarint();  // The term.
     reader.ReadVarint();  // The vote.
     const EntryId last_id{reader.ReadVarint(), reader.ReadVarint()};
-    if (reader.ok() && GetLastEntryId(replicas_[tablet_id]) == last_id) MarkVerified(tablet_id);
+    if (reader.ok() && replicas_[tablet_id].FindLastEntryId() == last_id) MarkVerified(tablet_id);
   }
 
   // Returns false if the entry may not continue its replica's log.
@@ -138,12 +128,29 @@ class GapTolerantReplay {
     server_.clock = std::max(server_.clock, entry.timestamp);
     if (!unverified_ids_.contains(entry.tablet_id)) return true;
     const RecoveredReplica& replica = replicas_[entry.tablet_id];
-    const std::optional<EntryId> last_id = GetLastEntryId(replica);
-    const bool is_attached = mode_ == SalvageMode::kProvenEntries
-                                 ? last_id == EntryId{entry.term.value(), entry.index - 1}
-                                 : last_id && entry.index <= last_id->index + 1;
+    // No lost record has replaced a committed predecessor.
+    const bool is_attached =
+        replica.FindLastEntryId() == EntryId{entry.term.value(), entry.index - 1} ||
+        (replica.IsComplete() && entry.index == replica.GetCommitIndex() + 1 &&
+         !replica.ContainsEntry({entry.term.value(), entry.index}));
     if (is_attached) MarkVerified(entry.tablet_id);
     return is_attached;
+  }
+
+  // The record directly follows its entry, and so names the end of the log.
+  void AddTermStart(const proto::TermStart& start) {
+    const TabletId tablet_id(start.tablet_id());
+    if (!unverified_ids_.contains(tablet_id)) return;
+    EntryPool& pool = pools_[tablet_id];
+    pool.AddPreviousTerm({start.term(), start.index()}, start.previous_term());
+    const proto::SalvagedEntry& entry = pool.entries().at({start.index(), start.term()});
+    RecoveredReplica& replica = replicas_[tablet_id];
+    if (!entry.has_kind() || !replica.ContainsEntry({start.previous_term(), start.index() - 1}) ||
+        replica.ContainsEntry({start.term(), start.index()})) {
+      return;
+    }
+    replica.ReplaceEntriesFrom(start.index(), DecodeSalvagedEntry(entry));
+    MarkVerified(tablet_id);
   }
 
   // Leaves the replica with entries that may follow `checkpoint`, or with none.
@@ -161,17 +168,15 @@ class GapTolerantReplay {
       replica.first_index = detached.first_index;
       replica.entries = std::move(detached.entries);
       MarkVerified(tablet_id);
-      // Those entries may end at a gap.
-      if (mode_ == SalvageMode::kAllEntries) unverified_ids_.insert(tablet_id);
       return;
     }
     unverified_ids_.insert(tablet_id);
+    KeepEntriesInPool(tablet_id);
+    pools_[tablet_id].RemoveEntriesThrough(checkpoint.index());
     // The checkpoint's own last entry may have been released.
-    const bool is_continued =
-        replica.first_index == checkpoint.index() + 1 &&
-        (mode_ == SalvageMode::kAllEntries ||
-         ContainsEntry(replica, {checkpoint.index_term(), replica.first_index}));
-    if (!is_continued && !ContainsEntry(replica, GetLastEntryId(checkpoint))) {
+    const bool is_continued = replica.first_index == checkpoint.index() + 1 &&
+                              replica.ContainsEntry({checkpoint.index_term(), replica.first_index});
+    if (!is_continued && !replica.ContainsEntry(GetLastEntryId(checkpoint))) {
       replica.entries.clear();
     }
   }
@@ -189,6 +194,12 @@ class GapTolerantReplay {
   }
 
   absl::Status AddServerRecord(wal::RecordLocation location, std::string_view record) {
+    if (proto::HostRecord message;
+        message.ParseFromString(std::string(record.substr(sizeof(RecordType)))) &&
+        message.has_term_start()) {
+      AddTermStart(message.term_start());
+      return absl::OkStatus();
+    }
     std::optional<std::string> shared_state = std::exchange(server_.shared_state, {});
     NYALA_RETURN_IF_ERROR(log_.replay.AddRecord(location, record));
     if (server_.shared_state) {
@@ -216,7 +227,7 @@ class GapTolerantReplay {
       RecoveredReplica& replica = replicas_[tablet_id];
       // To assume a vote can only delay an election by one term.
       replica.hard_state = {.term = Term(state.term()), .has_voted = true};
-      if (GetLastEntryId(replica) == GetLastEntryId(state)) {
+      if (replica.FindLastEntryId() == GetLastEntryId(state)) {
         MarkVerified(tablet_id);
       } else {
         unverified_ids_.insert(tablet_id);
@@ -229,6 +240,7 @@ class GapTolerantReplay {
   SalvagedLog log_;
   RecoveredServer& server_ = log_.replay.server();
   std::map<TabletId, RecoveredReplica>& replicas_ = log_.replay.replicas();
+  EntryPoolMap& pools_ = log_.pools;
   std::set<TabletId> unverified_ids_;
   LogReplay detached_;  // The entries that do not continue their replica's log.
   VotingStateMap voting_states_;

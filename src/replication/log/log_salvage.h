@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "replication/log/entry_pool.h"
 #include "replication/log/log_replay.h"
 #include "runtime/file_system.h"
 #include "wal/damaged_log.h"
@@ -14,13 +15,14 @@ namespace nyala::replication {
 enum class SalvageMode : uint8_t {
   // Each replica is a prefix of its synced log, so that it may rejoin its group.
   kProvenEntries,
-  // For a forced recovery: also unsynced entries, and those that a lost record may have replaced.
+  // For a forced recovery: also unsynced entries, and the pools.
   kAllEntries,
 };
 
 struct SalvagedLog {
   // Each replica has a checkpoint, and the entries up to the first one that is lost.
   LogReplay replay;
+  EntryPoolMap pools;  // The other intact entries.
   wal::SalvageResult files;
   std::vector<std::string> server_records;  // Without the summaries.
   // A summary follows all gaps. So the server's state is complete, and so is every replica that its

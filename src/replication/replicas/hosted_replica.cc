@@ -312,11 +312,21 @@ void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckp
 
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (std::exchange(is_corrupt_, true)) return;
+  has_failed_read_ = absl::IsDataLoss(cause);
   CountEvent("corrupt_replicas_total");
   environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
                                        tablet_id_.value(), cause.ToString());
   GetGroupForInput().SetAvoidsLeadership(true);
   replicas_.callbacks().on_replica_corrupt(*this);
+}
+
+void HostedReplica::ClearCorruption() {
+  is_corrupt_ = false;
+  CountEvent("cleared_corruptions_total");
+  environment_.runtime.logger.LogWarning("Tablet %d is readable again, and passes its checksums",
+                                         tablet_id_.value());
+  state_machine_->OnCorruptionCleared();
+  GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
 }
 
 absl::Status HostedReplica::ReplaceReplica(
@@ -406,6 +416,10 @@ void HostedReplica::StoreHardState(raft::HardState hard_state) {
 void HostedReplica::StoreEntry(LogIndex index, raft::Entry& entry) {
   environment_.hybrid_clock.ObserveTimestamp(entry.timestamp);
   dependencies_.log.AppendEntry(tablet_id_, index, group_.commit_index(), entry);
+  if (const Term previous_term = group_.log().GetTerm(index - 1); previous_term != entry.term) {
+    dependencies_.log.AppendServerRecord(
+        MakeTermStartRecord(tablet_id_, index, entry.term, previous_term));
+  }
   if (entry.type != raft::EntryType::kCommand) return;
   recovery_.last_command_index = std::max(recovery_.last_command_index, index);
   if (recovery_.first_command_offset == 0) recovery_.first_command_offset = entry.stored_offset;

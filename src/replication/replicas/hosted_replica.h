@@ -65,6 +65,9 @@ class HostedReplica final : public Replica, private raft::Environment {
   RecoveryState& recovery() { return recovery_; }
 
   bool is_corrupt() const { return is_corrupt_; }
+  // Whether it is corrupt because of a read, and not of a command that it does not know.
+  bool has_failed_read() const { return is_corrupt_ && has_failed_read_; }
+  void ClearCorruption();
 
   // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
   void SetApplyPaused(bool is_paused);
@@ -179,6 +182,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   MonotonicTime throttle_end_time_;
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;
+  bool has_failed_read_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.

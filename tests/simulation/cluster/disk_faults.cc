@@ -28,6 +28,7 @@ std::vector<Fault> DiskFaults::ListFaults() {
       {"bit_flip_while_down", 1, [this] { return DamageWhileDown(&DiskFaults::FlipRandomBit); }},
       {"lost_log_records", 4, [this] { return DamageWhileDown(&DiskFaults::DestroyLogRecords); }},
       {"transient_read_errors", 2, [this] { return InjectTransientReadErrors(); }},
+      {"passing_read_errors", 2, [this] { return InjectReadErrorsEverywhere(); }},
       {"garbled_sector", 3, [this] { return GarbleSectorsInProgress(); }},
       {"unreadable_blocks", 2, [this] { return MakeBlocksUnreadable(); }},
       {"restored_disk_with_lagging_peer", 1, [this] { return RestoreDiskWithLaggingPeer(); }},
@@ -104,6 +105,29 @@ std::string DiskFaults::InjectTransientReadErrors() {
   if (environment_.random().GenerateBool()) node.Crash(CrashKind::kKill);
   return node.name() +
          environment_.ScheduleRecovery([&node] { node.disk().SetReadFault(nullptr); });
+}
+
+// As on shared storage with a failing path. No byte changes, so nothing may be lost afterwards.
+std::string DiskFaults::InjectReadErrorsEverywhere() {
+  if (damaged_server_ != nullptr) return "";
+  SeededRandom& random = environment_.random();
+  const uint64_t percent = random.GenerateInRange(50, 100);
+  const bool restarts_servers = random.GenerateBool();
+  const std::vector<SimulatedServer*>& servers = environment_.cluster().servers();
+  for (SimulatedServer* server : servers) {
+    server->node.disk().SetReadFault(
+        [&random, percent](auto&&...) { return random.GenerateBool(percent); });
+    server->may_see_disk_error = server->has_lost_data = true;
+    ++server->active_disk_fault_count;
+    if (restarts_servers) server->node.Crash(CrashKind::kKill);
+  }
+  return absl::StrCat(percent, "%", restarts_servers ? " with restarts" : "",
+                      environment_.ScheduleRecovery([&servers] {
+                        for (SimulatedServer* server : servers) {
+                          server->node.disk().SetReadFault(nullptr);
+                          --server->active_disk_fault_count;
+                        }
+                      }));
 }
 
 // All servers lose power, one of them during a file operation, and their writes destroy a sector.

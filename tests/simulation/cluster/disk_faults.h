@@ -30,6 +30,7 @@ class DiskFaults {
   std::string HangDisk();
   std::string InjectErrors(void (SimulatedDisk::*set_failing)(bool));
   std::string InjectTransientReadErrors();
+  std::string InjectReadErrorsEverywhere();
   std::string GarbleSectorsInProgress();
   std::string MakeBlocksUnreadable();
   std::string WipeDisk();

@@ -283,7 +283,9 @@ TEST(HostTest, ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers) {
 
   cluster.GetNode(1).Crash(CrashKind::kPowerLoss);
   cluster.GetNode(2).Crash(CrashKind::kPowerLoss);
-  const Timestamp timestamp = cluster.GetLeader(kTablet).Propose(SharedBuffer("tail"))->timestamp;
+  // Another leader may have acknowledged writes between this timestamp and that of the tail.
+  const Timestamp timestamp = cluster.GetLeader(kTablet).GetAppliedTimestamp();
+  ASSERT_GT(cluster.GetLeader(kTablet).Propose(SharedBuffer("tail"))->timestamp, timestamp);
   cluster.world().RunFor(2s);
   EXPECT_NE(RecoverOnServerZero(cluster, {lost_ids[0]}).refusal(), "");
   const auto result = RecoverOnServerZero(cluster, lost_ids);

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/entry_coding.h"
+#include "replication/log/damaged_logs.h"
 #include "replication/log/log_record.h"
 #include "simulation/runtime/simulated_world.h"
 #include "wal/log_builder.h"
@@ -15,7 +17,10 @@ constexpr const char* kLostRecord = "a record that the test destroys";
 
 std::string MakeEntry(LogIndex index) {
   char buffer[EntryRecord::kMaxPrefixBytes];
-  const EntryRecord record{.tablet_id = kTabletId, .index = index, .term = Term(1)};
+  const EntryRecord record{.tablet_id = kTabletId,
+                           .index = index,
+                           .term = Term(1),
+                           .kind = EncodeEntryKind({.type = raft::EntryType::kCommand})};
   return std::string(record.EncodePrefix(buffer));
 }
 
@@ -44,7 +49,7 @@ SalvagedLog SalvageRecords(const std::vector<std::string>& records) {
   EXPECT_TRUE(builder.SyncRecords().ok());
   const auto [path, bytes] = *node.disk().SaveImage().files.begin();
   node.disk().FlipBit(path, 8 * bytes.find(kLostRecord));
-  return SalvageReplicas(node.disk(), "/log", SalvageMode::kAllEntries).value();
+  return SalvageAllLogs(node.disk(), "/").value();
 }
 
 LogIndex GetSalvagedLastIndex(const std::vector<std::string>& records) {

@@ -1,0 +1,19 @@
+# Brief read errors marked every replica as corrupt for good
+
+**Found by** a model that tested durability and wrote none of the code (`durability/brief_read_errors_stop_repair`).
+
+**Symptom.** Reads of extents failed for 3 s on all servers. All replicas stayed corrupt, none served as the source of a copy,
+and a lost server was never replaced.
+
+**Cause.** Only a copy or a restart cleared the flag. The inspection of a quarantined replica also remembered a read error as
+corruption, so a forced recovery chose an older replica.
+
+**Fix.** `CorruptionRechecker` reads a corrupt replica's extents again, starting with the one that failed, and clears the flag
+if all pass. The scrub could not do that, since its round can take days. The delay grows from 2 s to 10 minutes, also across
+cleared flags: otherwise damage that the extent checksums do not show would cancel each copy before it ends. An inspection
+remembers only a checksum mismatch. It refuses to answer during the first 30 s of read errors, and tries again each time.
+
+**Tests.** `SalvageRecoveryTest.ReplicasWhoseExtentsBecomeReadableAreCopySourcesAgain` and `InspectionWaitsForReadErrorsToPass`.
+
+**Cost.** One more read of a corrupt replica. A forced recovery takes 30 s longer if a quarantined extent has a bad sector.
+A tablet whose replicas have different damaged extents is still not repaired.

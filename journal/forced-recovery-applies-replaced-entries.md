@@ -1,0 +1,20 @@
+# A forced recovery applied replaced entries, and printed a false time
+
+**Found by** a model that tested durability and wrote none of the code (`durability/forced_recovery_applies_replaced_entries`).
+
+**Symptom.** A deposed leader's log lost the two records that had replaced its uncommitted entries. The recovery applied the
+replaced ones, and lacked a write from before the time that it printed.
+
+**Cause.** For a forced recovery, any entry with the next index was attached after a gap, whatever its term. The printed time was
+that of the last entry. That was false even without damage: a deposed leader can log an entry after its successor has
+acknowledged a write.
+
+**Fix.** Both kinds of salvage now attach only proven entries. If an intact record of a later term shows that uncommitted entries
+were replaced, they are removed: from the term's start if that is known, and otherwise from the commit index. The printed time
+is that of the last entry known to be committed. Timestamps rise along the committed log, so every lost write is later.
+
+**Tests.** `SalvageRecoveryTest.RecoveryAppliesNoEntryThatALostRecordReplaced`, `EntryPoolTest.EntriesThatLostRecordsReplacedAreRemoved`
+and `HostTest.ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers`, which had expected the time of an uncommitted entry.
+
+**Cost.** The time is often one write earlier than necessary. The entries after a lost one are not applied unless another disk has
+it. If no intact record shows whether an uncommitted entry was replaced, it is kept, since it may have been acknowledged.

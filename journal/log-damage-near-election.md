@@ -1,0 +1,21 @@
+# Damage near an election cost a tablet all later entries
+
+**Found by** a model that tested durability and wrote none of the code (`durability/log_damage_near_election`). A cluster test
+had met it before, and had been changed to finish its elections first. That change is undone.
+
+**Symptom.** Two servers lost a witness record between a vote and the first entry of the new term. The tablet had no leader,
+and a forced recovery lost the 100 rows since the election.
+
+**Cause.** After a gap, an entry was trusted only if it had the term of its predecessor.
+
+**A wrong guess.** The vote before the gap names the last entry, and seems to prove that the next one follows it. It does not: the
+lost records may have replaced that entry by one of a term in between.
+
+**Fix.** A `TermStart` record follows the first entry of each term, and names the previous term. One gap cannot lie both before
+the entry and on that record without destroying the entry. An entry also continues a predecessor that is known to be committed,
+which helps in logs of 0.3.0. That release ignores the new record. A forced recovery now
+[reads `damaged-log-*`](forced-recovery-ignores-intact-entries.md).
+
+**Test.** `SalvageRecoveryTest.LostRecordBeforeTheFirstEntryOfATermCostsNoEntry`.
+
+**Cost.** About 25 bytes for each replica and election, in the same sync as the entry.

@@ -1,0 +1,255 @@
+// Read errors that pass cost nothing, and a recovery uses every intact record.
+#include <gtest/gtest.h>
+
+#include "base/coding.h"
+#include "proto/replication.pb.h"
+#include "replication/proto_conversion.h"
+#include "unit/replication/scenario_steps.h"
+
+namespace nyala::replication {
+namespace {
+
+using simulation::CrashKind;
+using simulation::DiskImage;
+
+constexpr const char* kFirstLogPath = "/data/current/log/000000000001.wal";
+
+class SalvageRecoveryTest : public testing::Test {
+ protected:
+  SalvageRecoveryTest() {
+    cluster_.CreateTablets(1);
+    for (size_t server = 0; server < 3; ++server) {
+      server_ids_.push_back(cluster_.GetHost(server).GetServerId());
+      for (const size_t witness : {3, 4, 5}) {
+        const Host& host = cluster_.GetHost(witness);
+        cluster_.GetHost(server).SetServerAddress(host.GetServerId(),
+                                                  host.GetServerAddress(host.GetServerId()));
+      }
+    }
+    cluster_.world().RunFor(2s);
+  }
+
+  // Each command is larger than parity restores. A summary follows them.
+  void AppendCommands(size_t count) {
+    for (; count > 0; --count) {
+      std::string& command = commands_.emplace_back(16 * kKiB, '\0');
+      for (char& byte : command)
+        byte = static_cast<char>(cluster_.world().random().GenerateUint64());
+      ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer(std::string(command))).ok());
+      cluster_.world().RunFor(100ms);
+    }
+    cluster_.world().RunFor(2s);
+  }
+
+  std::string ReadFirstLog(size_t server) {
+    return cluster_.GetNode(server).disk().SaveImage().files.at(kFirstLogPath);
+  }
+
+  void DestroyRange(size_t server, size_t position, size_t size) {
+    simulation::SimulatedNode& node = cluster_.GetNode(server);
+    node.Crash(CrashKind::kKill);
+    DiskImage image = node.disk().SaveImage();
+    std::string& bytes = image.files.at(kFirstLogPath);
+    bytes.replace(position, size, size, 'x');
+    // The parity follows the sync marker.
+    bytes.resize(bytes.rfind(std::string(8, '\xff'), bytes.rfind(std::string(8, '\xff')) - 8) + 32);
+    node.disk().RestoreImage(image);
+  }
+
+  void DestroyCommand(size_t server, size_t command_index) {
+    const std::string& command = commands_[command_index];
+    DestroyRange(server, ReadFirstLog(server).find(command), command.size());
+  }
+
+  void Quarantine(size_t server) {
+    cluster_.GetHost(server).RejoinAsNewServer("test");
+    cluster_.world().RunFor(1s);
+  }
+
+  template <typename Response>
+  absl::StatusOr<Response> CallServer(size_t server, proto::Method method, const auto& request) {
+    std::optional<absl::StatusOr<Response>> response;
+    cluster_.GetRpcClient(3).Call<Response>(
+        {.address = absl::StrCat("server", server, ":7000")}, method, request, {},
+        [&](const auto& reply) {
+          response = reply.ok() ? absl::StatusOr<Response>(reply->message) : reply.status();
+        });
+    EXPECT_TRUE(cluster_.world().RunUntil([&] { return response.has_value(); }));
+    return response.value();
+  }
+
+  absl::StatusOr<proto::InspectQuarantineResponse> InspectQuarantine(size_t server) {
+    proto::InspectQuarantineRequest request;
+    request.add_tablet_ids(kTablet.value());
+    request.set_cluster_id(1);
+    return CallServer<proto::InspectQuarantineResponse>(server, proto::METHOD_INSPECT_QUARANTINE,
+                                                        request);
+  }
+
+  // Returns the commands of the recovered tablet.
+  std::vector<std::string> RecoverTablet(size_t survivor, const std::vector<size_t>& sources) {
+    proto::RecoverReplicasRequest request;
+    request.add_tablet_ids(kTablet.value());
+    for (const ServerId server_id : server_ids_) {
+      if (server_id == cluster_.GetHost(survivor).GetServerId()) continue;
+      request.add_lost_server_ids(server_id.value());
+    }
+    *request.mutable_quarantined_replicas() = InspectQuarantine(survivor).value().replicas();
+    for (const size_t source : sources) {
+      *request.add_entry_sources() = MakeServerAddress(cluster_.GetHost(source).GetServerId(),
+                                                       absl::StrCat("server", source, ":7000"));
+    }
+    const auto response = CallServer<proto::RecoverReplicasResponse>(
+        survivor, proto::METHOD_RECOVER_REPLICAS, request);
+    EXPECT_EQ(response.value().results(0).refusal(), "");
+    RestartAfterPowerLoss(cluster_, {survivor});
+    return cluster_.FindList(survivor, kTablet)->commands();
+  }
+
+  void FailReads(size_t server, const std::string& path_part, size_t position = 0,
+                 size_t size = SIZE_MAX / 2) {
+    cluster_.GetNode(server).disk().SetReadFault(
+        [=, this](const std::string& path, uint64_t offset, uint64_t read_size) {
+          // A rebuilt log has the path of the old one.
+          const bool is_rebuilt =
+              path.starts_with("/data/current/log/") &&
+              cluster_.GetNode(server).metrics().GetMetric("log_rebuilds_total").value() > 0;
+          return !is_rebuilt && path.find(path_part) != std::string::npos &&
+                 offset < position + size && position < offset + read_size;
+        });
+  }
+
+  void EndReadErrors() {
+    for (size_t server = 0; server < 3; ++server) {
+      cluster_.GetNode(server).disk().SetReadFault(nullptr);
+    }
+  }
+
+  void StoreCheckpoints() {
+    for (size_t server = 0; server < 3; ++server) GetReplica(cluster_, server).RequestCheckpoint();
+    cluster_.world().RunFor(2s);
+  }
+
+  ListCluster cluster_{6};
+  std::vector<ServerId> server_ids_;
+  std::vector<std::string> commands_;
+};
+
+TEST_F(SalvageRecoveryTest, LogBlocksThatBecomeReadableAreRestored) {
+  AppendCommands(3);
+  for (size_t server = 0; server < 3; ++server) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  for (size_t server = 0; server < 3; ++server) {
+    // Server 0 also loses its only checkpoint.
+    const size_t end_position = ReadFirstLog(server).find(commands_[1]) + 12 * kKiB;
+    const size_t position = server == 0 ? kDeviceBlockBytes : end_position - 12 * kKiB;
+    FailReads(server, "01.wal", position, end_position - position);
+    cluster_.GetNode(server).Start();
+  }
+  cluster_.world().RunFor(10s);
+  ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 3);
+  ASSERT_FALSE(cluster_.FindLeader(kTablet));
+  EndReadErrors();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, ReplicasWhoseExtentsBecomeReadableAreCopySourcesAgain) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  for (size_t server = 0; server < 3; ++server) FailReads(server, "/extents/");
+  cluster_.world().RunFor(3s);
+  ASSERT_EQ(cluster_.GetCounter("corrupt_replicas_total"), 3);
+  EndReadErrors();
+  EXPECT_TRUE(MoveReplica(cluster_, 2, 3));
+}
+
+TEST_F(SalvageRecoveryTest, InspectionWaitsForReadErrorsToPass) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  AppendCommands(2);
+  const LogIndex last_index = GetReplica(cluster_, 1).group().log().last_index();
+  for (const size_t server : {0, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  FailReads(1, "01.wal", ReadFirstLog(1).find(commands_[1]), commands_[1].size());
+  Quarantine(1);
+  EXPECT_TRUE(absl::IsUnavailable(InspectQuarantine(1).status()));
+  FailReads(1, "/extents/");
+  cluster_.world().RunFor(3s);
+  EXPECT_TRUE(absl::IsUnavailable(InspectQuarantine(1).status()));
+  cluster_.world().RunFor(30s);
+  EXPECT_EQ(InspectQuarantine(1).value().replicas_size(), 0);
+  EndReadErrors();
+  const proto::InspectQuarantineResponse response = InspectQuarantine(1).value();
+  ASSERT_EQ(response.replicas_size(), 1);
+  EXPECT_EQ(response.replicas(0).last_index(), last_index);
+}
+
+TEST_F(SalvageRecoveryTest, LostRecordBeforeTheFirstEntryOfATermCostsNoEntry) {
+  AppendCommands(1);
+  cluster_.GetNode(0).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(2s);
+  AppendCommands(1);
+  for (const size_t server : {1, 2}) {
+    const Term term = GetReplica(cluster_, server).GetTerm();
+    const std::string bytes = ReadFirstLog(server);
+    // Finds the term's first entry, whose commit index varies.
+    size_t position = std::string::npos;
+    for (const LogIndex commit_index : {1, 2}) {
+      std::string fields;
+      AppendVarint(fields, kTablet.value(), LogIndex{3}, commit_index, term.value(), 0U);
+      position = std::min(position, bytes.find(fields, bytes.find(commands_[0]) + 16 * kKiB));
+    }
+    ASSERT_NE(position, std::string::npos);
+    // The padding of the batch before it.
+    DestroyRange(server, position / kDeviceBlockBytes * kDeviceBlockBytes - 100, 100);
+  }
+  for (size_t server = 0; server < 3; ++server) cluster_.GetNode(server).Start();
+  EXPECT_EQ(cluster_.GetCounter("log_rebuilds_total"), 2);
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, QuarantinedSurvivorGetsItsLostEntryFromAnotherDamagedLog) {
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  AppendCommands(6);
+  DestroyCommand(0, 1);
+  DestroyCommand(1, 3);
+  for (const size_t server : {0, 1}) cluster_.GetNode(server).Start();
+  ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 2);
+  for (const size_t server : {0, 1}) Quarantine(server);
+  EXPECT_TRUE(RecoverTablet(1, {0, 1}) == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, RunningSurvivorGetsTheEntriesAfterAGap) {
+  AppendCommands(2);
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  AppendCommands(2);
+  cluster_.GetNode(0).Crash(CrashKind::kKill);
+  DestroyCommand(1, 1);
+  cluster_.GetNode(1).Start();
+  Quarantine(1);
+  cluster_.GetNode(2).Start();
+  cluster_.world().RunFor(5s);
+  EXPECT_TRUE(RecoverTablet(2, {1, 2}) == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, RecoveryAppliesNoEntryThatALostRecordReplaced) {
+  AppendCommands(1);
+  cluster_.world().network().Partition({"server0"});
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(GetReplica(cluster_, 0).Propose(SharedBuffer("uncommitted")).ok());
+  }
+  cluster_.world().RunFor(3s);
+  AppendCommands(2);
+  const size_t begin = cluster_.GetHost(0).GetBootHistory().positions(0).offset();
+  cluster_.world().network().Heal();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  cluster_.world().RunFor(2s);
+  for (const size_t server : {1, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  DestroyRange(0, begin, ReadFirstLog(0).find(commands_[1]) + commands_[1].size() - begin);
+  cluster_.GetNode(0).Start();
+  Quarantine(0);
+  EXPECT_TRUE(RecoverTablet(0, {0}) == std::vector{commands_[0]});
+}
+
+}  // namespace
+}  // namespace nyala::replication
