@@ -1,6 +1,7 @@
 # Brief read errors marked every replica as corrupt for good
 
 **Found by** a model that tested durability and wrote none of the code (`durability/brief_read_errors_stop_repair`).
+A model that tested the operator's tools showed the part about quarantined replicas (`recover_caches_read_error`).
 
 **Symptom.** Reads of extents failed for 3 s on all servers. All replicas stayed corrupt, none served as the source of a copy,
 and a lost server was never replaced.

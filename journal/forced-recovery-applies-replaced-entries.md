@@ -1,6 +1,7 @@
 # A forced recovery applied replaced entries, and printed a false time
 
 **Found by** a model that tested durability and wrote none of the code (`durability/forced_recovery_applies_replaced_entries`).
+A model that tested the operator's tools found the false time without damage (`recover_prints_late_loss_time`).
 
 **Symptom.** A deposed leader's log lost the two records that had replaced its uncommitted entries. The recovery applied the
 replaced ones, and lacked a write from before the time that it printed.
@@ -12,6 +13,7 @@ acknowledged a write.
 **Fix.** Both kinds of salvage now attach only proven entries. If an intact record of a later term shows that uncommitted entries
 were replaced, they are removed: from the term's start if that is known, and otherwise from the commit index. The printed time
 is that of the last entry known to be committed. Timestamps rise along the committed log, so every lost write is later.
+`master recover` prints its time by the same rule.
 
 **Tests.** `SalvageRecoveryTest.RecoveryAppliesNoEntryThatALostRecordReplaced`, `EntryPoolTest.EntriesThatLostRecordsReplacedAreRemoved`
 and `HostTest.ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers`, which had expected the time of an uncommitted entry.

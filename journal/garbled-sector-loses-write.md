@@ -31,3 +31,7 @@ power loss copies one log file.
 **Changed tests.** Two tests in `recovery_test.cc` and one in `damage_test.cc` named byte positions of the packed layout.
 `CopyTest.LaggingReplicaGetsOnlyTheExtentsThatItLacks` stopped two of four servers, and passed only while the witnesses had
 not begun to change. The first of them now returns before the second stops.
+
+`GrayFailureTest` now uses log files of the default size. With the fixture's 256 KiB, padding made the files change far more
+often, and two or three of its cases missed a latency bound. Those cases depend on the exact trace: with eight other seeds each,
+8 of 24 runs failed before the padding, and 5 of 24 with it.

@@ -106,7 +106,10 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
     if (!source.ok()) return on_done_(source.status());
     const auto finish = [this, index = *source](const Response& response) {
       on_done_(MasterRecoveryResult{addresses_[index],
-                                    response.copy().last_timestamp(),
+                                    // A master of release 0.3.0 sends only the last timestamp.
+                                    response.copy().has_commit_timestamp()
+                                        ? response.copy().commit_timestamp()
+                                        : response.copy().last_timestamp(),
                                     {response.findings().begin(), response.findings().end()}});
     };
     if (is_dry_run_) return SendStep(*source, Request::PLAN, finish);

@@ -89,6 +89,9 @@ proto::QuarantinedReplica SummarizeReplica(const RecoveredReplica& replica) {
   }
   summary.set_last_index(checkpoint.index() + replica.entries.size());
   summary.set_commit_index(replica.GetCommitIndex());
+  const size_t committed_count = summary.commit_index() - checkpoint.index();
+  summary.set_commit_timestamp(committed_count > 0 ? replica.entries[committed_count - 1].timestamp
+                                                   : checkpoint.index_timestamp());
   const bool has_entries = !replica.entries.empty();
   summary.set_last_term(has_entries ? replica.entries.back().term.value()
                                     : checkpoint.index_term());

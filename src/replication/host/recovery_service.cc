@@ -101,6 +101,12 @@ absl::Status FoundGroup(ReplicaSet& replicas, TabletId tablet_id, LogIndex index
   return status;
 }
 
+// `index` must not precede the applied index.
+Timestamp GetEntryTimestamp(const raft::Group& group, LogIndex index) {
+  return index == group.applied_index() ? group.applied_timestamp()
+                                        : group.log().GetEntry(index).timestamp;
+}
+
 // Returns the last index that is known to be committed.
 LogIndex ExtendRunningLog(raft::Group& group, const EntryPool& pool) {
   const LogIndex commit_index = group.commit_index();
@@ -125,9 +131,7 @@ void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
   result.set_uncommitted_entry_count(index - commit_index);
   // A deposed leader's uncommitted entries can be later than writes that its successor
   // acknowledged.
-  result.set_last_timestamp(commit_index == group.applied_index()
-                                ? group.applied_timestamp()
-                                : group.log().GetEntry(commit_index).timestamp);
+  result.set_last_timestamp(GetEntryTimestamp(group, commit_index));
   group.ForceCommit();
   replica.Process();
   ++recovery->pending_count;
@@ -299,6 +303,8 @@ proto::QuarantinedReplica SummarizeLog(const HostedReplica& replica) {
   *summary.mutable_configuration() = ToProto(group.GetActiveConfiguration());
   summary.set_last_index(log.last_index());
   summary.set_last_term(log.last_term().value());
+  summary.set_commit_index(group.commit_index());
+  summary.set_commit_timestamp(GetEntryTimestamp(group, group.commit_index()));
   summary.set_last_timestamp(log.size() == 0 ? group.applied_timestamp()
                                              : log.GetEntry(log.last_index()).timestamp);
   return summary;

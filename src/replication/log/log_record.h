@@ -13,6 +13,9 @@ namespace nyala::replication {
 
 // Covers every record type, and the checkpoints in copies.
 inline constexpr uint32_t kFormatVersion = 2;
+// The same records, from kFencingFeatureLevel on. It stops the releases that know no feature
+// levels.
+inline constexpr uint32_t kFinalizedFormatVersion = 3;
 
 // The first byte of a record.
 enum class RecordType : uint8_t {

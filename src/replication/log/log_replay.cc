@@ -107,10 +107,11 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
   proto::HostRecord record;
   ReadMessage(reader, record);
   if (record.has_identity()) {
-    if (record.identity().format_version() != kFormatVersion) {
-      return absl::FailedPreconditionError(
-          absl::StrFormat("the data has format version %d, but this program reads version %d",
-                          record.identity().format_version(), kFormatVersion));
+    if (record.identity().format_version() != kFormatVersion &&
+        record.identity().format_version() != kFinalizedFormatVersion) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the data has format version %d, but this program reads versions %d and %d",
+          record.identity().format_version(), kFormatVersion, kFinalizedFormatVersion));
     }
     NYALA_RETURN_IF_ERROR(CheckFeatureLevel(record.identity().feature_level(), GetRelease()));
     server_.identity = record.identity();

@@ -54,6 +54,10 @@ void ServerState::RaiseFeatureLevel(FeatureLevel level) {
   environment_.runtime.logger.LogInfo("The cluster has reached feature level %d", level);
   identity_.set_feature_level(level);
   AppendFullRecord();
+  if (level < kFencingFeatureLevel) return;
+  // Release 0.3.0 stops at the record above, with an error that names the level.
+  identity_.set_format_version(kFinalizedFormatVersion);
+  AppendFullRecord();
 }
 
 void ServerState::ConfirmBoot() {

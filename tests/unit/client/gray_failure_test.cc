@@ -31,6 +31,9 @@ class GrayFailureTest : public SimulatedClusterFixture, public testing::WithPara
 
   GrayFailureTest() : SimulatedClusterFixture(kServerCount, /*seed=*/GetParam()) {}
 
+  // As in production. A shrunken file would hold only 64 syncs of this load.
+  uint64_t GetLogFileBytes() const override { return replication::HostOptions().log_file_bytes; }
+
   // Even seeds have the round trip of virtual machines, and more tablets.
   void SetUp() override {
     const bool is_even_seed = GetParam() % 2 == 0;

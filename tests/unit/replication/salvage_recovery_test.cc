@@ -3,6 +3,7 @@
 
 #include "base/coding.h"
 #include "proto/replication.pb.h"
+#include "replication/log/log_salvage.h"
 #include "replication/proto_conversion.h"
 #include "unit/replication/scenario_steps.h"
 
@@ -249,6 +250,21 @@ TEST_F(SalvageRecoveryTest, RecoveryAppliesNoEntryThatALostRecordReplaced) {
   cluster_.GetNode(0).Start();
   Quarantine(0);
   EXPECT_TRUE(RecoverTablet(0, {0}) == std::vector{commands_[0]});
+}
+
+TEST_F(SalvageRecoveryTest, FinalizationRaisesTheFormatVersion) {
+  const auto read_version = [&](FeatureLevel level) {
+    cluster_.GetHost(0).RaiseFeatureLevel(level);
+    cluster_.world().RunFor(1s);
+    return SalvageReplicas(cluster_.GetNode(0).disk(), "/data/current/log",
+                           SalvageMode::kProvenEntries)
+        .value()
+        .replay.server()
+        .identity.value()
+        .format_version();
+  };
+  EXPECT_EQ(read_version(kRangeOptionsFeatureLevel), 2);
+  EXPECT_EQ(read_version(kFencingFeatureLevel), 3);
 }
 
 }  // namespace
