@@ -36,6 +36,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private final ProcessingTimeService timers;
   private final Counter sentCounter;
   private final Counter rejectedCounter;
+  private RuntimeException timerFailure;
   private boolean omitsColumns;
   private boolean isTimerPending;
   private boolean isTickPending;
@@ -63,6 +64,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
 
   @Override
   public void write(T record, Context context) {
+    checkTimerFailure();
     Object[] values = new Object[getters.size()];
     Arrays.setAll(values, index -> getters.get(index).apply(record));
     if (sink.rowKindGetter != null) {
@@ -72,13 +74,13 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     }
     if (!isTimerPending) {
       isTimerPending = true;
-      long sendTime = timers.getCurrentProcessingTime() + sink.maxBufferDelay.toMillis();
-      var unused = timers.registerTimer(sendTime, time -> sendBufferedRows());
+      scheduleTimer(sink.maxBufferDelay.toMillis(), this::sendBufferedRows);
     }
   }
 
   @Override
   public void flush(boolean endOfInput) {
+    checkTimerFailure();
     retractions.releaseAllRetractions();
     writer.flush();
   }
@@ -87,6 +89,31 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   @Override
   public void close() {
     client.close();
+  }
+
+  /**
+   * The writer throws a failure once. From a timer, that cancels the task only asynchronously, so a
+   * checkpoint could follow without the failed rows.
+   */
+  private void scheduleTimer(long delayMillis, Runnable action) {
+    var unused =
+        timers.registerTimer(
+            timers.getCurrentProcessingTime() + delayMillis,
+            time -> {
+              checkTimerFailure();
+              try {
+                action.run();
+              } catch (RuntimeException error) {
+                timerFailure = error;
+                throw error;
+              }
+            });
+  }
+
+  private void checkTimerFailure() {
+    if (timerFailure != null) {
+      throw timerFailure;
+    }
   }
 
   private void writeRow(Operation operation, Object[] values) {
@@ -135,8 +162,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private void scheduleTick() {
     if (!isTickPending && !retractions.isEmpty()) {
       isTickPending = true;
-      long tickTime = timers.getCurrentProcessingTime() + TICK_MILLIS;
-      var unused = timers.registerTimer(tickTime, time -> releaseExpiredRetractions());
+      scheduleTimer(TICK_MILLIS, this::releaseExpiredRetractions);
     }
   }
 

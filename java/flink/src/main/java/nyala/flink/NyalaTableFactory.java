@@ -3,11 +3,9 @@ package nyala.flink;
 import java.time.Duration;
 import java.util.Set;
 import nyala.client.ClientOptions;
-import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
@@ -51,15 +49,7 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
     return new NyalaTableSink(
         helper.getOptions(),
         context.getCatalogTable().getResolvedSchema(),
-        hasAlignedCheckpoints(context.getConfiguration()));
-  }
-
-  /** Whether no checkpoint can separate two records that an operator emits together. */
-  private static boolean hasAlignedCheckpoints(ReadableConfig configuration) {
-    return configuration.getOptional(CheckpointingOptions.CHECKPOINTING_INTERVAL).isEmpty()
-        || (!configuration.get(CheckpointingOptions.ENABLE_UNALIGNED)
-            && configuration.get(CheckpointingOptions.CHECKPOINTING_CONSISTENCY_MODE)
-                == CheckpointingMode.EXACTLY_ONCE);
+        context.getConfiguration());
   }
 
   /** Returns a sink without columns. */

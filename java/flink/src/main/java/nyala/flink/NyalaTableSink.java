@@ -4,8 +4,11 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.api.config.ExecutionConfigOptions;
 import org.apache.flink.table.catalog.ResolvedSchema;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
@@ -24,13 +27,14 @@ import org.apache.flink.util.function.SerializableFunction;
 final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
   private final ReadableConfig options;
   private final ResolvedSchema schema;
-  private final boolean hasAlignedCheckpoints;
+  private final ReadableConfig jobConfiguration;
   private List<String> targetColumns;
+  private Boolean isInsertOnly; // Null until the planner has described the query.
 
-  NyalaTableSink(ReadableConfig options, ResolvedSchema schema, boolean hasAlignedCheckpoints) {
+  NyalaTableSink(ReadableConfig options, ResolvedSchema schema, ReadableConfig jobConfiguration) {
     this.options = options;
     this.schema = schema;
-    this.hasAlignedCheckpoints = hasAlignedCheckpoints;
+    this.jobConfiguration = jobConfiguration;
     targetColumns = schema.getColumnNames();
   }
 
@@ -38,6 +42,10 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     if (!requestedMode.containsOnly(RowKind.INSERT) && schema.getPrimaryKey().isEmpty()) {
       throw new ValidationException("a Nyala sink needs a PRIMARY KEY to take updates and deletes");
+    }
+    // The planner also probes with ChangelogMode.all(), after the calls that describe the query.
+    if (isInsertOnly == null) {
+      isInsertOnly = requestedMode.containsOnly(RowKind.INSERT);
     }
     // A delete needs its value of the version column, and so the whole row.
     return ChangelogMode.upsert(false);
@@ -51,10 +59,16 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
+    if (jobConfiguration.get(ExecutionConfigOptions.TABLE_EXEC_MINIBATCH_ENABLED)
+        && Boolean.FALSE.equals(isInsertOnly)) {
+      throw new ValidationException(
+          "an updating query needs table.exec.mini-batch.enabled=false for a Nyala sink, because"
+              + " a replay can merge a written row with its retraction, and never delete it");
+    }
     NyalaSink<RowData> sink = NyalaTableFactory.createSink(options);
     schema.getPrimaryKey().ifPresent(key -> sink.declaredPrimaryKey = Set.copyOf(key.getColumns()));
     sink.rowKindGetter = RowData::getRowKind;
-    sink.hasAlignedCheckpoints = hasAlignedCheckpoints;
+    sink.hasAlignedCheckpoints = hasAlignedCheckpoints(jobConfiguration);
     RowType rowType = (RowType) schema.toPhysicalRowDataType().getLogicalType();
     for (int index = 0; index < rowType.getFieldCount(); index++) {
       RowType.RowField field = rowType.getFields().get(index);
@@ -75,14 +89,23 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   @Override
   public DynamicTableSink copy() {
-    NyalaTableSink copy = new NyalaTableSink(options, schema, hasAlignedCheckpoints);
+    NyalaTableSink copy = new NyalaTableSink(options, schema, jobConfiguration);
     copy.targetColumns = targetColumns;
+    copy.isInsertOnly = isInsertOnly;
     return copy;
   }
 
   @Override
   public String asSummaryString() {
     return "Nyala";
+  }
+
+  /** Whether no checkpoint can separate two records that an operator emits together. */
+  private static boolean hasAlignedCheckpoints(ReadableConfig configuration) {
+    return configuration.getOptional(CheckpointingOptions.CHECKPOINTING_INTERVAL).isEmpty()
+        || (!configuration.get(CheckpointingOptions.ENABLE_UNALIGNED)
+            && configuration.get(CheckpointingOptions.CHECKPOINTING_CONSISTENCY_MODE)
+                == CheckpointingMode.EXACTLY_ONCE);
   }
 
   private static SerializableFunction<Object, Object> createConverter(RowType.RowField field) {

@@ -287,12 +287,14 @@ class NyalaSinkTest {
     environment.executeSql(statement).await();
     assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L, "revision", 3L));
     assertThat(table.getRow(2)).isEmpty();
-    environment
-        .getConfig()
-        .set("execution.checkpointing.interval", "1s")
-        .set("execution.checkpointing.unaligned.enabled", "true")
-        .set("restart-strategy.type", "none");
-    assertThatThrownBy(() -> environment.executeSql(statement).await())
+    StreamExecutionEnvironment job =
+        StreamExecutionEnvironment.getExecutionEnvironment(
+            Configuration.fromMap(Map.of("restart-strategy.type", "none")));
+    StreamTableEnvironment unaligned = StreamTableEnvironment.create(job);
+    unaligned.executeSql(
+        environment.executeSql("SHOW CREATE TABLE sink").collect().next().getFieldAs(0));
+    job.enableCheckpointing(1000).getCheckpointConfig().enableUnalignedCheckpoints();
+    assertThatThrownBy(() -> unaligned.executeSql(statement).await())
         .hasStackTraceContaining("use aligned checkpoints");
   }
 
@@ -373,6 +375,54 @@ class NyalaSinkTest {
     try (SinkWriter<Long> writer = ABANDONED_WRITER.get()) {
       assertThatThrownBy(() -> writer.flush(false)).hasMessageContaining("is superseded");
     }
+  }
+
+  /** Keeps its writer reachable after the job. */
+  private record ExposedSink(NyalaSink<Long> sink) implements Sink<Long> {
+    @Override
+    public SinkWriter<Long> createWriter(WriterInitContext context) {
+      ABANDONED_WRITER.set(sink.createWriter(context));
+      return ABANDONED_WRITER.get();
+    }
+  }
+
+  @Test
+  void failureInTimerAlsoFailsTheNextCheckpoint() {
+    createTable("timed", "--range-columns id --range-bounds 1 1000000000");
+    StreamExecutionEnvironment environment = StreamExecutionEnvironment.getExecutionEnvironment();
+    var source =
+        new DataGeneratorSource<>(
+            id -> id, Long.MAX_VALUE, RateLimiterStrategy.perSecond(20), Types.LONG);
+    // Without checkpoints, only a timer can find that the row with the ID 0 was rejected.
+    environment
+        .setParallelism(1)
+        .fromSource(source, WatermarkStrategy.noWatermarks(), "ids")
+        .sinkTo(
+            new ExposedSink(
+                new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "timed")
+                    .addColumn("id", id -> id)));
+    assertThatThrownBy(environment::execute).hasStackTraceContaining("no range of the table holds");
+    assertThatThrownBy(() -> ABANDONED_WRITER.get().flush(false))
+        .hasMessageContaining("no range of the table holds");
+  }
+
+  @Test
+  void miniBatchesAreRefusedOnlyForUpdatingQueries() throws Exception {
+    final Table table = createTable("batched", "--column total:int64");
+    StreamTableEnvironment environment =
+        declareSink("batched", "id INT PRIMARY KEY NOT ENFORCED, total BIGINT", "");
+    environment
+        .getConfig()
+        .set("table.exec.mini-batch.enabled", "true")
+        .set("table.exec.mini-batch.allow-latency", "1s")
+        .set("table.exec.mini-batch.size", "100");
+    String statement =
+        "INSERT INTO sink SELECT id, COUNT(*) FROM (VALUES 1, 1) AS t(id) GROUP BY id";
+    assertThatThrownBy(() -> environment.executeSql(statement + " HAVING COUNT(*) < 2"))
+        .hasStackTraceContaining("mini-batch.enabled=false");
+    environment.executeSql("ALTER TABLE sink DROP PRIMARY KEY");
+    environment.executeSql("INSERT INTO sink VALUES (1, 2)").await();
+    assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L));
   }
 
   @Test
