@@ -5,6 +5,9 @@
 **Symptom.** `spark_try_sum_overflow`: `try_sum` gave a wrapped number or an error instead of null.
 `spark_date_filter_calendar_gap`: a filter on 1582-10-10 selected 1582-10-15.
 
+`spark_average_overflow`: beside the `avg` of a decimal, that of a `BIGINT` wrapped around. Spark rewrites both to
+sums, so it has the same cause and fix; its test is `averageBesideThatOfDecimalDoesNotOverflow`.
+
 **Cause.** Spark describes `sum` and `try_sum` to a connector alike, and casts the result in the session's mode. It
 passes filter constants as `java.sql` values, whose calendar lacks some days.
 

@@ -12,7 +12,7 @@ connector sees the schema.
 out. An explicit null is a column reference in that projection, and is written. A batch write fails if the rule has
 not run.
 
-**Tests.** `NyalaDataSourceTest.everyKindOfAppendKeepsOmittedColumns` and `insertIgnoreKeepsExistingRows`.
+**Tests.** `NyalaDataSourceTest.everyKindOfAppendKeepsOmittedColumns`.
 
 **Cost.** Such appends are now partial upserts, which read the stored row. The rule depends on the shape of Spark
 4.3's analyzed plan.
@@ -21,13 +21,3 @@ not run.
 
 - `ACCEPT_ANY_SCHEMA` turns off Spark's casts, and the connector cannot tell a positional `INSERT` from one by name.
 - Declaring the columns `NOT NULL` refuses the append, but also every explicit null, and misleads the optimizer.
-
-## The lost `insert_ignore`
-
-A lead said that `insert_ignore` overwrites rows when Spark does not pass the option on. Of six forms, two did:
-
-- `INSERT INTO view WITH (operation 'insert_ignore')`. Spark drops the options when it resolves a temporary view.
-  The plan's origin still has the clause's text, so the rule refuses the statement.
-- `write.option("operation", ...).insertInto(table)` without `format("nyala")`. `DataFrameWriter.insertIntoCommand`
-  builds the same plan as without the option, so no connector can tell the two apart. This remains, and the manual
-  says so.

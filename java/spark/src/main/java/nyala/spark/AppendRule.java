@@ -27,12 +27,26 @@ final class AppendRule extends Rule<LogicalPlan> {
               && append.write().isDefined()
               && append.write().get() instanceof NyalaWrite write
               && append.analyzedQuery().isDefined()) {
-            write.checkInsertClause(getSqlFragment(append.origin()));
+            checkOperationOption(append, write);
             write.setOmittedColumns(findOmittedColumns(append.analyzedQuery().get()));
           }
           return BoxedUnit.UNIT;
         });
     return plan;
+  }
+
+  private static void checkOperationOption(AppendData append, NyalaWrite write) {
+    String clause = getSqlFragment(append.origin());
+    write.checkInsertClause(clause);
+    // Only insertInto matches by position without SQL text. Nothing shows whether it had options.
+    if (clause.isEmpty()
+        && !append.isByName()
+        && CollectionConverters.asJava(append.writeOptions()).keySet().stream()
+            .noneMatch("operation"::equalsIgnoreCase)) {
+      throw new IllegalArgumentException(
+          "Spark discards the options of insertInto unless it has format(\"nyala\"), so it needs"
+              + " both that and the option operation; or use writeTo(...).append() or save()");
+    }
   }
 
   private static String getSqlFragment(Origin origin) {

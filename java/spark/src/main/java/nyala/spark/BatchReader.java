@@ -2,6 +2,7 @@ package nyala.spark;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import nyala.client.NyalaException;
 import nyala.client.Scanner;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -15,7 +16,7 @@ import org.apache.spark.sql.vectorized.ColumnVector;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 
 /** Hands the Arrow batches of one scan to Spark, without a copy. */
-record BatchReader(Scanner scanner, VectorSchemaRoot batch)
+record BatchReader(TableAddress table, Scanner scanner, VectorSchemaRoot batch)
     implements PartitionReader<ColumnarBatch> {
   record Factory(TableAddress table, StructType expectedType) implements PartitionReaderFactory {
     @Override
@@ -40,7 +41,7 @@ record BatchReader(Scanner scanner, VectorSchemaRoot batch)
               "table '%s' has the columns %s, but the query expects %s"
                   .formatted(table.name(), actualType.toDDL(), expectedType.toDDL()));
         }
-        return new BatchReader(scanner, batch);
+        return new BatchReader(table, scanner, batch);
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
@@ -49,7 +50,12 @@ record BatchReader(Scanner scanner, VectorSchemaRoot batch)
 
   @Override
   public boolean next() throws IOException {
-    return scanner.loadNextBatch();
+    try {
+      return scanner.loadNextBatch();
+    } catch (NyalaException error) {
+      table.discardClientIfRefused(error);
+      throw error;
+    }
   }
 
   @Override

@@ -76,7 +76,7 @@ final class NyalaScan implements Scan, Batch {
       return new Partition[] {address -> address.openTable().openScan(options)};
     }
     return table.openTable().createScanTokens(options).stream()
-        .<Partition>map(token -> address -> address.getSharedClient().openScanToken(token))
+        .<Partition>map(token -> address -> address.openScanToken(token))
         .toArray(Partition[]::new);
   }
 

@@ -4,8 +4,11 @@ import java.io.Serializable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import nyala.client.Client;
 import nyala.client.ClientOptions;
+import nyala.client.NyalaException;
+import nyala.client.Scanner;
 import nyala.client.Table;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.ArrowUtils;
@@ -28,12 +31,32 @@ record TableAddress(ClientOptions clientOptions, String name) implements Seriali
         options.get("table"));
   }
 
-  Client getSharedClient() {
-    return SHARED_CLIENTS.computeIfAbsent(clientOptions, Client::connect);
+  Table openTable() {
+    return callSharedClient(client -> client.openTable(name));
   }
 
-  Table openTable() {
-    return getSharedClient().openTable(name);
+  Scanner openScanToken(byte[] token) {
+    return callSharedClient(client -> client.openScanToken(token));
+  }
+
+  /** A client keeps its first cluster and its certificate, so the servers may accept a new one. */
+  boolean discardClientIfRefused(NyalaException error) {
+    boolean isRefused = error.getCode() == NyalaException.Code.PERMISSION_DENIED;
+    if (isRefused) {
+      SHARED_CLIENTS.remove(clientOptions); // Other tasks may still use it.
+    }
+    return isRefused;
+  }
+
+  private <T> T callSharedClient(Function<Client, T> function) {
+    try {
+      return function.apply(SHARED_CLIENTS.computeIfAbsent(clientOptions, Client::connect));
+    } catch (NyalaException error) {
+      if (!discardClientIfRefused(error)) {
+        throw error;
+      }
+      return function.apply(SHARED_CLIENTS.computeIfAbsent(clientOptions, Client::connect));
+    }
   }
 
   StructType readSchema() {

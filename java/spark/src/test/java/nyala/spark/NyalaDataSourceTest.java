@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import nyala.client.Client;
+import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.Table;
 import nyala.testing.LocalCluster;
@@ -366,6 +367,14 @@ class NyalaDataSourceTest {
                     "WITH t AS (SELECT 5, 2) insert into ignoring with ('x' = 'y',"
                         + " 'Operation' = 'insert_ignore') TABLE t"))
         .hasMessageContaining("Spark ignores the option operation");
+    for (String target : List.of("ignored", "ignoring")) {
+      var writer = spark.sql("SELECT 5L, 2L").write().option("operation", "insert_ignore");
+      assertThatThrownBy(() -> writer.insertInto(target))
+          .hasMessageContaining("discards the options of insertInto");
+    }
+    spark.sql("INSERT INTO ignoring SELECT :id, 1", Map.of("id", 5));
+    spark.sql("FROM range(1) INSERT INTO ignoring SELECT 4, 1 INSERT INTO ignored SELECT 5, 1");
+    spark.sql("EXECUTE IMMEDIATE 'INSERT INTO ignoring VALUES (5, 1)'");
     spark.sql("INSERT INTO keeping SELECT 5, length(\"WITH (operation 'delete')\")");
     assertThat(LongStream.range(0, 6).mapToObj(id -> table.getRow(id).orElseThrow().get("amount")))
         .containsOnly(1L);
@@ -404,6 +413,49 @@ class NyalaDataSourceTest {
             .formatted("9".repeat(38)));
     assertThat(spark.sql("SELECT try_sum(amount) FROM summed").first().isNullAt(0)).isTrue();
     assertThat(spark.sql("SELECT try_sum(price) FROM summed").first().isNullAt(0)).isTrue();
+  }
+
+  @Test
+  void averageBesideThatOfDecimalDoesNotOverflow() {
+    createView("averaged", "--column amount:int64 '--column=price:decimal128(9,2)'");
+    spark.sql("INSERT INTO averaged SELECT id, shiftleft(1L, 62), 5 FROM range(4)");
+    assertThat(spark.sql("SELECT avg(amount), avg(price) FROM averaged").first().getDouble(0))
+        .isEqualTo(0x1p62);
+  }
+
+  @Test
+  void timestampInReadOfViewIsRefused() {
+    assertThatThrownBy(() -> spark.read().option("timestamp", 1).table("stored"))
+        .hasMessageContaining("ignores the option timestamp");
+    assertThatThrownBy(() -> spark.sql("SELECT (SELECT max(id) FROM stored WITH (timestamp '1'))"))
+        .hasMessageContaining("ignores the option timestamp");
+    assertThat(spark.read().option("timestamp", 1).table("expected").count()).isEqualTo(4);
+  }
+
+  @Test
+  void refusedSharedClientIsReplaced() throws Exception {
+    LocalCluster secured = new LocalCluster(true);
+    secured.beforeAll(null);
+    try {
+      secured.runScript(
+          """
+          nyala table create secured --column id:int64 --primary-key id --hash-buckets 1
+          nyala cert create-authority other
+          nyala cert issue client --authority other --role reader
+          """);
+      DataFrameReader reader =
+          spark
+              .read()
+              .format("nyala")
+              .option("masters", secured.getMasters())
+              .option("table", "secured")
+              .option("certsDir", secured.getDirectory().resolve("client").toString());
+      assertThatThrownBy(reader::load).isInstanceOf(NyalaException.class);
+      secured.runScript("cp reader/* client");
+      assertThat(reader.load().count()).isZero();
+    } finally {
+      secured.afterAll(null);
+    }
   }
 
   @Test
