@@ -199,6 +199,8 @@ NyalaError* NyalaGetWriteResult(const NyalaWrite* write, uint64_t* timestamp);
 NyalaList* NyalaListRowErrors(const NyalaWrite* write);
 // After kNyalaOutcomeUnknown: continues the write under its identity, so that it applies once.
 NyalaError* NyalaRetryWrite(const NyalaWrite* write, int64_t timeout_ms, NyalaWrite** retry);
+// After kNyalaOutcomeUnknown: 1 if a retry may find the outcome, or 0 if it stays unknown.
+int32_t NyalaCanRetryWrite(const NyalaWrite* write);
 void NyalaFreeWrite(NyalaWrite* write);  // Does not cancel it.
 
 // Scans of one snapshot.

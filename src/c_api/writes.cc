@@ -103,6 +103,10 @@ NyalaError* NyalaRetryWrite(const NyalaWrite* write, int64_t timeout_ms, NyalaWr
   return nullptr;
 }
 
+int32_t NyalaCanRetryWrite(const NyalaWrite* write) {
+  return write->result.get().can_retry ? 1 : 0;
+}
+
 void NyalaFreeWrite(NyalaWrite* write) { FreeHandle(write); }
 
 }  // extern "C"

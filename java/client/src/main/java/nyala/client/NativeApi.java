@@ -103,6 +103,8 @@ final class NativeApi {
 
   static native long retryWrite(long write, long timeoutMillis, long[] retry);
 
+  static native int canRetryWrite(long write);
+
   static native void freeWrite(long write);
 
   static native long openScan(long table, long options, long timeoutMillis, long[] scanner);

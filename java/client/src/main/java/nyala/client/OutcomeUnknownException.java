@@ -7,10 +7,17 @@ public final class OutcomeUnknownException extends NyalaException {
   private static final long serialVersionUID = 1;
 
   private final transient WriteFuture write;
+  private final transient boolean canRetry;
 
-  OutcomeUnknownException(String message, WriteFuture write) {
+  OutcomeUnknownException(String message, WriteFuture write, boolean canRetry) {
     super(Code.OUTCOME_UNKNOWN, message);
     this.write = write;
+    this.canRetry = canRetry;
+  }
+
+  /** Whether {@link #retry} may still find the outcome. If not, it stays unknown. */
+  public boolean canRetry() {
+    return canRetry;
   }
 
   /** Continues the write, which is still applied once. Returns or throws as the first call does. */

@@ -34,7 +34,7 @@ public final class WriteFuture {
   public long get() {
     while (pollResult(INTERRUPT_CHECK_MILLIS) == null) {
       if (Thread.currentThread().isInterrupted()) {
-        throw new OutcomeUnknownException("the wait for a write was interrupted", this);
+        throw new OutcomeUnknownException("the wait for a write was interrupted", this, true);
       }
     }
     if (result.error() != null) {
@@ -76,7 +76,9 @@ public final class WriteFuture {
       error = new RowErrorsException(error.getMessage(), timestamp[0], readRowErrors(write));
     }
     if (error != null && error.getCode() == NyalaException.Code.OUTCOME_UNKNOWN) {
-      error = new OutcomeUnknownException(error.getMessage(), this);
+      error =
+          new OutcomeUnknownException(
+              error.getMessage(), this, NativeApi.canRetryWrite(write) != 0);
     } else {
       handle.close();
     }

@@ -169,10 +169,25 @@ class ClientTest {
       } finally {
         CLUSTER.controlServer("resume");
       }
+      assertThat(error.canRetry()).isTrue();
       error.retry(Duration.ofMinutes(1));
       assertThat(
               IntStream.range(0, 100).mapToObj(id -> table.getRow(id).orElseThrow().get("amount")))
           .containsOnly(1L);
+    }
+  }
+
+  @Test
+  void outcomeStaysUnknownAfterTheClientIsClosed() {
+    Writer writer = client.createTable(definition.setReplicationFactor(1)).createWriter();
+    IntStream.range(0, 100).forEach(id -> writer.writeRow(Operation.INSERT, COLUMNS, id, 0));
+    CLUSTER.controlServer("pause");
+    try {
+      writer.sendBufferedRows();
+      client.close();
+      assertThat(assertThrows(OutcomeUnknownException.class, writer::flush).canRetry()).isFalse();
+    } finally {
+      CLUSTER.controlServer("resume");
     }
   }
 
