@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from nyala import _native, conditions
 from nyala.conditions import MIRRORED_KINDS, Untranslatable
@@ -171,15 +172,16 @@ def _translate_comparison(
 ) -> Expression:
     match left, right:
         case Field(name), Literal(array):
-            return conditions.compare_with_constant(
-                conditions.find_column(schema, name), kind, array
-            )
+            column = conditions.find_column(schema, name)
+            conditions.check_time_zones(column.type, array.type)
+            return conditions.compare_with_constant(column, kind, array)
         case Literal(), Field():
             return _translate_comparison(right, MIRRORED_KINDS.get(kind, kind), left, schema)
         case Field(left_name), Field(right_name):
             left_column, right_column = (
                 conditions.find_column(schema, name) for name in (left_name, right_name)
             )
+            conditions.check_time_zones(left_column.type, right_column.type)
             return conditions.compare_operands(left_column, kind, right_column, orders_nan=False)
     raise Untranslatable
 
@@ -187,7 +189,19 @@ def _translate_comparison(
 def _translate_membership(column: Expression, options: Any, is_negated: bool) -> Expression:
     values = options["value_set"].values
     null_behavior = options["null_matching_behavior"].as_py()
-    test = conditions.create_membership_test(column, values, orders_nan=False)
+    conditions.check_time_zones(column.type, values.type)
+    if pa.types.is_floating(column.type):
+        members = _list_matching_values(column.type, values, pa.array([0.0, -0.0], column.type))
+        if pc.any(pc.is_nan(members)).as_py():  # The servers compare the bits of a NaN.
+            raise Untranslatable
+        test = conditions.create_predicate(column, PredicateKind.IN, *members.to_pylist())
+    elif (column.type == pa.date32() and values.type != column.type) or (
+        pa.types.is_integer(column.type) and pa.types.is_floating(values.type)
+    ):
+        members = _list_matching_values(column.type, values, pa.array([], column.type))
+        test = conditions.create_membership_test(column, members)
+    else:
+        test = conditions.create_membership_test(column, values)
     if null_behavior == NULL_MATCHES_NULL and values.null_count:
         return dataclasses.replace(test, values=(*test.values, None))
     if not is_negated:
@@ -197,6 +211,18 @@ def _translate_membership(column: Expression, options: Any, is_negated: bool) ->
     return Expression(
         Kind.AND, (test, conditions.create_predicate(column, PredicateKind.IS_NOT_NULL))
     )
+
+
+def _list_matching_values(
+    column_type: pa.DataType, value_set: pa.Array, other_candidates: pa.Array
+) -> pa.Array:
+    """Returns the column's values that is_in finds. It may round `value_set`, unlike `==`."""
+    try:
+        candidates = value_set.drop_null().cast(column_type, safe=False)
+        candidates = pa.concat_arrays([candidates, other_candidates])
+        return candidates.filter(pc.is_in(candidates, value_set))
+    except pa.ArrowException:
+        raise Untranslatable from None
 
 
 def _get_pattern(options: Any) -> str:

@@ -6,7 +6,7 @@ number. pyarrow follows IEEE 754.
 
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from fractions import Fraction
 
 import pyarrow as pa
@@ -16,6 +16,9 @@ from nyala.expressions import Expression, Kind, PredicateKind
 from nyala.values import ColumnCodec, Physical, split_unscaled_decimal
 
 MICROSECONDS_PER_DAY = 86_400_000_000
+# The limits of src/schema/scan_spec.cc on the column predicates of one scan.
+MAX_PREDICATE_COUNT = 10_000
+MAX_PREDICATE_VALUE_COUNT = 1_000_000
 # The kind of `b OP a` for each `a OP b` that is not symmetric.
 MIRRORED_KINDS = {
     PredicateKind.LESS: PredicateKind.GREATER,
@@ -62,9 +65,37 @@ def is_exact_number(data_type: pa.DataType) -> bool:
     return bool(pa.types.is_integer(data_type) or pa.types.is_decimal(data_type))
 
 
+def check_time_zones(left_type: pa.DataType, right_type: pa.DataType) -> None:
+    """Raises Untranslatable for a timestamp without a zone and one in a zone other than UTC."""
+    if pa.types.is_timestamp(left_type) and pa.types.is_timestamp(right_type):
+        zones = {left_type.tz, right_type.tz}
+        if None in zones and not zones <= {None, "UTC", "Etc/UTC", "+00:00"}:
+            raise Untranslatable
+
+
 def is_column_predicate(condition: Expression) -> bool:
     """Whether the storage scan itself evaluates `condition`."""
     return condition.kind == Kind.PREDICATE and condition.arguments[0].kind == Kind.COLUMN
+
+
+def select_conditions_within_limits(
+    conditions: list[Expression], required_conditions: Sequence[Expression]
+) -> list[Expression]:
+    """Leaves out the column predicates that no longer fit into one scan."""
+    value_count = sum(len(each.values) for each in required_conditions if is_column_predicate(each))
+    predicate_count = sum(map(is_column_predicate, required_conditions))
+    selected_conditions = []
+    for condition in conditions:
+        if is_column_predicate(condition):
+            if (
+                predicate_count >= MAX_PREDICATE_COUNT
+                or value_count + len(condition.values) > MAX_PREDICATE_VALUE_COUNT
+            ):
+                continue
+            predicate_count += 1
+            value_count += len(condition.values)
+        selected_conditions.append(condition)
+    return selected_conditions
 
 
 def negate_condition(condition: Expression) -> Expression:
@@ -148,18 +179,14 @@ def create_nan_test(operand: Expression) -> Expression:
     )
 
 
-def create_membership_test(
-    operand: Expression, constants: pa.Array, orders_nan: bool
-) -> Expression:
-    """Is unknown for null, and ignores the nulls of `constants`."""
+def create_membership_test(operand: Expression, constants: pa.Array) -> Expression:
+    """Is unknown for null, and ignores the nulls of `constants`. NaN equals itself."""
     operand, encoded_values = _encode_constants(operand, constants.drop_null())
     values = [value for value in encoded_values if type(value) is not Fraction]
     alternatives = []
     if pa.types.is_floating(operand.type):
-        # The servers compare bits. So does pyarrow, but after casts that may change them.
+        # The servers compare bits.
         has_nan = any(value != value for value in values)
-        if (has_nan or 0.0 in values) and not orders_nan:
-            raise Untranslatable
         values += [0.0, -0.0] if 0.0 in values else []
         alternatives = [create_nan_test(operand)] if has_nan else []
     test = create_predicate(operand, PredicateKind.IN, *values)  # type: ignore[arg-type]

@@ -58,7 +58,9 @@ def create_lazy_frame(table: "Table", schema: pa.Schema, timestamp: int) -> pl.L
         table.description.check_column_types((each.name, each.type) for each in schema)
         for batch in scan.to_batches():
             frame = pl.DataFrame(batch)
-            yield (frame if filter is None else frame.filter(filter))[:, output_columns]
+            frame = frame if filter is None else frame.filter(filter)
+            # Only drop() keeps the height of a frame without columns.
+            yield frame[:, output_columns] if output_columns else frame.drop(frame.columns)
 
     return register_io_source(read_frames, schema=pl.DataFrame(schema.empty_table()).schema)
 
@@ -125,9 +127,8 @@ def _translate_comparison(
         return conditions.compare_operands(
             column, kind, _find_column(right, schema), orders_nan=True
         )
-    return conditions.compare_with_constant(
-        column, kind, _evaluate_literal(right).to_arrow(), orders_nan=True
-    )
+    constant = _convert_literal(column, _evaluate_literal(right))
+    return conditions.compare_with_constant(column, kind, constant, orders_nan=True)
 
 
 def _translate_function(function: Any, column: Expression, literals: list[pl.Series]) -> Expression:
@@ -141,7 +142,12 @@ def _translate_function(function: Any, column: Expression, literals: list[pl.Ser
         case {"Boolean": "IsNotNan"}, []:
             return conditions.negate_condition(conditions.create_nan_test(column))
         case {"Boolean": {"IsIn": {"nulls_equal": are_nulls_equal}}}, [pl.Series() as values]:
-            test = conditions.create_membership_test(column, values.to_arrow(), orders_nan=True)
+            constants = _convert_literal(column, values)
+            if constants.type != column.type and (
+                pa.types.is_temporal(column.type) or pa.types.is_floating(column.type)
+            ):
+                raise Untranslatable  # Polars may round the list to the column's type.
+            test = conditions.create_membership_test(column, constants)
             if not are_nulls_equal:
                 return test
             is_null = conditions.create_predicate(column, PredicateKind.IS_NULL)
@@ -163,6 +169,18 @@ def _find_column(node: Node, schema: pa.Schema) -> Expression:
         case {"Column": name}:
             return conditions.find_column(schema, name)
     raise Untranslatable
+
+
+def _convert_literal(column: Expression, values: pl.Series) -> pa.Array:
+    """Other types, such as an Enum with its own order, do not compare as their Arrow values do."""
+    plain_types = (pl.Boolean, pl.String, pl.Binary, pl.Date, pl.Datetime, pl.Null)
+    if not (values.dtype.is_numeric() or values.dtype in plain_types):
+        raise Untranslatable
+    constants = values.to_arrow()
+    if column.type == pa.date32() and getattr(constants.type, "tz", None):
+        raise Untranslatable
+    conditions.check_time_zones(column.type, constants.type)
+    return constants
 
 
 def _evaluate_literal(node: Node) -> pl.Series:

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from nyala import _native
 from nyala.arrow_filters import FilterPlan, plan_filter
-from nyala.conditions import is_column_predicate
+from nyala.conditions import is_column_predicate, select_conditions_within_limits
 from nyala.data_frames import list_arrow_rows
 from nyala.description import (
     Range,
@@ -350,15 +350,18 @@ class Table(WriteOperations[WriteResult]):
         """Raises InvalidArgument if the servers would refuse `query`."""
         return import_schema(self._get_version().native.describe_partial_result(query))
 
-    def _select_valid_conditions(self, conditions: list[Expression]) -> list[Expression]:
-        """Keeps only the predicates on columns if the others exceed a limit of the servers."""
-        others = tuple(each for each in conditions if not is_column_predicate(each))
+    def _select_valid_conditions(
+        self, conditions: list[Expression], required_conditions: Sequence[Expression] = ()
+    ) -> list[Expression]:
+        """Returns those of `conditions` that the servers accept besides `required_conditions`."""
+        all_conditions = [*required_conditions, *conditions]
+        others = tuple(each for each in all_conditions if not is_column_predicate(each))
         try:
             if others:
                 self._describe_partial_result(Query(others))
         except InvalidArgument:
-            return [each for each in conditions if is_column_predicate(each)]
-        return conditions
+            conditions = list(filter(is_column_predicate, conditions))
+        return select_conditions_within_limits(conditions, required_conditions)
 
     def _open_filtered_scan(
         self,
@@ -375,7 +378,7 @@ class Table(WriteOperations[WriteResult]):
         if filter is not None:
             plan = plan_filter(filter, description.schema)
         description.check_columns([*plan.column_names, *(columns or [])])
-        conditions = self._select_valid_conditions(plan.conditions)
+        conditions = self._select_valid_conditions(plan.conditions, query.conditions)
         is_exact = plan.is_exact and len(conditions) == len(plan.conditions)
         if query.is_reduction and not is_exact:
             raise InvalidArgument(

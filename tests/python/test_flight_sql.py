@@ -143,7 +143,7 @@ def test_parameter_types(connection, client, table_name):
             f"SELECT ?, ?::DOUBLE FROM {table_name} t "
             "WHERE ? < t.id AND day BETWEEN ? AND ? AND id IN (1, ?) AND id % ? = 0 LIMIT ?"
         )
-    expected_types = ["string", "double", "int16", "date32", "date32", "int16", "int16", "int64"]
+    expected_types = ["string", "double", "int16", "date32", "date32", "int16", "string", "int64"]
     assert schema.types == list(map(pa.type_for_alias, expected_types))
 
 
@@ -288,3 +288,51 @@ def test_manual_example(uri, shared_cluster):
         env=os.environ | {"NYALA_MASTERS": shared_cluster.masters},
         check=True,
     )
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_types"),
+    [
+        ("FROM (SELECT avg(id) AS id FROM {0}) WHERE id > ?", [pa.float64()]),
+        ("SELECT id / 2 AS id FROM {0} GROUP BY 1 HAVING id > ?", [pa.float64()]),
+        (
+            "FROM {0} a, (SELECT 'x' AS id) b WHERE a.id = ? AND b.id IN (?)",
+            [pa.int64(), pa.string()],
+        ),
+        ("SELECT (SELECT 1 WHERE ? < id), id * ? FROM {0}", [pa.int64(), pa.string()]),
+    ],
+)
+def test_parameter_has_type_of_column_in_its_scope(connection, statement, expected_types):
+    with connection.cursor() as cursor:
+        assert cursor.adbc_prepare(statement.format(TABLE_NAME)).types == expected_types
+
+
+@pytest.mark.parametrize(
+    ("statement", "parameter", "expected"),
+    [
+        ("SELECT ?", pa.scalar(Decimal("0.0000001")), Decimal("0.0000001")),
+        (
+            "SELECT day + ? FROM (SELECT DATE '2027-01-01' AS day)",
+            pa.scalar(1),
+            datetime.date(2027, 1, 2),
+        ),
+        ("SELECT quantile_cont(range, CAST(? AS DOUBLE)) FROM range(4)", pa.scalar(0.5), 1.5),
+        ("SELECT TIMESTAMP '1970-01-01' < ?", pa.scalar(500, pa.timestamp("ns")), True),
+        ("SELECT TIMESTAMPTZ '1970-01-01' < ?", pa.scalar(500, pa.timestamp("ns", "UTC")), True),
+        ("SELECT ?::VARCHAR", pa.scalar(500, pa.time64("ns")), "00:00:00.0000005"),
+    ],
+)
+def test_parameter_keeps_its_value(connection, statement, parameter, expected):
+    parameters = pa.record_batch([pa.array([parameter])], ["1"])
+    assert run_query(connection, statement, parameters)[0].to_pylist() == [expected]
+
+
+def test_statement_that_would_print_differently_takes_no_parameter(connection):
+    with pytest.raises(dbapi.Error, match="parenthesized query"):
+        run_query(connection, "(FROM range(9) LIMIT ?) OFFSET 3", [5])
+
+
+def test_unsigned_values_have_signed_types(connection):
+    result = run_query(connection, f"SELECT 255::UTINYINT, {2**64 - 1}::UBIGINT")
+    assert result.schema.types == [pa.int16(), pa.decimal128(20, 0)]
+    assert [column[0].as_py() for column in result.columns] == [255, 2**64 - 1]

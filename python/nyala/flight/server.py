@@ -16,12 +16,20 @@ from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
+from nyala.flight.worker import bind_parameter_columns
 from nyala.flight.worker_pool import WorkerPool
-from nyala.sql.preparation import bind_parameters, describe_statement
+from nyala.sql.preparation import describe_statement
 
 # gRPC clients refuse a message above 4 MiB by default.
 MAX_BATCH_BYTES = 2 << 20
 ACTION_TYPES = ("CreatePreparedStatement", "ClosePreparedStatement")
+# The JDBC driver reads the upper half of an unsigned type as negative numbers.
+SIGNED_TYPES = {
+    pa.uint8(): pa.int16(),
+    pa.uint16(): pa.int32(),
+    pa.uint32(): pa.int64(),
+    pa.uint64(): pa.decimal128(20, 0),
+}
 
 
 class StatementHandle(pydantic.BaseModel):
@@ -74,7 +82,7 @@ def _split_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch
 
 
 def _decode_field(field: pa.Field) -> pa.Field:
-    """Replaces dictionary types, which ENUM gives, since GeneratorStream sends no dictionaries."""
+    """Replaces unsigned types, and the dictionaries of ENUM, which GeneratorStream cannot send."""
     data_type = field.type
     children = [_decode_field(data_type.field(index)) for index in range(data_type.num_fields)]
     match data_type:
@@ -86,11 +94,13 @@ def _decode_field(field: pa.Field) -> pa.Field:
             data_type = pa.map_(*children[0].type)
         case pa.ListType() | pa.FixedSizeListType():
             data_type = pa.list_(children[0], getattr(data_type, "list_size", -1))
-    return field.with_type(data_type)
+    is_unsigned = pa.types.is_unsigned_integer(data_type)
+    return field.with_type(SIGNED_TYPES[data_type] if is_unsigned else data_type)
 
 
 def _convert_parameter_field(field: pa.Field) -> pa.Field:
     """The JDBC driver sends milliseconds, whatever unit the parameter schema declares."""
+    field = _decode_field(field)
     if pa.types.is_timestamp(field.type):
         return field.with_type(pa.timestamp("ms", field.type.tz))
     return field.with_type(pa.time32("ms")) if pa.types.is_time(field.type) else field
@@ -130,7 +140,7 @@ class FlightSqlServer(flight.FlightServerBase):
     def do_put(self, context: Any, descriptor: Any, reader: Any, writer: Any) -> None:
         """Binds the parameters of a prepared statement, and sends its new handle."""
         handle = _parse_handle(unpack_message(descriptor.command))
-        values: list[pa.Scalar] = []
+        columns: list[pa.Array] = []
         row_count = 0
         for batch, _ in reader:
             if batch is None or not batch.num_rows:
@@ -139,9 +149,9 @@ class FlightSqlServer(flight.FlightServerBase):
                 raise InvalidArgument(
                     f"expected one row of parameters, but got {row_count} or more"
                 )
-            values = [column[0] for column in batch.columns]
+            columns = batch.columns
         handle.bound_statement = self._workers.call_function(
-            bind_parameters, handle.statement, values
+            bind_parameter_columns, handle.statement, columns
         )
         result = create_message(
             "DoPutPreparedStatementResult", prepared_statement_handle=handle.to_bytes()

@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from nyala.client import Client, connect
 from nyala.errors import Error
+from nyala.sql.preparation import bind_parameters
 from nyala.sql.statement import open_result
 
 
@@ -27,6 +28,11 @@ def stream_result(client: Client, statement: str) -> Generator[Any, None, None]:
         with pa.ipc.new_stream(sink, batch.schema) as writer:
             writer.write_batch(batch)
         yield sink.getvalue()
+
+
+def bind_parameter_columns(client: Client, statement: str, columns: list[pa.Array]) -> str:
+    """Each column has one value. A scalar would be pickled as a Python value, which may differ."""
+    return bind_parameters(client, statement, [column[0] for column in columns])
 
 
 def _exit_with_server() -> None:

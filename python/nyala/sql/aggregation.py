@@ -13,7 +13,7 @@ from nyala.conditions import Untranslatable
 from nyala.expressions import Aggregate, AggregateFunction, Expression, Kind, Query
 from nyala.sql import syntax
 from nyala.sql.constants import format_sql_type
-from nyala.sql.from_clause import FromClause
+from nyala.sql.from_clause import FromClause, list_column_leaves
 from nyala.sql.session import NAME_PREFIX
 from nyala.sql.syntax import Node, find_expressions, fold_case, get_function_name
 from nyala.sql.time_buckets import find_bucket
@@ -85,7 +85,7 @@ class _AggregationPlanner:
         is_grouping = (
             bool(select["group_sets"])
             or select["aggregate_handling"] != "STANDARD_HANDLING"
-            or any(map(self._is_aggregate, find_expressions(outputs, "FUNCTION")))
+            or any(map(self._is_own_aggregate, find_expressions(outputs, "FUNCTION")))
         )
         distinct = syntax.get_modifier(select, "DISTINCT")
         is_distinct = (
@@ -97,6 +97,8 @@ class _AggregationPlanner:
             raise Untranslatable
         self._visit_clauses()
         self._check_key_cardinality()
+        if len(select["group_sets"]) > 1:
+            self._check_keys_stay_distinct()
         group_by = self._column_keys | self._name_computed_keys()
         aggregates = {name: aggregate for aggregate, name in self._aggregate_names.items()}
         if not group_by and not aggregates:
@@ -110,6 +112,16 @@ class _AggregationPlanner:
     def _is_aggregate(self, node: Node) -> bool:
         name = get_function_name(node)
         return name in FUNCTIONS or name in self._session.databases.function_names.aggregate
+
+    def _is_own_aggregate(self, call: Node) -> bool:
+        """One whose columns are all of an enclosing SELECT groups that SELECT instead."""
+        if not self._is_aggregate(call) or find_expressions(call, "LAMBDA"):
+            return False
+        references = find_expressions(call, "COLUMN_REF")
+        return not (references or find_expressions(call, "SUBQUERY")) or any(
+            list_column_leaves(self._session, reference, self._from_clause.visible_leaves)
+            for reference in references
+        )
 
     def _visit_clauses(self) -> None:
         select = self._select
@@ -126,7 +138,13 @@ class _AggregationPlanner:
                 select["qualify"],
             ]
         )
-        self._visit_tree([join.node["condition"] for join in self._from_clause.joins])
+        for join in self._from_clause.joins:
+            key_count = len(self._computed_keys)
+            self._visit_tree(join.node["condition"])
+            sources = [leaf.source for leaf in join.left_leaves + join.right_leaves]
+            # In a join of other relations, a name that the source has may be one of theirs.
+            if self._source not in sources and len(self._computed_keys) > key_count:
+                raise Untranslatable
         self._visit_tree(select["having"], prefers_aliases=True)
         modifiers = [each for each in select["modifiers"] if each["type"] != "ORDER_MODIFIER"]
         for node in syntax.list_outermost_expressions([modifiers, syntax.list_orders(select)]):
@@ -146,7 +164,8 @@ class _AggregationPlanner:
             return self._visit_tree(node["child"], prefers_aliases)
         if node["class"] == "FUNCTION" and self._is_aggregate(node):
             return self._visit_aggregate(node)
-        if (
+        # TRY catches the overflows of its operand, which the servers do not have.
+        if node["type"] == "OPERATOR_TRY" or (
             node["class"] not in TRANSPARENT_CLASSES
             and get_function_name(node) not in self._session.databases.function_names.stable
         ):
@@ -276,6 +295,14 @@ class _AggregationPlanner:
         self._replacements.append(
             (node, self._session.syntax.create_expression(template, **references))
         )
+
+    def _check_keys_stay_distinct(self) -> None:
+        """A grouping set may have `a > 1` without `1 < a`, so the two may not become one key."""
+        trees: dict[Expression, object] = {}
+        for node, key, _ in self._computed_keys:
+            tree = syntax.normalize_tree(node)
+            if trees.setdefault(key, tree) != tree:
+                raise Untranslatable
 
     def _check_key_cardinality(self) -> None:
         """Grouping by nearly unique values costs more than sending the rows."""

@@ -18,6 +18,10 @@ from nyala.sql.syntax import (
 
 # Functions that are written without parentheses, and so are parsed as columns.
 CLOCK_KEYWORDS = ("current_date", "current_timestamp", "localtimestamp")
+NUMBER_TYPE_IDS = (
+    *("tinyint", "smallint", "integer", "bigint", "hugeint", "decimal", "float", "double"),
+    *("utinyint", "usmallint", "uinteger", "ubigint"),
+)
 SQL_TYPES = {
     pa.bool_(): "BOOLEAN",
     pa.int8(): "TINYINT",
@@ -70,6 +74,9 @@ class Constants:
         self, nodes: Sequence[Node], cast_type: pa.DataType | None = None
     ) -> pa.Array:
         """Returns the values in `cast_type`, or else in their common type."""
+        return self._session.evaluate_query(self._create_query(nodes, cast_type))
+
+    def _create_query(self, nodes: Sequence[Node], cast_type: pa.DataType | None = None) -> Node:
         if not all(map(self.is_constant, nodes)):
             raise Untranslatable
         syntax = self._session.syntax
@@ -78,9 +85,7 @@ class Constants:
             nodes = [cast | {"child": node} for node in nodes]
         arguments = [{"name": "", "expression": node | {"alias": ""}} for node in nodes]
         values = syntax.create_expression("list_value()") | {"arguments": arguments}
-        return self._session.evaluate_query(
-            syntax.create_select([syntax.create_expression("unnest(a)", a=values)])
-        )
+        return syntax.create_select([syntax.create_expression("unnest(a)", a=values)])
 
     def evaluate_text(self, node: Node) -> str:
         text = get_literal_text(node, "STRING")
@@ -111,6 +116,10 @@ class Constants:
             values = pa.array(integers, pa.int64())
             return values if is_exact_number(own_type) else values.cast(own_type, safe=False)
         if own_type == pa.float64():
+            # For another type, such as VARIANT, DuckDB may convert the operand instead.
+            common_type = self._session.bind_query(self._create_query(nodes)).types[0]
+            if common_type.id not in NUMBER_TYPE_IDS:
+                raise Untranslatable
             return self.evaluate_nodes(nodes, own_type)
         return self._apply_implicit_cast(own_type, nodes, self.evaluate_nodes(nodes))
 

@@ -33,12 +33,7 @@ class Leaf:
 
     @property
     def alias(self) -> str:
-        node = self.node
-        return str(
-            node["alias"]
-            or node.get("table_name")
-            or node.get("function", {}).get("function_name", "")
-        )
+        return _get_alias(self.node)
 
     def replace_node(self, reference: Node) -> None:
         self.node.clear()
@@ -55,6 +50,8 @@ class Leaf:
 
 @dataclass(frozen=True)
 class Join:
+    """The leaves are those whose columns the join's condition can name."""
+
     node: Node
     left_leaves: list[Leaf]
     right_leaves: list[Leaf]
@@ -65,22 +62,28 @@ class FromClause:
 
     def __init__(self, session: Session, root: Node) -> None:
         self.joins: list[Join] = []
-        self.leaves = self._list_leaves(root, is_preserved=True)
+        self.leaves: list[Leaf] = []
+        # Those whose columns the SELECT can name: not the right side of a SEMI or ANTI join.
+        self.visible_leaves = self._add_leaves(root, is_preserved=True)
         self.using_names = frozenset(
             fold_case(name) for join in self.joins for name in join.node["using_columns"]
         )
         for leaf in self.leaves:
             if source := _find_source(session, leaf.node):
-                # The result of USING is the leftmost column, unless a join adds nulls to that.
-                has_using_result = leaf is self.leaves[0] and leaf.is_preserved
-                shared_names = frozenset() if has_using_result else self.using_names
-                leaf.source = dataclasses.replace(
-                    source, alias=leaf.alias, shared_names=shared_names
+                # The result of USING is the join's leftmost column, unless a join adds nulls to it.
+                shared_names = frozenset(
+                    fold_case(name)
+                    for join in self.joins
+                    if leaf is not join.left_leaves[0] or not leaf.is_preserved
+                    for name in join.node["using_columns"]
                 )
+                leaf.source = dataclasses.replace(source, shared_names=shared_names)
 
-    def _list_leaves(self, node: Node, is_preserved: bool) -> list[Leaf]:
+    def _add_leaves(self, node: Node, is_preserved: bool) -> list[Leaf]:
+        """Returns those that are visible above `node`."""
         if node["type"] != "JOIN":
-            return [Leaf(node, is_preserved)]
+            self.leaves.append(Leaf(node, is_preserved))
+            return self.leaves[-1:]
         if (
             node["ref_type"] not in ("REGULAR", "CROSS")
             or node["join_type"] not in PRESERVED_SIDES
@@ -89,10 +92,22 @@ class FromClause:
         ):
             raise Untranslatable
         preserves_left, preserves_right = PRESERVED_SIDES[node["join_type"]]
-        left_leaves = self._list_leaves(node["left"], is_preserved and preserves_left)
-        right_leaves = self._list_leaves(node["right"], is_preserved and preserves_right)
+        left_leaves = self._add_leaves(node["left"], is_preserved and preserves_left)
+        right_leaves = self._add_leaves(node["right"], is_preserved and preserves_right)
         self.joins.append(Join(node, left_leaves, right_leaves))
-        return left_leaves + right_leaves
+        return left_leaves if node["join_type"] in ("SEMI", "ANTI") else left_leaves + right_leaves
+
+
+def list_column_leaves(session: Session, reference: Node, leaves: list[Leaf]) -> list[Leaf]:
+    """Returns those of `leaves` that have the column that `reference` names."""
+    match reference.get("column_names"):
+        case [alias, name]:
+            leaves = [leaf for leaf in leaves if fold_case(leaf.alias) == fold_case(alias)]
+        case [name]:
+            pass
+        case _:
+            return []
+    return [leaf for leaf in leaves if fold_case(name) in leaf.get_column_names(session)]
 
 
 def is_plain_star(session: Session, node: Node) -> bool:
@@ -100,6 +115,20 @@ def is_plain_star(session: Session, node: Node) -> bool:
 
 
 def _find_source(session: Session, reference: Node) -> Source | None:
+    """The result has the name that `reference` gives it."""
+    source = _find_underlying_source(session, reference)
+    return source and dataclasses.replace(source, alias=_get_alias(reference))
+
+
+def _get_alias(reference: Node) -> str:
+    return str(
+        reference["alias"]
+        or reference.get("table_name")
+        or reference.get("function", {}).get("function_name", "")
+    )
+
+
+def _find_underlying_source(session: Session, reference: Node) -> Source | None:
     """Also sees through a subquery or a common table that only filters and selects columns."""
     if reference["sample"] or reference.get("column_name_alias"):
         return None

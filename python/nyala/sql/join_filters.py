@@ -11,9 +11,9 @@ from nyala.expressions import Expression
 from nyala.scan import LocalSteps
 from nyala.sql import syntax
 from nyala.sql.constants import check_comparable
-from nyala.sql.from_clause import FromClause, Leaf
+from nyala.sql.from_clause import FromClause, Leaf, list_column_leaves
 from nyala.sql.session import MAX_SMALL_ROW_COUNT, Session
-from nyala.sql.syntax import Node, fold_case
+from nyala.sql.syntax import Node
 
 # Of one source. Together they stay below the servers' limit on the values of a scan.
 MAX_FILTER_COUNT = 4
@@ -53,7 +53,7 @@ def add_join_filters(session: Session, select: Node, from_clause: FromClause) ->
         with contextlib.suppress(Untranslatable):
             column = Expression.from_field(target.find_field())
             check_comparable(column.type, keys)
-            source.add_condition(create_membership_test(column, keys.unique(), orders_nan=True))
+            source.add_condition(create_membership_test(column, keys.unique()))
             filtered_leaves.append(target.leaf)
             large_leaves.discard(target.leaf)
     return small_leaves
@@ -70,7 +70,7 @@ def _list_filters(
     session: Session, select: Node, from_clause: FromClause
 ) -> Iterator[tuple[Column, Column]]:
     """Yields a column whose rows do not affect the result unless the second one has their value."""
-    for pair in _list_equalities(session, select["where_clause"], from_clause.leaves):
+    for pair in _list_equalities(session, select["where_clause"], from_clause.visible_leaves):
         if pair[0].leaf.is_preserved:
             yield pair
     for join in from_clause.joins:
@@ -88,7 +88,7 @@ def _list_filters(
         join_type = join.node["join_type"]
         for target, origin in pairs:
             if (join_type in ("INNER", "SEMI") and target.leaf.is_preserved) or (
-                join_type == "LEFT" and join.right_leaves == [target.leaf]
+                join_type == "LEFT" and join.node["right"] is target.leaf.node
             ):
                 yield target, origin
 
@@ -109,16 +109,9 @@ def _list_equalities(
 
 
 def _resolve_column(session: Session, node: Node, leaves: list[Leaf]) -> Column:
-    match node.get("column_names"):
-        case [alias, name]:
-            leaves = [leaf for leaf in leaves if fold_case(leaf.alias) == fold_case(alias)]
-        case [name]:
-            pass
-        case _:
-            raise Untranslatable
-    match [leaf for leaf in leaves if fold_case(name) in leaf.get_column_names(session)]:
+    match list_column_leaves(session, node, leaves):
         case [leaf]:
-            return Column(leaf, name)
+            return Column(leaf, node["column_names"][-1])
     raise Untranslatable
 
 

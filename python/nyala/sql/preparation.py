@@ -3,11 +3,17 @@
 A value replaces its parameter in the syntax tree, so the servers evaluate it as any other constant.
 """
 
+import contextlib
+import json
+import re
 from collections.abc import Iterator, Sequence
+from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 
 from nyala.client import Client
+from nyala.conditions import is_exact_number
 from nyala.errors import InvalidArgument
 from nyala.sql.constants import SQL_TYPES, format_sql_type
 from nyala.sql.read_only import parse_statement
@@ -15,10 +21,13 @@ from nyala.sql.registration import register_tables
 from nyala.sql.result_types import convert_result
 from nyala.sql.session import Session
 from nyala.sql.statement import create_session, open_result, translate_errors
-from nyala.sql.syntax import Node, quote_text, replace_node, walk_tree
+from nyala.sql.syntax import Node, has_printable_modifiers, quote_text, replace_node, walk_tree
 
 # Binding reads no row, so it needs no snapshot from the tablet servers.
 UNUSED_TIMESTAMP = 1
+# DuckDB names the type of an expression within its scope only in the error of a call like this.
+TYPE_PROBE_TEMPLATE = "pi(a, NULL)"
+TYPE_PROBE_PATTERN = re.compile(r"""argument types 'pi\((.*), "NULL"\)'""")
 
 
 def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Schema]:
@@ -30,12 +39,12 @@ def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Sc
     with session.connection, translate_errors(session):
         if root := _parse_query(session, statement):
             register_tables(session, client, statement, root)
+            names = _list_parameter_names(root)
             types = dict(_infer_parameter_types(session, root))
-            if names := _list_parameter_names(root):
-                literals = {name: _format_null(types.get(name)) for name in names}
-                statement = _substitute_literals(session, root, literals)
             parameter_schema = pa.schema((name, types.get(name, pa.string())) for name in names)
-            return _describe_query(session, statement), parameter_schema
+            if not names:
+                return _describe_query(session, statement), parameter_schema
+            return _describe_parameterized_query(session, root, types), parameter_schema
     return open_result(client, statement)[0], pa.schema([])
 
 
@@ -63,6 +72,34 @@ def _describe_query(session: Session, text: str) -> pa.Schema:
     return pa.schema(zip(relation.columns, types, strict=True))
 
 
+def _describe_parameterized_query(
+    session: Session, root: Node, types: dict[str, pa.DataType]
+) -> pa.Schema:
+    names = _list_parameter_names(root)
+    nulls = {name: _format_null(types.get(name)) for name in names}
+    try:
+        return _describe_query(session, _substitute_literals(session, root, nulls))
+    except (duckdb.BinderException, duckdb.InvalidInputException):
+        # An argument such as a quantile may not be null.
+        arguments = {
+            node["identifier"]
+            for call in walk_tree(root)
+            for argument in call.get("arguments", [])
+            for node in walk_tree(argument)
+            if _is_parameter(node)
+        }
+        ones = {
+            name: "1"
+            for name in arguments
+            if name not in types
+            or pa.types.is_floating(types[name])
+            or is_exact_number(types[name])
+        }
+        with contextlib.suppress(duckdb.Error):
+            return _describe_query(session, _substitute_literals(session, root, nulls | ones))
+        raise
+
+
 def _is_parameter(node: Node | None) -> bool:
     return node is not None and node.get("class") == "PARAMETER"
 
@@ -77,16 +114,14 @@ def _list_parameter_names(root: Node | None) -> list[str]:
 
 
 def _list_operands(node: Node) -> list[Node]:
-    """Returns the operands of a comparison, BETWEEN, IN or an arithmetic operator."""
+    """Returns the operands of a comparison, BETWEEN or IN."""
     match node:
         case {"class": "COMPARISON"}:
             return [node["left"], node["right"]]
         case {"class": "BETWEEN"}:
             return [node["input"], node["lower"], node["upper"]]
-        case {"class": "OPERATOR"}:
+        case {"type": "COMPARE_IN" | "COMPARE_NOT_IN"}:
             return list(node["children"])
-        case {"class": "FUNCTION", "is_operator": True}:
-            return [argument["expression"] for argument in node["arguments"]]
     return []
 
 
@@ -101,21 +136,43 @@ def _infer_parameter_types(session: Session, root: Node) -> Iterator[tuple[str, 
             operands, types = [node["child"]], set(_describe_query(session, text).types)
         else:
             operands = _list_operands(node)
-            types = {
-                field.type
-                for operand in operands
-                if operand["class"] == "COLUMN_REF"
-                for source in session.tables.values()
-                if (field := source.find_field(operand["column_names"][-1])) is not None
-            }
-        if len(types) == 1:
-            (data_type,) = types
+            columns = [each for each in operands if each["class"] == "COLUMN_REF"]
+            if not any(map(_is_parameter, operands)):
+                continue
+            types = {_find_column_type(session, root, node, each) for each in columns}
+        if len(types) == 1 and (data_type := types.pop()) is not None:
             yield from ((each["identifier"], data_type) for each in operands if _is_parameter(each))
 
 
+def _find_column_type(
+    session: Session, root: Node, comparison: Node, column: Node
+) -> pa.DataType | None:
+    """Returns the type of the column, alias or lambda parameter that `column` means there."""
+    original = dict(comparison)
+    replace_node(comparison, session.syntax.create_expression(TYPE_PROBE_TEMPLATE, a=column))
+    try:
+        nulls = dict.fromkeys(_list_parameter_names(root), "NULL")
+        text = _substitute_literals(session, root, nulls)
+    finally:
+        replace_node(comparison, original)
+    try:
+        _describe_query(session, text)
+    except duckdb.Error as error:
+        if match := TYPE_PROBE_PATTERN.search(str(error)):
+            with contextlib.suppress(duckdb.Error):
+                return _describe_query(session, f"SELECT CAST(NULL AS {match[1]})").types[0]
+    return None
+
+
 def _substitute_literals(session: Session, root: Node, literals: dict[str, str]) -> str:
-    select = session.syntax.parse_query(f"SELECT {', '.join(literals.values())}")
-    constants = dict(zip(literals, select["select_list"], strict=True))
+    if not has_printable_modifiers(root):
+        raise InvalidArgument(
+            "a statement with parameters cannot continue a parenthesized query with ORDER BY, "
+            "LIMIT or OFFSET; write SELECT * FROM (query) instead of (query)"
+        )
+    select = session.syntax.parse_query(f"SELECT {', '.join(['NULL', *literals.values()])}")
+    constants = dict(zip(literals, select["select_list"][1:], strict=True))
+    root = json.loads(json.dumps(root))
     for node in list(filter(_is_parameter, walk_tree(root))):
         replace_node(node, constants[node["identifier"]])
     return session.syntax.format_queries([root])[0]
@@ -149,10 +206,14 @@ def _format_literal(scalar: pa.Scalar) -> str:
             return (
                 f"decode(from_hex('{text.encode().hex()}'))" if "\0" in text else quote_text(text)
             )
+        case Decimal() as number:  # Arrow's text may have an exponent, which DuckDB can refuse.
+            return f"CAST('{number:f}' AS {format_sql_type(scalar.type)})"
         case bytes(data):
             return f"from_hex('{data.hex()}')"
     if sql_type := _find_sql_type(scalar.type):
         if getattr(scalar.type, "tz", None):
             scalar = scalar.cast(pa.timestamp(scalar.type.unit, "UTC"))
+        if getattr(scalar.type, "unit", "") == "ns" and scalar.value % 1000:
+            sql_type += "_NS"
         return f"CAST({quote_text(scalar.cast(pa.string()).as_py())} AS {sql_type})"
     raise InvalidArgument(f"a parameter cannot have the type {scalar.type}")

@@ -31,6 +31,7 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
         or "collate" in text.lower()  # The servers compare strings by their bytes.
         or any(NAME_PREFIX in each.lower() for each in [text, *column_names])
         or any(node.get("type") in ("SHOW_REF", "PIVOT") for node in syntax.walk_tree(root))
+        or not syntax.has_printable_modifiers(root)
     ):
         return text
     try:
@@ -76,7 +77,13 @@ def _rewrite_tree(session: Session, tree: Any, outer_terms: list[Node]) -> None:
     match tree:
         case {"type": "SELECT_NODE"}:
             _inline_last_common_table(session, tree)
+            # DuckDB matches group keys, sort keys and select items by their trees, and two equal
+            # subqueries would get sources of different names.
+            keys = [tree["group_expressions"], tree["modifiers"]]
+            has_subquery_key = bool(find_expressions(keys, "SUBQUERY"))
             for key, child in tree.items():
+                if has_subquery_key and key not in ("cte_map", "from_table"):
+                    continue
                 _rewrite_tree(
                     session, child, _list_unqualified_terms(tree) if key == "from_table" else []
                 )
@@ -116,7 +123,9 @@ def _inline_last_common_table(session: Session, select: Node) -> None:
 
 def _list_unqualified_terms(select: Node) -> list[Node]:
     """Returns the terms of the WHERE clause, without the FROM subquery's name in left operands."""
-    terms = []
+    terms: list[Node] = []
+    if select["sample"]:  # It is drawn before WHERE.
+        return terms
     for term in syntax.split_conjunction(select["where_clause"]):
         match term:
             case {"left": {"column_names": [alias, name]}} if (

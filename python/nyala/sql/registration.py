@@ -17,18 +17,18 @@ from nyala.table import Table
 
 
 def register_tables(session: Session, client: Client, statement: str, root: Node | None) -> None:
-    context = session.context
-    if context.tables is None:
-        context.tables = _open_mentioned_tables(client, statement)
-    for name, table in context.tables.items():
+    snapshot = session.context.snapshot
+    if snapshot.tables is None:
+        snapshot.tables = _open_mentioned_tables(client, statement)
+    for name, table in snapshot.tables.items():
         source = session.tables[fold_case(name)] = Source(table, table.schema, name)
         session.register_source(name, source)
-    context.snapshot.start_execution([source.get_rows() for source in session.tables.values()])
+    snapshot.start_execution([source.get_rows() for source in session.tables.values()])
     if root is not None:
         session.index_statement(root)
     if root is None or any(_may_read_catalog(session, node) for node in walk_tree(root)):
         for description in client.describe_tables():
-            if description.name.lower() not in map(str.lower, context.tables):
+            if description.name.lower() not in map(str.lower, snapshot.tables):
                 _register_placeholder(session.connection, description)
 
 

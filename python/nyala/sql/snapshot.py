@@ -4,9 +4,14 @@ import threading
 from collections.abc import Callable
 from typing import NamedTuple
 
+from nyala.errors import Unavailable
 from nyala.expressions import Expression, Query
 from nyala.scan import LocalSteps, Scan
 from nyala.table import Table
+
+
+class TableRenamed(Unavailable):
+    """A name of the statement may mean another table at the snapshot's timestamp."""
 
 
 class TableRows(NamedTuple):
@@ -26,6 +31,7 @@ class Snapshot:
     """
 
     def __init__(self, timestamp: int | None) -> None:
+        self.tables: dict[str, Table] | None = None  # By the names under which they were opened.
         self.scope: list[TableRows] = []  # No other row affects the result.
         self._is_given = timestamp is not None
         self._timestamp = timestamp or 0
@@ -57,10 +63,26 @@ class Snapshot:
                 scan = open_at(None)
                 self._set_timestamp(scan.timestamp)
                 return scan
-        return open_at(self.fix_timestamp())
+        scan = open_at(self.fix_timestamp())
+        if self._is_given:  # The scan has checked only that its table had its present name then.
+            self._check_names()
+        return scan
+
+    def _check_names(self) -> None:
+        for name, table in (self.tables or {}).items():
+            if table.name != name:
+                raise TableRenamed(
+                    f"table {name!r} was renamed to {table.name!r} during the statement"
+                )
 
     def _has_timestamp(self) -> bool:
         return self._is_in_use or self._covered_scope == self.scope
 
     def _set_timestamp(self, timestamp: int) -> None:
+        # The names were resolved before the timestamp was chosen. The scans that chose it have
+        # updated only the tables and tablets that they read.
+        self._check_names()
+        for table in (self.tables or {}).values():
+            table.refresh()
+        self._check_names()
         self._timestamp, self._covered_scope, self._is_in_use = timestamp, self.scope, True

@@ -8,7 +8,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from nyala.conditions import Untranslatable, list_terms
+from nyala.conditions import Untranslatable, is_column_predicate, list_terms
 from nyala.dataset import Dataset
 from nyala.errors import Error, InvalidArgument
 from nyala.expressions import Expression, Kind, Query
@@ -58,12 +58,17 @@ class Source:
         self.query = dataclasses.replace(self.query, conditions=tuple(conditions))
 
     def set_reduction(self, reduction: Query) -> None:
-        self.describe_result(reduction)
-        self.query = dataclasses.replace(reduction, conditions=self.query.conditions)
+        query = dataclasses.replace(reduction, conditions=self.query.conditions)
+        self.describe_result(query)
+        self.query = query
 
     def describe_result(self, query: Query) -> pa.Schema:
+        """The conditions that the storage scan evaluates do not count toward a query's limits."""
+        others = tuple(each for each in query.conditions if not is_column_predicate(each))
         try:
-            return self.table._describe_partial_result(dataclasses.replace(query, conditions=()))
+            return self.table._describe_partial_result(
+                dataclasses.replace(query, conditions=others)
+            )
         except InvalidArgument:
             raise Untranslatable from None
 

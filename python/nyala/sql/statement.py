@@ -20,12 +20,14 @@ from nyala.sql.registration import register_tables
 from nyala.sql.result_types import convert_result
 from nyala.sql.serial_attempt import SerialLimitExceeded
 from nyala.sql.session import Session
+from nyala.sql.snapshot import TableRenamed
 from nyala.sql.source import combine_small_batches
 from nyala.sql.statement_context import StatementContext
 from nyala.sql.syntax import Node
 
 BATCH_ROW_COUNT = 8192
 INTERRUPT_INTERVAL_SECONDS = 0.02
+MAX_RENAME_RETRY_COUNT = 3
 STATEMENT_ERRORS = (duckdb.ParserException, duckdb.BinderException, duckdb.CatalogException)
 
 Result = tuple[pa.Schema, Generator[pa.RecordBatch, None, None]]
@@ -89,9 +91,17 @@ class Statement:
     def __init__(self, client: Client, text: str, timestamp: int | None) -> None:
         self._client = client
         self._text = text
+        self._timestamp = timestamp
         self.session = create_session(client, timestamp)  # Of the current execution.
 
     def start_execution(self) -> Result:
+        for _ in range(MAX_RENAME_RETRY_COUNT):
+            with contextlib.suppress(TableRenamed):
+                return self._execute_statement()
+            self.session = create_session(self._client, self._timestamp)
+        return self._execute_statement()
+
+    def _execute_statement(self) -> Result:
         session = self.session
         with session.connection:
             with translate_errors(session):

@@ -7,14 +7,12 @@ import pyarrow as pa
 from nyala.scan import Scan
 from nyala.sql.serial_attempt import SerialAttempt
 from nyala.sql.snapshot import Snapshot, TableRows
-from nyala.table import Table
 
 
 class StatementContext:
     def __init__(self, timestamp: int | None = None) -> None:
         self.snapshot = Snapshot(timestamp)
         self.serial_attempt = SerialAttempt()
-        self.tables: dict[str, Table] | None = None
 
     def read_scan(
         self, key: object, rows: TableRows | None, open_at: Callable[[int | None], Scan]
@@ -25,4 +23,5 @@ class StatementContext:
             scan = self.snapshot.open_scan(rows, open_at)
             return attempt.record_scan((key, scan.timestamp), scan.to_batches())
         timestamp = self.snapshot.fix_timestamp()
-        return attempt.take_scan((key, timestamp)) or open_at(timestamp).to_batches()
+        batches = attempt.take_scan((key, timestamp))
+        return batches or self.snapshot.open_scan(rows, open_at).to_batches()

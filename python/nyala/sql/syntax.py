@@ -12,6 +12,8 @@ Node = dict[str, Any]
 
 # The fields that do not affect an expression's value.
 INCIDENTAL_FIELDS = ("alias", "query_location", "query_location_length")
+# In the order in which a SELECT has them.
+MODIFIER_TYPES = ("DISTINCT_MODIFIER", "ORDER_MODIFIER", "LIMIT_MODIFIER")
 
 
 def walk_tree(tree: Any, is_leaf: Callable[[Node], bool] = lambda _: False) -> Iterator[Node]:
@@ -118,6 +120,15 @@ def get_integer_literal(node: Node | None) -> int | None:
 
 def get_modifier(select: Node, kind: str) -> Node | None:
     return next((each for each in select["modifiers"] if each["type"] == f"{kind}_MODIFIER"), None)
+
+
+def has_printable_modifiers(tree: Any) -> bool:
+    """`(... LIMIT 5) OFFSET 3` is one node with two modifiers, and would print as one clause."""
+    for node in walk_tree(tree):
+        kinds = [modifier["type"] for modifier in node.get("modifiers", [])]
+        if kinds != [kind for kind in MODIFIER_TYPES if kind in kinds]:
+            return False
+    return True
 
 
 def list_orders(select: Node) -> list[Node]:

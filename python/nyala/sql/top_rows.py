@@ -17,6 +17,7 @@ from nyala.sql.syntax import (
     list_orders,
     normalize_tree,
     split_conjunction,
+    walk_tree,
 )
 from nyala.sql.translator import Translator
 
@@ -39,6 +40,11 @@ def push_down_top_rows(translator: Translator, select: Node, outer_terms: list[N
         or not translator.session.has_only_stable_functions(outputs)
     ):
         raise Untranslatable
+    for subquery in find_expressions(outputs, "SUBQUERY"):
+        calls = [node for node in walk_tree(subquery) if node.get("class") == "FUNCTION"]
+        if not translator.session.has_only_stable_functions(calls):
+            # An aggregate in a correlated subquery may be one of `select`.
+            translator.session.bind_query(subquery["subquery"]["node"])
     if any(
         star["columns"] or star["replace_list"] or star["rename_list"]
         for star in find_expressions(select["select_list"], "STAR")
@@ -74,7 +80,9 @@ def _push_down_row_number(
     ):
         raise Untranslatable
     own_terms = split_conjunction(select["qualify"])
-    for term in own_terms + ([] if select["modifiers"] else outer_terms):
+    if select["modifiers"] or (outer_terms and _has_repeated_names(translator, select)):
+        outer_terms = []
+    for term in own_terms + outer_terms:
         if (
             term["type"] not in UPPER_BOUND_OFFSETS
             or (bound := get_integer_literal(term["right"])) is None
@@ -94,6 +102,14 @@ def _push_down_row_number(
                 )
             )
     raise Untranslatable
+
+
+def _has_repeated_names(translator: Translator, select: Node) -> bool:
+    """An enclosing SELECT sees the second `id` as `id_1`, which may be another item's alias."""
+    names = [fold_case(item["alias"]) or get_bare_name(item) for item in select["select_list"]]
+    if None in names:
+        names = list(map(fold_case, translator.session.bind_query(select).columns))
+    return len(set(names)) < len(names)
 
 
 def _get_row_limit(select: Node) -> int:
@@ -123,6 +139,8 @@ def _resolve_select_item(select: Node, node: Node) -> Node:
 
 def _translate_key(translator: Translator, select: Node, node: Node) -> Expression:
     """Outside the select list, a name that both an item and a column have may mean either."""
+    if find_expressions(node, "SUBQUERY"):  # DuckDB evaluates it again, maybe to another value.
+        raise Untranslatable
     items = select["select_list"]
     aliases = {fold_case(item["alias"]) for item in items}
     if not any(node is item for item in items) and any(

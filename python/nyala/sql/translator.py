@@ -12,7 +12,13 @@ from nyala.expressions import Expression, Kind, PredicateKind, Query
 from nyala.sql.constants import Constants, check_comparable, is_null_literal
 from nyala.sql.session import Session
 from nyala.sql.source import Source
-from nyala.sql.syntax import Node, get_arguments, get_function_name, get_integer_literal
+from nyala.sql.syntax import (
+    Node,
+    find_expressions,
+    get_arguments,
+    get_function_name,
+    get_integer_literal,
+)
 from nyala.values import ColumnCodec
 
 COMPARISON_KINDS = {
@@ -104,6 +110,8 @@ class Translator:
             case _, [child] if function in ROUNDING_KINDS:
                 return self._create_call(ROUNDING_KINDS[function], self.translate_value(child))
             case _, [child] if function in DEFINITIONS:
+                if find_expressions(child, "SUBQUERY"):  # Each copy could give another value.
+                    raise Untranslatable
                 return self.translate_value(
                     self.session.syntax.create_expression(DEFINITIONS[function], a=child)
                 )
@@ -244,7 +252,7 @@ def _translate_cast(operand: Expression, sql_type: str) -> Expression:
 
 
 def _create_membership_test(operand: Expression, values: pa.Array) -> Expression:
-    test = conditions.create_membership_test(operand, values, orders_nan=True)
+    test = conditions.create_membership_test(operand, values)
     if len(values) == 0:  # Even null is not in the result of an empty subquery.
         return Expression(
             Kind.AND, (test, conditions.create_predicate(operand, PredicateKind.IS_NOT_NULL))

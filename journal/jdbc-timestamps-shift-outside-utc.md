@@ -1,0 +1,15 @@
+# JDBC shifts timestamps in a JVM outside UTC
+
+Found by a model that tested access and wrote none of the code, with `jdbc_timestamps_shift_outside_utc`.
+
+**Symptom.** In a JVM at UTC+2, the parameter 12:00Z selected the row of 14:00Z, and 12:00Z was read as 08:00Z.
+
+**Cause.** Arrow's JDBC driver 19.0.0 and Avatica apply the offset of the JVM's default calendar, in the client.
+
+**Why the server cannot correct or refuse it.** A parameter arrives as a count of milliseconds, and Flight SQL has no
+field for the client's zone. So 12:00Z from a JVM at UTC+2 and 14:00Z from one in UTC are the same value, and need
+different rows. Results are shifted after they arrive. Refusing all timestamps would also stop every correct client.
+The URL's `timeZone=UTC` does not repair columns with a zone.
+
+**Change.** The documented set-up has `-Duser.timezone=UTC`, with which all three cases of the script are right. A JVM
+without that option still gets shifted times; this needs a fix in the driver.

@@ -1,0 +1,130 @@
+"""Names, scopes and modifiers mean the same after the rewrite as in DuckDB on a local copy.
+
+NYALA_SQL_SEEDS=N runs N seeds of random statements instead of one.
+"""
+
+import os
+
+import duckdb
+import pyarrow as pa
+import pytest
+
+from nyala.local import LocalCluster, LocalClusterOptions
+from nyala.sql import serial_attempt, statement
+from support.random_nested_sql import NestedStatementGenerator, generate_tables
+
+STATEMENT_COUNT = 200
+SEED_COUNT = int(os.environ.get("NYALA_SQL_SEEDS", 1))
+MEASUREMENTS = pa.table({"id": range(40), "weight": [each * 7.0 % 40 for each in range(40)]})
+
+
+@pytest.fixture(scope="module")
+def engines(tmp_path_factory):
+    options = LocalClusterOptions(master_count=1, tserver_count=3, memory_limit="256MiB")
+    with (
+        LocalCluster(tmp_path_factory.mktemp("sql")).start(options) as cluster,
+        cluster.connect() as client,
+    ):
+        connection = duckdb.connect(config={"threads": 1})
+        for name, rows in (generate_tables() | {"measurements": MEASUREMENTS}).items():
+            key = rows.column_names[:1]
+            client.create_table(name, rows.schema, key, hash_buckets=2).insert(rows)
+            connection.from_arrow(rows).create(name)
+        yield client, connection
+
+
+def list_sorted_rows(table):
+    return sorted(zip(*(each.to_pylist() for each in table.columns), strict=True), key=repr)
+
+
+def assert_same_result(client, text, expected):
+    actual = client.sql(text).read_all()
+    assert actual.schema == expected.schema, text
+    assert list_sorted_rows(actual) == list_sorted_rows(expected), text
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_nested_statements(engines, seed):
+    client, connection = engines
+    generator = NestedStatementGenerator(seed)
+    valid_count = pushed_count = 0
+    for _ in range(STATEMENT_COUNT):
+        text = generator.generate_statement()
+        try:
+            expected = connection.sql(text).to_arrow_table()
+        except (duckdb.BinderException, duckdb.ParserException, duckdb.NotImplementedException):
+            continue
+        assert_same_result(client, text, expected)
+        valid_count += 1
+        plan = client.sql(f"EXPLAIN {text}").read_all()["explain_value"][0].as_py()
+        pushed_count += "is computed by the tablet servers" in plan
+    assert pushed_count > valid_count / 3 > STATEMENT_COUNT / 10
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        # The right side of an ANTI or SEMI join is hidden.
+        "SELECT buyer, (SELECT count(*) FROM orders ANTI JOIN "
+        "(FROM claims WHERE id = 3) USING (id) WHERE region = buyer) FROM buyers",
+        "SELECT buyer, (SELECT count(*) FROM orders o ANTI JOIN (FROM claims WHERE id = 3) b "
+        "USING (id) WHERE o.region = b.buyer) FROM buyers b",
+        # USING columns, and names in a join of other tables.
+        "SELECT count(*) FROM orders a, orders b JOIN claims USING (region) WHERE region = 3",
+        "SELECT sum(region) FROM orders a CROSS JOIN (orders b JOIN claims USING (region))",
+        "SELECT count(*) FROM orders a CROSS JOIN "
+        "(claims JOIN buyers ON claims.buyer = buyers.buyer AND amount > 2)",
+        # Subqueries in the outputs of top rows.
+        "SELECT (SELECT max(grade) FROM buyers WHERE buyer = max(m.id) - 30) "
+        "FROM measurements m LIMIT 1",
+        "SELECT (SELECT sum(m.id)) FROM measurements m LIMIT 2",
+        "SELECT abs(weight - (SELECT weight FROM measurements USING SAMPLE 1)) AS distance "
+        "FROM measurements ORDER BY distance LIMIT 1",
+        "SELECT count(*) FROM measurements "
+        "WHERE abs(weight - (SELECT weight FROM measurements USING SAMPLE 1)) < 0",
+        # Modifiers after parentheses.
+        "(SELECT id FROM orders WHERE id > 1 ORDER BY id LIMIT 5) OFFSET 3",
+        "SELECT id FROM orders WHERE id IN ((FROM range(9) ORDER BY 1 LIMIT 5) OFFSET 3)",
+        # Grouping sets.
+        "SELECT (SELECT max(grade) FROM buyers), region, count(*) FROM orders "
+        "GROUP BY ROLLUP ((SELECT max(grade) FROM buyers), region)",
+        "SELECT amount > 2, 2 < amount, count(*) FROM orders "
+        "GROUP BY ROLLUP (amount > 2, 2 < amount)",
+        # An alias hides its table's name.
+        "SELECT count(*) FROM orders, (SELECT orders.region FROM orders AS other) inner_orders "
+        "WHERE inner_orders.region = 3 AND orders.id < 3",
+        # The aggregate is the outer SELECT's.
+        "SELECT len(ARRAY(SELECT o.region + max(b.buyer) FROM orders o)) FROM buyers b",
+        "FROM (SELECT id, id, row_number() OVER (ORDER BY id DESC) AS id_1 FROM orders) "
+        "WHERE id_1 <= 3",
+        "SELECT TRY(id + 9223372036854775800 > region), count(*) FROM orders GROUP BY 1",
+        "SELECT count(*) FROM measurements WHERE weight > 3::VARIANT",
+        "SELECT count(*) FROM orders WHERE "
+        + " AND ".join(f"id IN (FROM range({-each}, {100_000 - each}))" for each in range(11)),
+    ],
+)
+def test_rewrite_keeps_result(engines, text):
+    client, connection = engines
+    assert_same_result(client, text, connection.sql(text).to_arrow_table())
+
+
+@pytest.mark.parametrize("max_serial_row_count", [0, 1000])
+def test_name_means_table_of_snapshot(client, table_name, monkeypatch, max_serial_row_count):
+    live, staging = (
+        client.create_table(name, MEASUREMENTS.schema, ["id"])
+        for name in (table_name, f"{table_name}_staging")
+    )
+    live.insert(MEASUREMENTS)
+    staging.insert(MEASUREMENTS)
+    rewrite_statement = statement.rewrite_statement
+
+    def swap_tables_and_rewrite(*arguments):
+        monkeypatch.setattr(statement, "rewrite_statement", rewrite_statement)
+        live.alter(new_name=f"{table_name}_former")
+        staging.alter(new_name=table_name)
+        live.delete(MEASUREMENTS.select(["id"]))
+        return rewrite_statement(*arguments)
+
+    monkeypatch.setattr(serial_attempt, "MAX_ROW_COUNT", max_serial_row_count)
+    monkeypatch.setattr(statement, "rewrite_statement", swap_tables_and_rewrite)
+    assert client.sql(f"SELECT count(*) FROM {table_name}").read_all()[0].to_pylist() == [40]
