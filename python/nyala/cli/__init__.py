@@ -77,3 +77,11 @@ def main() -> None:
     # The locale's encoding may lack stored characters.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
+        # With PYTHONUNBUFFERED, nothing would repeat a write that a signal has cut short.
+        if isinstance(raw_stream := sys.stdout.buffer, io.RawIOBase):
+            sys.stdout = io.TextIOWrapper(
+                io.BufferedWriter(raw_stream),
+                sys.stdout.encoding,
+                sys.stdout.errors,
+                line_buffering=True,
+            )

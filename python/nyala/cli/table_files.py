@@ -25,6 +25,8 @@ from nyala.cli.table_arguments import parse_field
 from nyala.client import Client
 from nyala.dropped_ranges import is_dropped_range_error, retry_after_dropped_range
 from nyala.errors import AlreadyExists, Error, NotFound
+from nyala.files.csv_header import HEADER_SEARCH_ROW_COUNT
+from nyala.files.csv_quotes import QUOTING_STYLES
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import create_table_for_files, import_file, open_source
@@ -94,6 +96,18 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @format_option
 @click.option("--encoding", default="utf-8", show_default=True, callback=check_encoding)
 @click.option("--delimiter", callback=parse_delimiter, help="Default: from the header row.")
+@click.option(
+    "--header-row",
+    type=click.IntRange(1, HEADER_SEARCH_ROW_COUNT),
+    help="The number of a CSV file's header row. Default: found from the primary key.",
+)
+@click.option(
+    "--quoting",
+    type=click.Choice(QUOTING_STYLES),
+    default="double",
+    show_default=True,
+    help="How a quoted CSV cell escapes a quote. With none, every quote is text.",
+)
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
 @click.option(
     "--date-format",

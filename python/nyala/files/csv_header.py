@@ -8,8 +8,11 @@ import statistics
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from nyala.files.source import normalize_name
+from nyala.files.formatting import FORMULA_START
+from nyala.files.source import ReadOptions, normalize_name
+from nyala.files.spellings import AmbiguousText
 
+DELIMITERS = ",;\t|"
 HEADER_SEARCH_ROW_COUNT = 100
 
 
@@ -19,60 +22,146 @@ class Header(NamedTuple):
     row_number: int
     byte_count: int  # Up to the end of the header row.
     is_padded: bool  # Whether a space follows every delimiter, as in "id, name".
+    text: str
 
     def count_names(self) -> int:
         return sum(map(bool, self.names))
 
 
-def find_header_by_key(text: str, delimiters: str, primary_key: Sequence[str]) -> Header | None:
-    """Returns the widest row that names the primary key columns."""
+def find_header_by_key(
+    text: str, options: ReadOptions, primary_key: Sequence[str]
+) -> Header | None:
+    """Returns the first row that names the primary key columns.
+
+    Raises AmbiguousText if that row may be a title or a data row.
+    """
     key_names = set(map(normalize_name, primary_key))
-    headers = [
-        header
-        for delimiter in delimiters
-        for header in _list_leading_rows(text, delimiter)
-        if key_names <= set(map(normalize_name, header.names))
+    rows_by_delimiter = _list_rows_by_delimiter(text, options)
+    candidates = [
+        row
+        for rows in rows_by_delimiter.values()
+        for row in rows
+        if key_names <= set(map(normalize_name, row.names))
+        and options.header_row in (None, row.row_number)
     ]
-    return max(headers, key=lambda each: (each.count_names(), -each.row_number), default=None)
+    header = min(candidates, key=lambda each: (each.row_number, -each.count_names()), default=None)
+    if header is None or options.header_row is not None:
+        return header
+    width = len(header.names)
+    for row in candidates:
+        has_same_delimiter = width == 1 or row.delimiter == header.delimiter
+        if has_same_delimiter and row.count_names() >= 2 * header.count_names():
+            raise AmbiguousText(
+                f"rows {header.row_number} and {row.row_number} both name the primary key "
+                "columns; pass --header-row with the number of the header"
+            )
+    rows_above = rows_by_delimiter[header.delimiter][: header.row_number - 1][-2:]
+    full_row_count = sum(len(row.names) == width < 2 * row.count_names() for row in rows_above)
+    if width > 1 and full_row_count == 2:
+        raise AmbiguousText(
+            f"row {header.row_number} is the first to name the primary key columns "
+            f"({', '.join(primary_key)}), but the rows above it look like data; "
+            f"pass --header-row {header.row_number} if it is the header"
+        )
+    return header
 
 
-def find_header_by_width(text: str, delimiters: str) -> Header | None:
+def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
     """Returns the first row that is no title, if it has a letter and as many cells as most rows.
 
-    A title fills at most half of the cells.
+    A title fills at most half of the cells. Raises AmbiguousText if another delimiter or the row
+    above fits as well.
     """
+    rows_by_delimiter = _list_rows_by_delimiter(text, options)
+    if options.header_row is not None:
+        index = options.header_row - 1
+        rows = [row for each in rows_by_delimiter.values() for row in each[index : index + 1]]
+        return _select_delimiter([row for row in rows if row.count_names()])
     headers = []
     has_several_columns = False
-    for delimiter in delimiters:
-        rows = [row for row in _list_leading_rows(text, delimiter) if row.count_names()]
+    for all_rows in rows_by_delimiter.values():
+        rows = [row for row in all_rows if row.count_names()]
         width = statistics.mode([len(row.names) for row in rows] or [0])
         has_several_columns |= width > 1
         row = next((row for row in rows if row.count_names() > width // 2), None)
         if row and len(row.names) == width and re.search(r"[^\W\d]", "".join(row.names)):
             headers.append(row)
-    return min(
-        (
-            each
-            for each in headers
-            if (len(each.names) > 1) == has_several_columns and "\0" not in "".join(each.names)
-        ),
-        key=lambda each: (each.row_number, -len(each.names)),
-        default=None,
+    headers = [
+        each
+        for each in headers
+        if (len(each.names) > 1) == has_several_columns and "\0" not in "".join(each.names)
+    ]
+    first_row_number = min((each.row_number for each in headers), default=0)
+    header = _select_delimiter([each for each in headers if each.row_number == first_row_number])
+    if header is not None:
+        _check_row_above(header, rows_by_delimiter[header.delimiter])
+    return header
+
+
+def _select_delimiter(readings: list[Header]) -> Header | None:
+    """Returns the widest reading of one row. Names and numbers have commas, so those never win."""
+    widest = max(readings, key=lambda each: len(each.names), default=None)
+    for other in readings:
+        if widest is None or other is widest or len(other.names) == 1:
+            continue
+        if widest.delimiter == "," or len(other.names) == len(widest.names):
+            raise AmbiguousText(
+                f"both {widest.delimiter!r} and {other.delimiter!r} may separate the cells of row "
+                f"{widest.row_number}; pass --delimiter"
+            )
+    return widest
+
+
+def _check_row_above(header: Header, rows: list[Header]) -> None:
+    """A row of one cell, or one with a blank first cell as pandas writes it, may be the header.
+
+    It is a title if a column of `header` has a name without digits above values with digits.
+    """
+    if header.row_number == 1:
+        return
+    row_above = rows[header.row_number - 2]
+    if not row_above.count_names() or row_above.text.startswith("sep="):
+        return
+    if len(row_above.names) > 1 and row_above.names[0]:
+        return
+    data_rows = [row.names for row in rows[header.row_number :]]
+    for index, name in enumerate(header.names):
+        cells = [each[index] for each in data_rows if index < len(each) and each[index]]
+        digit_cell_count = sum(bool(re.search(r"\d", cell)) for cell in cells)
+        if name and not re.search(r"\d", name) and digit_cell_count > len(cells) // 2:
+            return
+    raise AmbiguousText(
+        f"row {row_above.row_number} may be the header, or a title above the header in row "
+        f"{header.row_number}; pass --header-row with the number of the header"
     )
 
 
-def _list_leading_rows(text: str, delimiter: str) -> Iterator[Header]:
+def _list_rows_by_delimiter(text: str, options: ReadOptions) -> dict[str, list[Header]]:
     lines = list(io.StringIO(text, newline=""))
+    return {
+        delimiter: list(_list_leading_rows(lines, delimiter, options))
+        for delimiter in options.delimiter or DELIMITERS
+    }
+
+
+def _list_leading_rows(lines: list[str], delimiter: str, options: ReadOptions) -> Iterator[Header]:
     rows = csv.reader(
         (line.removeprefix("\ufeff") for line in lines),
         delimiter=delimiter,
         skipinitialspace=delimiter != " ",
+        quoting=csv.QUOTE_NONE if options.quoting == "none" else csv.QUOTE_MINIMAL,
+        escapechar="\\" if options.quoting == "backslash" else None,
     )
+    byte_count = line_count = 0
     try:
         for index, cells in enumerate(itertools.islice(rows, HEADER_SEARCH_ROW_COUNT)):
-            byte_count = len("".join(lines[: rows.line_num]).encode())
-            is_padded = 0 < len(cells) - 1 <= lines[rows.line_num - 1].count(f"{delimiter} ")
+            text = "".join(lines[line_count : rows.line_num])
+            byte_count, line_count = byte_count + len(text.encode()), rows.line_num
+            is_padded = 0 < len(cells) - 1 <= lines[line_count - 1].count(f"{delimiter} ")
+            if options.unescape_formulas:
+                cells = [re.sub(f"^'(?={FORMULA_START})", "", cell) for cell in cells]
             names = [cell.strip() for cell in cells]
-            yield Header(delimiter, names, index + 1, byte_count, is_padded)
+            text = text.removeprefix("\ufeff")
+            yield Header(delimiter, names, index + 1, byte_count, is_padded, text)
     except csv.Error:  # With the wrong delimiter, a cell can exceed the csv module's limit.
         return

@@ -6,7 +6,6 @@ unless the file quotes every cell.
 
 import codecs
 import itertools
-import re
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,7 +21,9 @@ from nyala.files.csv_header import (
     find_header_by_key,
     find_header_by_width,
 )
+from nyala.files.csv_quotes import find_malformed_cell, mask_literal_quotes, normalize_cells
 from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
+from nyala.files.partitions import parse_partition_texts
 from nyala.files.source import (
     GENERATED_KEY,
     Chunk,
@@ -30,14 +31,15 @@ from nyala.files.source import (
     Rejection,
     Source,
     combine_batches,
+    find_matching_name,
     list_true_indexes,
     map_in_parallel,
 )
+from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import is_blank
 from nyala.files.total_rows import find_total_rows
 from nyala.files.type_inference import PossibleTypes, list_possible_types
 
-DELIMITERS = ",;\t|"
 HEADER_SEARCH_BYTES = 512 << 10
 MAX_QUOTED_CELL_BYTES = 32 << 20
 TEXT_TYPES = (pa.string(), pa.binary())
@@ -55,6 +57,7 @@ class CsvSource(Source):
         self._names = [name for name in self._header.names if name]
         self.may_group_with_point = self._header.delimiter == ";"
         self.check_unique_names(self._names)
+        self._prepare_block(self._header.text.encode())
 
     def list_stored_names(self) -> list[str]:
         return self._names
@@ -110,25 +113,54 @@ class CsvSource(Source):
             text = codecs.getincrementaldecoder("utf-8")().decode(data[:HEADER_SEARCH_BYTES])
         except UnicodeError:
             raise self.create_encoding_error() from None
-        delimiters = self.options.delimiter or DELIMITERS
-        has_key = tuple(primary_key) != GENERATED_KEY
-        header = (
-            find_header_by_key(text, delimiters, primary_key)
-            if has_key
-            else find_header_by_width(text, delimiters)
-        )
+        partition_names = parse_partition_texts(self.path)
+        key_names = [
+            name
+            for name in (primary_key if tuple(primary_key) != GENERATED_KEY else ())
+            if find_matching_name(name, partition_names) is None
+        ]
+        try:
+            header = (
+                find_header_by_key(text, self.options, key_names)
+                if key_names
+                else find_header_by_width(text, self.options)
+            )
+        except AmbiguousText as error:
+            raise AmbiguousText(f"{self.path}: {error}") from None
         if header is not None:
             return header
         if "\0" in text[:100]:
             raise self.create_encoding_error()
         columns = (
-            f"the primary key columns ({', '.join(primary_key)})" if has_key else "every column"
+            f"the primary key columns ({', '.join(key_names)})" if key_names else "every column"
+        )
+        problem = (
+            f"none of its first {HEADER_SEARCH_ROW_COUNT} rows names"
+            if self.options.header_row is None
+            else f"row {self.options.header_row} does not name"
         )
         raise InvalidArgument(
-            f"{self.path} has no header: none of its first {HEADER_SEARCH_ROW_COUNT} rows "
-            f"names {columns}; if its separator is not a comma, semicolon, tab or bar, "
-            "pass --delimiter"
+            f"{self.path} has no header: {problem} {columns}; "
+            "if its separator is not a comma, semicolon, tab or bar, pass --delimiter"
         )
+
+    def _read_data_blocks(self) -> Iterator[tuple[bytes, float]]:
+        return self.read_blocks(
+            lambda data: _find_end(mask_literal_quotes(data, self.options.quoting)),
+            self._header.byte_count,
+        )
+
+    def _prepare_block(self, data: bytes) -> bytes:
+        """Returns `data` as pyarrow parses it. Raises InvalidArgument for malformed quoting."""
+        header, quoting = self._header, self.options.quoting
+        data = normalize_cells(data, header.delimiter, quoting, header.is_padded)
+        if quoting != "none" and (cell := find_malformed_cell(data, header.delimiter)):
+            raise InvalidArgument(
+                f"{self.path} has a cell that starts with a quote and does not end with one, at "
+                f'{cell!r}; a quote inside a quoted cell is written as ""; pass --quoting '
+                'backslash if the file has \\" instead, or --quoting none if it quotes no cell'
+            )
+        return data
 
     def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
         """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
@@ -140,7 +172,7 @@ class CsvSource(Source):
                 self._remove_total_rows(chunk, ends_file=next_block is None)
             return function(chunk), row_count
 
-        blocks = itertools.chain(self.read_blocks(_find_end, self._header.byte_count), [None])
+        blocks = itertools.chain(self._read_data_blocks(), [None])
         return map_in_parallel(process_block, itertools.pairwise(blocks))
 
     def _remove_total_rows(self, chunk: Chunk, ends_file: bool) -> None:
@@ -166,17 +198,11 @@ class CsvSource(Source):
             malformed_rows[row.number] = row
             return "skip"
 
-        if header.is_padded:
-            quoted_cell_or_padding = rf'("[^"]*")|({re.escape(header.delimiter)}) +'
-            data = re.sub(quoted_cell_or_padding.encode(), rb"\1\2", data)
-        # The parser silently closes an open quote at the end. It would then swallow this last row,
-        # which has one cell too many.
-        last_row = header.delimiter * len(names)
-        data += (last_row if data.endswith((b"\n", b"\r")) else f"\n{last_row}").encode()
         try:
             data.decode()
         except UnicodeError:
             raise self.create_encoding_error() from None
+        data = self._prepare_block(data)
         table = pyarrow.csv.read_csv(
             pa.BufferReader(data),
             pyarrow.csv.ReadOptions(
@@ -184,6 +210,7 @@ class CsvSource(Source):
             ),
             pyarrow.csv.ParseOptions(
                 delimiter=header.delimiter,
+                quote_char=self.options.quoting != "none" and '"',
                 newlines_in_values=True,
                 ignore_empty_lines=False,
                 invalid_row_handler=skip_malformed_row,
@@ -196,12 +223,7 @@ class CsvSource(Source):
                 quoted_strings_can_be_null=False,
             ),
         )
-        row_count = table.num_rows + len(malformed_rows) - 1
-        if getattr(malformed_rows.pop(row_count + 1, None), "text", None) != last_row:
-            raise InvalidArgument(
-                f"{self.path} has a quote that is never closed; a cell that starts with a quote "
-                'must end with one, and a quote inside it is written as ""'
-            )
+        row_count = table.num_rows + len(malformed_rows)
         positions: Sequence[int] = range(1, row_count + 1)
         if malformed_rows:
             positions = [each for each in positions if each not in malformed_rows]
@@ -244,8 +266,10 @@ class CsvSource(Source):
         delimiter = rf"\x{ord(self._header.delimiter):02x} *"
         pattern = rf"^(?:(?:{cell}(?:{delimiter}{cell})*)?(?:[\r\n]|$))*$"
         return all(
-            pc.match_substring_regex(pa.scalar(data), pattern).as_py()
-            for data, _ in self.read_blocks(_find_end, self._header.byte_count)
+            pc.match_substring_regex(
+                pa.scalar(mask_literal_quotes(data, self.options.quoting)), pattern
+            ).as_py()
+            for data, _ in self._read_data_blocks()
         )
 
 
@@ -257,7 +281,7 @@ def _find_end(data: bytes) -> int:
     """Returns the offset after the last line break that follows an even number of quotes.
 
     A quote inside an unquoted cell (5" pipe) can leave the count odd for good, so a long search
-    ends at the last line break. `_parse_block` detects a block that ends inside a quoted cell.
+    ends at the last line break. `_prepare_block` detects a block that ends inside a quoted cell.
     """
     line_break = b"\n" if b"\n" in data else b"\r"
     last_end = end = data.rfind(line_break, 0, len(data) - (line_break == b"\r")) + 1

@@ -3,7 +3,10 @@
 import codecs
 import itertools
 import json
+import threading
+from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -14,6 +17,7 @@ from nyala.errors import InvalidArgument
 from nyala.files.formatting import format_as_text
 from nyala.files.source import (
     Chunk,
+    ReadOptions,
     Rejection,
     Source,
     combine_batches,
@@ -36,8 +40,21 @@ class NumberText(str):
     """A JSON number as it is written, so that no digit is lost."""
 
 
+class NestedText(str):
+    """The JSON text of an array or an object."""
+
+
+class Members(list[tuple[str, Any]]):
+    """The keys and values of a JSON object, including those of repeated keys."""
+
+
 class JsonSource(Source):
     position_name = "line"
+
+    def __init__(self, path: Path, options: ReadOptions) -> None:
+        super().__init__(path, options)
+        self._ignored_keys: dict[tuple[str, ...], set[str]] = {}
+        self._ignored_keys_lock = threading.Lock()
 
     def list_stored_names(self) -> list[str]:
         """Reads only the first block. A key that first occurs later counts as an unknown column."""
@@ -79,7 +96,8 @@ class JsonSource(Source):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         for lines in self._read_lines():
             rows = self._parse_lines(lines)[0].values()
-            keys = [key for key in set[str]().union(*rows) if find_matching_name(key, [name])]
+            all_keys = set[str]().union(*rows)
+            keys = {name} & all_keys or [key for key in all_keys if find_matching_name(key, [name])]
             yield pa.array(
                 [_format_value(row.get(key)) for row in rows for key in keys], pa.string()
             )
@@ -103,21 +121,30 @@ class JsonSource(Source):
         except UnicodeError:
             raise self.create_encoding_error() from None
         decoder = json.JSONDecoder(
-            parse_float=NumberText, parse_int=NumberText, parse_constant=NumberText
+            parse_float=NumberText,
+            parse_int=NumberText,
+            parse_constant=NumberText,
+            object_pairs_hook=Members,
         )
         rows, rejections = {}, []
         for position, text in zip(lines.positions, texts, strict=False):
             if not text.strip():
                 continue
             try:
-                row = decoder.decode(text)
-                if not isinstance(row, dict):
+                members = decoder.decode(text)
+                if not isinstance(members, Members):
                     raise ValueError("each line must hold one object")
+                row = {
+                    key: NestedText(_format_json(value)) if isinstance(value, list) else value
+                    for key, value in members
+                }
                 if "\\u" in text:
                     json.dumps(row, ensure_ascii=False).encode()  # Refuses a lone surrogate.
-                if any(isinstance(value, list | dict) for value in row.values()):
-                    row |= {k: v for k, v in json.loads(text).items() if isinstance(v, list | dict)}
-                rows[position] = row
+                if len(row) == len(members):
+                    rows[position] = row
+                else:
+                    key = Counter(key for key, _ in members).most_common(1)[0][0]
+                    rejections.append(Rejection(position, f"it has the key {key!r} twice"))
             except (ValueError, RecursionError) as error:
                 reason = getattr(error, "msg", error)
                 rejections.append(Rejection(position, f"it is not a JSON object: {reason}"))
@@ -127,14 +154,13 @@ class JsonSource(Source):
         self, lines: Lines, schema: pa.Schema, default_texts: dict[str, str]
     ) -> Chunk:
         rows, rejections = self._parse_lines(lines)
-        # Each spelling of a key is matched by itself, because the lines need not agree.
-        column_names = {
-            key: field.name
-            for key in set[str]().union(*rows.values())
-            for field in self.match_columns([key], schema).values()
+        # Each line is matched by itself, because the lines need not agree.
+        fields_by_keys = {
+            keys: self._match_keys(keys, schema)
+            for keys in dict.fromkeys(map(tuple, rows.values()))
         }
         full_rows = [
-            default_texts | {column_names.get(key, ""): value for key, value in row.items()}
+            default_texts | {name: row[key] for key, name in fields_by_keys[tuple(row)].items()}
             for row in rows.values()
         ]
         fields = {field.name: field for field in schema}
@@ -144,6 +170,28 @@ class JsonSource(Source):
         }
         chunk = Chunk(pa.record_batch(columns), list(rows), lines.progress, rejections)
         return self.convert_chunk(chunk, fields)
+
+    def _match_keys(self, keys: tuple[str, ...], schema: pa.Schema) -> dict[str, str]:
+        """Maps the keys of one line to column names."""
+        names = {key: field.name for key, field in self.match_columns(keys, schema).items()}
+        if not self.options.ignore_unknown_columns or list(names) == list(names.values()):
+            return names
+        ignored_keys = self._list_ignored_keys(schema)
+        return {key: name for key, name in names.items() if key not in ignored_keys}
+
+    def _list_ignored_keys(self, schema: pa.Schema) -> set[str]:
+        """If any line has both `id` and `_id`, then `_id` is not the column `id` in any line."""
+        names = tuple(schema.names)
+        with self._ignored_keys_lock:
+            if names not in self._ignored_keys:
+                self._ignored_keys[names] = {
+                    key
+                    for lines in self._read_lines()
+                    for keys in set(map(tuple, self._parse_lines(lines)[0].values()))
+                    for key in keys
+                    if key not in names and find_matching_name(key, names) in keys
+                }
+            return self._ignored_keys[names]
 
 
 def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, Any]) -> Chunk | None:
@@ -214,11 +262,18 @@ def _is_json_string(data_type: pa.DataType) -> bool:
     return bool(pa.types.is_temporal(data_type) or data_type == pa.binary())
 
 
-def _format_value(value: Any) -> str | None:
-    """A nested value becomes its JSON text."""
-    if value is None or isinstance(value, str):
-        return value
-    return json.dumps(value, ensure_ascii=False)
+def _format_value(value: str | bool | None) -> str | None:
+    return json.dumps(value) if isinstance(value, bool) else value
+
+
+def _format_json(value: Any) -> str:
+    """Like `json.dumps`, but keeps the text of each number, and repeated keys."""
+    if isinstance(value, Members):
+        members = [f"{_format_json(key)}: {_format_json(item)}" for key, item in value]
+        return f"{{{', '.join(members)}}}"
+    if isinstance(value, list):
+        return f"[{', '.join(map(_format_json, value))}]"
+    return value if isinstance(value, NumberText) else json.dumps(value, ensure_ascii=False)
 
 
 def _list_json_types(values: list[Any]) -> PossibleTypes | None:

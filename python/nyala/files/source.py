@@ -38,6 +38,8 @@ class ReadOptions:
     format: str | None = None
     encoding: str = "utf-8"
     delimiter: str | None = None
+    header_row: int | None = None
+    quoting: str = "double"  # How a CSV cell holds a quote; or "backslash" or "none".
     decimal_separator: str | None = None
     date_format: str | None = None
     quoted_empty: str | None = None  # What the CSV cell "" means: "null" or "text".
@@ -149,9 +151,12 @@ class Source(ABC):
             try:
                 stream.read(start_offset)
                 data = b""
-                while block := stream.read(max(CHUNK_BYTES, len(data))):
+                block = stream.read(CHUNK_BYTES)
+                while block:
                     data += block
-                    if end := find_end(data):
+                    block = stream.read(max(CHUNK_BYTES, len(data) - len(block)))
+                    # The last block includes an unterminated last row.
+                    if block and (end := find_end(data)):
                         yield data[:end], file.tell() / file_size
                         data = data[end:]
                     elif len(data) > MAX_ROW_BYTES:
@@ -177,14 +182,22 @@ class Source(ABC):
     def match_columns(self, names: Sequence[str], schema: pa.Schema) -> dict[str, pa.Field]:
         """Maps the file's column names to the fields of `schema`."""
         fields: dict[str, pa.Field] = {}
-        used_names = set()
+        names_by_column: dict[str, str] = {}
         for name in names:
             column_name = find_matching_name(name, schema.names)
-            if column_name in used_names:
-                raise InvalidArgument(f"{self.path} has the column {column_name!r} twice")
+            has_exact_match = column_name != name and column_name in names
+            if has_exact_match and self.options.ignore_unknown_columns:
+                continue
+            if column_name in names_by_column:
+                advice = "; --ignore-unknown-columns reads only the exact name"
+                raise InvalidArgument(
+                    f"{self.path} has the column {column_name!r} twice, as "
+                    f"{names_by_column[column_name]!r} and {name!r}"
+                    f"{advice if column_name in names else ''}"
+                )
             if column_name is not None:
                 fields[name] = schema.field(column_name)
-                used_names.add(column_name)
+                names_by_column[column_name] = name
             elif not self.options.ignore_unknown_columns:
                 raise InvalidArgument(
                     f"{self.path} has the column {name!r}, but the table has only "

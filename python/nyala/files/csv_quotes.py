@@ -1,0 +1,59 @@
+"""Converts the quoting of CSV text to that of RFC 4180, and finds cells that violate it."""
+
+import re
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+QUOTING_STYLES = ["double", "backslash", "none"]
+QUOTED_CELL = rb'"[^"]*(?:""[^"]*)*"'
+BACKSLASH_QUOTED_CELL = rb'"[^"\\]*(?:(?:\\[\s\S]|"")[^"\\]*)*"'
+BACKSLASH_ESCAPE = re.compile(rb'\\(["\\])')
+MAX_EXCERPT_BYTES = 60
+
+
+def normalize_cells(data: bytes, delimiter: str, quoting: str, is_padded: bool) -> bytes:
+    """Removes the padding after each delimiter, and replaces backslash escapes in quoted cells."""
+    separator = _escape_delimiter(delimiter)
+    if quoting == "none":
+        return re.sub(rb"(%b) +" % separator, rb"\1", data) if is_padded else data
+    cell_start = rb"(?:(%b)%b|(?<![^\r\n]))" % (separator, b" *" if is_padded else b"")
+    if quoting == "double":
+        return (
+            re.sub(rb"%b(%b)?" % (cell_start, QUOTED_CELL), rb"\1\2", data) if is_padded else data
+        )
+
+    def unescape_cell(match: re.Match[bytes]) -> bytes:
+        prefix, cell = match.groups(b"")
+        return prefix + BACKSLASH_ESCAPE.sub(lambda each: each[1].replace(b'"', b'""'), cell)
+
+    return re.sub(rb"%b(%b)?" % (cell_start, BACKSLASH_QUOTED_CELL), unescape_cell, data)
+
+
+def mask_literal_quotes(data: bytes, quoting: str) -> bytes:
+    """Replaces the quotes that `quoting` makes plain text with spaces, and keeps all offsets."""
+    if quoting == "none":
+        return data.replace(b'"', b" ")
+    return BACKSLASH_ESCAPE.sub(b"  ", data) if quoting == "backslash" else data
+
+
+def find_malformed_cell(data: bytes, delimiter: str) -> str | None:
+    """Returns the start of the first cell that opens with a quote and does not end with one.
+
+    pyarrow's parser accepts such a cell, drops its quotes, and may join many rows in it.
+    """
+    if b'"' not in data:
+        return None
+    ends = rb"%b\r\n" % _escape_delimiter(delimiter)
+    cell = rb'(?:%b *|[^"%b][^%b]*|)' % (QUOTED_CELL, ends, ends)
+    pattern = rb"^(?:%b[%b])*%b$" % (cell, ends, cell)
+    if pc.match_substring_regex(pa.scalar(data, pa.binary()), pattern.decode()).as_py():
+        return None
+    valid_cells = re.match(rb"(?:%b[%b])*+" % (cell, ends), data)
+    assert valid_cells is not None
+    start = valid_cells.end()
+    return data[start : start + MAX_EXCERPT_BYTES].splitlines()[0].decode(errors="ignore")
+
+
+def _escape_delimiter(delimiter: str) -> bytes:
+    return rb"\x%02x" % ord(delimiter)
