@@ -17,6 +17,9 @@ Closing the connection alone would not do: an honest client would send the same 
 unsent rows for all callers would let a stopped client block the others' large gets, so it applies only to callers
 that hold a part of it.
 
+The first version missed the rows that wait for a confirmation round or for a lookup: 500 pipelined gets of one 4 MiB
+row still took 2 GiB on real servers. Those rows have a budget too.
+
 Reading the scan path showed a twin. The cache of large scan specifications was keyed by an ID that the caller
 chooses, so a reader could plant another filter for someone else's scan. The key now includes the connection.
 A projection could name one large column a thousand times; more than four are now refused.
@@ -28,3 +31,4 @@ about 65,536 keys. Two connections no longer share a compiled specification. A c
 a quarter of the divisible memory from one tablet at a time.
 
 **What remains.** By the code, a query with hundreds of aggregates of one large column holds a copy for each.
+A get of a million keys takes about 60 MiB while it is parsed, since stock clients may send that many.

@@ -27,22 +27,29 @@ constexpr uint64_t kBytesPerKey = 160;
 constexpr uint64_t kMaxAnsweredKeyCount = 65'536;
 // So many bytes of a call's rows need no budget, so that small gets do not wait for large ones.
 constexpr uint64_t kUnbudgetedResultBytes = 64 * kKiB;
+constexpr uint64_t kUnbudgetedWaitingBytes = 4 * kKiB;
 
 // A request of a few bytes can name many tablets or large rows, so its size bounds nothing.
 struct ReadBudgets {
   explicit ReadBudgets(uint64_t memory_bytes)
-      : calls(memory_bytes / 8), lookups(memory_bytes / 16), responses(memory_bytes / 8) {
-    while (callers.size() < kCallerSlotCount) callers.emplace_back(1);
-  }
+      : calls(memory_bytes / 8),
+        lookups(memory_bytes / 16),
+        waiting_rows(memory_bytes / 16),
+        responses(memory_bytes / 8) {}
 
-  static constexpr size_t kCallerSlotCount = 64;
+  // Exhausted while a caller of this slot holds any of `responses`.
+  struct CallerSlot {
+    MergeBudget budget{1};
+    uint32_t last_holder_id = 0;
+  };
 
   MergeBudget calls;
-  MergeBudget lookups;    // Rows that workers have read from segments.
-  MergeBudget responses;  // Rows that have not been sent.
-  // By caller ID, exhausted while that caller holds any of `responses`. Only such callers wait for
-  // that budget, so one that stops reading delays no other.
-  std::vector<MergeBudget> callers;
+  MergeBudget lookups;       // Rows that workers have read from segments.
+  MergeBudget waiting_rows;  // Rows that wait for a lookup of other keys, or for a confirmation.
+  MergeBudget responses;     // Rows that have not been sent.
+  // By caller ID. Only the holders of `responses` wait for it, so one that stops reading delays no
+  // other.
+  std::array<CallerSlot, 64> callers;
 };
 
 // Returns false, and answers `call` with an error after which clients retry, if `budget` is
@@ -90,12 +97,13 @@ proto::TabletError MakeRowsOverloadedError() {
 
 class GetCall : public TabletCall<proto::GetResponse> {
  public:
-  GetCall(ServerContext& context, const ReadBudgets& budgets, uint32_t caller_id,
+  GetCall(ServerContext& context, ReadBudgets& budgets, uint32_t caller_id,
           proto::GetRequest request, rpc::ServerCallPtr call)
       : TabletCall(context, std::move(call), request.reads_size()),
         context_(context),
         budgets_(budgets),
-        caller_budget_(budgets.callers[caller_id % budgets.callers.size()]),
+        caller_id_(caller_id),
+        caller_slot_(budgets.callers[caller_id % budgets.callers.size()]),
         request_(std::move(request)) {}
 
   void Start() {
@@ -124,6 +132,7 @@ class GetCall : public TabletCall<proto::GetResponse> {
     LogIndex applied_index = 0;
     std::optional<Outcome> outcome;
     bool is_confirmed = false;
+    MergeBudget::Reservation reservation;
   };
 
   std::shared_ptr<GetCall> GetSelf() {
@@ -176,11 +185,30 @@ class GetCall : public TabletCall<proto::GetResponse> {
   void ReadEarly() {
     Tablet* tablet = context_.tablets.FindReadyLeader(TabletId(request_.reads(0).tablet_id()));
     if (has_round_ended_ || tablet == nullptr) return;
+    if (budgets_.waiting_rows.IsExhausted())
+      return context_.runtime.metrics.CountEvent("early_reads_skipped_total");
     early_read_ = EarlyRead{.applied_index = tablet->replica().GetAppliedEntry().index};
     ReadRows(0, tablet, [self = GetSelf()](Outcome outcome) {
-      self->early_read_->outcome = std::move(outcome);
+      EarlyRead& read = *self->early_read_;
+      if (const auto* values = std::get_if<RowReader::Values>(&outcome);
+          values != nullptr && !read.is_confirmed &&
+          !self->ReserveWaitingRows(*values, read.reservation)) {
+        return self->early_read_.reset();
+      }
+      read.outcome = std::move(outcome);
       self->FinishEarlyRead();
     });
+  }
+
+  // Returns false if the budget is exhausted.
+  bool ReserveWaitingRows(const RowReader::Values& values,
+                          MergeBudget::Reservation& reservation) const {
+    uint64_t byte_count = 0;
+    for (const std::optional<std::string>& value : values) byte_count += value ? value->size() : 0;
+    if (byte_count <= kUnbudgetedWaitingBytes) return true;
+    if (budgets_.waiting_rows.IsExhausted()) return false;
+    reservation = budgets_.waiting_rows.ReserveBytes(byte_count);
+    return true;
   }
 
   void FinishEarlyRead() {
@@ -229,11 +257,15 @@ class GetCall : public TabletCall<proto::GetResponse> {
       }
     }
     if (unknown_keys.empty()) return on_done(std::move(values));
+    MergeBudget::Reservation reservation;
+    if (!ReserveWaitingRows(values, reservation)) return on_done(MakeRowsOverloadedError());
     context_.row_reader.LookUpRows(
         tablet->store().CreateLookupView(), std::move(unknown_keys), {.byte_count = max_bytes},
         [on_done = std::move(on_done), values = std::move(values),
-         schema = tablet->table().schema(), indexes = std::move(unknown_indexes)](
-            const std::vector<std::string>&, absl::StatusOr<RowReader::Values> stored) mutable {
+         reservation = std::move(reservation), schema = tablet->table().schema(),
+         indexes = std::move(unknown_indexes)](const std::vector<std::string>&,
+                                               absl::StatusOr<RowReader::Values> stored) mutable {
+          reservation.reset();
           if (absl::IsResourceExhausted(stored.status())) return on_done(MakeRowsOverloadedError());
           if (!stored.ok()) return on_done(MakeStorageError(stored.status()));
           for (size_t index = 0; index < indexes.size(); ++index) {
@@ -248,8 +280,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
   }
 
   std::optional<proto::TabletError> CheckResponseBudget() const {
-    if (result_bytes_ <= kUnbudgetedResultBytes || !budgets_.responses.IsExhausted() ||
-        !caller_budget_.IsExhausted()) {
+    if (!budgets_.responses.IsExhausted() || !caller_slot_.budget.IsExhausted() ||
+        (result_bytes_ <= kUnbudgetedResultBytes && caller_slot_.last_holder_id != caller_id_)) {
       return std::nullopt;
     }
     context_.runtime.metrics.CountEvent("read_requests_overloaded_total");
@@ -292,13 +324,14 @@ class GetCall : public TabletCall<proto::GetResponse> {
 
   SharedBuffer ReserveRows(std::string rows) const {
     if (result_bytes_ <= kUnbudgetedResultBytes) return SharedBuffer(std::move(rows));
+    caller_slot_.last_holder_id = caller_id_;
     struct ReservedRows {
       std::array<MergeBudget::Reservation, 2> reservations;
       std::string rows;
     };
-    const auto owner = std::make_shared<ReservedRows>(
-        ReservedRows{{budgets_.responses.ReserveBytes(rows.size()), caller_budget_.ReserveBytes(1)},
-                     std::move(rows)});
+    const auto owner = std::make_shared<ReservedRows>(ReservedRows{
+        {budgets_.responses.ReserveBytes(rows.size()), caller_slot_.budget.ReserveBytes(1)},
+        std::move(rows)});
     return {owner, owner->rows};
   }
 
@@ -311,7 +344,8 @@ class GetCall : public TabletCall<proto::GetResponse> {
 
   ServerContext& context_;
   const ReadBudgets& budgets_;
-  const MergeBudget& caller_budget_;
+  const uint32_t caller_id_;
+  ReadBudgets::CallerSlot& caller_slot_;
   proto::GetRequest request_;
   const uint64_t key_count_ = CountKeys(request_);
   uint64_t result_bytes_ = 0;  // Of the rows that were read so far.

@@ -76,6 +76,17 @@ TEST_F(ReaderLimitsTest, ManyReadsOfOneLargeRowStayWithinTheMemoryLimit) {
   }
 }
 
+// Each would hold its row until the leader's confirmation round ends.
+TEST_F(ReaderLimitsTest, UnconfirmedGetsReadFewLargeRows) {
+  StartCluster();
+  WriteRows(EncodeRow(Operation::kInsert, 1, 1, std::string(100 * kKiB, 'x')));
+  const int leader = WaitForLeader();
+  IsolateServer(leader);
+  for (int count = 0; count < 100; ++count) StartGet(leader, 1);
+  world_.RunFor(5ms);
+  EXPECT_GT(GetMetric(leader, "early_reads_skipped_total"), 90);
+}
+
 TEST_F(ReaderLimitsTest, CachedSpecificationIsNotSharedBetweenCallers) {
   StartCluster();
   proto::ScanRequest request;
