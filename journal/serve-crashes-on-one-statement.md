@@ -16,3 +16,5 @@ is dropped, and exits with the server.
 
 **Cost.** One Python process for each statement in progress, of which up to 16 stay when idle. A statement that finds no
 idle one waits for its start. Results are copied through a socket. `client.sql()` still runs DuckDB in its caller's process.
+The same statement therefore ends that process, or `nyala sql`: casts of the value to `VARCHAR` and to `JSON` both crash in
+plain DuckDB 2.0.1, as its Arrow export does.

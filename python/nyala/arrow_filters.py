@@ -9,6 +9,8 @@ import contextlib
 import dataclasses
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from decimal import Decimal
+from fractions import Fraction
 from typing import Any
 
 import pyarrow as pa
@@ -31,6 +33,8 @@ SUBSTRING_TEMPLATES = {"starts_with": "{}%", "ends_with": "%{}", "match_substrin
 # arrow::compute::SetLookupOptions::NullMatchingBehavior
 NULL_MATCHES_NULL = 0
 NULL_MATCHES_NOTHING = 1
+# Below this unscaled value, adjacent decimals convert to different doubles, in the same order.
+MAX_DISTINCT_UNSCALED_VALUE = 2**48
 
 
 @dataclass
@@ -174,6 +178,8 @@ def _translate_comparison(
         case Field(name), Literal(array):
             column = conditions.find_column(schema, name)
             conditions.check_time_zones(column.type, array.type)
+            if pa.types.is_decimal(column.type) and array.type == pa.float64():
+                array = _convert_to_decimal(column.type, array)
             return conditions.compare_with_constant(column, kind, array)
         case Literal(), Field():
             return _translate_comparison(right, MIRRORED_KINDS.get(kind, kind), left, schema)
@@ -184,6 +190,24 @@ def _translate_comparison(
             conditions.check_time_zones(left_column.type, right_column.type)
             return conditions.compare_operands(left_column, kind, right_column, orders_nan=False)
     raise Untranslatable
+
+
+def _convert_to_decimal(column_type: pa.DataType, constant: pa.Array) -> pa.Array:
+    """Returns a decimal that compares with a decimal column as the float `constant` does.
+
+    pyarrow rounds the column to doubles. Only the column's nearest value can then tie with
+    `constant`, or change sides.
+    """
+    number, scale = constant[0].as_py(), column_type.scale
+    if number is None:
+        return constant
+    if not abs(number) * 10**scale < MAX_DISTINCT_UNSCALED_VALUE or scale > 30:
+        raise Untranslatable
+    nearest = round(Fraction(number) * 10**scale)
+    nearest_array = pa.array([Decimal(f"{nearest}e-{scale}")], pa.decimal128(38, scale))
+    converted = nearest_array.cast(pa.float64())[0].as_py()
+    tenths = 10 * nearest + (number > converted) - (number < converted)
+    return pa.array([Decimal(f"{tenths}e-{scale + 1}")], pa.decimal128(38, scale + 1))
 
 
 def _translate_membership(column: Expression, options: Any, is_negated: bool) -> Expression:

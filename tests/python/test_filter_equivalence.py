@@ -1,7 +1,10 @@
 """Constants of other types, and empty projections, give the results of pyarrow and Polars."""
 
+import math
+import operator
 import uuid
 from datetime import date, datetime
+from decimal import Decimal
 from zoneinfo import ZoneInfo
 
 import polars as pl
@@ -65,6 +68,20 @@ def test_servers_evaluate_isin_as_pyarrow_does(table, column, values, is_negated
 def test_comparison_of_local_time_and_instant_is_refused(table, condition):
     with pytest.raises(nyala.InvalidArgument, match="timezone"):
         table.scan(filter=condition).to_arrow()
+
+
+@pytest.mark.parametrize("data_type", [pa.decimal128(6, 2), pa.decimal128(38, 2)])
+def test_servers_compare_decimal_with_float_as_pyarrow_does(client, table_name, data_type):
+    prices = pa.array([Decimal(each) / 100 for each in range(-200, 200)] + [None], data_type)
+    rows = pa.table({"id": range(len(prices)), "price": prices})
+    table = client.create_table(table_name, rows.schema, ["id"])
+    table.insert(rows)
+    numbers = [0.0, 0.35, 0.57, -1.15, 1.5, 0.005, 1e9]
+    for number in [*numbers, *(math.nextafter(each, math.inf) for each in numbers)]:
+        for compare in (operator.eq, operator.ne, operator.lt, operator.le, operator.gt):
+            condition = compare(pc.field("price"), number)
+            result = table.scan(filter=condition, aggregates={"rows": "count"}).to_arrow()
+            assert result["rows"].to_pylist() == [rows.filter(condition).num_rows], condition
 
 
 def test_list_above_limit_of_servers_is_evaluated_by_client(table):

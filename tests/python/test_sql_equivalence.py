@@ -66,7 +66,7 @@ def test_random_nested_statements(engines, seed):
     [
         # The right side of an ANTI or SEMI join is hidden.
         "SELECT buyer, (SELECT count(*) FROM orders ANTI JOIN "
-        "(FROM claims WHERE id = 3) USING (id) WHERE region = buyer) FROM buyers",
+        "(FROM claims WHERE id = 3) USING (id) WHERE amount = buyer) FROM buyers",
         "SELECT buyer, (SELECT count(*) FROM orders o ANTI JOIN (FROM claims WHERE id = 3) b "
         "USING (id) WHERE o.region = b.buyer) FROM buyers b",
         # USING columns, and names in a join of other tables.

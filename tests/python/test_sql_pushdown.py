@@ -121,6 +121,18 @@ def test_random_statements(engines, kind, clauses, seed):
             "sum(single)",
         ),
         ("SELECT sum(exact), avg(exact) FROM facts WHERE exact BETWEEN 0 AND 1", "sum(exact)"),
+        (
+            "SELECT price::DOUBLE, count(*) FROM facts GROUP BY ALL",
+            "group by: to_float(price)",
+        ),
+        ("SELECT max(price * wide), min(price / 7) FROM facts", "aggregates: max((to_float"),
+        ("SELECT coalesce(flag, false), count(*) FROM facts GROUP BY 1", "group by: if("),
+        ("SELECT max(coalesce(day, DATE '9999-01-01')) FROM facts", "aggregates: max(if("),
+        (
+            "SELECT min(coalesce(local_time, TIMESTAMP '0001-01-01')) FROM facts",
+            "aggregates: min(if(",
+        ),
+        ("SELECT id FROM facts WHERE coalesce(instant, now()) < now()", "filter: if("),
         ("SELECT id FROM facts WHERE wide > 30", "filter: wide > 30.0"),
         ("SELECT id FROM facts WHERE price > 19.985", "filter: price >= 19.99"),
         ("SELECT id FROM facts WHERE id = 1 OR id = 7", "filter: id IN (1, 7)"),

@@ -45,6 +45,15 @@ SUBSTRING_TEMPLATES = {
     "contains": "%{}%",
 }
 INTEGER_TYPES = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT")  # Each twice as wide.
+# Up to this precision, DuckDB and the servers convert a decimal by one division of exact doubles.
+MAX_CONVERTIBLE_PRECISION = 15
+# Those of CASE and coalesce, other than numbers, by the names that DuckDB prints.
+BRANCH_TYPES = {
+    "VARCHAR": pa.string(),
+    "BOOLEAN": pa.bool_(),
+    "DATE": pa.date32(),
+    "TIMESTAMP": pa.timestamp("us"),
+}
 
 
 class Translator:
@@ -197,11 +206,11 @@ class Translator:
             else:
                 operand = self.translate_value(node)
             if is_double:
-                operand = conditions.convert_to_float(operand)
+                operand = _convert_to_double(operand)
             elif not (
                 conditions.is_exact_number(operand.type)
                 if is_exact_number
-                else (sql_type, operand.type) == ("VARCHAR", pa.string())
+                else _has_branch_type(operand, sql_type)
             ):
                 raise Untranslatable
             operands[index] = operand
@@ -235,9 +244,21 @@ def select_by_truth(condition: Expression, values: pa.Array) -> Expression:
     return Expression(Kind.IF, (condition, if_true, otherwise), type=values.type)
 
 
+def _has_branch_type(operand: Expression, sql_type: str) -> bool:
+    if getattr(operand.type, "tz", None):
+        return sql_type == "TIMESTAMP WITH TIME ZONE"
+    return sql_type in BRANCH_TYPES and operand.type == BRANCH_TYPES[sql_type]
+
+
+def _convert_to_double(operand: Expression) -> Expression:
+    if pa.types.is_decimal(operand.type) and operand.type.precision <= MAX_CONVERTIBLE_PRECISION:
+        return Expression(Kind.TO_FLOAT, (operand,), type=pa.float64())
+    return conditions.convert_to_float(operand)
+
+
 def _translate_cast(operand: Expression, sql_type: str) -> Expression:
     if sql_type == "DOUBLE":
-        return conditions.convert_to_float(operand)
+        return _convert_to_double(operand)
     if sql_type in INTEGER_TYPES and operand.type == pa.bool_():
         return select_by_truth(
             conditions.create_truth_test(operand), pa.array([1, 0, None], pa.int8())
