@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <sstream>
 #include <utility>
@@ -115,6 +116,8 @@ void AddCommonFlags(CLI::App& command, Flags& flags) {
           "lose acknowledged writes")
       ->delimiter(',')
       ->type_name("ID,...");
+  command.add_option("--location", flags.location, "Failure domain, such as a rack")
+      ->type_name("NAME");
   command.add_option("--threads", flags.core_count, "Number of cores that this server may use")
       ->check(CLI::Range(1, 1024));
   command
@@ -227,6 +230,9 @@ absl::StatusOr<RoleOptions> BuildRoleOptions(const Flags& flags) {
   host.http_address = GetAdvertisedHttpAddress(flags);
   host.data_directory = flags.data_directory;
   host.advertised_address = flags.advertised_address;
+  host.location = flags.location;
+  // Unlike /etc/machine-id, it is equal in containers and differs between cloned disks.
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> host.machine_id;
   if (flags.copy_rate) {
     NYALA_ASSIGN_OR_RETURN(host.copy_bytes_per_second,
                            AnnotateWithFlag("--copy-rate", ParseByteSize(*flags.copy_rate)));
@@ -341,9 +347,6 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argum
                       .memory_limit = GetDefaultMemoryLimit(limits)};
   CLI::App& tserver_command = *program.add_subcommand("tserver", "Run a tablet server");
   AddCommonFlags(tserver_command, tserver_flags);
-  tserver_command
-      .add_option("--location", tserver_flags.location, "Failure domain, such as a rack")
-      ->type_name("NAME");
   tserver_command
       .add_option("--memory-limit", tserver_flags.memory_limit, "Limit of the resident memory")
       ->type_name("SIZE");

@@ -20,7 +20,7 @@ replication::Replica::IndexCallback AdminService::AnswerOnSuccess(rpc::ServerCal
 }
 
 void AdminService::HandleGetClusterStatus(rpc::ServerCallPtr call) {
-  context_.FindCatalogReplica()->ConfirmRead(AnswerOnSuccess<proto::GetClusterStatusResponse>(
+  context_.FindCatalogReplica()->ConfirmMajority(AnswerOnSuccess<proto::GetClusterStatusResponse>(
       std::move(call),
       [this](const rpc::ServerCallPtr& confirmed) { confirmed->Respond(DescribeCluster()); }));
 }

@@ -80,7 +80,7 @@ struct Configuration {
 
   // The highest value that survives the rollback of one machine's disks: in each half, a large
   // quorum has synced it, or a majority has had it witnessed. Entries, votes and fences need this.
-  // A round that only reads the voters' terms needs a majority, which intersects what survives.
+  // So do reads, because two boots of one disk could otherwise count in disjoint majorities.
   template <typename GetSynced, typename GetWitnessed>
   uint64_t GetDurableQuorumValue(GetSynced get_synced, GetWitnessed get_witnessed) const {
     return GetLowestOfHalves([&](Role half) {

@@ -74,7 +74,8 @@ class Environment {
   // may be the group's own replica.
   virtual void SendAfterSync(const ReplicaId& recipient, const Message& message) = 0;
 
-  // The same, once this server's witnesses have also synced its log position.
+  // The same, once this server's witnesses have also synced its log position, and have accepted
+  // its boot after this call.
   virtual void SendAfterWitnessing(const ReplicaId& recipient, const Message& message) = 0;
 
   virtual StragglerTracker& GetStragglerTracker() = 0;

@@ -145,8 +145,9 @@ class Group {
   const Entry& Propose(SharedBuffer payload, bool is_compressed = false);
 
   // Returns the number of a round that starts after this call. Leadership at the time of this call
-  // is proven once GetConfirmedRound() reaches it (6.4). Once GetFencedRound() does, every later
-  // leader's timestamps are above `fence`, unless that is zero.
+  // is proven once GetFencedRound() reaches it (6.4), and every later leader's timestamps are then
+  // above `fence`. GetConfirmedRound() counts a plain majority, which may include a superseded boot
+  // of a server.
   uint64_t RequestConfirmation(Timestamp fence);
   uint64_t GetConfirmedRound() const { return leader_->confirmed_round; }
   uint64_t GetFencedRound() const { return leader_->fenced_round; }
@@ -224,7 +225,7 @@ class Group {
     uint64_t started_round = 0;
     uint64_t confirmed_round = 0;
     Timestamp fence = 0;  // The highest of this term, since a round confirms all earlier ones.
-    uint64_t last_fence_round = 0;  // The last round that was requested with a fence.
+    uint64_t last_fence_round = 0;  // The last round that was requested.
     uint64_t fenced_round = 0;
     // Non-zero while a majority has `awaited_milestone`, and no large quorum.
     uint64_t wait_id = 0;

@@ -277,14 +277,11 @@ void Group::Handle(const ReplicaId& sender, const AppendRejection& rejection) {
 uint64_t Group::RequestConfirmation(Timestamp fence) {
   leader_->fence = std::max(leader_->fence, fence);
   leader_->is_round_requested = true;
-  if (fence != 0) leader_->last_fence_round = leader_->started_round + 1;
-  return leader_->started_round + 1;
+  leader_->last_fence_round = leader_->started_round + 1;
+  return leader_->last_fence_round;
 }
 
-bool Group::HasUnfinishedRound() const {
-  return leader_->confirmed_round < leader_->started_round ||
-         leader_->fenced_round < leader_->last_fence_round;
-}
+bool Group::HasUnfinishedRound() const { return leader_->fenced_round < leader_->last_fence_round; }
 
 void Group::StartConfirmationRound() {
   leader_->is_round_requested = false;
@@ -317,7 +314,7 @@ void Group::Handle(const ReplicaId& sender, const ConfirmAck& ack) {
   }
 
   for (Progress& progress : leader_->progress) {
-    if (progress.copy_round != 0 && progress.copy_round <= leader_->confirmed_round &&
+    if (progress.copy_round != 0 && progress.copy_round <= leader_->fenced_round &&
         progress.id.added_index <= applied_index_) {
       progress.copy_round = 0;
       OrderCopy(progress, progress.copy_boot_id);

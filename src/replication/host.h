@@ -118,7 +118,7 @@ class Host {
                                                  const proto::BootHistory& history) = 0;
 
   // An operator has declared the server lost for good, so this boot does not wait for it as a
-  // witness. A rollback that only such witnesses could expose then goes unnoticed.
+  // witness, and bans it. A rollback that only such witnesses could expose then goes unnoticed.
   virtual void DeclareServerLost(ServerId server_id) = 0;
 
   // These servers may all be stopped for good at once. They are replaced as witnesses, and those

@@ -42,6 +42,7 @@ struct HostOptions {
   std::string http_address;  // Only reported to the masters.
   bool is_master = false;    // A data directory opens only in the role that created it.
   std::string location;      // The failure domain, if it is known.
+  std::string machine_id;    // Equal for all processes under one kernel. Empty if unknown.
   // Witnesses that an operator has declared lost for good. See Host::DeclareServerLost().
   std::vector<ServerId> lost_witness_ids;
 

@@ -63,6 +63,10 @@ class Replica {
   // the state machine reflects every command that was committed before this call.
   virtual void ConfirmRead(IndexCallback on_done) = 0;
 
+  // Like ConfirmRead(), but needs no witnesses. A replaced leader passes it if its majority
+  // includes a superseded boot of a server, so it is for diagnostics only.
+  virtual void ConfirmMajority(IndexCallback on_done) = 0;
+
   // Like ConfirmRead(). On success, also every command that will ever commit with a timestamp of at
   // most `timestamp` is at or below the reported index. The caller has checked `timestamp` with
   // HybridClock::ObserveClientTimestamp().

@@ -17,6 +17,9 @@ DEFAULT_PARAMETERS = {
     "WITNESS_FAULTS": 0,
     "LOSABLE": 0,
     "SEPARATES_FAULTS": 0,  # The victim reaches the remaining witnesses before its rollback.
+    "READS": 0,
+    "HAS_SILENT_VOTER": 0,
+    "WITNESS_SHARES_ROLLBACK": 0,
 }
 
 
@@ -43,8 +46,24 @@ CLUSTERS = {
     "two_of_three_lost": make_cluster_with_losses(3, 0b11, separates_faults=True),
     "two_of_four_lost": make_cluster_with_losses(4, 0b11, separates_faults=True),
     "one_of_a_pair_lost": make_cluster_with_losses(5, 0b1, separates_faults=False, pair_mask=0b11),
+    "one_of_four_lost": make_cluster_with_losses(4, 0b1, separates_faults=False),
+    "reads_on_three_machines": {"WITNESS_COUNT": 2, "OLD_SET": 0b11, "READS": 1},
+    "reads_on_four_machines": {"BOOT_COUNT": 2, "READS": 1},
+    "reads_with_changing_witnesses": {
+        "BOOT_COUNT": 2,
+        "OLD_SET": 0b011,
+        "NEW_SET": 0b110,
+        "READS": 1,
+    },
+    "one_of_five_rolled_back": {
+        "BOOT_COUNT": 2,
+        "WITNESS_COUNT": 5,
+        "OLD_SET": 0b11111,
+        "HAS_SILENT_VOTER": 1,
+        "WITNESS_SHARES_ROLLBACK": 1,
+    },
 }
-DURABILITY, REPAIR = "is_acknowledged", "is_probed"
+DURABILITY, REPAIR, READ = "is_acknowledged", "is_probed", "is_read_superseded"
 
 
 def find_violation(directory, cluster_name, **macros):
@@ -81,6 +100,8 @@ def test_rule_holds(tmp_path, cluster_name):
         ("MATCH_INDEX_KEPT", "four_machines", REPAIR),
         ("OLD_SET_NOT_INFORMED", "changing_witnesses", DURABILITY),
         ("PAIR_NOT_REQUIRED", "both_roles", DURABILITY),
+        ("LOST_WITNESS_NOT_COUNTED", "one_of_four_lost", DURABILITY),
+        ("READ_USES_EARLIER_ANSWERS", "reads_on_four_machines", READ),
     ],
 )
 def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_assertion):
@@ -92,7 +113,8 @@ def test_weakened_rule_fails(tmp_path, weakening, cluster_name, expected_asserti
     ("cluster_name", "macros"),
     [
         ("one_of_two_lost", {"SEPARATES_FAULTS": 0}),
-        ("two_of_four_lost", {"SEPARATES_FAULTS": 0, "LOSABLE": 0b1}),
+        ("two_of_four_lost", {"SEPARATES_FAULTS": 0}),
+        ("one_of_five_rolled_back", {"HAS_SILENT_VOTER": 0}),
         ("one_of_three_lost", {"WEAKENED_LOST_WITNESS_RETURNS": 1}),
     ],
 )

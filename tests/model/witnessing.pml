@@ -21,9 +21,16 @@
 /* PAIR holds the two witnesses of the victim's own role in a small cluster, or is 0. */
 #define HAS_PAIR ((PAIR & ~lost_mask) != 0)
 #define MEETS_PAIR (!HAS_PAIR || (answer_mask & PAIR) != 0)
+/* While another voter has not checked the boot, at most one witness may be missing. */
+#define COVERS_SILENT_VOTER(set) (!HAS_SILENT_VOTER || COUNT((set) & ~answer_mask) <= 1)
+#ifdef WEAKENED_LOST_WITNESS_NOT_COUNTED
+#define CONFIRMATION_COUNT(set) ((COUNT(set) - (((set) & lost_mask) != 0)) / 2 + 1)
+#else
+#define CONFIRMATION_COUNT(set) (COUNT(set) / 2 + 1)
+#endif
 #define IS_CONFIRMATION_QUORUM(set) \
-  ((HAS_ANSWERS(set, (COUNT(set) - (((set) & lost_mask) != 0)) / 2 + 1) && MEETS_PAIR) || \
-   (HAS_PAIR && (answer_mask & PAIR) == PAIR))
+  (((HAS_ANSWERS(set, CONFIRMATION_COUNT(set)) && MEETS_PAIR) || \
+    (HAS_PAIR && (answer_mask & PAIR) == PAIR)) && COVERS_SILENT_VOTER(set))
 #ifdef WEAKENED_PAIR_NOT_REQUIRED
 #define IS_POSITION_QUORUM(set) HAS_ANSWERS(set, (COUNT((set) & ~lost_mask) + 1) / 2)
 #else
@@ -71,6 +78,12 @@ bool has_victim_acknowledged;
 bool is_victim_witnessed;
 bool is_acknowledged;
 bool is_probed; /* The leader has compared its log with that of the current boot. */
+
+/* One read, which may reach an earlier boot that still runs. */
+bool has_read_started;
+bool is_read_superseded; /* A later boot was confirmed before the read began. */
+byte read_boot;
+byte read_answer_mask; /* The witnesses that have answered a call from after that. */
 
 hidden byte loop_index;
 hidden byte answer_mask;
@@ -131,6 +144,7 @@ inline call_witness(boot, witness) {
     recorded_offsets[witness] = boots[boot].disk.end_offset;
     boots[boot].answered_offsets[witness] = boots[boot].disk.end_offset;
     is_witness_outdated = is_witness_outdated && (witness != 0 || boot != current);
+    read_answer_mask = read_answer_mask | (has_read_started && boot == read_boot) << witness;
     count_answers(boot)
   }
 }
@@ -155,6 +169,21 @@ inline start_boot(source) {
 inline erase_witness_record() {
   recorded_boots[0] = 0;
   recorded_offsets[0] = 0
+}
+
+inline start_read(boot) {
+  d_step {
+    !has_read_started && boot <= current && boots[boot].is_confirmed;
+    has_read_started = true;
+    for (loop_index : 0 .. BOOT_COUNT - 1) {
+      is_read_superseded = is_read_superseded || (loop_index > boot && boots[loop_index].is_confirmed)
+    }
+#ifdef WEAKENED_READ_USES_EARLIER_ANSWERS
+    collect_answers(boot, boots[boot].disk.end_offset);
+    read_answer_mask = answer_mask;
+#endif
+    read_boot = boot
+  }
 }
 
 #define HAS_RECORD (boots[current].disk.record_offset != 0)
@@ -188,6 +217,18 @@ init {
        is_probed = true
      }
 
+#if READS
+  /* Reads: a superseded boot never counts in a witnessed majority. */
+  :: start_read(0)
+  :: start_read(1)
+  :: d_step {
+       is_read_superseded;
+       lost_mask = boots[read_boot].known_lost;
+       answer_mask = read_answer_mask;
+       assert(!(is_read_superseded && HAS_QUORUM(IS_POSITION_QUORUM, boots[read_boot].disk.stage)))
+     }
+#endif
+
   /* Witnessing. */
   :: call_any_witness(0)
   :: call_any_witness(1)
@@ -215,7 +256,7 @@ init {
   :: d_step { current + 1 < BOOT_COUNT; start_boot(boots[current].disk) }
   :: d_step {
        current + 1 < BOOT_COUNT && snapshot.end_offset != 0 && !is_witness_outdated && !is_loss_recent;
-#if defined(WEAKENED_WITNESS_ON_SAME_MACHINE) || defined(WEAKENED_ANSWER_BEFORE_SYNC)
+#if WITNESS_SHARES_ROLLBACK || defined(WEAKENED_WITNESS_ON_SAME_MACHINE) || defined(WEAKENED_ANSWER_BEFORE_SYNC)
        /* The witness shares the rollback, or loses power with the position still in memory. */
        erase_witness_record();
 #endif

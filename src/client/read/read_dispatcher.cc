@@ -26,7 +26,8 @@ bool ReadDispatcher::CanConfirmByClient(const Request& request) {
 }
 
 void ReadDispatcher::SendRequest(const RequestRef& request) {
-  const auto term_query = CanConfirmByClient(*request) ? std::make_shared<TermQuery>() : nullptr;
+  const auto term_query =
+      CanConfirmByClient(*request) ? std::make_shared<TermQuery>(context()) : nullptr;
   last_call_ = request->calls.front();
   proto::GetRequest message;
   message.set_accepts_partial_results(true);
@@ -48,8 +49,7 @@ void ReadDispatcher::SendRequest(const RequestRef& request) {
         HandleResult(request, term_query.get(), result, reader, attachment);
       });
   if (term_query)
-    term_query->AskFollowers(context(), *request->calls.front()->tablet,
-                             *request->destination.server);
+    term_query->AskFollowers(*request->calls.front()->tablet, *request->destination.server);
 }
 
 void ReadDispatcher::HandleResult(Request& request, TermQuery* term_query,

@@ -11,13 +11,17 @@
 
 namespace nyala::client {
 
-// If two of three voters are in the leader's term after the read began, no later leader had been
-// elected by then. See journal/point-reads.md.
+// If all three voters are in the leader's term after the read began, no later leader had been
+// elected by then. Two are too few: one may be a superseded boot, whose disk also runs elsewhere.
+// See journal/point-reads.md.
 class TermQuery : public std::enable_shared_from_this<TermQuery> {
  public:
-  void AskFollowers(CoreContext& context, const Tablet& tablet, const Server& leader);
+  explicit TermQuery(CoreContext& context)
+      : context_(context), timer_(context.runtime().executor) {}
 
-  // Calls `on_done` once a follower has confirmed `result`, or none can.
+  void AskFollowers(const Tablet& tablet, const Server& leader);
+
+  // Calls `on_done` once both followers have confirmed `result`, or one is overdue.
   void ConfirmResult(const proto::GetResponse::TabletResult& result,
                      absl::AnyInvocable<void(bool is_confirmed)> on_done);
 
@@ -31,6 +35,8 @@ class TermQuery : public std::enable_shared_from_this<TermQuery> {
 
   void CheckAnswers();
 
+  CoreContext& context_;
+  Timer timer_;
   size_t pending_count_ = 0;
   absl::InlinedVector<Answer, 2> answers_;
   absl::InlinedVector<Answer, 2> confirming_answers_;

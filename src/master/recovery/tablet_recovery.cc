@@ -268,7 +268,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
       *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());
     }
   }
-  if (requests.empty()) return Respond(*recovery);
+  if (requests.empty()) return SendBans(recovery);
 
   recovery->open_call_count = requests.size();
   for (auto& [survivor_id, request] : requests) {
@@ -293,6 +293,30 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
             result->second.set_last_timestamp(outcome.last_timestamp());
             result->second.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
           }
+          if (--recovery->open_call_count == 0) SendBans(recovery);
+        }));
+  }
+}
+
+// Any server may be a witness of a lost one, and the masters may fail before the next heartbeat.
+void TabletRecovery::SendBans(const RecoveryRef& recovery) {
+  constexpr Duration kBanTimeout = 2s;
+  proto::RecoverReplicasRequest request;
+  for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
+    request.add_lost_server_ids(lost_id.value());
+  }
+  std::vector<proto::ServerAddress> recipients = context_.ListMasters();
+  for (const auto& [server_id, server] : context_.view.servers()) {
+    if (server.state != ServerState::kLost && server.state != ServerState::kDead) {
+      recipients.push_back(context_.GetTabletServerAddress(server_id));
+    }
+  }
+  recovery->open_call_count = recipients.size();
+  for (const proto::ServerAddress& server : recipients) {
+    context_.command_client.Call<proto::RecoverReplicasResponse>(
+        {server.address(), context_.host.GetClusterId(), ServerId(server.server_id()), kBanTimeout},
+        proto::METHOD_RECOVER_REPLICAS, request,
+        guard_.Wrap([this, recovery](const auto& /*reply*/) {
           if (--recovery->open_call_count == 0) Respond(*recovery);
         }));
   }

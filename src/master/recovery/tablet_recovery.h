@@ -39,6 +39,7 @@ class TabletRecovery {
   bool HasLostMajority(const Recovery& recovery, TabletId tablet_id) const;
   void CommitSurvivors(const RecoveryRef& recovery);
   void SendRecoverReplicas(const RecoveryRef& recovery);
+  void SendBans(const RecoveryRef& recovery);
   void Respond(Recovery& recovery) const;
 
   void InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,

@@ -186,6 +186,7 @@ class AssembledHost final : public Host {
   }
   void DeclareServerLost(ServerId server_id) override {
     history_checker_.DeclareServerLost(server_id);
+    history_checker_.BanServer(server_id);
   }
   void BanServer(ServerId server_id) override { history_checker_.BanServer(server_id); }
 
@@ -349,12 +350,21 @@ class AssembledHost final : public Host {
   Liveness liveness_{environment_, log_, server_state_, transport_, MakeLivenessCallbacks()};
   HistoryChecker history_checker_{environment_, log_, transport_,
                                   std::move(data_.replay.server().announced_positions)};
-  WitnessService witness_service_{environment_, log_, server_state_, history_checker_,
-                                  std::move(data_.replay.server().witness_records)};
+  WitnessService witness_service_{environment_,
+                                  log_,
+                                  server_state_,
+                                  history_checker_,
+                                  std::move(data_.replay.server().witness_records),
+                                  [this] { return !replicas_.replicas().empty(); }};
   PositionPublisher publisher_{environment_, log_, server_state_, history_checker_,
                                MakePublisherCallbacks()};
-  WitnessRecruiter recruiter_{environment_, server_state_, transport_, publisher_,
-                              [this] { return !replicas_.replicas().empty(); }};
+  WitnessRecruiter recruiter_{
+      environment_,
+      server_state_,
+      transport_,
+      publisher_,
+      {.has_replicas = [this] { return !replicas_.replicas().empty(); },
+       .have_voters_checked = [this] { return activation_.HaveRemainingVotersChecked(); }}};
   Activation activation_{
       environment_, server_state_, transport_, liveness_, publisher_, recruiter_, [this] {
         return replicas_.ListVoters();

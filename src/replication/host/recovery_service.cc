@@ -282,6 +282,7 @@ void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
     replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
   }
   replicas.dependencies().publisher.UpdateWitnessedOffset();
+  if (request.tablet_ids().empty()) BanLostServers(replicas, request);
   FetchSalvagedEntries(
       replicas.dependencies().environment,
       {request.entry_sources().begin(), request.entry_sources().end()},

@@ -265,6 +265,11 @@ void HostedReplica::ConfirmRead(IndexCallback on_done) {
   WaitForConfirmation(0, group_.commit_index(), std::move(on_done));
 }
 
+void HostedReplica::ConfirmMajority(IndexCallback on_done) {
+  ConfirmRead(std::move(on_done));
+  waiters_.back().accepts_plain_majority = true;
+}
+
 void HostedReplica::FenceTimestamp(Timestamp timestamp, IndexCallback on_done) {
   environment_.hybrid_clock.ObserveTimestamp(timestamp);
   WaitForConfirmation(timestamp, group_.log().last_index(), std::move(on_done));
@@ -291,8 +296,8 @@ void HostedReplica::CompleteWaiters() {
       waiter.on_done(MakeNotLeaderStatus());
     } else if (waiter.index <= group_.applied_index() &&
                (!needs_leadership ||
-                waiter.round <=
-                    (waiter.fence != 0 ? group_.GetFencedRound() : group_.GetConfirmedRound()))) {
+                waiter.round <= (waiter.accepts_plain_majority ? group_.GetConfirmedRound()
+                                                               : group_.GetFencedRound()))) {
       environment_.hybrid_clock.RecordDurableTimestamp(waiter.fence);
       fenced_timestamp_ = std::max(fenced_timestamp_, waiter.fence);
       waiter.on_done(waiter.index);

@@ -88,6 +88,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   Term GetTerm() const override { return group_.term(); }
   absl::StatusOr<Proposal> ProposePrepared(PreparedCommand command) override;
   void ConfirmRead(IndexCallback on_done) override;
+  void ConfirmMajority(IndexCallback on_done) override;
   void FenceTimestamp(Timestamp timestamp, IndexCallback on_done) override;
   Timestamp GetAppliedTimestamp() const override { return group_.applied_timestamp(); }
   AppliedEntry GetAppliedEntry() const override {
@@ -130,6 +131,7 @@ class HostedReplica final : public Replica, private raft::Environment {
     Term term;           // In which the round was requested.
     Timestamp fence = 0;
     IndexCallback on_done;
+    bool accepts_plain_majority = false;
   };
 
   void WaitForConfirmation(Timestamp fence, LogIndex index, IndexCallback on_done);

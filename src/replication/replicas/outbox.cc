@@ -19,7 +19,10 @@ void Outbox::SendAfterSync(ServerId server_id, const MessageHeader& header,
 
 void Outbox::SendAfterWitnessing(ServerId server_id, const MessageHeader& header,
                                  const raft::Message& message) {
-  unwitnessed_messages_.push_back({log_.GetSyncTicket(), server_id, header, message});
+  const wal::LogOffset ticket = log_.GetSyncTicket();
+  // The position that covers an unsynced ticket has yet to be sent, and so checks the boot too.
+  const uint64_t boot_check = log_.IsSynced(ticket) ? publisher_.RequestBootCheck() : 0;
+  unwitnessed_messages_.push_back({ticket, server_id, header, message, boot_check});
   replicas_.ScheduleFlush();
 }
 
@@ -47,7 +50,8 @@ void Outbox::ReleaseDueMessages() {
     SendMessage(messages_.front());
   }
   for (auto& messages = unwitnessed_messages_; !messages.empty(); messages.pop_front()) {
-    if (publisher_.IsWitnessed(messages.front().ticket)) {
+    if (publisher_.IsWitnessed(messages.front().ticket) &&
+        publisher_.HasPassedBootCheck(messages.front().boot_check)) {
       SendMessage(messages.front());
     } else if (messages.size() <= kMaxUnwitnessedCount) {
       if (log_.IsSynced(messages.front().ticket)) publisher_.PublishPosition();

@@ -34,6 +34,7 @@ class Outbox {
     ServerId server_id;
     MessageHeader header;
     raft::Message message;
+    uint64_t boot_check = 0;  // From PositionPublisher::RequestBootCheck().
   };
 
   void SendMessage(const HeldMessage& held);

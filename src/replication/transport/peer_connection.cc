@@ -128,6 +128,7 @@ void PeerConnection::RedialIfOpenedBefore(MonotonicTime time) {
 }
 
 void PeerConnection::OnAddressChanged() {
+  responder_id_ = ServerId();
   if (!session_) Dial();
 }
 
@@ -155,8 +156,9 @@ void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> conn
 
 void PeerConnection::OnHello(const SharedBuffer& body) {
   proto::PeerHello hello;
-  if (!hello.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
-      hello.sender().server_id() != server_id_.value() ||
+  if (!hello.ParseFromArray(body.data(), static_cast<int>(body.size()))) return Disconnect(true);
+  responder_id_ = ServerId(hello.sender().server_id());
+  if (responder_id_ != server_id_ ||
       !CheckHello(transport_.server_state_, transport_.callbacks_, hello, *connection_) ||
       session_) {
     Disconnect(true);

@@ -48,6 +48,9 @@ class PeerConnection {
 
   bool has_session() const { return session_.has_value(); }
 
+  // The server that last answered at the peer's address. Zero if none has.
+  ServerId responder_id() const { return responder_id_; }
+
   // While disabled, Raft messages are dropped in both directions.
   void SetRaftMessagesEnabled(bool is_enabled);
 
@@ -120,6 +123,7 @@ class PeerConnection {
   PeerTransport& transport_;
   HostEnvironment& environment_;
   const ServerId server_id_;
+  ServerId responder_id_;
   BootId boot_id_;
   int reference_count_ = 0;
 

@@ -45,6 +45,13 @@ bool Activation::HavePeersChecked() const {
   return rule_ == ActivationRule::kReachablePeers || ListUnconfirmedVoters().empty();
 }
 
+// A quorum of witnesses exposes a rollback only if none of them has lost data too. One missing
+// witness must not stop a start. With more, a silent voter may be the only server that knows.
+bool Activation::AwaitsVoters() const {
+  return !server_state_.is_boot_confirmed() && !publisher_.IsMissingAtMostOneWitness() &&
+         !HaveRemainingVotersChecked();
+}
+
 // A disk that names no witness, and finds none, serves unconfirmed: any contradiction still counts.
 void Activation::UpdateActivation() {
   if (rule_ == ActivationRule::kNotAllowed) return;
@@ -55,7 +62,7 @@ void Activation::UpdateActivation() {
       warning_time_ = MonotonicTime::max();
       environment_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
     }
-    if (!HavePeersChecked()) return;
+    if (!HavePeersChecked() || AwaitsVoters()) return;
   }
   if (!server_state_.is_boot_confirmed() && publisher_.HasConfirmation()) {
     server_state_.ConfirmBoot();
@@ -74,11 +81,25 @@ absl::btree_set<ServerId> Activation::ListUnconfirmedVoters() const {
   return server_ids;
 }
 
+// A voter is also lost if another server answers at its address.
+absl::btree_set<ServerId> Activation::ListAwaitedVoters() const {
+  absl::btree_set<ServerId> server_ids = ListUnconfirmedVoters();
+  absl::erase_if(server_ids, [&](ServerId server_id) {
+    const auto found = transport_.connections().find(server_id);
+    const ServerId responder_id =
+        found != transport_.connections().end() ? found->second->responder_id() : ServerId();
+    return publisher_.IsLost(server_id) || (responder_id && responder_id != server_id);
+  });
+  return server_ids;
+}
+
 std::string Activation::DescribeInactivity() const {
-  const bool awaits_witnesses =
-      !server_state_.witness_configuration().members().empty() && !publisher_.HasConfirmation();
-  return awaits_witnesses ? publisher_.DescribeMissingConfirmation()
-                          : "waiting for peers to confirm this disk";
+  if (!server_state_.witness_configuration().members().empty() && !publisher_.HasConfirmation()) {
+    return publisher_.DescribeMissingConfirmation();
+  }
+  if (!AwaitsVoters()) return "waiting for peers to confirm this disk";
+  return "too few witnesses vouch for this disk, so it is waiting for these peers to confirm it: " +
+         publisher_.DescribeAwaitedServers(ListAwaitedVoters());
 }
 
 }  // namespace nyala::replication

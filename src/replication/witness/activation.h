@@ -30,12 +30,17 @@ class Activation {
   // A peer that finds this server rolled back sends a hello instead of a first frame.
   void OnFrameReceived(ServerId server_id);
 
+  // Whether every server that votes with this one, and is not lost, has accepted this boot.
+  bool HaveRemainingVotersChecked() const { return ListAwaitedVoters().empty(); }
+
   // Tells Liveness whether a confirmation is still needed.
   void UpdateActivation();
 
  private:
   bool HavePeersChecked() const;
   absl::btree_set<ServerId> ListUnconfirmedVoters() const;
+  absl::btree_set<ServerId> ListAwaitedVoters() const;
+  bool AwaitsVoters() const;
 
   HostEnvironment& environment_;
   ServerState& server_state_;

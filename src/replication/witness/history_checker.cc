@@ -61,7 +61,14 @@ proto::HistoryVerdict HistoryChecker::CheckBootHistory(ServerId server_id,
   return proto::HISTORY_ACCEPTED;
 }
 
+uint64_t HistoryChecker::GetAnnouncedOffset(ServerId server_id, BootId boot_id) const {
+  const auto known = positions_.find(server_id);
+  if (known == positions_.end() || known->second.position().boot_id() != boot_id.value()) return 0;
+  return known->second.position().offset();
+}
+
 void HistoryChecker::BanServer(ServerId server_id) {
+  if (IsBanned(server_id)) return;
   proto::HostRecord record;
   proto::WitnessRecord& ban = *record.add_announced_positions();
   ban.set_server_id(server_id.value());

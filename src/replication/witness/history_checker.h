@@ -20,6 +20,9 @@ class HistoryChecker {
   // See Host::CheckBootHistory().
   proto::HistoryVerdict CheckBootHistory(ServerId server_id, const proto::BootHistory& history);
 
+  // The highest witnessed offset that this boot of the server has announced, or zero.
+  uint64_t GetAnnouncedOffset(ServerId server_id, BootId boot_id) const;
+
   // See Host::BanServer().
   void BanServer(ServerId server_id);
   bool IsBanned(ServerId server_id) const;

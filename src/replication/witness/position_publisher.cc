@@ -77,10 +77,15 @@ bool PositionPublisher::IsDeclaredLost(ServerId server_id) const {
          std::ranges::count(environment_.options.lost_witness_ids, server_id) != 0;
 }
 
+bool PositionPublisher::IsLost(ServerId server_id) const {
+  const auto link = links_.find(server_id);
+  return IsDeclaredLost(server_id) || (link != links_.end() && link->second->is_replaced);
+}
+
 bool PositionPublisher::IsLeaving(ServerId server_id) const {
   const auto link = links_.find(server_id);
-  return IsDeclaredLost(server_id) || std::ranges::count(draining_server_ids_, server_id) != 0 ||
-         (link != links_.end() && link->second->is_replaced);
+  return IsLost(server_id) || std::ranges::count(draining_server_ids_, server_id) != 0 ||
+         (link != links_.end() && link->second->is_leaving);
 }
 
 Duration PositionPublisher::GetFailureDuration(ServerId witness_id) const {
@@ -88,14 +93,15 @@ Duration PositionPublisher::GetFailureDuration(ServerId witness_id) const {
   return now - links_.at(witness_id)->failure_start_time.value_or(now);
 }
 
-absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberList& members) const {
+absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberList& members,
+                                                                  uint64_t Link::*answer) const {
   absl::InlinedVector<WitnessState, 8> states;
   for (const proto::WitnessConfiguration::Member& member : members) {
     const ServerId server_id(member.server_id());
     const Link& link = *links_.at(server_id);
     const bool is_decommissioned = std::ranges::count(drained_server_ids_, server_id) != 0 &&
                                    GetFailureDuration(server_id) >= kWitnessReplacementDelay;
-    states.push_back({.answered_offset = link.answered_offset,
+    states.push_back({.answered_offset = link.*answer,
                       .has_same_role = member.is_master() == server_state_.is_master(),
                       .is_declared_lost =
                           is_decommissioned || link.has_new_successor || IsDeclaredLost(server_id),
@@ -109,6 +115,24 @@ bool PositionPublisher::HasConfirmation() const {
   return HasConfirmationQuorum(GetStates(configuration().members())) &&
          (!IsChangingWitnesses() ||
           HasConfirmationQuorum(GetStates(configuration().previous_members())));
+}
+
+bool PositionPublisher::IsMissingAtMostOneWitness() const {
+  const auto count_missing = [&](const MemberList& members) {
+    return std::ranges::count(GetStates(members), 0, &WitnessState::answered_offset);
+  };
+  return !links_.empty() && count_missing(configuration().members()) <= 1 &&
+         count_missing(configuration().previous_members()) <= 1;
+}
+
+bool PositionPublisher::CanCompleteChange(const absl::btree_set<ServerId>& responder_ids) const {
+  const MemberList& members =
+      IsChangingWitnesses() ? configuration().previous_members() : configuration().members();
+  absl::InlinedVector<WitnessState, 8> states = GetStates(members);
+  for (int index = 0; index < members.size(); ++index) {
+    states[index].answered_offset = responder_ids.count(ServerId(members[index].server_id()));
+  }
+  return members.empty() || GetWitnessedOffset(states) != 0;
 }
 
 std::string PositionPublisher::DescribeMissingConfirmation() const {
@@ -129,13 +153,19 @@ bool PositionPublisher::IsSilent(const Link& link) const {
 }
 
 std::string PositionPublisher::DescribeSilentWitnesses() const {
-  std::vector<std::string> witnesses;
+  absl::btree_set<ServerId> witness_ids;
   for (const auto& [id, link] : links_) {
-    if (IsSilent(*link) && !IsDeclaredLost(id)) {
-      witnesses.push_back(absl::StrFormat("%016x at %s", id.value(), server_state_.GetAddress(id)));
-    }
+    if (IsSilent(*link) && !IsDeclaredLost(id)) witness_ids.insert(id);
   }
-  return absl::StrJoin(witnesses, ", ") +
+  return DescribeAwaitedServers(witness_ids);
+}
+
+std::string PositionPublisher::DescribeAwaitedServers(
+    const absl::btree_set<ServerId>& server_ids) const {
+  const auto append_server = [&](std::string* text, ServerId id) {
+    absl::StrAppendFormat(text, "%016x at %s", id.value(), server_state_.GetAddress(id));
+  };
+  return absl::StrJoin(server_ids, ", ", append_server) +
          ". Start them. If they are lost for good, and this disk was not restored, pass their IDs "
          "in --lost-witnesses";
 }
@@ -175,10 +205,14 @@ void PositionPublisher::CheckForSuspension() {
   PublishPosition();
 }
 
+bool PositionPublisher::AwaitsReconfirmation() const {
+  return resumption_ && environment_.GetTime() - resumption_->time < kCallTimeout;
+}
+
 // A pause must not stop a server that could commit before it, such as the second of three.
 bool PositionPublisher::HasReconfirmation() const {
-  return HasConfirmation() ||
-         (environment_.GetTime() - resumption_->time >= kTickInterval && GetQuorumOffset() != 0);
+  return HasConfirmation() || (environment_.GetTime() - resumption_->time >= kTickInterval &&
+                               GetQuorumValue(&Link::answered_offset) != 0);
 }
 
 void PositionPublisher::Tick() {
@@ -195,9 +229,12 @@ void PositionPublisher::Tick() {
 
 void PositionPublisher::PublishPosition() {
   for (const auto& [witness_id, link] : links_) {
-    if (link->sent_offset < GetPosition() && link->open_call_count < kMaxOpenCallCount &&
-        (!link->failure_start_time ||
-         environment_.GetTime() - link->last_call_time >= kRetryInterval)) {
+    const bool is_due =
+        link->sent_offset < GetPosition()
+            ? link->open_call_count < kMaxOpenCallCount
+            : link->sent_check < requested_check_ && link->open_check_count < kMaxOpenCallCount;
+    if (is_due && (!link->failure_start_time ||
+                   environment_.GetTime() - link->last_call_time >= kRetryInterval)) {
       CallWitness(witness_id, *link);
     }
   }
@@ -210,27 +247,31 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
   request.set_sender_id(server_state_.server_id().value());
   request.set_witness_id(witness_id.value());
   *request.mutable_boot_history() = server_state_.GetBootHistory();
+  int& open_count = link.sent_offset < GetPosition() ? link.open_call_count : link.open_check_count;
   link.sent_offset = GetPosition();
   request.mutable_boot_history()->mutable_positions()->rbegin()->set_offset(link.sent_offset);
+  link.sent_check = requested_check_;
   link.last_call_time = environment_.GetTime();
-  ++link.open_call_count;
+  ++open_count;
   environment_.rpc_client.Call<proto::WitnessResponse>(
       {.address = server_state_.GetAddress(witness_id),
        .cluster_id = server_state_.cluster_id(),
        .timeout = kCallTimeout},
       proto::METHOD_WITNESS, request, {},
-      [this, witness_id, offset = link.sent_offset, link = links_.at(witness_id),
+      [this, witness_id, &open_count, offset = link.sent_offset, check = link.sent_check,
+       link = links_.at(witness_id),
        was_confirmed = server_state_.is_boot_confirmed()](const auto& reply) {
-        --link->open_call_count;
+        --open_count;
         const MonotonicTime now = environment_.GetTime();
         if (reply.ok() && AcceptResponse(witness_id, *link, reply->message, was_confirmed)) {
           link->answered_offset = std::max(link->answered_offset, offset);
+          link->answered_check = std::max(link->answered_check, check);
           link->last_answer_time = now;
           link->failure_start_time.reset();
         } else {
           link->sent_offset = 0;
           link->failure_start_time = link->failure_start_time.value_or(now);
-          if (offset > server_state_.witnessed_offset()) {
+          if (offset > server_state_.witnessed_offset() || !HasPassedBootCheck(check)) {
             tick_timer_.Start(std::min(tick_timer_.deadline(), now + kRetryInterval),
                               [this] { Tick(); });
           }
@@ -261,12 +302,15 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
                      IsSuccessor(responder_id, witness_id);
   if (link.has_diverged) return false;
   link.has_new_successor = link.is_replaced && response.is_at_first_address();
+  link.is_leaving = responder_id == witness_id && response.is_leaving();
   for (const uint64_t lost_id : response.lost_server_ids()) {
     history_checker_.DeclareServerLost(ServerId(lost_id));
   }
 
   // Only a process that was resumed from an old memory image finds a position ahead of its own.
+  // Its log may have overtaken that position, but its witnessed offset rises only with answers.
   if (response.recorded_offset() > GetPosition() ||
+      response.announced_offset() > server_state_.witnessed_offset() ||
       (response.verdict() == proto::HISTORY_ROLLED_BACK &&
        was_confirmed == server_state_.is_boot_confirmed())) {
     callbacks_.on_rollback_detected(
@@ -277,17 +321,20 @@ bool PositionPublisher::AcceptResponse(ServerId witness_id, Link& link,
   return responder_id == witness_id && response.verdict() == proto::HISTORY_ACCEPTED;
 }
 
-uint64_t PositionPublisher::GetQuorumOffset() const {
-  const uint64_t offset = GetWitnessedOffset(GetStates(configuration().members()));
-  if (!IsChangingWitnesses()) return offset;
-  return std::min(offset, GetWitnessedOffset(GetStates(configuration().previous_members())));
+uint64_t PositionPublisher::GetQuorumValue(uint64_t Link::*answer) const {
+  const uint64_t value = GetWitnessedOffset(GetStates(configuration().members(), answer));
+  if (!IsChangingWitnesses()) return value;
+  return std::min(value, GetWitnessedOffset(GetStates(configuration().previous_members(), answer)));
 }
 
 void PositionPublisher::UpdateWitnessedOffset() {
   if (resumption_ && HasReconfirmation()) resumption_.reset();
   callbacks_.on_progress();
   if (!server_state_.is_boot_confirmed() || resumption_) return;
-  server_state_.AdvanceWitnessedOffset(std::min(log_.GetPosition(), GetQuorumOffset()));
+  server_state_.AdvanceWitnessedOffset(
+      std::min(log_.GetPosition(), GetQuorumValue(&Link::answered_offset)));
+  passed_check_ =
+      std::max(passed_check_, std::min(requested_check_, GetQuorumValue(&Link::answered_check)));
   if (IsChangingWitnesses() && IsWitnessed(configuration_ticket_)) {
     proto::WitnessConfiguration completed = configuration();
     completed.clear_previous_members();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/container/inlined_vector.h"
 #include "proto/witness.pb.h"
 #include "replication/witness/history_checker.h"
@@ -32,18 +33,33 @@ class PositionPublisher {
   // Whether a confirmation quorum of the witnesses has synced this boot.
   bool HasConfirmation() const;
   std::string DescribeMissingConfirmation() const;
+  std::string DescribeAwaitedServers(const absl::btree_set<ServerId>& server_ids) const;
+
+  // Whether this server has witnesses, and at most one of them, lost or not, lacks this boot.
+  bool IsMissingAtMostOneWitness() const;
+
+  // Whether a position quorum of the last completed list is among `responder_ids`, or that is
+  // empty.
+  bool CanCompleteChange(const absl::btree_set<ServerId>& responder_ids) const;
 
   // After a long pause or a clock jump, this process may have resumed from an old memory image. It
-  // then awaits reconfirmation, until its witnesses have compared its position with theirs.
+  // then awaits reconfirmation, until its witnesses have compared its position with theirs. If they
+  // stay silent, it serves again without them, and so counts only in large quorums.
   void CheckForSuspension();
-  bool AwaitsReconfirmation() const { return resumption_.has_value(); }
+  bool AwaitsReconfirmation() const;
 
   // `ticket` is from SharedLog::GetSyncTicket().
   bool IsWitnessed(wal::LogOffset ticket) const {
     return ticket < server_state_.witnessed_offset();
   }
 
-  // Sends the synced position to the witnesses that lack it, now instead of with the next tick.
+  // A check passes once a position quorum has accepted calls that were sent after its request. No
+  // later boot of this server had then been confirmed at the time of the request.
+  uint64_t RequestBootCheck() { return ++requested_check_; }
+  bool HasPassedBootCheck(uint64_t check) const { return check <= passed_check_; }
+
+  // Calls the witnesses that lack the synced position or a check, now instead of with the next
+  // tick.
   void PublishPosition();
 
   // Counts the quorums again, now instead of with the next answer or tick.
@@ -58,7 +74,10 @@ class PositionPublisher {
     drained_server_ids_ = std::move(drained_ids);
   }
 
-  // The server is draining or declared lost, or is a witness at whose address another one answers.
+  // The server is declared lost, or is a witness at whose address another one answers.
+  bool IsLost(ServerId server_id) const;
+
+  // The server is lost or draining, or is a witness that was removed from the masters.
   bool IsLeaving(ServerId server_id) const;
 
   // Since the first of the calls to the witness that have failed in a row.
@@ -68,13 +87,17 @@ class PositionPublisher {
   struct Link {
     uint64_t sent_offset = 0;
     uint64_t answered_offset = 0;
+    uint64_t sent_check = 0;
+    uint64_t answered_check = 0;
     int open_call_count = 0;
+    int open_check_count = 0;  // Calls that repeat a position. They must not delay a new one.
     MonotonicTime last_call_time;
     std::optional<MonotonicTime> last_answer_time;
     std::optional<MonotonicTime> failure_start_time;
     bool is_replaced = false;
     bool has_new_successor = false;  // Unlike a server that has moved, it proves a lost disk.
     bool has_diverged = false;
+    bool is_leaving = false;
   };
 
   struct Resumption {
@@ -86,7 +109,7 @@ class PositionPublisher {
   wal::LogOffset GetPosition() const {
     return resumption_ ? resumption_->position : log_.GetPosition();
   }
-  uint64_t GetQuorumOffset() const;
+  uint64_t GetQuorumValue(uint64_t Link::*answer) const;
   bool HasReconfirmation() const;
   const proto::WitnessConfiguration& configuration() const {
     return server_state_.witness_configuration();
@@ -94,7 +117,8 @@ class PositionPublisher {
   bool IsChangingWitnesses() const { return !configuration().previous_members().empty(); }
   bool IsBanned(ServerId server_id) const;
   bool IsDeclaredLost(ServerId server_id) const;
-  absl::InlinedVector<WitnessState, 8> GetStates(const MemberList& members) const;
+  absl::InlinedVector<WitnessState, 8> GetStates(
+      const MemberList& members, uint64_t Link::*answer = &Link::answered_offset) const;
   void StoreConfiguration(proto::WitnessConfiguration configuration);
   void UseConfiguration();
   bool IsSilent(const Link& link) const;
@@ -117,6 +141,8 @@ class PositionPublisher {
   std::vector<ServerId> drained_server_ids_;
   wal::LogOffset configuration_ticket_ = 0;
   wal::LogOffset last_tick_position_ = 0;
+  uint64_t requested_check_ = 0;
+  uint64_t passed_check_ = 0;
   bool has_reported_lost_quorum_ = false;
   SuspensionDetector suspension_detector_;
   std::optional<Resumption> resumption_;

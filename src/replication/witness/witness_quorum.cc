@@ -57,10 +57,7 @@ uint64_t GetWitnessedOffset(std::span<const WitnessState> witnesses) {
 }
 
 bool HasConfirmationQuorum(std::span<const WitnessState> witnesses) {
-  // Of four witnesses, one may be replaced and a second one down.
-  const size_t count =
-      witnesses.size() - (std::ranges::any_of(witnesses, &WitnessState::is_replaced) ? 1 : 0);
-  const bool has_majority = GetQuorumOffset(witnesses, count / 2 + 1) != 0;
+  const bool has_majority = GetQuorumOffset(witnesses, witnesses.size() / 2 + 1) != 0;
   const OffsetList pair_offsets = GetPairOffsets(witnesses);
   if (pair_offsets.empty()) return has_majority;
   return (has_majority ? pair_offsets.back() : pair_offsets.front()) != 0;

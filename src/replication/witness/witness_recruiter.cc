@@ -21,12 +21,12 @@ constexpr size_t kSampleSize = 8;
 
 WitnessRecruiter::WitnessRecruiter(HostEnvironment& environment, const ServerState& server_state,
                                    PeerTransport& transport, PositionPublisher& publisher,
-                                   absl::AnyInvocable<bool() const> has_replicas)
+                                   Callbacks callbacks)
     : environment_(environment),
       server_state_(server_state),
       transport_(transport),
       publisher_(publisher),
-      has_replicas_(std::move(has_replicas)),
+      callbacks_(std::move(callbacks)),
       check_timer_(environment.runtime.executor),
       sample_seed_(server_state.server_id().value()) {}
 
@@ -45,9 +45,11 @@ void WitnessRecruiter::CheckWitnesses() {
   const Duration interval = GetProbeInterval();
   check_timer_.Start(now + std::clamp(interval, kUrgentCheckInterval, kCheckInterval),
                      [this] { CheckWitnesses(); });
-  // The witnesses that a disk names are the only ones that can confirm it.
+  // The witnesses that a disk names are the only ones that can confirm it. New ones would
+  // confirm any disk, so one without witnesses needs its voters first.
   const bool may_change =
-      server_state_.is_boot_confirmed() || server_state_.witness_configuration().members().empty();
+      server_state_.is_boot_confirmed() ||
+      (server_state_.witness_configuration().members().empty() && callbacks_.have_voters_checked());
   if (may_change && open_probe_count_ == 0 &&
       (!last_probe_time_ || now - *last_probe_time_ >= interval)) {
     ProbeCandidates();
@@ -67,8 +69,9 @@ Duration WitnessRecruiter::GetProbeInterval() const {
     if (member.is_master() == server_state_.is_master()) ++same_role_count;
   }
   const bool has_new_address = server_state_.addresses().size() != probed_address_count_;
-  // Only a new location could improve such witnesses.
-  if (same_role_count == kMaxWitnessCount) return has_new_address ? 10s : 10min;
+  // Only a new or returning machine or location could improve such witnesses.
+  if (same_role_count == kMaxWitnessCount)
+    return has_new_address || has_silent_candidate_ ? 10s : 10min;
   if (has_new_address) return {};
   if (live_count == 0) return kUrgentCheckInterval;
   return live_count < kMaxWitnessCount || same_role_count < server_state_.peer_ids().size() ? 1s
@@ -109,17 +112,21 @@ std::vector<std::string> WitnessRecruiter::ChooseAddressesToProbe() const {
 }
 
 void WitnessRecruiter::ProbeCandidates() {
+  has_silent_candidate_ = false;
   if (server_state_.cluster_id()) {
     for (const std::string& address : ChooseAddressesToProbe()) {
       ++open_probe_count_;
       environment_.rpc_client.Call<proto::WitnessResponse>(
           {.address = address, .cluster_id = server_state_.cluster_id(), .timeout = kProbeTimeout},
           proto::METHOD_WITNESS, proto::WitnessRequest(), {}, [this, address](const auto& reply) {
+            has_silent_candidate_ |= !reply.ok();
             if (reply.ok()) {
               candidates_.push_back({.server_id = ServerId(reply->message.server_id()),
                                      .address = address,
                                      .location = reply->message.location(),
-                                     .is_master = reply->message.is_master()});
+                                     .machine_id = reply->message.machine_id(),
+                                     .is_master = reply->message.is_master(),
+                                     .is_leaving = reply->message.is_leaving()});
             }
             if (--open_probe_count_ == 0) FinishProbes();
           });
@@ -132,7 +139,22 @@ void WitnessRecruiter::ProbeCandidates() {
 void WitnessRecruiter::FinishProbes() {
   last_probe_time_ = environment_.GetTime();
   std::vector<WitnessCandidate> candidates = std::exchange(candidates_, {});
+  const std::string& machine_id = environment_.options.machine_id;
+  absl::btree_set<ServerId> responder_ids;
+  for (const WitnessCandidate& candidate : candidates) {
+    responder_ids.insert(candidate.server_id);
+    has_seen_other_machine_ |= !candidate.machine_id.empty() && candidate.machine_id != machine_id;
+  }
+  // A change that cannot complete would still add its witnesses to those that a start needs.
+  // A lost witness is replaced anyway, so that its successor learns a position that is later than
+  // the loss.
   const auto& members = server_state_.witness_configuration().members();
+  if (!publisher_.CanCompleteChange(responder_ids) &&
+      std::ranges::none_of(members, [&](const auto& member) {
+        return publisher_.IsLost(ServerId(member.server_id()));
+      })) {
+    return;
+  }
   for (const auto& member : members) {
     const ServerId server_id(member.server_id());
     auto candidate = std::ranges::find(candidates, server_id, &WitnessCandidate::server_id);
@@ -157,7 +179,7 @@ void WitnessRecruiter::FinishProbes() {
     }
   }
   std::erase_if(candidates, [&](const WitnessCandidate& candidate) {
-    return candidate.server_id == server_state_.server_id() ||
+    return candidate.server_id == server_state_.server_id() || candidate.is_leaving ||
            publisher_.IsLeaving(candidate.server_id);
   });
   // In the order of their answers, all servers would choose the same few.
@@ -169,11 +191,12 @@ void WitnessRecruiter::FinishProbes() {
   const std::vector<WitnessCandidate> selected =
       SelectWitnesses({.address = environment_.options.advertised_address,
                        .location = environment_.options.location,
+                       .machine_id = has_seen_other_machine_ ? machine_id : "",
                        .is_master = server_state_.is_master()},
                       std::move(candidates), ListPeerAddresses());
   if (selected.size() < kMaxWitnessCount) ++sample_seed_;
   // The death of a sole witness would block every later change. A new server learns of more soon.
-  if (selected.size() == 1 && members.empty() && !has_replicas_()) return;
+  if (selected.size() == 1 && members.empty() && !callbacks_.has_replicas()) return;
   if (selected.empty() || (std::cmp_equal(selected.size(), members.size()) &&
                            std::ranges::all_of(selected, &WitnessCandidate::is_witness))) {
     return;

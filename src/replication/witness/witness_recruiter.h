@@ -12,9 +12,13 @@ namespace nyala::replication {
 
 class WitnessRecruiter {
  public:
+  struct Callbacks {
+    absl::AnyInvocable<bool() const> has_replicas;
+    absl::AnyInvocable<bool() const> have_voters_checked;  // See Activation.
+  };
+
   WitnessRecruiter(HostEnvironment& environment, const ServerState& server_state,
-                   PeerTransport& transport, PositionPublisher& publisher,
-                   absl::AnyInvocable<bool() const> has_replicas);
+                   PeerTransport& transport, PositionPublisher& publisher, Callbacks callbacks);
 
   // Checks the witnesses soon. Called at the start, and when an address has been learned.
   void ScheduleCheck();
@@ -34,11 +38,13 @@ class WitnessRecruiter {
   const ServerState& server_state_;
   PeerTransport& transport_;
   PositionPublisher& publisher_;
-  const absl::AnyInvocable<bool() const> has_replicas_;
+  const Callbacks callbacks_;
   Timer check_timer_;
   uint64_t sample_seed_;
   std::vector<WitnessCandidate> candidates_;  // Those that have answered the open probes.
   size_t open_probe_count_ = 0;
+  bool has_silent_candidate_ = false;    // In the last probes.
+  bool has_seen_other_machine_ = false;  // Until then, a host name stands for a machine.
   std::optional<MonotonicTime> last_probe_time_;
   size_t probed_address_count_ = 0;  // The number of known addresses at the last probes.
 };

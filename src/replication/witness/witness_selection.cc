@@ -1,6 +1,7 @@
 #include "replication/witness/witness_selection.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -24,26 +25,40 @@ class WitnessSelector {
   WitnessSelector(const WitnessCandidate& self, std::vector<WitnessCandidate> candidates,
                   const std::vector<std::string>& peer_addresses)
       : self_(self), candidates_(std::move(candidates)), peer_addresses_(peer_addresses) {
-    std::set<std::string_view> other_hosts;
-    for (const std::string& address : peer_addresses) other_hosts.insert(RemovePort(address));
-    for (const WitnessCandidate& candidate : candidates_) {
-      other_hosts.insert(RemovePort(candidate.address));
+    if (!self.machine_id.empty()) {
+      machine_ids_.emplace(RemovePort(self.address), self.machine_id);
+      for (const WitnessCandidate& candidate : candidates_) {
+        if (candidate.machine_id.empty()) continue;
+        machine_ids_.emplace(RemovePort(candidate.address), candidate.machine_id);
+      }
     }
-    other_hosts.erase(RemovePort(self.address));
+    std::set<std::string_view> other_hosts;
+    for (const std::string& address : peer_addresses) other_hosts.insert(GetHost(address));
+    for (const WitnessCandidate& candidate : candidates_) {
+      other_hosts.insert(GetHost(candidate.address));
+    }
+    other_hosts.erase(GetHost(self.address));
     needs_distinct_hosts_ = other_hosts.size() >= 2;
     if (other_hosts.empty()) return;
     std::erase_if(candidates_, [&](const WitnessCandidate& candidate) {
-      return RemovePort(candidate.address) == RemovePort(self.address);
+      return GetHost(candidate.address) == GetHost(self.address);
     });
   }
 
   std::vector<WitnessCandidate> SelectWitnesses() && {
     AddWitnesses(kMaxWitnessCount, [&](const WitnessCandidate& candidate) {
-      return IsLive(candidate) && candidate.is_master == self_.is_master;
+      return IsLive(candidate) && candidate.is_master == self_.is_master &&
+             !IsLocationFull(candidate.location);
     });
     // With a second server of the other role, its outage and one more failure would stop writes.
     const size_t count = selected_.size() == 3 ? 4 : kMaxWitnessCount;
-    AddWitnesses(count, IsLive);
+    // If only one role has locations, a fifth witness may be the third in one of them.
+    const bool needs_known_location = selected_.size() == 4;
+    AddWitnesses(count, [&](const WitnessCandidate& candidate) {
+      return IsLive(candidate) && !IsLocationFull(candidate.location) &&
+             (!needs_known_location || candidate.location.empty() == self_.location.empty());
+    });
+    AddWitnesses(3, IsLive);
     AddWitnesses(3,
                  [](const auto& candidate) { return candidate.failure_duration < kShrinkDelay; });
     // Of three machines, either of the other two must be able to form a majority with this one.
@@ -57,8 +72,20 @@ class WitnessSelector {
   }
 
  private:
+  // The machine ID, where one is known for the host name.
+  std::string_view GetHost(std::string_view address) const {
+    const auto found = machine_ids_.find(RemovePort(address));
+    return found != machine_ids_.end() ? found->second : RemovePort(address);
+  }
+
   std::string_view GetMachine(std::string_view address) const {
-    return needs_distinct_hosts_ ? RemovePort(address) : address;
+    return needs_distinct_hosts_ ? GetHost(address) : address;
+  }
+
+  // With a third witness in another location, its outage would stop this server's commits.
+  bool IsLocationFull(const std::string& location) const {
+    return !location.empty() && location != self_.location &&
+           std::ranges::count(selected_, location, &WitnessCandidate::location) >= 2;
   }
 
   template <typename Predicate>
@@ -82,6 +109,7 @@ class WitnessSelector {
   const WitnessCandidate& self_;
   std::vector<WitnessCandidate> candidates_;
   const std::vector<std::string>& peer_addresses_;
+  std::map<std::string, std::string, std::less<>> machine_ids_;  // By host name.
   bool needs_distinct_hosts_ = false;
   std::vector<WitnessCandidate> selected_;
 };

@@ -17,14 +17,17 @@ struct WitnessCandidate {
   ServerId server_id;
   std::string address;
   std::string location;
+  std::string machine_id;  // See HostOptions.
   bool is_master = false;
+  bool is_leaving = false;
   bool is_witness = false;
   Duration failure_duration{};  // Since its first unanswered call.
 };
 
-// Returns up to kMaxWitnessCount of `candidates`, sorted by ID. The host of an address identifies a
-// machine. They are on other machines than `self` if there are any, and on distinct ones if there
-// are two. They have the role of `self` as far as possible, and are spread over the locations.
+// Returns up to kMaxWitnessCount of `candidates`, sorted by ID. Servers share a machine if their
+// addresses have one host or, unless `self` has none, if they have one `machine_id`. They are on
+// other machines than `self` if there are any, and on distinct ones if there are two. They have the
+// role of `self` as far as possible, and are spread over the locations.
 std::vector<WitnessCandidate> SelectWitnesses(const WitnessCandidate& self,
                                               std::vector<WitnessCandidate> candidates,
                                               const std::vector<std::string>& peer_addresses);

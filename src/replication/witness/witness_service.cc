@@ -9,11 +9,13 @@ namespace nyala::replication {
 
 WitnessService::WitnessService(HostEnvironment& environment, SharedLog& log,
                                const ServerState& server_state, HistoryChecker& history_checker,
-                               WitnessRecordMap recovered_records)
+                               WitnessRecordMap recovered_records,
+                               absl::AnyInvocable<bool() const> has_replicas)
     : environment_(environment),
       log_(log),
       server_state_(server_state),
       history_checker_(history_checker),
+      has_replicas_(std::move(has_replicas)),
       records_(std::move(recovered_records)) {}
 
 void WitnessService::Start() {
@@ -30,6 +32,8 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   response.set_server_id(server_state_.server_id().value());
   response.set_is_master(server_state_.is_master());
   response.set_location(environment_.options.location);
+  response.set_machine_id(environment_.options.machine_id);
+  response.set_is_leaving(server_state_.is_master() && !has_replicas_());
   *response.mutable_boot_history() = server_state_.GetBootHistory();
   const ServerId sender_id(request.sender_id());
   if (!sender_id || sender_id == server_state_.server_id()) return call->Respond(response);
@@ -48,8 +52,11 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
     }
   }
   response.set_recorded_offset(records_.at(sender_id).position().offset());
+  response.set_announced_offset(history_checker_.GetAnnouncedOffset(
+      sender_id, BootId(request.boot_history().positions().rbegin()->boot_id())));
+  // A read repeats a position, and need not wait for the records of other servers.
+  if (end_offsets_[sender_id] <= log_.file_log().GetSyncedOffset()) return call->Respond(response);
   pending_calls_.push_back({end_offset_, std::move(call), std::move(response)});
-  OnLogSynced();
 }
 
 proto::HistoryVerdict WitnessService::RecordPosition(ServerId server_id,
@@ -71,7 +78,7 @@ proto::HistoryVerdict WitnessService::RecordPosition(ServerId server_id,
   proto::HostRecord host_record;
   *host_record.add_witness_records() = record;
   log_.AppendWitnessRecord(host_record);
-  end_offset_ = log_.file_log().GetAppendedOffset();
+  end_offsets_[server_id] = end_offset_ = log_.file_log().GetAppendedOffset();
   if (!std::exchange(is_sync_scheduled_, true)) {
     environment_.runtime.executor.RunAfterIo([this] {
       is_sync_scheduled_ = false;

@@ -12,7 +12,8 @@ namespace nyala::replication {
 class WitnessService {
  public:
   WitnessService(HostEnvironment& environment, SharedLog& log, const ServerState& server_state,
-                 HistoryChecker& history_checker, WitnessRecordMap recovered_records);
+                 HistoryChecker& history_checker, WitnessRecordMap recovered_records,
+                 absl::AnyInvocable<bool() const> has_replicas);
 
   void Start();
 
@@ -37,9 +38,11 @@ class WitnessService {
   SharedLog& log_;
   const ServerState& server_state_;
   HistoryChecker& history_checker_;
+  const absl::AnyInvocable<bool() const> has_replicas_;
   // Never removed: a disk of any age may name this server as its witness.
   WitnessRecordMap records_;
-  wal::LogOffset end_offset_ = 0;  // Of the last change of `records_`.
+  absl::btree_map<ServerId, wal::LogOffset> end_offsets_;  // Of the last change of each record.
+  wal::LogOffset end_offset_ = 0;                          // The highest of those.
   std::deque<PendingCall> pending_calls_;
   bool is_sync_scheduled_ = false;
 };

@@ -98,7 +98,8 @@ class GrayFailureTest : public SimulatedClusterFixture, public testing::WithPara
   // A client that has heard nothing of the fault needs a hedge or a probe to find it.
   void ExpectLatencyIsUnaffected(const TickCallback& on_tick = nullptr) {
     for (const auto& [kind, samples] : RunLoad(kFaultDuration, on_tick)) {
-      const Duration baseline = GetPercentile(baseline_[kind], 99);
+      // Without its third replica, a get needs the same witnessed quorum as a write.
+      const Duration baseline = GetPercentile(baseline_[kind == "get" ? "write" : kind], 99);
       const Duration p99 = GetPercentile(samples, 99, 1s);
       const Duration maximum = GetPercentile(samples, 100);
       const std::string summary =

@@ -155,11 +155,92 @@ TEST(RollbackTest, OnlyWitnessIsReplacedByItsSuccessor) {
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 5s));
 }
 
-TEST(RollbackTest, ServerRestartsWithOneOfFourWitnessesWipedAndOneDown) {
+TEST(RollbackTest, ServerWithOneOfFourWitnessesWipedAndOneDownWaitsForThatOneOrAnOperator) {
+  for (const bool is_declared_lost : {false, true}) {
+    ListCluster cluster(5);
+    CreateWitnessedTablets(cluster);
+    const ServerId down_id = cluster.GetHost(0).GetServerId();
+    CutAllPower(cluster);
+    cluster.GetNode(4).disk().Wipe();
+    StartServersFrom(cluster, 1);
+    EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 10s));
+    if (is_declared_lost) {
+      for (const size_t server : {1, 2}) cluster.GetHost(server).DeclareServerLost(down_id);
+    } else {
+      cluster.GetNode(0).Start();
+    }
+    EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
+  }
+}
+
+// Server 1 is rolled back, and of the witnesses that saw its last position only `silent_servers`
+// remember it. `lagging_servers` were down.
+void ExpectNoLossWithForgetfulWitnesses(ListCluster& cluster,
+                                        std::initializer_list<size_t> lagging_servers,
+                                        std::initializer_list<size_t> silent_servers,
+                                        absl::FunctionRef<void()> destroy_witness_records) {
+  for (const size_t server : lagging_servers) cluster.GetNode(server).Crash(CrashKind::kKill);
+  const DiskImage image = cluster.GetNode(1).disk().SaveImage();
+  cluster.world().RunFor(1s);
+  cluster.AppendToAll(1);
+  cluster.world().RunFor(1s);
+  CutAllPower(cluster);
+  cluster.GetNode(1).disk().RestoreImage(image);
+  destroy_witness_records();
+  for (size_t server = 0; server < cluster.server_count(); ++server) {
+    if (std::ranges::count(silent_servers, server) == 0) cluster.GetNode(server).Start();
+  }
+  EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 10s));
+  for (const size_t server : silent_servers) cluster.GetNode(server).Start();
+  cluster.world().RunFor(10s);
+  ExpectCommandCount(cluster, 2, 1);
+}
+
+TEST(RollbackTest, RollbackOfAServerAndOneOfItsFiveWitnessesLosesNothing) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  const DiskImage image = cluster.GetNode(3).disk().SaveImage();
+  ExpectNoLossWithForgetfulWitnesses(cluster, {2, 5}, {0, 4},
+                                     [&] { cluster.GetNode(3).disk().RestoreImage(image); });
+}
+
+TEST(RollbackTest, RollbackOfAServerWithAWipedWitnessLosesNothing) {
   ListCluster cluster(5);
   CreateWitnessedTablets(cluster);
+  ExpectNoLossWithForgetfulWitnesses(cluster, {2, 4}, {0},
+                                     [&] { cluster.GetNode(3).disk().Wipe(); });
+}
+
+TEST(RollbackTest, RollbackOfAServerWithAWipedQuorumOfWitnessesLosesNothing) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  ExpectNoLossWithForgetfulWitnesses(cluster, {2}, {0}, [&] {
+    for (const size_t server : {3, 4, 5}) cluster.GetNode(server).disk().Wipe();
+  });
+}
+
+TEST(RollbackTest, DiskThatNamesNoWitnessesWaitsForAllVoters) {
+  ListCluster cluster(5);
+  cluster.CreateTablet({0, 1, 2});
+  bool is_synced = false;
+  cluster.GetHost(1).RunAfterSync([&] { is_synced = true; });
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return is_synced; }));
+  const DiskImage image = cluster.GetNode(1).disk().SaveImage();
+  CreateWitnessedTablets(cluster, /*tablet_count=*/0);
+  cluster.GetNode(2).Crash(CrashKind::kKill);
+  cluster.world().RunFor(1s);
+  ExpectRollbackToLoseNothing(cluster, image);
+}
+
+TEST(RollbackTest, ServersRecoverFromAPowerLossThatFollowsALongNetworkOutage) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  for (size_t server = 0; server < cluster.server_count(); ++server) {
+    cluster.world().network().Partition({cluster.GetNode(server).name()});
+  }
+  cluster.world().RunFor(80s);
   CutAllPower(cluster);
-  cluster.GetNode(4).disk().Wipe();
+  cluster.world().network().Heal();
   StartServersFrom(cluster, 1);
   EXPECT_TRUE(cluster.world().RunUntil([&] { return cluster.HasAllLeaders(); }, 10s));
 }
@@ -274,6 +355,33 @@ TEST(RollbackTest, ProcessThatResumesFromAnOldMemoryImageNeverServesAgain) {
     cluster.world().RunFor(10s);
     EXPECT_NE(cluster.GetHost(1).GetServerId(), server_id);
   }
+}
+
+TEST(RollbackTest, OldMemoryImageIsExposedWithoutAClockGapAfterItsLogHasOvertakenThePosition) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  const ServerId server_id = cluster.GetHost(1).GetServerId();
+  proto::BootHistory history = cluster.GetHost(1).GetBootHistory();
+  history.set_witnessed_offset(history.witnessed_offset() + 1);
+  for (const size_t witness : {2, 3, 4}) {
+    ASSERT_EQ(cluster.GetHost(witness).CheckBootHistory(server_id, history),
+              proto::HISTORY_ACCEPTED);
+  }
+  cluster.GetHost(1).FindReplica(kTablet)->RequestCheckpoint();
+  cluster.world().RunFor(5s);
+  EXPECT_NE(cluster.GetHost(1).GetServerId(), server_id);
+}
+
+TEST(RollbackTest, ServerWithoutAWitnessQuorumCommitsInLargeQuorumsAfterAPause) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  for (const size_t server : {3, 4, 5}) cluster.GetNode(server).Crash(CrashKind::kKill);
+  cluster.GetNode(1).Pause();
+  cluster.world().RunFor(4s);
+  cluster.GetNode(1).Resume();
+  cluster.world().RunFor(10s);
+  ASSERT_TRUE(cluster.HasAllLeaders());
+  cluster.AppendToAll(1);
 }
 
 TEST(RollbackTest, PausedServerIsReconfirmedWithinARoundTrip) {

@@ -125,6 +125,42 @@ TEST(WitnessSelectionTest, KeepsAMinorityInEachOfThreeLocations) {
   EXPECT_THAT(SelectAddresses(candidates), ElementsAre("x1:1", "y1:1", "y2:1", "z1:1", "z2:1"));
 }
 
+TEST(WitnessSelectionTest, TakesNoThirdWitnessInAnotherLocationUnlessItHasOnlyTwo) {
+  std::vector<WitnessCandidate> candidates = {{.address = "y1:1", .location = "y"},
+                                              {.address = "y2:1", .location = "y"},
+                                              {.address = "y3:1", .location = "y"},
+                                              {.address = "y4:1", .location = "y"}};
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("y1:1", "y2:1", "y3:1"));
+  candidates.push_back({.address = "x1:1", .location = "x"});
+  candidates.push_back({.address = "x2:1", .location = "x"});
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("y1:1", "y2:1", "x1:1", "x2:1"));
+}
+
+TEST(WitnessSelectionTest, TakesAMasterAsTheFifthWitnessOnlyIfItsLocationIsKnown) {
+  std::vector<WitnessCandidate> candidates = {{.address = "y1:1", .location = "y"},
+                                              {.address = "y2:1", .location = "y"},
+                                              {.address = "z1:1", .location = "z"},
+                                              {.address = "x1:1", .location = "x"},
+                                              {.address = "m1:1", .is_master = true}};
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("y1:1", "y2:1", "z1:1", "x1:1"));
+  candidates.back().location = "y";
+  candidates.push_back({.address = "m2:1", .location = "z", .is_master = true});
+  EXPECT_THAT(SelectAddresses(candidates), ElementsAre("y1:1", "y2:1", "z1:1", "x1:1", "m2:1"));
+}
+
+TEST(WitnessSelectionTest, RecognizesAMachineUnderSeveralHostNames) {
+  const std::vector<WitnessCandidate> selected = SelectWitnesses(
+      {.address = "t1:1", .machine_id = "one"},
+      {{.server_id = ServerId(1), .address = "m1:1", .machine_id = "one", .is_master = true},
+       {.server_id = ServerId(2), .address = "m2:1", .machine_id = "two", .is_master = true},
+       {.server_id = ServerId(3), .address = "m3:1", .machine_id = "three", .is_master = true},
+       {.server_id = ServerId(4), .address = "t2:1", .machine_id = "two"},
+       {.server_id = ServerId(5), .address = "t3:1", .machine_id = "three"}},
+      {"t2:1", "t3:1"});
+  EXPECT_THAT(selected, ElementsAre(testing::Field(&WitnessCandidate::address, "t2:1"),
+                                    testing::Field(&WitnessCandidate::address, "t3:1")));
+}
+
 TEST(WitnessSelectionTest, KeepsASilentWitnessOnlyWhereTooFewOthersRemain) {
   std::vector<WitnessCandidate> candidates = {
       {.address = "b:1", .is_witness = true, .failure_duration = 10s},

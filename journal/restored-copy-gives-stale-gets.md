@@ -1,0 +1,39 @@
+# Two boots of one server counted in two majorities
+
+Reproductions: `restored_copy_gives_stale_gets`, `restored_master_gives_stale_catalog`.
+
+**Found by** two models that tested consensus and durability, and wrote none of the code.
+
+**How it showed.** A leader and one follower were cut off. A copy of the follower's disk was started on the other side,
+and elected a leader with the third replica. Gets, `list_tables` and `open_table` behind the partition stayed stale.
+
+**Cause.** [witnesses.md](witnesses.md) argued that a read needs only a plain majority. That assumed one running process
+per server ID. The witnesses refuse the earlier boot, but a read never asked them.
+
+**Fix.** Every confirmation round needs a large quorum or a witnessed majority. That includes the round before a copy
+order, with which a deposed leader could otherwise recreate a removed replica and regain three of three. A witnessed answer
+needs calls that were sent after the request arrived, and a scan within the stored clock bound lacked those too. A client
+that confirms a get itself needs both followers. Its request has a new enum value, so a 0.3.0 client, which accepts one
+follower, gets a leader's round instead. Only the cluster's status keeps the plain majority, so that it works in an outage.
+
+| Option for a fresh answer | Result |
+|---|---|
+| Count the witnesses' last answers, if the position has not changed | Spin finds a stale read. |
+| Append an empty record for each read | Correct, but gets would sync, and use the log of a full disk. |
+| Number the requests, and count the calls that were sent after one (`RequestBootCheck`) | Built. Spin holds for three shapes. |
+| The leader asks its follower's witnesses itself | Saves a round trip, but needs each peer's current list and waivers. Not built. |
+| A lease from the witnesses | Depends on clocks. |
+
+**Tests.** `DuplicateBootTest.SupersededBootConfirmsNoRead` (eight seeds),
+`FencingTest.SupersededBootOfAMasterConfirmsNoCatalogRead`, and the `reads_*` shapes of `tests/model`.
+
+**Cost.** A get waits for the slower follower. Without its third replica it takes three round trips, and waits for the
+syncs of concurrent writes. In `GrayFailureTest.SilentLoss`, the first version raised the p99 of gets from under 2.1 to
+6.8 ms with a round trip of up to 1 ms, and from under 21 to 25 ms with one of up to 6 ms. That test allowed gets twice
+their own p99 before the fault, which relied on the plain majority. It now holds them to the bound of writes, which is
+looser. Gets also stop whenever writes do; see [get-needs-witnesses.md](get-needs-witnesses.md).
+
+**Mistakes.** At first the client waited its whole timeout of 100 ms for a silent follower, in every get for 30 s. Calls
+that only repeat a position took the slots of new positions, and waited for other servers' syncs.
+
+**What remains.** A sole voter asks no witness, so its two boots both serve until the first one reaches a witness.

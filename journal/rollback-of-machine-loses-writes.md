@@ -1,0 +1,48 @@
+# Rollbacks that lost writes while a majority of the tablet survived
+
+Reproduction: `rollback_of_machine_loses_writes`, in three modes. **Found by** a model that tested durability and wrote
+none of the code, from the exceptions that the documents listed.
+
+**How it showed.** C was down, A and B acknowledged rows, B was rolled back, and B and C started without A. They served
+without the rows if one of B's witnesses was rolled back too, if one of four was emptied, or if B's disk was from 0.2.0.
+
+**Cause.** A position quorum and a boot quorum may share a single witness, which had forgotten. The waiver for one of four
+witnesses let them share none. A disk without witnesses chose new ones, which confirm anything.
+
+## Fixes
+
+| Case | Change | Test in `RollbackTest` |
+|---|---|---|
+| A witness shares the rollback | While a voter is silent, a boot needs all witnesses but one. Four of five share two with each position quorum. | `RollbackOfAServerAndOneOfItsFiveWitnessesLosesNothing` |
+| One of four witnesses is emptied | The waiver is gone, so the other three confirm. | `RollbackOfAServerWithAWipedWitnessLosesNothing` |
+| A quorum of witnesses is emptied, or `--lost-witnesses` names it | The first rule counts lost witnesses as missing, so all remaining voters check the disk. | `RollbackOfAServerWithAWipedQuorumOfWitnessesLosesNothing` |
+| The disk names no witnesses | All voters check it before it may choose any. | `DiskThatNamesNoWitnessesWaitsForAllVoters` |
+| One machine has several host names | Servers compare their kernels' boot IDs. `/etc/machine-id` is often equal on cloned machines, and differs between containers. | `WitnessSelectionTest.RecognizesAMachineUnderSeveralHostNames` |
+| A memory image without a clock gap, whose log overtakes the witnessed position | A witness returns the highest witnessed offset that the boot has announced. The image's own cannot rise without answers. | `OldMemoryImageIsExposedWithoutAClockGapAfterItsLogHasOvertakenThePosition` |
+
+Spin checks the first two, and finds the violation without each. A voter's check rests on the witnessed offsets that it has
+heard and logs within 0.5 s, which the model lacks. So the third and fourth still miss a rollback of only the last moment.
+
+The boot ID alone does not fix the reproduction, whose machines are loopback addresses under one kernel. A first version
+waited for ever for a voter that had returned with an empty disk; another server at its address now counts as its loss.
+
+**Cost.** A server that starts while two of its witnesses and any peer are down now waits for them, for
+`nyala cluster recover`, or for `--lost-witnesses`. Before, two of five could be missing. So a site-wide power loss from which
+two machines or one location do not return needs an operator. Running servers replace silent witnesses within seconds, so
+failures that are further apart cost nothing. A 3-node cluster of containers now has the limits of three machines.
+
+## What has no fix
+
+- **More machines.** Let B and all witnesses that answer it be rolled back, while A is down. That is the state after a power
+  loss at the time of the snapshots from which A does not return, and four or more machines must recover from that
+  unattended. "All witnesses but one" is the strictest rule that this allows. With three or four witnesses, and one down
+  during the write, a position has two, so A and one rolled-back witness suffice for the loss. The only complete rule, a
+  restarted replica that waits for all other voters, stops a tablet in every restart during another outage.
+- **A sole voter, or two replicas on the machine.** The rollback destroys a majority, so no rule keeps the write. Witnessed
+  commits would only expose the loss, and would stop a table with replication factor 1 whenever its witnesses, in a small
+  cluster the masters, are down. That was not built.
+- **A memory image while half of the witnesses are down.** Of two or four witnesses, the image and the original can use disjoint
+  halves. The image looks like a paused process, which must commit with the half that it had before.
+
+**Open.** An image of a leader that resumes without a clock gap, before its followers have elected another, can reuse log
+indexes of its term. So can one that has forgotten only a position that it had not yet announced, once its log overtakes it.
