@@ -33,6 +33,15 @@ syncs of concurrent writes. In `GrayFailureTest.SilentLoss`, the first version r
 their own p99 before the fault, which relied on the plain majority. It now holds them to the bound of writes, which is
 looser. Gets also stop whenever writes do; see [get-needs-witnesses.md](get-needs-witnesses.md).
 
+**Scans during a failure** take two more round trips, and then missed their bounds in the same test whenever they met the
+master's balancing, once a second. 0.3.0 missed them too, in 4 of 12 seeds of `SlowLink`. Skipping only the transfers of
+tablets that lack a voter did nothing, since the master moved others instead. A leader now skips all balancing while it
+has a suspect or degraded peer, and `SlowLink` passes 16 of 16 seeds. Leaderships stay uneven until the repair.
+
+The changed timing also exposed a demotion in `LoadThatFollowsTheLeaderMasterStopsMovingIt`. Masters now count a stall as
+recent slowness. Two of 16 seeds, outside the default ones, still fail there, as in 0.3.0. So did 3 of 32 of
+`CutOffLeaderIsReplacedThroughADegradedFollower`, with a scan of up to 330 ms, whose cause was not found.
+
 **Mistakes.** At first the client waited its whole timeout of 100 ms for a silent follower, in every get for 30 s. Calls
 that only repeat a position took the slots of new positions, and waited for other servers' syncs.
 

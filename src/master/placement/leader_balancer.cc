@@ -62,7 +62,7 @@ std::vector<LeadershipTransfer> LeaderBalancer::PlanTransfers() {
     }
     counts_.AssumeLeader(tablet_id, tablet->table_id, new_leader_id);
     changed_server_ids_.insert({leader->id, new_leader_id});
-    transfers.push_back({tablet_id, leader->id, new_leader_id});
+    transfers.push_back({tablet_id, leader->id, new_leader_id, is_balancing});
   }
   const bool is_at_limit =
       balancing_transfer_count_ >= kMaxBalancingTransfersPerRound && !has_required_transfers_;

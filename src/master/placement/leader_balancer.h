@@ -16,6 +16,7 @@ struct LeadershipTransfer {
   TabletId tablet_id;
   ServerId old_leader_id;
   ServerId new_leader_id;
+  bool is_balancing = false;  // The old leader may keep the leadership.
 };
 
 // A round compares each server whose state or leader count has changed with its peers, and examines

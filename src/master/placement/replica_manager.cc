@@ -107,6 +107,7 @@ void ReplicaManager::SendTransfers(const std::vector<LeadershipTransfer>& transf
     auto& output = *requests[transfer.old_leader_id].add_transfers();
     output.set_tablet_id(transfer.tablet_id.value());
     output.set_new_leader_id(transfer.new_leader_id.value());
+    output.set_is_balancing(transfer.is_balancing);
     context_.runtime.metrics.CountEvent("master_requested_transfers_total");
   }
   for (const auto& [leader_id, request] : requests) {

@@ -217,8 +217,9 @@ void HealthMonitor::UpdatePeers(Duration elapsed) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.base_round_trip) *peer.base_round_trip += elapsed / kBaseRoundTripDivisor;
     if (!liveness_.IsSuspect(server_id)) {
-      peer.outage_duration = {};
-      if (round_trips_.IsOutlier(server_id)) peer.last_slow_time = evaluation_time_;
+      // A stall that moves a leadership ends before it makes an outlier.
+      const bool has_stalled = std::exchange(peer.outage_duration, {}) != 0s;
+      if (has_stalled || round_trips_.IsOutlier(server_id)) peer.last_slow_time = evaluation_time_;
       if (!peer.address_error.empty()) ProbeAddress(server_id);
     } else {
       peer.outage_duration += elapsed;

@@ -86,6 +86,8 @@ void TransferLeaderships(Host& host, ReplicaSet& replicas, const CatchUpSender& 
     const ServerId target_id(transfer.new_leader_id());
     // The master learns of a silent or degraded server later than its peers do.
     if (std::ranges::count(host.ListSuspectPeers(), target_id) > 0) continue;
+    // Reads already wait for witnesses then, and an election would add its delay to theirs.
+    if (transfer.is_balancing() && !host.ListSuspectPeers().empty()) continue;
     // A server that is still catching up on other tablets would be slow to lead this one.
     if (replica != nullptr && replica->IsReadyLeader() && !catch_up_sender.HasBacklog(target_id)) {
       replica->GetGroupForInput().TransferLeadership(target_id);
