@@ -8,6 +8,8 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_replace.h"
+#include "replication/host_options.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -99,7 +101,8 @@ class GrayFailureTest : public SimulatedClusterFixture, public testing::WithPara
   void ExpectLatencyIsUnaffected(const TickCallback& on_tick = nullptr) {
     for (const auto& [kind, samples] : RunLoad(kFaultDuration, on_tick)) {
       // Without its third replica, a get needs the same witnessed quorum as a write.
-      const Duration baseline = GetPercentile(baseline_[kind == "get" ? "write" : kind], 99);
+      const Duration baseline =
+          GetPercentile(baseline_[absl::StrReplaceAll(kind, {{"get", "write"}})], 99);
       const Duration p99 = GetPercentile(samples, 99, 1s);
       const Duration maximum = GetPercentile(samples, 100);
       const std::string summary =
