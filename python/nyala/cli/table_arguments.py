@@ -16,8 +16,10 @@ import pyarrow.compute as pc
 from nyala.conditions import is_exact_number
 from nyala.errors import InvalidArgument
 from nyala.files.definitions import parse_bound, parse_type, parse_value
+from nyala.files.float_texts import convert_to_float
 
 UNBOUNDED = "unbounded"
+MAX_OPERAND_DIGIT_COUNT = 76
 COMPARISONS = {
     "=": operator.eq,
     "==": operator.eq,
@@ -90,28 +92,41 @@ def _parse_operand(text: str, field: pa.Field) -> pa.Scalar:
         return parse_value(text, field)
     except InvalidArgument:
         with contextlib.suppress(ArithmeticError, ValueError, TypeError):
-            if is_exact_number(field.type) and (number := Decimal(text)).is_finite():
+            number = Decimal(text)
+            if field.type == pa.float32():
+                return pa.scalar(convert_to_float(number, pa.float64()))
+            is_in_range = number.is_finite() and abs(number.adjusted()) < MAX_OPERAND_DIGIT_COUNT
+            if is_exact_number(field.type) and is_in_range:
                 return pa.scalar(number)
         raise
+
+
+def _unquote_operand(text: str) -> str:
+    if match := re.fullmatch(r"'((?:[^']|'')*)'", text):
+        return match[1].replace("''", "'")
+    advice = "write a value in single quotes, and double each single quote in it"
+    if re.search(r"(?i)[\s')](?:and|or)[\s(]|&&|\|\|", text):
+        raise InvalidArgument(
+            f"{text!r} may hold another condition; repeat --where for each, or use `nyala sql`; "
+            f"otherwise {advice}"
+        )
+    if text.startswith(("'", '"')):
+        raise InvalidArgument(f"the quotes in {text!r} are ambiguous; {advice}")
+    return text
 
 
 def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
     if match := re.fullmatch(r"(.+?)\s+is\s+(not\s+)?null", text, re.IGNORECASE):
         column = pc.field(find_field(schema, match[1]).name)
         return column.is_valid() if match[2] else column.is_null()
-    match = re.fullmatch(r"(.+?)\s*(==|!=|<>|<=|>=|=|<|>)\s*(?:'(.*)'|(.*))", text, re.DOTALL)
-    if match is None:
+    match = re.fullmatch(r"(.+?)\s*([=!<>]+)\s*(.*)", text, re.DOTALL)
+    if match is None or match[2] not in COMPARISONS:
         raise InvalidArgument(
             f"a condition is 'COLUMN < VALUE' with one of {' '.join(COMPARISONS)}, or "
             f"'COLUMN is [not] null', not {text!r}; `nyala sql` takes any other"
         )
     field = find_field(schema, match[1])
-    next_condition = rf"(?i)\s(?:and|or)\s+(?:{'|'.join(map(re.escape, schema.names))})\s*[=!<>]"
-    if re.search(next_condition, text) and (match[3] is None or "'" in match[3]):
-        raise InvalidArgument(
-            f"{text!r} holds several conditions; repeat --where for each, or use `nyala sql`"
-        )
-    value = _parse_operand(match[4] if match[3] is None else match[3], field)
+    value = _parse_operand(_unquote_operand(match[3]), field)
     if not value.is_valid:
         raise InvalidArgument(f"{text!r} is never true; write '{field.name} is [not] null'")
     return COMPARISONS[match[2]](pc.field(field.name), value)

@@ -27,9 +27,10 @@ from nyala.dropped_ranges import is_dropped_range_error, retry_after_dropped_ran
 from nyala.errors import AlreadyExists, Error, NotFound
 from nyala.files.csv_header import HEADER_SEARCH_ROW_COUNT
 from nyala.files.csv_quotes import QUOTING_STYLES
+from nyala.files.definitions import export_definition
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
-from nyala.files.importing import create_table_for_files, import_file, open_source
+from nyala.files.importing import create_table_for_files, import_file, open_sources
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
@@ -174,17 +175,20 @@ def import_files(
     imported_count = rejected_count = 0
     first_rejections: list[dict[str, Any]] = []
     with _show_progress() as progress:
+
+        def print_message(text: str) -> None:
+            progress.console.out(escape_control_characters(text), highlight=False)
+
         table = _open_target_table(client, name, should_create)
         if table is None:
             task = progress.add_task("Finding the column types", total=None, rows="")
             table = create_table_for_files(
-                client, name, paths, options, primary_key, column_types, hash_buckets
+                client, name, paths, options, primary_key, column_types, hash_buckets, print_message
             )
             progress.remove_task(task)
             columns = ", ".join(f"{each.name} {format_type(each.type)}" for each in table.schema)
-            message = escape_control_characters(f"Created table {name!r} ({columns}).")
-            progress.console.out(message, highlight=False)
-        for source in [open_source(path, options, table.primary_key) for path in paths]:
+            print_message(f"Created table {name!r} ({columns}).")
+        for source in open_sources(paths, options, table.primary_key):
             task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
             for result in import_file(table, source, operation):
                 imported_count += result.imported_count
@@ -194,7 +198,7 @@ def import_files(
                     if rejections_file is not None:
                         print(escape_control_characters(line), file=rejections_file)
                     if rejected_count <= MAX_PRINTED_REJECTION_COUNT:
-                        progress.console.out(escape_control_characters(line), highlight=False)
+                        print_message(line)
                         first_rejections.append(
                             {"file": str(source.path), "position": position, "message": message}
                         )
@@ -248,7 +252,11 @@ def export_table(
     table = client.open_table(name)
 
     def export_snapshot() -> tuple[int, int]:
-        scan = table.scan(timestamp=timestamp, ordered=ordered, replicas=replicas)
+        while True:  # Opening a scan may reveal an alteration; the definition must match its rows.
+            description = table.description
+            scan = table.scan(timestamp=timestamp, ordered=ordered, replicas=replicas)
+            if export_definition(description) == export_definition(table.description):
+                break
         row_count = 0
         with _show_progress() as progress:
             total_count = None
@@ -263,7 +271,7 @@ def export_table(
                 row_count += batch_row_count
                 progress.update(task, completed=row_count, rows=format_row_count(row_count))
 
-            export_scan(scan, table.description, path, file_format, escape_formulas, report_rows)
+            export_scan(scan, description, path, file_format, escape_formulas, report_rows)
         return row_count, scan.timestamp
 
     def report_retry(error: Error) -> None:

@@ -1,7 +1,9 @@
 """A table's definition as JSON, with types and values as the command line takes them."""
 
+import dataclasses
 import re
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -11,6 +13,7 @@ from nyala.client import Client
 from nyala.description import RollingRanges, TableDescription
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import format_as_text
+from nyala.files.source import find_matching_name
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import parse_column
 from nyala.table import Table
@@ -124,6 +127,62 @@ def import_columns(definition: dict[str, Any]) -> tuple[pa.Schema, dict[str, pa.
         for column in columns
         if column["default"] is not None
     }
+
+
+def override_definition(
+    definition: dict[str, Any], column_types: Mapping[str, pa.DataType], hash_buckets: int | None
+) -> dict[str, Any]:
+    """Returns `definition` with these column types, and with `hash_buckets` in every range."""
+    columns = {column["name"]: dict(column) for column in definition["columns"]}
+    for name, data_type in column_types.items():
+        if (column_name := find_matching_name(name, columns)) is None:
+            raise InvalidArgument(
+                f"the exported table has no column {name!r}; its columns are {', '.join(columns)}"
+            )
+        column = columns[column_name]
+        is_spelled_in_definition = column["default"] or column_name in definition["range_columns"]
+        if is_spelled_in_definition and (column["type"] == "binary") != (data_type == pa.binary()):
+            raise InvalidArgument(
+                f"column {name!r} has a default or range bounds, which cannot change from or to "
+                "binary; create the table first, and import without --create"
+            )
+        column["type"] = format_type(data_type)
+    definition = definition | {"columns": list(columns.values())}
+    if hash_buckets is None:
+        return definition
+    return definition | {
+        "hash_columns": definition["hash_columns"] or definition["primary_key"],
+        "hash_buckets": hash_buckets,
+        "range_hash_buckets": None,
+    }
+
+
+def resume_rolling(
+    table: Table, definition: dict[str, Any], report_notice: Callable[[str], None]
+) -> None:
+    """Sets the rolling policy of `definition`, as far as that drops no range and fills no gap."""
+    if (policy := import_rolling_ranges(definition)) is None:
+        return
+    field = table.schema.field(definition["range_columns"][0])
+    unit_seconds = 86_400 if field.type == pa.date32() else 1e-6
+    end_times = [
+        parse_value(upper[0], field).value * unit_seconds if upper else float("inf")
+        for _, upper in definition["ranges"]
+    ]
+    now = time.time()
+    if max(end_times, default=now) < now:
+        report_notice(
+            "The ranges do not roll, because the last one is in the past. "
+            "`nyala table alter --roll-interval` resumes that, and adds every range since then."
+        )
+        return
+    if policy.retention and min(end_times, default=now) + policy.retention.total_seconds() <= now:
+        report_notice(
+            f"The ranges roll without their retention of {policy.retention}, which would drop "
+            "imported rows at once. `nyala table alter --roll-interval --roll-retention` sets it."
+        )
+        policy = dataclasses.replace(policy, retention=None)
+    table.alter(rolling_ranges=policy)
 
 
 def create_table_from_definition(client: Client, name: str, definition: dict[str, Any]) -> Table:

@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -11,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from nyala.description import TableDescription
-from nyala.durable_files import replace_durably
+from nyala.durable_files import create_replacement
 from nyala.errors import InvalidArgument
 from nyala.files.definitions import export_definition
 from nyala.files.formats import get_format_suffix
@@ -43,25 +42,23 @@ def export_scan(
             yield batch
             report_rows(batch.num_rows)
 
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
     compression = COMPRESSIONS_BY_SUFFIX.get(path.suffix.lower())
     if compression is not None and file_format == "parquet":
         raise InvalidArgument(
             f"Parquet compresses its own pages; leave {path.suffix} out of the name {path}"
         )
-    try:
-        with pa.output_stream(str(temporary_path), compression) as stream:
-            if file_format == "parquet":
-                metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
-                write_parquet(stream, description.schema.with_metadata(metadata), read_batches())
-            elif file_format == "csv":
-                delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
-                write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
-            else:
-                _write_lines(stream, read_batches(), format_json_objects)
-        replace_durably(temporary_path, path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
+    with (
+        create_replacement(path) as temporary_path,
+        pa.output_stream(str(temporary_path), compression) as stream,
+    ):
+        if file_format == "parquet":
+            metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
+            write_parquet(stream, description.schema.with_metadata(metadata), read_batches())
+        elif file_format == "csv":
+            delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
+            write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
+        else:
+            _write_lines(stream, read_batches(), format_json_objects)
 
 
 def write_csv(

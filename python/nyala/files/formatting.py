@@ -40,6 +40,10 @@ def is_text_type(data_type: pa.DataType) -> bool:
     return data_type in (pa.string(), pa.large_string(), pa.string_view())
 
 
+def is_binary_type(data_type: pa.DataType) -> bool:
+    return data_type in BINARY_TYPES or pa.types.is_fixed_size_binary(data_type)
+
+
 def is_unquoted_in_csv(data_type: pa.DataType) -> bool:
     return any(is_type(data_type) for is_type in UNQUOTED_CSV_TYPE_TESTS)
 
@@ -53,7 +57,7 @@ def format_as_text(values: pa.Array) -> pa.Array:
         return format_as_text(values.storage)
     if pa.types.is_dictionary(data_type):
         return format_as_text(values.dictionary_decode())
-    if data_type in BINARY_TYPES or pa.types.is_fixed_size_binary(data_type):
+    if is_binary_type(data_type):
         texts = [each and base64.b64encode(each) for each in values.to_pylist()]
         return pa.array(texts, pa.string())
     if pa.types.is_timestamp(data_type) or data_type == pa.date32():
@@ -65,6 +69,8 @@ def format_as_text(values: pa.Array) -> pa.Array:
     if pa.types.is_nested(data_type):
         return pc.if_else(values.is_valid(), _format_nested_values(values), None)
     texts = values.cast(pa.string())
+    if pa.types.is_duration(data_type):
+        return pc.binary_join_element_wise(texts, data_type.unit, " ")
     if pa.types.is_time(data_type):
         return pc.replace_substring_regex(texts, "^<value out of range: 8640+>$", "24:00:00")
     if pa.types.is_decimal(data_type) or pa.types.is_floating(data_type):

@@ -1,7 +1,7 @@
 """Loads files into a table."""
 
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -10,12 +10,23 @@ import pyarrow as pa
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, RowErrorCode, RowErrors
 from nyala.files.csv_source import CsvSource
-from nyala.files.definitions import create_table_from_definition
+from nyala.files.definitions import (
+    create_table_from_definition,
+    override_definition,
+    resume_rolling,
+)
 from nyala.files.formats import select_format
 from nyala.files.json_source import JsonSource
 from nyala.files.parquet_source import ParquetSource
-from nyala.files.source import GENERATED_KEY, ReadOptions, Rejection, Source, find_matching_name
-from nyala.files.type_inference import choose_type
+from nyala.files.source import (
+    GENERATED_KEY,
+    ReadOptions,
+    Rejection,
+    Source,
+    UnitChooser,
+    find_matching_name,
+)
+from nyala.files.type_inference import PossibleTypes, choose_type
 from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
@@ -41,6 +52,17 @@ def open_source(path: Path, options: ReadOptions, primary_key: Sequence[str]) ->
     return JsonSource(path, options) if file_format == "jsonl" else ParquetSource(path, options)
 
 
+def open_sources(
+    paths: Sequence[Path], options: ReadOptions, primary_key: Sequence[str]
+) -> list[Source]:
+    """Opens the files of one import, in which each column has one currency."""
+    sources = [open_source(path, options, primary_key) for path in paths]
+    unit_chooser = UnitChooser(sources)
+    for source in sources:
+        source.unit_chooser = unit_chooser
+    return sources
+
+
 def read_stored_definition(path: Path, options: ReadOptions) -> dict[str, Any] | None:
     """Returns the definition of the table that `path` was exported from, if the file has it."""
     if select_format(path, options.format) != "parquet":
@@ -55,7 +77,8 @@ def infer_schema(
 
     A column is spelled as in `primary_key` or `column_types`, or else as in its first file.
     """
-    given_names = list(dict.fromkeys([*primary_key, *column_types]))
+    has_generated_key = tuple(primary_key) == GENERATED_KEY
+    given_names = list(dict.fromkeys([*(() if has_generated_key else primary_key), *column_types]))
     findings: dict[str, list[Any]] = {}
     for source in sources:
         known_names = list(dict.fromkeys([*given_names, *findings]))
@@ -65,7 +88,7 @@ def infer_schema(
                 findings.setdefault(name if match is None or match in part else match, []).append(
                     finding
                 )
-    if tuple(primary_key) == GENERATED_KEY:
+    if has_generated_key:
         findings |= {name: [pa.int64()] for name in GENERATED_KEY}
     for name in given_names:
         if name not in findings:
@@ -78,6 +101,10 @@ def infer_schema(
         if name in column_types:
             return column_types[name]
         if stored_types := {each for each in findings[name] if isinstance(each, pa.DataType)}:
+            text_parts = [each for each in findings[name] if isinstance(each, PossibleTypes)]
+            # A text file spells binary values in Base64.
+            if text_parts and pa.binary() not in stored_types:
+                stored_types |= {choose_type(text_parts, is_key=False)} & {pa.string()}
             return _unify_types(name, stored_types)
         return choose_type(findings[name], is_key=name in primary_key)
 
@@ -109,15 +136,22 @@ def create_table_for_files(
     primary_key: Sequence[str],
     column_types: Mapping[str, pa.DataType],
     hash_buckets: int | None,
+    report_notice: Callable[[str], None],
 ) -> Table:
-    """Uses the definition in an exported Parquet file, unless the arguments change it."""
+    """Uses the definition in an exported Parquet file, as far as the arguments keep it."""
     definition = read_stored_definition(paths[0], options)
     if definition is not None and list(primary_key) in ([], definition["primary_key"]):
-        if not column_types and hash_buckets is None:
-            return create_table_from_definition(client, name, definition)
-        primary_key = definition["primary_key"]
+        definition = override_definition(definition, column_types, hash_buckets)
+        table = create_table_from_definition(client, name, definition)
+        resume_rolling(table, definition, report_notice)
+        return table
+    if definition is not None:
+        report_notice(
+            f"The table definition in {paths[0]} has another primary key, so its defaults, "
+            "version column, partitioning and other settings are not used."
+        )
     primary_key = primary_key or GENERATED_KEY
-    sources = [open_source(path, options, primary_key) for path in paths]
+    sources = open_sources(paths, options, primary_key)
     schema = infer_schema(sources, primary_key, column_types)
     next(sources[0].read_chunks(schema, {}), None)  # An ambiguous file leaves no table behind.
     tserver_count = sum(server["live"] for server in client.get_cluster_status()["tservers"])

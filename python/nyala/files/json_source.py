@@ -3,6 +3,7 @@
 import codecs
 import itertools
 import json
+import re
 import threading
 from collections import Counter
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ import pyarrow.compute as pc
 import pyarrow.json
 
 from nyala.errors import InvalidArgument
+from nyala.files.float_texts import EXACT_DIGIT_COUNTS
 from nyala.files.formatting import format_as_text
 from nyala.files.source import (
     Chunk,
@@ -24,10 +26,12 @@ from nyala.files.source import (
     find_matching_name,
     map_in_parallel,
 )
-from nyala.files.spellings import Conventions
-from nyala.files.type_inference import MAX_FLOAT64_DIGIT_COUNT, PossibleTypes, list_possible_types
+from nyala.files.spellings import LITERAL_CONVENTIONS, Conventions
+from nyala.files.text_columns import parse_column
+from nyala.files.type_inference import PossibleTypes, list_possible_types
 
-TOO_MANY_DIGITS = rf"[1-9](\.?\d){{{MAX_FLOAT64_DIGIT_COUNT}}}"
+# Matches every number that a float64 may not hold.
+LONG_NUMBER = rf"\d(\.?\d){{{EXACT_DIGIT_COUNTS[pa.float64()]}}}|\d[eE][+-]?\d{{3,}}\s*[,}}]"
 
 
 class Lines(NamedTuple):
@@ -63,15 +67,10 @@ class JsonSource(Source):
         return list(dict.fromkeys(name for row in rows for name in row))
 
     def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
-        default_texts = {
-            name: format_as_text(pa.array([value], schema.field(name).type))[0].as_py()
-            for name, value in defaults.items()
-        }
-
         def convert_lines(lines: Lines) -> Chunk:
             chunk = _parse_regular_lines(lines, schema, defaults)
             if chunk is None:
-                return self._convert_irregular_lines(lines, schema, default_texts)
+                return self._convert_irregular_lines(lines, schema, defaults)
             return self.convert_chunk(chunk, {field.name: field for field in schema})
 
         return map_in_parallel(convert_lines, self._read_lines())
@@ -94,13 +93,16 @@ class JsonSource(Source):
         return map_in_parallel(list_types, self._read_lines())
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
+        """Yields only strings. A JSON number says nothing about how those are spelled."""
         for lines in self._read_lines():
             rows = self._parse_lines(lines)[0].values()
             all_keys = set[str]().union(*rows)
             keys = {name} & all_keys or [key for key in all_keys if find_matching_name(key, [name])]
-            yield pa.array(
-                [_format_value(row.get(key)) for row in rows for key in keys], pa.string()
-            )
+            values = (row.get(key) for row in rows for key in keys)
+            yield pa.array([value for value in values if type(value) is str], pa.string())
+
+    def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
+        return self.read_texts(name)
 
     def _read_lines(self) -> Iterator[Lines]:
         position = 1
@@ -151,7 +153,7 @@ class JsonSource(Source):
         return rows, rejections
 
     def _convert_irregular_lines(
-        self, lines: Lines, schema: pa.Schema, default_texts: dict[str, str]
+        self, lines: Lines, schema: pa.Schema, defaults: dict[str, Any]
     ) -> Chunk:
         rows, rejections = self._parse_lines(lines)
         # Each line is matched by itself, because the lines need not agree.
@@ -159,21 +161,46 @@ class JsonSource(Source):
             keys: self._match_keys(keys, schema)
             for keys in dict.fromkeys(map(tuple, rows.values()))
         }
-        full_rows = [
-            default_texts | {name: row[key] for key, name in fields_by_keys[tuple(row)].items()}
+        named_rows = [
+            {name: row[key] for key, name in fields_by_keys[tuple(row)].items()}
             for row in rows.values()
         ]
-        fields = {field.name: field for field in schema}
-        columns = {
-            name: pa.array([_format_value(row.get(name)) for row in full_rows], pa.string())
-            for name in fields
-        }
+        columns = {}
+        errors: dict[int, str] = {}
+        for field in schema:
+            values, column_errors = self._parse_values(
+                [row.get(field.name) for row in named_rows], field
+            )
+            if field.name in defaults:
+                is_missing = pa.array([field.name not in row for row in named_rows], pa.bool_())
+                values = pc.if_else(is_missing, pa.scalar(defaults[field.name], field.type), values)
+            columns[field.name] = values
+            errors = column_errors | errors
         chunk = Chunk(pa.record_batch(columns), list(rows), lines.progress, rejections)
-        return self.convert_chunk(chunk, fields)
+        chunk.reject_rows(errors)
+        return chunk
+
+    def _parse_values(self, values: list[Any], field: pa.Field) -> tuple[pa.Array, dict[int, str]]:
+        """The file's decimal separator applies to strings only."""
+        texts = pa.array(map(_format_value, values), pa.string())
+        if _is_json_string(field.type):
+            return self.parse_texts(field.name, texts, field)
+        is_number = pa.array([type(value) is NumberText for value in values], pa.bool_())
+        numbers, number_errors = parse_column(
+            pc.if_else(is_number, texts, None), field, LITERAL_CONVENTIONS
+        )
+        others, errors = self.parse_texts(field.name, pc.if_else(is_number, None, texts), field)
+        return pc.coalesce(numbers, others), errors | number_errors
 
     def _match_keys(self, keys: tuple[str, ...], schema: pa.Schema) -> dict[str, str]:
         """Maps the keys of one line to column names."""
         names = {key: field.name for key, field in self.match_columns(keys, schema).items()}
+        for key in set(keys) - names.keys():
+            if find_matching_name(key, self.partition_names) is not None:
+                raise InvalidArgument(
+                    f"{self.path} has the key {key!r} only in later lines, and its directory "
+                    "also names that column; add the key to the first line, or move the file"
+                )
         if not self.options.ignore_unknown_columns or list(names) == list(names.values()):
             return names
         ignored_keys = self._list_ignored_keys(schema)
@@ -196,26 +223,57 @@ class JsonSource(Source):
 
 def _parse_regular_lines(lines: Lines, schema: pa.Schema, defaults: dict[str, Any]) -> Chunk | None:
     """The fast path: one object on every line, with the table's names and JSON's natural types."""
-    json_schema = pa.schema(
-        (field.name, pa.string() if _is_json_string(field.type) else field.type) for field in schema
-    )
-    table = _read_table(lines.data, json_schema, "error")
+    # pyarrow's conversions to float32 and to decimals round and wrap, so those are done here.
+    fractional_fields = [
+        field
+        for field in schema
+        if pa.types.is_floating(field.type) or pa.types.is_decimal(field.type)
+    ]
+    json_types = {
+        each.name: pa.string() if _is_json_string(each.type) else each.type for each in schema
+    }
+    json_types |= {field.name: pa.float64() for field in fractional_fields}
+    table = _read_table(lines.data, pa.schema(json_types), "error")
     if table is None:
         return None
-    has_possible_default = any(table[name].null_count for name in defaults)
-    may_have_overflowed = any(
-        pa.types.is_floating(values.type) and pc.any(pc.is_inf(values)).as_py()
-        for values in table.columns
-    )
-    if table.num_rows != len(lines.positions) or has_possible_default or may_have_overflowed:
+    if table.num_rows != len(lines.positions) or any(table[name].null_count for name in defaults):
         return None
-    return Chunk(combine_batches(table), lines.positions, lines.progress)
+    batch = combine_batches(table)
+    has_long_number = bool(fractional_fields) and _has_long_number(lines.data)
+    for field in fractional_fields:
+        if has_long_number:
+            texts = _extract_number_texts(lines.data, field.name, batch[field.name])
+        elif field.type != pa.float64():
+            texts = format_as_text(batch[field.name])
+        else:
+            continue
+        if texts is None:
+            return None
+        values, errors = parse_column(texts, field, LITERAL_CONVENTIONS)
+        if errors:
+            return None
+        batch = batch.set_column(batch.schema.get_field_index(field.name), field.name, values)
+    return Chunk(batch, lines.positions, lines.progress)
+
+
+def _has_long_number(data: bytes) -> bool:
+    return bool(pc.match_substring_regex(pa.scalar(data, pa.binary()), LONG_NUMBER).as_py())
+
+
+def _extract_number_texts(data: bytes, key: str, numbers: pa.Array) -> pa.Array | None:
+    """Returns the texts of `numbers`, which pyarrow read from the flat objects of `data`.
+
+    Returns None unless each line has one object, and spells `key` in a usual way.
+    """
+    spellings = {re.escape(json.dumps(key, ensure_ascii=each)) for each in (False, True)}
+    pattern = rf"[{{,]\s*(?:{'|'.join(spellings)})\s*:\s*(?P<text>[-\dIN][^\s,}}]*)"
+    lines = pc.split_pattern(pa.array([data.removesuffix(b"\n")], pa.string()), "\n").flatten()
+    texts = pc.extract_regex(lines, pattern).flatten()[0]
+    return texts if texts.is_valid().equals(numbers.is_valid()) else None
 
 
 def _list_regular_types(data: bytes) -> dict[str, Any] | None:
-    """The fast path of type inference, for blocks in which pyarrow rounds no number."""
-    if pc.match_substring_regex(pa.scalar(data, pa.binary()), TOO_MANY_DIGITS).as_py():
-        return None
+    """The fast path of type inference, for blocks of flat objects."""
     try:
         first_row = dict(json.loads(data.partition(b"\n")[0]))
         string_names = [name for name, value in first_row.items() if isinstance(value, str)]
@@ -225,6 +283,7 @@ def _list_regular_types(data: bytes) -> dict[str, Any] | None:
     if table is None:
         return None
     batch = combine_batches(table)
+    has_long_number = _has_long_number(data)
     types_by_name: dict[str, Any] = {}
     for name in dict.fromkeys([*first_row, *batch.schema.names]):
         values = batch[name]
@@ -236,6 +295,10 @@ def _list_regular_types(data: bytes) -> dict[str, Any] | None:
             )
         elif values.type in (pa.int64(), pa.bool_()):
             types_by_name[name] = list_possible_types(values.cast(pa.string()), Conventions())
+        elif values.type == pa.float64() and has_long_number:
+            if (texts := _extract_number_texts(data, name, values)) is None:
+                return None
+            types_by_name[name] = list_possible_types(texts, Conventions())
         elif values.type == pa.float64() and pc.max(pc.abs(values)).as_py() < 1e15:
             types_by_name[name] = PossibleTypes(frozenset([pa.float64()]))
         else:

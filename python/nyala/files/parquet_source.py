@@ -1,65 +1,69 @@
 """Reads Parquet files. A position is a row number."""
 
 import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet
 
 from nyala.errors import InvalidArgument
-from nyala.files.parquet_timestamps import format_split_times, split_int96, split_nanoseconds
-from nyala.files.parquet_types import convert_stored_values, decode_intervals, select_column_type
-from nyala.files.source import (
-    CHUNK_BYTES,
-    Chunk,
-    ReadOptions,
-    Source,
-    list_true_indexes,
-    map_in_parallel,
+from nyala.files.formatting import is_binary_type
+from nyala.files.parquet_batches import open_parquet_file, read_batches
+from nyala.files.parquet_encodings import (
+    INTEGER_ENCODINGS,
+    SPLIT_ENCODINGS,
+    Encoding,
+    decode_leaf,
+    describe_leaves,
 )
+from nyala.files.parquet_leaves import Problems, list_leaf_arrays, replace_leaves
+from nyala.files.parquet_timestamps import format_nested_times, format_split_times
+from nyala.files.parquet_types import convert_stored_values, decode_utf8, select_column_type
+from nyala.files.source import Chunk, ReadOptions, Source, list_true_indexes, map_in_parallel
 from nyala.files.spellings import NANOSECONDS_PROBLEM
 
 DEFINITION_METADATA_KEY = b"nyala.definition"
-MAX_BATCH_ROW_COUNT = 65536
+
+# Rows, and the same rows of the INT96 columns as `read_batches` yields them.
+Readings = tuple[Chunk, list[pa.RecordBatch]]
 
 
 class ParquetSource(Source):
     def __init__(self, path: Path, options: ReadOptions) -> None:
         super().__init__(path, options)
         try:
-            with self._open_file() as file:
+            with open_parquet_file(path) as file:
                 self._schema = file.schema_arrow
-                self._int96_names = {
-                    column.path for column in file.schema if column.physical_type == "INT96"
-                }.intersection(self._schema.names)
-                self._interval_names = {
-                    column.path for column in file.schema if column.converted_type == "INTERVAL"
-                }.intersection(self._schema.names)
+                self.check_unique_names(self._schema.names)
+                self._leaves = describe_leaves(file)
+                groups = map(file.metadata.row_group, range(file.num_row_groups))
+                self._row_count = sum(each.num_rows for each in groups)  # Some footers have 0.
+                # pyarrow shows this annotation nowhere else.
+                variants = set(re.findall(r"field_id=\S+ (.*) \(Variant\(", str(file.schema)))
+                self._variant_names = {
+                    names[0] for names in file.reader.column_paths if variants & set(names[:-1])
+                }
         except pa.ArrowException as error:
             raise InvalidArgument(f"{path} is not a Parquet file: {error}") from None
-        self.check_unique_names(self._schema.names)
-        # The chunks of _read_columns() have these columns as parquet_timestamps splits them.
-        self._split_names = self._int96_names | {
-            field.name
-            for field in self._schema
-            if pa.types.is_timestamp(field.type) and field.type.unit == "ns"
-        }
         # pandas stores an index of evenly spaced integers as its bounds only.
         self._index_ranges = {
             index["name"]: range(index["start"], index["stop"], index["step"])
             for index in (self._schema.pandas_metadata or {}).get("index_columns", [])
             if isinstance(index, dict) and index["name"] not in (None, *self._schema.names)
         }
+        is_export = DEFINITION_METADATA_KEY in (self._schema.metadata or {})
         self._column_types = dict.fromkeys(self._index_ranges, pa.int64()) | {
-            field.name: pa.string()
-            if field.name in self._interval_names
-            else select_column_type(field.type)
+            field.name: select_column_type(field.type)
+            if self._get_encoding(field.name) in (Encoding.PLAIN, *SPLIT_ENCODINGS)
+            else pa.string()
             for field in self._schema
             # An unnamed integer index holds the row numbers of a filtered DataFrame.
-            if not (field.name.startswith("__index_level_") and pa.types.is_integer(field.type))
+            if is_export
+            or not (field.name.startswith("__index_level_") and pa.types.is_integer(field.type))
+            or self._get_encoding(field.name) is not Encoding.PLAIN
         }
 
     def read_definition(self) -> dict[str, Any] | None:
@@ -72,22 +76,16 @@ class ParquetSource(Source):
 
     def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         fields = self.match_columns(self.list_stored_names(), schema)
+        for name, field in fields.items():
+            self._check_convertible(name, field.type)
 
-        def convert_chunk(chunk: Chunk) -> Chunk:
+        def convert_chunk(readings: Readings) -> Chunk:
+            chunk = readings[0]
             errors: dict[int, str] = {}
             for name, field in fields.items():
-                values = chunk.batch[name]
-                if name in self._split_names and field.type == pa.string():
-                    errors |= _list_timestamp_errors(name, values, allows_nanoseconds=True)
-                    values = format_split_times(values)
-                elif name in self._split_names:
-                    errors |= _list_timestamp_errors(
-                        name, values, self.options.truncate_nanoseconds
-                    )
-                    values = values.field("time")
-                elif name in self._interval_names:
-                    values = decode_intervals(values)
-                values = convert_stored_values(values, field.type)
+                values, problems = self._convert_column(name, readings, field.type)
+                for row_index, problem in problems.items():
+                    errors[row_index] = f"the value in column {name!r} is {problem}"
                 index = chunk.batch.schema.get_field_index(name)
                 chunk.batch = chunk.batch.set_column(index, name, values)
             chunk.reject_rows(errors)
@@ -98,75 +96,99 @@ class ParquetSource(Source):
     def list_stored_types(self) -> Iterator[dict[str, Any]]:
         """A column of timestamps becomes text if it would otherwise lose nanoseconds."""
         types = dict(self._column_types)
-        if self._split_names and not self.options.truncate_nanoseconds:
-            for chunk in self._read_columns(list(self._split_names)):
-                for name in self._split_names:
-                    if pc.max(chunk.batch[name].field("nanoseconds")).as_py():
+        split_names = [name for name in types if self._get_encoding(name) in SPLIT_ENCODINGS]
+        if split_names and not self.options.truncate_nanoseconds:
+            for readings in self._read_columns(split_names):
+                for name in split_names:
+                    ((times, _),) = self._decode_leaves(name, readings)
+                    if pc.max(times.field("nanoseconds")).as_py():
                         types[name] = pa.string()
         yield types
 
     def read_texts(self, name: str) -> Iterator[pa.Array]:
-        chunks = self._read_columns([name])
-        return (convert_stored_values(chunk.batch[name], pa.string()) for chunk in chunks)
+        for readings in self._read_columns([name]):
+            yield self._convert_column(name, readings, pa.string())[0]
 
-    def _open_file(self, int96_unit: str = "us") -> pyarrow.parquet.ParquetFile:
-        return pyarrow.parquet.ParquetFile(
-            str(self.path),
-            pre_buffer=False,
-            page_checksum_verification=True,
-            coerce_int96_timestamp_unit=int96_unit,
-        )
+    def _get_encoding(self, name: str) -> Encoding:
+        """A nested column is PLAIN, whatever its leaves are."""
+        if name in self._index_ranges:
+            return Encoding.PLAIN
+        data_type = self._schema.field(name).type
+        is_nested = pa.types.is_nested(getattr(data_type, "storage_type", data_type))
+        return Encoding.PLAIN if is_nested else self._leaves[name][0].encoding
 
-    def _read_columns(self, names: list[str]) -> Iterator[Chunk]:
-        with self._open_file() as file:
-            groups = list(map(file.metadata.row_group, range(file.num_row_groups)))
-            row_count = sum(group.num_rows for group in groups)  # Some footers have a total of 0.
-            row_bytes = sum(group.total_byte_size for group in groups) // max(1, row_count)
-            batch_row_count = min(MAX_BATCH_ROW_COUNT, CHUNK_BYTES // (row_bytes + 1) + 1)
-            int96_names = list(self._int96_names.intersection(names))
-            int96_batches = zip(
-                *(
-                    self._read_int96_columns(int96_names, unit, batch_row_count)
-                    for unit in ("s", "ns")
-                ),
-                strict=True,
+    def _keeps_stored_integers(self, name: str, column_type: pa.DataType) -> bool:
+        return self._get_encoding(name) in INTEGER_ENCODINGS and pa.types.is_integer(column_type)
+
+    def _check_convertible(self, name: str, column_type: pa.DataType) -> None:
+        if name in self._variant_names:
+            raise InvalidArgument(
+                f"column {name!r} of {self.path} has the type VARIANT, which the import cannot "
+                "decode; cast it to JSON in its source"
             )
-            if any(len(values) != row_count for values in self._index_ranges.values()):
-                raise InvalidArgument(
-                    f"the pandas index of {self.path} does not describe its {row_count} rows; "
-                    "write the file again with index=True or index=False"
+        encodings = [leaf.encoding for leaf in self._leaves.get(name, [])]
+        if Encoding.PANDAS_PERIOD in encodings and not self._keeps_stored_integers(
+            name, column_type
+        ):
+            raise InvalidArgument(
+                f"column {name!r} of {self.path} has pandas periods; convert them with "
+                f"to_timestamp() or astype(str), or pass --create --column {name}:int64 to store "
+                "their ordinals"
+            )
+
+    def _decode_leaves(self, name: str, readings: Readings) -> list[tuple[pa.Array, Problems]]:
+        chunk, int96_batches = readings
+        batches = [chunk.batch, *(each for each in int96_batches if name in each.schema.names)]
+        arrays = [list_leaf_arrays(batch[name]) for batch in batches]
+        return [decode_leaf(*each) for each in zip(self._leaves[name], *arrays, strict=True)]
+
+    def _convert_column(
+        self, name: str, readings: Readings, column_type: pa.DataType
+    ) -> tuple[pa.Array, Problems]:
+        values = readings[0].batch[name]
+        problems: Problems = {}
+        leaves = self._leaves.get(name, [])
+        if self._get_encoding(name) in SPLIT_ENCODINGS:
+            ((times, problems),) = self._decode_leaves(name, readings)
+            if column_type == pa.string():
+                return format_split_times(times), problems
+            values, nanoseconds = times.flatten()
+            if not self.options.truncate_nanoseconds:
+                indexes = list_true_indexes(pc.not_equal(nanoseconds, 0))
+                problems = dict.fromkeys(indexes, NANOSECONDS_PROBLEM) | problems
+        elif not self._keeps_stored_integers(name, column_type) and any(
+            leaf.encoding is not Encoding.PLAIN or leaf.first_exact_day for leaf in leaves
+        ):
+            formatters = {
+                Encoding.INT96: format_nested_times,
+                Encoding.NANOSECONDS: format_split_times,
+            }
+            new_leaves = (
+                (formatters[leaf.encoding](array) if leaf.encoding in formatters else array, each)
+                for leaf, (array, each) in zip(
+                    leaves, self._decode_leaves(name, readings), strict=True
                 )
-            stored_names = [name for name in names if name not in self._index_ranges]
-            end = 0
-            for batch in file.iter_batches(batch_row_count, columns=stored_names):
-                start, end = end, end + batch.num_rows
-                for name, values in self._index_ranges.items():
-                    batch = batch.append_column(name, pa.array(values[start:end], pa.int64()))
-                int96_readings = next(int96_batches) if int96_names else ()
-                for name in self._split_names.intersection(names):
-                    if name in int96_names:
-                        times = split_int96(*(reading[name] for reading in int96_readings))
-                    else:
-                        times = split_nanoseconds(batch[name])
-                    batch = batch.set_column(batch.schema.get_field_index(name), name, times)
-                yield Chunk(batch, range(start + 1, end + 1), end / row_count)
+            )
+            values, problems = replace_leaves(values, new_leaves)
+        if is_binary_type(values.type) and column_type == pa.string():
+            return decode_utf8(values)
+        return convert_stored_values(values, column_type), problems
 
-    def _read_int96_columns(
-        self, names: list[str], unit: str, batch_row_count: int
-    ) -> Iterator[pa.RecordBatch]:
-        with self._open_file(unit) as file:
-            yield from file.iter_batches(batch_row_count, columns=names)
-
-
-def _list_timestamp_errors(
-    name: str, values: pa.StructArray, allows_nanoseconds: bool
-) -> dict[int, str]:
-    times, nanoseconds = values.flatten()
-    masks = {"out of range": pc.and_(times.is_null(), nanoseconds.is_valid())}
-    if not allows_nanoseconds:
-        masks = {NANOSECONDS_PROBLEM: pc.not_equal(nanoseconds, 0)} | masks
-    return {
-        index: f"the timestamp in column {name!r} is {problem}"
-        for problem, mask in masks.items()
-        for index in list_true_indexes(mask)
-    }
+    def _read_columns(self, names: list[str]) -> Iterator[Readings]:
+        if any(len(values) != self._row_count for values in self._index_ranges.values()):
+            raise InvalidArgument(
+                f"the pandas index of {self.path} does not describe its {self._row_count} rows; "
+                "write the file again with index=True or index=False"
+            )
+        stored_names = [name for name in names if name not in self._index_ranges]
+        int96_names = [
+            name
+            for name in stored_names
+            if any(leaf.encoding is Encoding.INT96 for leaf in self._leaves[name])
+        ]
+        end = 0
+        for batch, *int96_batches in read_batches(self.path, stored_names, int96_names):
+            start, end = end, end + batch.num_rows
+            for name, values in self._index_ranges.items():
+                batch = batch.append_column(name, pa.array(values[start:end], pa.int64()))
+            yield Chunk(batch, range(start + 1, end + 1), end / self._row_count), int96_batches

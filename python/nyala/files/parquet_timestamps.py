@@ -11,9 +11,22 @@ MAX_SECONDS = 2**63 // 10**6
 SECOND_NANOSECONDS = 10**9
 
 
-def split_nanoseconds(values: pa.Array) -> pa.StructArray:
-    """Returns "time", which is rounded down to a microsecond, and the remaining "nanoseconds"."""
-    return _split_time(pa.scalar(0), values.cast(pa.int64()), values.type.tz)
+def split_nanoseconds(values: pa.Array, has_infinity: bool) -> pa.StructArray:
+    """Returns "time", which is rounded down to a microsecond, and the remaining "nanoseconds".
+
+    With `has_infinity`, the highest value and its negation become those of "time".
+    """
+    numbers = values.cast(pa.int64())
+    split_times = _split_time(pa.scalar(0), numbers, values.type.tz)
+    if not has_infinity:
+        return split_times
+    is_infinite = pc.equal(pc.abs(numbers), 2**63 - 1)
+    times, nanoseconds = split_times.flatten()
+    return pc.make_struct(
+        pc.if_else(is_infinite, numbers.cast(times.type), times),
+        pc.if_else(is_infinite, 0, nanoseconds),
+        field_names=split_times.type.names,
+    )
 
 
 def split_int96(seconds: pa.Array, nanoseconds: pa.Array) -> pa.StructArray:
@@ -47,7 +60,14 @@ def format_split_times(values: pa.StructArray) -> pa.Array:
     texts = format_as_text(times.cast(pa.timestamp("us")))
     texts = pc.replace_substring_regex(texts, r":\d\d$", r"\0.000000")
     digits = pc.utf8_lpad(values.field("nanoseconds").cast(pa.string()), 3, "0")
-    return pc.binary_join_element_wise(texts, digits, "Z" if times.type.tz else "", "")
+    full_texts = pc.binary_join_element_wise(texts, digits, "Z" if times.type.tz else "", "")
+    return pc.if_else(pc.ends_with(texts, "infinity"), texts, full_texts)
+
+
+def format_nested_times(values: pa.StructArray) -> pa.Array:
+    """Returns ISO 8601 texts that have nine fractional digits only where they need them."""
+    times, nanoseconds = values.flatten()
+    return pc.if_else(pc.equal(nanoseconds, 0), format_as_text(times), format_split_times(values))
 
 
 def _split_time(seconds: pa.Array, nanoseconds: pa.Array, time_zone: str | None) -> pa.StructArray:

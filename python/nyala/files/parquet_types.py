@@ -3,7 +3,6 @@
 import struct
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from nyala.files.formatting import format_as_text, is_text_type
 
@@ -54,11 +53,24 @@ def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Arra
         return values if values.type == pa.binary() else values.cast(pa.large_binary())
     if is_text_type(values.type):
         return values
-    if pa.types.is_duration(values.type):
-        return pc.binary_join_element_wise(values.cast(pa.string()), values.type.unit, " ")
     lossless_type = select_column_type(values.type)
     is_text = pa.string() in (lossless_type, column_type)
     return format_as_text(values) if is_text else values.cast(lossless_type)
+
+
+def decode_utf8(values: pa.Array) -> tuple[pa.Array, dict[int, str]]:
+    """Some programs write text as plain bytes. Also returns the problem of each other value."""
+    try:
+        return values.cast(pa.string()), {}
+    except pa.ArrowInvalid:
+        texts, problems = [], {}
+    for index, data in enumerate(values.to_pylist()):
+        try:
+            texts.append(None if data is None else data.decode())
+        except UnicodeError:
+            texts.append(None)
+            problems[index] = "not UTF-8 text; only a binary column can hold it"
+    return pa.array(texts, pa.string()), problems
 
 
 def decode_intervals(values: pa.Array) -> pa.Array:

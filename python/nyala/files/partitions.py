@@ -1,5 +1,6 @@
 """Directories of files, and the columns that Hive-style directory names (region=north) hold."""
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import unquote
@@ -11,8 +12,12 @@ TRANSACTION_LOG_NAMES = ("_delta_log", ".hoodie")
 
 
 def parse_partition_texts(path: Path) -> dict[str, str | None]:
-    """Returns the value of each column that a directory of `path` names."""
-    pairs = (part.partition("=") for part in path.parent.parts)
+    """Returns the value of each column that a directory of `path` names, however it is spelled.
+
+    The name of a symbolic link takes precedence over those in its target.
+    """
+    parts = [*path.resolve().parent.parts, *Path(os.path.abspath(path)).parent.parts]
+    pairs = (part.partition("=") for part in parts)
     return {
         unquote(name): None if text == NULL_PARTITION_TEXT else unquote(text)
         for name, separator, text in pairs

@@ -4,7 +4,7 @@ import hashlib
 import re
 import threading
 from abc import ABC, abstractmethod
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import is_text_type
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.spellings import AmbiguousText, Conventions
+from nyala.files.spellings import UNIT_PATTERNS, AmbiguousText, Conventions
 from nyala.files.text_columns import match_texts, parse_column
 from nyala.files.type_inference import list_possible_types
 
@@ -85,6 +85,8 @@ class Source(ABC):
         self.path = path
         self.options = options
         self.may_group_with_point = False
+        self.partition_names: list[str] = []  # The columns that `read_chunks` adds from the path.
+        self.unit_chooser = UnitChooser([self])
         self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
         self._pattern_lock = threading.Lock()
 
@@ -99,9 +101,16 @@ class Source(ABC):
                 raise InvalidArgument(f"the directory of {self.path}: {errors[0]}")
             partition_values[target.name] = values[0]
         file_id_name, row_number_name = GENERATED_KEY
-        generates_key = set(GENERATED_KEY) <= set(schema.names) and set(GENERATED_KEY).isdisjoint(
-            self.list_stored_names()
+        self.partition_names = list(partition_values)
+        stored_key_names = set(GENERATED_KEY) <= set(schema.names) and (
+            set(GENERATED_KEY).intersection(self.list_stored_names())
         )
+        if stored_key_names and len(stored_key_names) < len(GENERATED_KEY):
+            raise InvalidArgument(
+                f"{self.path} has the column {stored_key_names.pop()!r}, which is a name of the "
+                "generated primary key; rename it, or pass --create --primary-key"
+            )
+        generates_key = set(GENERATED_KEY) <= set(schema.names) and not stored_key_names
         if generates_key:
             partition_values[file_id_name] = pa.scalar(self._compute_file_id())
             schema = schema.remove(schema.get_field_index(row_number_name))
@@ -137,6 +146,11 @@ class Source(ABC):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         """Yields the parts of the text column that the file calls `name`."""
 
+    def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
+        """`read_texts()` for a column that the file may spell differently, or lack."""
+        stored_name = find_matching_name(name, self.list_stored_names())
+        return iter(()) if stored_name is None else self.read_texts(stored_name)
+
     def read_blocks(
         self, find_end: Callable[[bytes], int], start_offset: int = 0
     ) -> Iterator[tuple[bytes, float]]:
@@ -165,6 +179,8 @@ class Source(ABC):
                         )
             except UnicodeError:
                 raise self.create_encoding_error() from None
+            except (pa.ArrowException, OSError) as error:
+                raise InvalidArgument(f"{self.path} cannot be read: {error}") from None
             if data:
                 yield data, 1.0
 
@@ -212,17 +228,21 @@ class Source(ABC):
         for name, target in fields.items():
             values = chunk.batch[name]
             if is_text_type(values.type):
-                try:
-                    values, column_errors = parse_column(
-                        values, target, self._get_conventions(name)
-                    )
-                except AmbiguousText as error:
-                    raise AmbiguousText(f"{self.path}: {error}") from None
+                values, column_errors = self.parse_texts(name, values, target)
                 errors = column_errors | errors
             columns[target.name] = values
         chunk.batch = pa.record_batch(columns) if columns else chunk.batch.select([])
         chunk.reject_rows(errors)
         return chunk
+
+    def parse_texts(
+        self, name: str, texts: pa.Array, target: pa.Field
+    ) -> tuple[pa.Array, dict[int, str]]:
+        """`parse_column()` with the conventions of the column that the file calls `name`."""
+        try:
+            return parse_column(texts, target, self._get_conventions(name))
+        except AmbiguousText as error:
+            raise AmbiguousText(f"{self.path}: {error}") from None
 
     def _compute_file_id(self) -> int:
         """A repeated import of a file gives the same keys, and so adds no row twice."""
@@ -243,6 +263,8 @@ class Source(ABC):
 
     def _get_conventions(self, name: str) -> Conventions:
         def choose_pattern(patterns: dict[str, str]) -> str | None:
+            if patterns is UNIT_PATTERNS:
+                return self.unit_chooser.choose_unit(name)
             key = (name, *patterns)
             with self._pattern_lock:
                 if key not in self._chosen_patterns:
@@ -257,6 +279,28 @@ class Source(ABC):
             self.may_group_with_point,
             options.truncate_nanoseconds,
         )
+
+
+class UnitChooser:
+    """Finds the most common currency or percent sign of a column in all files of an import."""
+
+    def __init__(self, sources: Sequence[Source]) -> None:
+        self._sources = sources
+        self._units_by_name: dict[str, str] = {}
+        self._lock = threading.Lock()
+
+    def choose_unit(self, name: str) -> str:
+        with self._lock:
+            if name not in self._units_by_name:
+                self._units_by_name[name] = self._count_units(name).most_common(1)[0][0]
+            return self._units_by_name[name]
+
+    def _count_units(self, name: str) -> Counter[str]:
+        counts = Counter(dict.fromkeys(UNIT_PATTERNS, 0))
+        for source in self._sources:
+            for texts in source.read_matching_texts(name):
+                counts.update({unit: pc.match_substring(texts, unit).true_count for unit in counts})
+        return counts
 
 
 def _choose_pattern(parts: Iterator[pa.Array], patterns: dict[str, str]) -> str | None:

@@ -5,12 +5,11 @@ lenient conversions are not used here, because they round and guess (journal/fil
 """
 
 import base64
-import math
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, date, datetime, time, timedelta, timezone
-from decimal import MAX_PREC, Context, Decimal, InvalidOperation
+from decimal import MAX_EMAX, MAX_PREC, MIN_EMIN, Context, Decimal, InvalidOperation
 from functools import partial
 from typing import Any
 
@@ -18,6 +17,7 @@ import pyarrow as pa
 
 from nyala.errors import InvalidArgument
 from nyala.files.extreme_dates import parse_extreme_date
+from nyala.files.float_texts import convert_to_float
 from nyala.values import load_time_zone
 
 NULL_TEXTS = ("", "null", "na", "n/a", "#n/a", "\\n")  # Only in columns that are not text.
@@ -88,6 +88,10 @@ class Conventions:
     truncate_nanoseconds: bool = False
 
 
+# For numbers whose point is never a thousands separator, such as those of JSON.
+LITERAL_CONVENTIONS = Conventions(decimal_separator=".")
+
+
 def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> Any:
     """Returns the Python value of `text`. Raises ValueError with the reason if it has none."""
     if data_type == pa.string():
@@ -110,12 +114,7 @@ def parse_text(text: str, data_type: pa.DataType, conventions: Conventions) -> A
         distant_time = parse_extreme_date(text, data_type, parse_datetime)
         return parse_datetime(text) if distant_time is None else distant_time
     number = _parse_formatted_number(text, conventions)
-    if not pa.types.is_floating(data_type):
-        return number
-    nearest_float = pa.scalar(float(number), data_type).as_py()
-    if math.isinf(nearest_float) and number.is_finite():
-        raise ValueError("it is out of range")
-    return nearest_float
+    return convert_to_float(number, data_type) if pa.types.is_floating(data_type) else number
 
 
 def _match(pattern: str, text: str) -> re.Match[str] | None:
@@ -132,7 +131,8 @@ def _parse_formatted_number(text: str, conventions: Conventions) -> Decimal:
     for pattern, replacement in NUMBER_FORMAT_REPLACEMENTS:
         text = re.sub(pattern, replacement, text, flags=re.ASCII)
     number = _parse_number(text, conventions)
-    return number.scaleb(-2, Context(prec=MAX_PREC, traps=[])) if unit == "%" else number
+    context = Context(prec=MAX_PREC, Emin=MIN_EMIN, Emax=MAX_EMAX, traps=[])
+    return number.scaleb(-2, context) if unit == "%" else number
 
 
 def _parse_number(text: str, conventions: Conventions) -> Decimal:

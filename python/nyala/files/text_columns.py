@@ -5,11 +5,13 @@ import pyarrow.compute as pc
 
 from nyala.errors import InvalidArgument
 from nyala.files import spellings
+from nyala.files.float_texts import cast_to_floats
 from nyala.files.spellings import AmbiguousText, Conventions, parse_text
 from nyala.type_names import format_type
 from nyala.values import ColumnCodec
 
 MAX_QUOTED_LENGTH = 60
+MAX_DECIMAL_DIGIT_COUNT = 38
 
 
 def match_texts(texts: pa.Array, pattern: str) -> pa.Array:
@@ -28,7 +30,7 @@ def parse_column(
         return texts, {}
     if (values := _cast_standard_spelling(texts, field.type, conventions)) is not None:
         return values, {}
-    codec = ColumnCodec(field)
+    codec, is_decimal = ColumnCodec(field), pa.types.is_decimal(field.type)
     encoded_texts = texts.dictionary_encode()
     distinct_values, messages = [], []
     for text in encoded_texts.dictionary.to_pylist():
@@ -36,7 +38,7 @@ def parse_column(
         try:
             value = parse_text(text, field.type, conventions)
             physical_value = codec.encode(value)
-            value = value if pa.types.is_decimal(field.type) else physical_value
+            value = codec.decode(physical_value) if is_decimal else physical_value
         except AmbiguousText as error:
             raise AmbiguousText(f"column {field.name!r}: {error}") from None
         except InvalidArgument as error:
@@ -65,19 +67,35 @@ def _cast_standard_spelling(
             return None
         if (
             conventions.decimal_separator is None
-            and conventions.may_group_with_point
-            and pc.any(match_texts(texts, r"[+-]?[1-9]\d{0,2}\.\d{3}")).as_py()
-            and conventions.choose(spellings.FORMATTED_NUMBER_PATTERNS) != "."
+            and pc.any(
+                match_texts(texts, rf"[+-]?[1-9]\d{{0,2}}\.\d{{3}}{spellings.EXPONENT}")
+            ).as_py()
         ):
-            return None
+            separator = conventions.choose(spellings.FORMATTED_NUMBER_PATTERNS)
+            if separator == "," or (separator is None and conventions.may_group_with_point):
+                return None
+    if is_floating:
+        return cast_to_floats(texts, data_type)
+    if _may_wrap(texts, data_type):
+        return None
     try:
         if getattr(data_type, "tz", None) == "UTC" and not _has_zone(texts):
             return texts.cast(pa.timestamp("us")).cast(data_type)
-        values = texts.cast(data_type)
+        return texts.cast(data_type)
     except pa.ArrowInvalid:
         return None
-    may_have_overflowed = is_floating and pc.any(pc.is_inf(values)).as_py()
-    return None if may_have_overflowed else values
+
+
+def _may_wrap(texts: pa.Array, data_type: pa.DataType) -> bool:
+    """pyarrow reads 0xFF as the int8 -1, and a decimal modulo 2^128. A long exponent crashes."""
+    if pa.types.is_integer(data_type):
+        return any(pc.starts_with(texts, prefix).true_count for prefix in ("0x", "0X"))
+    if not pa.types.is_decimal(data_type):
+        return False
+    integer_digit_count = data_type.precision - data_type.scale
+    fraction_digit_count = MAX_DECIMAL_DIGIT_COUNT - integer_digit_count
+    pattern = rf"^[+-]?0?\d{{0,{integer_digit_count}}}(?:\.\d{{0,{fraction_digit_count}}})?$"
+    return bool(pc.match_substring_regex(texts, pattern).false_count)
 
 
 def _has_zone(texts: pa.Array) -> bool:

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.files import spellings
+from nyala.files.float_texts import EXACT_DIGIT_COUNTS, cast_to_floats
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import match_texts
 
@@ -37,11 +38,17 @@ FLOAT = "[-\u2212]?(?:{})".format(
         ]
     )
 )
+PADDED_DAY = r"(?:0[1-9]|[12]\d|3[01])"
+PADDED_MONTH = "(?:0[1-9]|1[0-2])"
 DATE = "(?:{})".format(
     "|".join(
         [
-            spellings.YEAR_FIRST_DATE,
-            spellings.DOTTED_DATE,
+            r"\d{4}[-/]\d{1,2}[-/]\d{1,2}",
+            # With dots, any other spelling may be a version number, as in 6.1.7601 and 2024.1.3.
+            rf"\d{{4}}\.{PADDED_MONTH}\.{PADDED_DAY}",
+            rf"{PADDED_DAY}\.{PADDED_MONTH}\.\d{{4}}",
+            rf"(?:[1-9]|{PADDED_DAY})\.(?:[1-9]|{PADDED_MONTH})\.(?:1[89]|20)\d\d",
+            r"\d{1,2}\. \d{1,2}\. ?\d{4}",
             spellings.YEAR_LAST_DATE,
             spellings.DAY_MONTH_NAME_DATE,
             spellings.MONTH_NAME_DAY_DATE,
@@ -65,7 +72,7 @@ NUMBER_TYPES = frozenset([pa.int64(), pa.float64()])
 STANDARD_SPELLINGS = {
     r"-?(?:0|[1-9][0-9]{0,14})": [pa.int64(), pa.float64()],
     r"-?(?:0|[1-9][0-9]{0,17})": [pa.int64()],
-    r"-?(?:0|[1-9][0-9]{0,8})(?:\.[0-9]{1,8})?": [pa.float64()],
+    r"-?(?:0|[1-9][0-9]{0,6})(?:\.[0-9]{1,8})?": [pa.float64()],
     r"[0-9]{4}-[0-9]{2}-[0-9]{2}": [pa.date32(), pa.timestamp("us")],
 }
 
@@ -132,7 +139,7 @@ def _select_types(
         texts = pc.replace_substring_regex(texts, pattern, replacement)
     if pa.int64() in number_types and not has_percentage and _fit_int64(texts, conventions):
         types.add(pa.int64())
-    if pa.float64() in number_types and _fit_float64(texts):
+    if pa.float64() in number_types and _fit_float64(texts, has_percentage):
         types.add(pa.float64())
     return frozenset(types)
 
@@ -175,10 +182,19 @@ def _fit_int64(texts: pa.Array, conventions: Conventions) -> bool:
     return True
 
 
-def _fit_float64(texts: pa.Array) -> bool:
+def _fit_float64(texts: pa.Array, has_percentage: bool) -> bool:
     """Checks that no digit would be lost."""
     if not _match_all(texts, FLOAT):
         return False
-    long_texts = texts.filter(pc.greater(pc.binary_length(texts), MAX_FLOAT64_DIGIT_COUNT))
-    digits = pc.utf8_trim(pc.replace_substring_regex(long_texts, r"[eE].*|\D", ""), "0")
-    return (pc.max(pc.binary_length(digits)).as_py() or 0) <= MAX_FLOAT64_DIGIT_COUNT
+    exact_digit_count = EXACT_DIGIT_COUNTS[pa.float64()]
+    texts = texts.filter(
+        pc.match_substring_regex(texts, rf"(?:\d\D?){{{exact_digit_count}}}\d|[eE]")
+    )
+    digits = pc.utf8_trim(pc.replace_substring_regex(texts, r"[eE].*|\D", ""), "0")
+    max_digit_count = exact_digit_count if has_percentage else MAX_FLOAT64_DIGIT_COUNT
+    if (pc.max(pc.binary_length(digits)).as_py() or 0) > max_digit_count:
+        return False
+    # In a number this long, or with an exponent, the last point or comma is the decimal separator.
+    texts = pc.replace_substring_regex(texts, r"[.,]([^.,]*)$", r":\1")
+    texts = pc.replace_substring(pc.replace_substring_regex(texts, r"[^-+:\deE]", ""), ":", ".")
+    return cast_to_floats(texts, pa.float64()) is not None

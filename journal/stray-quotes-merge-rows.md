@@ -1,0 +1,21 @@
+# Stray and backslash-escaped quotes changed cells
+
+Found by a model that tested imports and exports and wrote none of the code, with `stray_quotes_merge_rows` and
+`spark_csv_quotes_garbled`.
+
+**Symptom.** Rows between `"fragile` and a later `12" pipe` became one cell. Spark's `"12\" pipe"` was stored as `12\
+pipe"`.
+
+**Cause.** pyarrow accepts text after a closing quote. The sentinel row found only a quote that was still open at the
+end of a block.
+
+**Fix.** Each block with a quote, and the header, must match RFC 4180's grammar, which replaces the sentinel row.
+`--quoting none` and `--quoting backslash` read the other two dialects. The removal of padding now recognizes quotes
+only at the start of a cell.
+
+**Rejected.** pyarrow's `escape_char` also removes the backslashes of unquoted cells, which Spark does not escape.
+**Limit.** If one cell starts with a stray quote and the next quote ends a cell, the file is valid RFC 4180 with a
+cell of several lines, and only `--quoting none` reads it otherwise.
+
+**Tests.** `test_ambiguous_csv_needs_an_option` and `test_inch_mark_in_a_padded_file` in
+`tests/python/test_file_structure.py`. **Cost.** One regular expression over each block that has a quote.

@@ -1,0 +1,18 @@
+# Text was rounded to the nearest float
+
+Found by a model that tested imports and exports and wrote none of the code, with `text_rounded_to_float`.
+
+**Symptom.** 16777217 was stored as the float32 16777216, and `--create` chose float64 for `99999999999999.99` and
+`1e-400`.
+
+**Cause.** Only overflow was checked, and the inference allowed any 17 digits.
+
+**Fix.** A float holds a text if printing it with that text's number of significant digits gives the same number. The
+inference applies the same rule.
+
+**Rejected.** Accepting only the shortest text, as the Python client does, would refuse files from `%.17g` and
+`numpy.savetxt`, whose `0.10000000000000001` is exactly one float.
+
+**Tests.** `test_number_that_would_change_is_rejected` and `test_number_is_kept` in
+`tests/python/test_file_values.py`. **Cost.** Long texts are formatted again for comparison; those that are not the
+shortest form are checked in Python.
