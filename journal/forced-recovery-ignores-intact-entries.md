@@ -6,10 +6,13 @@
 
 **Cause.** It took the longest prefix of one log, and ignored both the entries after a gap and `damaged-log-*`.
 
-**Fix.** A salvage keeps the entries that it cannot attach in an `EntryPool`. The survivor asks every reachable member, and every
+**Fix.** A salvage keeps the entries that it cannot attach in an `EntryPool`. The survivor asks every member with a damaged log, and every
 successor of a lost one, for the entries in its quarantined and damaged logs. It then takes the most recent log that they prove,
 by Raft's log matching: a command follows an entry of its own term, and a term's first entry follows the one that its
 `TermStart` record names. The survivor may be quarantined or running.
+
+The first version asked all members, so a blocked link between two intact survivors stopped the recovery. Two existing tests
+showed that.
 
 **Tests.** `EntryPoolTest`, `SalvageRecoveryTest.QuarantinedSurvivorGetsItsLostEntryFromAnotherDamagedLog` and
 `RunningSurvivorGetsTheEntriesAfterAGap`.

@@ -133,6 +133,7 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
         guard_.Wrap([this, recovery, server_id](const auto& reply) {
           // A survivor may be inactive until its witnesses are declared lost.
           if (reply.ok()) {
+            if (reply->message.has_damaged_log()) recovery->entry_source_ids.insert(server_id);
             auto& replicas = recovery->surveyed_replicas[server_id];
             for (const proto::ReplicaStatus& status : reply->message.replicas()) {
               const TabletId tablet_id(status.tablet_id());
@@ -161,6 +162,7 @@ void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId ser
       server_id, proto::METHOD_INSPECT_QUARANTINE, request,
       guard_.Wrap([this, recovery, server_id](const auto& reply) {
         if (reply.ok()) {
+          recovery->entry_source_ids.insert(server_id);
           auto& replicas = recovery->quarantined_replicas[server_id];
           for (const proto::QuarantinedReplica& replica : reply->message.replicas()) {
             auto& best = replicas.try_emplace(TabletId(replica.tablet_id()), replica).first->second;
@@ -275,11 +277,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
       request.add_lost_server_ids(lost_id.value());
     }
-    for (const auto& [server_id, replicas] : recovery->surveyed_replicas) {
-      *request.add_entry_sources() = context_.GetTabletServerAddress(server_id);
-    }
-    for (const auto& [server_id, replicas] : recovery->quarantined_replicas) {
-      if (recovery->surveyed_replicas.contains(server_id)) continue;
+    for (const ServerId server_id : recovery->entry_source_ids) {
       *request.add_entry_sources() = context_.GetTabletServerAddress(server_id);
     }
     context_.CallTabletServer<proto::RecoverReplicasResponse>(

@@ -29,6 +29,7 @@ class TabletRecovery {
     std::map<ServerId, std::map<TabletId, proto::ReplicaStatus>> surveyed_replicas;
     // The most recent one on each server that has replaced a lost member at its address.
     std::map<ServerId, std::map<TabletId, proto::QuarantinedReplica>> quarantined_replicas;
+    absl::btree_set<ServerId> entry_source_ids;  // Those that may have quarantined or damaged logs.
     size_t open_call_count = 0;
   };
   using RecoveryRef = std::shared_ptr<Recovery>;

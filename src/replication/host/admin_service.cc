@@ -43,6 +43,7 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerSta
   response.set_is_active(replicas.dependencies().liveness.is_serving());
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   response.set_has_quarantined_data(host.HasQuarantinedData());
+  response.set_has_damaged_log(!replicas.dependencies().server_state.damaged_replicas().empty());
   *response.mutable_info() = host.GetServerInfo();
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : replicas.replicas()) {
