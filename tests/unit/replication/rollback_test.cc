@@ -212,24 +212,40 @@ TEST(RollbackTest, RollbackOfAServerWithAWipedWitnessLosesNothing) {
 }
 
 TEST(RollbackTest, RollbackOfAServerWithAWipedQuorumOfWitnessesLosesNothing) {
-  ListCluster cluster(6);
+  ListCluster cluster(7);
+  // Server 1 chooses its five witnesses before it knows server 0.
+  for (size_t witness = 2; witness < 7; ++witness) {
+    const ServerId server_id = cluster.GetHost(witness).GetServerId();
+    cluster.GetHost(1).SetServerAddress(server_id,
+                                        cluster.GetHost(witness).GetServerAddress(server_id));
+  }
+  cluster.world().RunFor(1s);
   CreateWitnessedTablets(cluster);
-  ExpectNoLossWithForgetfulWitnesses(cluster, {2}, {0}, [&] {
+  ExpectNoLossWithForgetfulWitnesses(cluster, {2, 6}, {0}, [&] {
     for (const size_t server : {3, 4, 5}) cluster.GetNode(server).disk().Wipe();
   });
 }
 
 TEST(RollbackTest, DiskThatNamesNoWitnessesWaitsForAllVoters) {
   ListCluster cluster(5);
+  cluster.world().network().Partition({"server2"});
   cluster.CreateTablet({0, 1, 2});
   bool is_synced = false;
   cluster.GetHost(1).RunAfterSync([&] { is_synced = true; });
   ASSERT_TRUE(cluster.world().RunUntil([&] { return is_synced; }));
   const DiskImage image = cluster.GetNode(1).disk().SaveImage();
   CreateWitnessedTablets(cluster, /*tablet_count=*/0);
-  cluster.GetNode(2).Crash(CrashKind::kKill);
-  cluster.world().RunFor(1s);
-  ExpectRollbackToLoseNothing(cluster, image);
+  cluster.AppendToAll(1);
+  const ServerId server_id = cluster.GetHost(1).GetServerId();
+  CutAllPower(cluster);
+  cluster.world().network().Heal();
+  cluster.GetNode(1).disk().RestoreImage(image);
+  StartServersFrom(cluster, 1);
+  EXPECT_FALSE(cluster.world().RunUntil([&] { return cluster.GetHost(1).IsActive(); }, 10s));
+  cluster.GetNode(0).Start();
+  cluster.world().RunFor(10s);
+  EXPECT_NE(cluster.GetHost(1).GetServerId(), server_id);
+  ExpectCommandCount(cluster, 2, 1);
 }
 
 TEST(RollbackTest, ServersRecoverFromAPowerLossThatFollowsALongNetworkOutage) {
