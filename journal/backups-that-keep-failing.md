@@ -15,4 +15,4 @@ or renamed. A range that is left out is recorded in the manifest and printed, wh
 
 **Tests.** `test_tablet_whose_changes_have_expired_is_stored_in_full`, `test_table_under_the_name_of_another_is_backed_up`,
 `test_any_column_name_can_be_backed_up_twice`, `test_range_that_is_dropped_during_the_planning_is_reported`.
-**Cost.** A plan has up to five tokens per tablet instead of three.
+**Cost.** A plan has up to four tokens per tablet instead of three.

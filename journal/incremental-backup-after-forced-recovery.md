@@ -24,3 +24,7 @@ either, and plans got a random ID.
 once more for a full backup, and twice for an incremental one, which used to count rows only. The first backup after
 the upgrade, and the first after a column is dropped, store all rows. Other readers of `scan_changes()` still have
 to start again after a forced recovery.
+
+**Review.** A model that tested the fix and wrote none of the code showed that the checksum misses a lost *delete* of a table
+with a version column, which then removed a replayed row from the restore. Superseded deletes expire, so they cannot be
+checksummed. Every backup now stores all remembered deletes (`test_restore_takes_only_the_deletes_of_its_own_backup`).

@@ -15,3 +15,7 @@ conversion. Distant times have their own type, `DistantTime`. A column without a
 
 **Tests.** `test_object_column_is_stored_like_dicts`, `test_numbers_and_times_are_not_interchangeable`,
 `test_numpy_times_in_coarse_units_are_accepted`. **Cost.** Such frames are written at the speed of dicts.
+
+**Review.** A model that tested the fix and wrote none of the code found five more changed values: a period beside an object
+column, a Polars stream of objects, NumPy times in an object column, two object columns with one name, and a NumPy day
+count that overflowed. The last two came from the fix (`test_unusual_frame_is_refused`).

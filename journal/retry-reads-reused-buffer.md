@@ -16,3 +16,6 @@ within that round trip still leaves the buffers borrowed.
 
 **Tests.** `test_retry_applies_the_original_rows_after_an_alteration`, `test_pending_write_holds_no_buffer_of_the_caller`.
 **Cost.** One allocation and a copy of the column names per write; less memory while it is in flight.
+
+**Review.** A model that tested the fix and wrote none of the code still saw the abort in 20 of 190 runs with one invalid row per frame,
+since such writes keep their source. The binding now hands every released source back to a Python thread (`BorrowRows`).

@@ -14,3 +14,7 @@ conditional write through pyarrow, so the manifest also has a copy under its pla
 
 **Tests.** `test_files_of_a_deleted_backup_with_the_same_number_are_ignored`,
 `test_base_from_another_series_is_refused`. **Cost.** One more copy of the manifest.
+
+**Review.** A model that tested the fix and wrote none of the code found that an incremental backup, or a manifest, that 0.3.0 had
+added to a newer series was refused for lacking the plan's ID. A missing ID now matches any
+(`test_series_that_release_0_3_0_has_continued_is_restored`).

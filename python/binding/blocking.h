@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "absl/status/statusor.h"
+#include "borrowed_rows.h"
 #include "nyala/future.h"
-#include "nyala/row_batch.h"
 
 namespace nyala::python {
 
@@ -69,8 +69,8 @@ T AwaitResult(Future<T> future) {
   return future.Get();
 }
 
-// Owns a client object on behalf of Python. Destruction can wait for the client's thread, which in
-// turn can need the GIL to release a buffer, so it runs without the GIL. A forked child has no such
+// Owns a client object on behalf of Python. Destruction can wait for the client's thread, so it
+// runs without the GIL. A forked child has no such
 // thread: there the object refuses calls and is never destroyed.
 template <typename T>
 class Handle {
@@ -83,9 +83,8 @@ class Handle {
     T* object = object_.release();
     if (getpid() != owner_pid_) return;
     if constexpr (std::is_same_v<T, RowBatch>) {
-      // It waits for no thread, and an exiting interpreter would end this one in a destructor that
-      // takes the GIL to release a buffer.
       delete object;
+      ReleaseUnusedRows();
     } else {
       CallWithoutGil([object] { delete object; });
     }

@@ -17,18 +17,20 @@ def is_data_frame(rows: object) -> bool:
     return data_frame_class is not None and isinstance(rows, data_frame_class)
 
 
-def check_polars_frame(rows: Any) -> None:
-    """Polars exports a Python object as its address, with nothing to mark it in the Arrow type."""
-    polars = sys.modules.get("polars")
-    frame_class: type[Any] | None = getattr(polars, "DataFrame", None)
-    if frame_class is None or not isinstance(rows, frame_class):
-        return
-    for name, data_type in rows.schema.items():
-        if data_type.is_object():
+def is_polars_data(rows: object) -> bool:
+    return any(each.__module__.startswith("polars.") for each in type(rows).__mro__)
+
+
+def convert_polars_data(rows: Any) -> pa.Table:
+    """Polars exports a Python object as its address, and has no other binary type of fixed size."""
+    table = pa.table(rows)
+    for field in table.schema:
+        if pa.types.is_fixed_size_binary(field.type):
             raise InvalidArgument(
-                f"column {name!r} has the Polars type Object; convert its values, such as UUIDs, "
-                "to bytes or text"
+                f"column {field.name!r} has the Polars type Object; convert its values, such as "
+                "UUIDs, to bytes or text"
             )
+    return table
 
 
 def convert_data_frame(frame: Any) -> pa.Table | list[dict[str, Any]]:
@@ -36,6 +38,8 @@ def convert_data_frame(frame: Any) -> pa.Table | list[dict[str, Any]]:
 
     Returns dicts if a column has objects that pyarrow would coerce to the type of its first one.
     """
+    if not frame.columns.is_unique:
+        raise InvalidArgument(f"the DataFrame repeats a column name: {list(frame.columns)}")
     try:
         if any(frame.index.names):
             names = [each for each in frame.index.names if each and each not in frame.columns]
@@ -61,12 +65,13 @@ def convert_data_frame(frame: Any) -> pa.Table | list[dict[str, Any]]:
 
 
 def list_arrow_rows(table: pa.Table) -> list[dict[str, Any]]:
-    """Times stay pyarrow scalars, which have any precision and year, and UUIDs become bytes."""
-    columns = []
-    for column in table.columns:
-        if column.type == pa.uuid():
-            column = column.cast(column.type.storage_type)
-        columns.append(list(column) if pa.types.is_temporal(column.type) else column.to_pylist())
+    """Times and extension values stay pyarrow scalars, since `as_py()` can change them."""
+    columns = [
+        list(column)
+        if pa.types.is_temporal(column.type) or isinstance(column.type, pa.BaseExtensionType)
+        else column.to_pylist()
+        for column in table.columns
+    ]
     return [dict(zip(table.column_names, row, strict=True)) for row in zip(*columns, strict=True)]
 
 
@@ -76,5 +81,7 @@ def _has_mixed_objects(column: Any) -> bool:
     if column.dtype != object:
         return False
     types = set(map(type, column.dropna().to_numpy()))
-    # Objects of one class can still differ in their time zones.
-    return len(types) > 1 or any(issubclass(each, datetime) for each in types)
+    # Objects of one class can still differ in their time zones or units.
+    return len(types) > 1 or any(
+        issubclass(each, datetime) or each.__name__ == "datetime64" for each in types
+    )

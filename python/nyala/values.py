@@ -110,11 +110,18 @@ def _unwrap_scalar(value: Any) -> Any:
     type_name = str(getattr(value, "dtype", "")) if module == "numpy" else ""
     if match := NUMPY_TIME_PATTERN.fullmatch(type_name):
         # pyarrow lacks the units above a second, and ignores a multiplier as in "10s".
-        value = pa.scalar(value.astype(f"datetime64[{match[1] or 's'}]"), from_pandas=True)
+        converted = value.astype(f"datetime64[{match[1] or 's'}]")
+        if str(converted.astype(value.dtype)) != str(value):
+            raise ValueError("it is out of range")
+        value = pa.scalar(converted, from_pandas=True)
     elif module in ("numpy", "pandas"):
         value = pa.scalar(value, from_pandas=module == "pandas")
     if not isinstance(value, pa.Scalar):
         raise TypeError
+    if isinstance(value, pa.ExtensionScalar) and value.is_valid:
+        if not isinstance(value.value.as_py(), str | bytes):
+            raise TypeError  # The storage is a code, such as the number of a period.
+        value = value.value
     if pa.types.is_timestamp(value.type) or value.type == pa.date64():
         value = value.cast(
             pa.timestamp("us", getattr(value.type, "tz", None))

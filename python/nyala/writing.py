@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from nyala import _native
 from nyala.callbacks import CallbackDispatcher, PendingCallback, run_callback
-from nyala.data_frames import check_polars_frame, convert_data_frame, is_data_frame
+from nyala.data_frames import convert_data_frame, convert_polars_data, is_data_frame, is_polars_data
 from nyala.errors import (
     DEFAULT_TIMEOUT,
     Error,
@@ -253,7 +253,8 @@ def read_rows(rows: Any) -> Any:
     """Returns a list of dicts, or an object with an Arrow interface."""
     if is_data_frame(rows):
         return convert_data_frame(rows)
-    check_polars_frame(rows)
+    if is_arrow_data(rows) and is_polars_data(rows):
+        return convert_polars_data(rows)
     # Through the C stream interface, an exception would lose its class.
     if isinstance(rows, Scan):
         return rows.to_arrow()

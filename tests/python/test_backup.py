@@ -473,3 +473,32 @@ def test_restored_table_remembers_deletes_of_keys_that_were_written_again(start_
         restored = restore_table(client, archive, table)
         restored.upsert([{"id": key, "count": 5} for key in (1, 2)])
         assert [row["id"] for row in list_rows(restored)] == [0]
+
+
+def test_restore_of_the_newest_backup_ignores_an_abandoned_one(client, archive, table):
+    back_up_table(client, archive, table)
+    back_up_table(client, archive, table)
+    names = {table.name: f"{table.name}_restored"}
+    restore_backup(client, archive, 1, names, Shard(0, 2))
+    assert restore_backup(client, archive, new_names=names).number == 2
+
+
+def test_series_that_release_0_3_0_has_continued_is_restored(client, archive, table):
+    back_up_table(client, archive, table)
+    backup = back_up_table(client, archive, table)
+    backup.plan_id = backup.tables[table.name].base_plan_id = None
+    archive.write_record(2, "manifest.json", backup)
+    assert list_rows(restore_table(client, archive, table, 2)) == list_rows(table)
+
+
+def test_restore_takes_only_the_deletes_of_its_own_backup(client, archive, table_name, tmp_path):
+    """The base may have deletes that the cluster has lost since."""
+    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"], version_column="count")
+    table.delete([{"id": 1, "count": 7}])
+    back_up_table(client, archive, table)
+    assert back_up_table(client, archive, table).tables[table_name].base_number == 1
+    (base_deletions,) = tmp_path.glob("backups/000001/*.parquet")
+    base_deletions.unlink()
+    restored = restore_table(client, archive, table)
+    restored.upsert([{"id": 1, "count": 6}])
+    assert list_rows(restored) == []

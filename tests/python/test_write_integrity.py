@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 import uuid
+import weakref
 from datetime import date, datetime
 from zoneinfo import ZoneInfo
 
@@ -287,3 +288,34 @@ def test_numpy_nan_is_not_null(client, table_name):
     table = create_value_table(client, table_name, pa.float32())
     table.upsert([{"id": 1, "value": np.float32("nan")}])
     assert np.isnan(table.get({"id": 1})["value"])
+
+
+@pytest.mark.parametrize(
+    "create_rows",
+    [
+        lambda: pd.DataFrame(
+            {"id": [pd.Period("2027-01")], "value": pd.Series([NOON], dtype=object)}
+        ),
+        lambda: pl.LazyFrame({"id": [1], "payload": [uuid.uuid4()]}).collect_batches(),
+        lambda: pd.DataFrame([[1, NOON, NOON]] * 2, columns=["id", "value", "value"], dtype=object),
+        lambda: [{"id": 1, "value": np.datetime64(2**62, "D")}],
+    ],
+)
+def test_unusual_frame_is_refused(client, table_name, create_rows):
+    table = create_value_table(client, table_name, pa.timestamp("us"))
+    table.alter(add_columns=[pa.field("payload", pa.binary())])
+    with pytest.raises((nyala.InvalidArgument, nyala.RowErrors)):
+        table.upsert(create_rows())
+    assert list_rows(table) == []
+
+
+def test_buffer_of_a_write_with_an_invalid_row_is_released_by_the_caller(table):
+    keys, releasing_threads = np.arange(2), []
+    weakref.finalize(keys, lambda: releasing_threads.append(threading.get_ident()))
+    with table.writer() as writer:
+        rows = pa.table({"id": keys, "count": [0, 2**40]})
+        future = writer.upsert(rows)
+        del rows, keys
+        assert isinstance(future.exception(), nyala.RowErrors)
+        writer.upsert([{"id": 0}])
+    assert releasing_threads == [threading.get_ident()]

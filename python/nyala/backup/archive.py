@@ -70,7 +70,7 @@ class Archive:
                 f"{self._get_path(number, MANIFEST_NAME)} differs from {PLAN_NAME}, so one of them "
                 "is damaged"
             )
-        if manifest.plan_id != plan.plan_id:
+        if manifest.plan_id not in (None, plan.plan_id):
             # A process of a deleted backup with the same number has written the manifest.
             return self.find_record(number, _get_manifest_copy_name(plan), Backup)
         return manifest

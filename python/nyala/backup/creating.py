@@ -99,18 +99,20 @@ def _write_part(
     plan: TabletPlan,
     base: BaseTablet | None,
 ) -> Part:
-    def write_files(row_token: bytes, deletion_token: bytes | None) -> Part:
+    def write_files(row_token: bytes) -> Part:
         part = _write_file(client.open_scan_token(row_token), archive, number, tablet_id)
-        if deletion_token is not None:
-            scan = client.open_scan_token(deletion_token)
+        if plan.deletion_token is not None:
+            # No checksum shows that the tablet still has the deletes of the base.
+            scan = client.open_scan_token(plan.deletion_token)
             part.deletions = _write_file(scan, archive, number, tablet_id)
+            part.deletions.is_full = True
         return part
 
     assert plan.checksum_token is not None
     row_count, row_checksum = _compute_checksum(client, plan.checksum_token)
     if base is not None and plan.change_token is not None:
         try:
-            part = write_files(plan.change_token, plan.recent_deletion_token)
+            part = write_files(plan.change_token)
             # After a forced recovery or a cold restore, the tablet may have other rows at the
             # base's snapshot than the base has. This comes last, to cover one during the scan.
             base_checksum = _compute_checksum(client, base.checksum_token)
@@ -121,7 +123,7 @@ def _write_part(
             raise
         except Error:
             pass  # The base's snapshot has expired, or one of its columns was dropped.
-    part = write_files(plan.scan_token, plan.deletion_token)
+    part = write_files(plan.scan_token)
     part.row_checksum, part.is_full = row_checksum, True
     return part
 

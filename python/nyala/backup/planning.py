@@ -136,16 +136,12 @@ def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBacku
         )
         return scan._create_tokens_by_tablet_id()
 
-    def create_deletion_tokens(start_timestamp: int) -> dict[int, bytes]:
-        if not description.version_column:
-            return {}
-        columns = [*description.primary_key, description.version_column]
-        return create_tokens(columns, deletion_start_timestamp=start_timestamp)
-
     scan_tokens = create_tokens()
     checksum_tokens = create_tokens([], _create_checksum_query(description.schema))
-    deletion_tokens = create_deletion_tokens(0)
-    change_tokens, recent_deletion_tokens = {}, {}
+    deletion_tokens, change_tokens = {}, {}
+    if description.version_column:
+        columns = [*description.primary_key, description.version_column]
+        deletion_tokens = create_tokens(columns, deletion_start_timestamp=0)
     if base and any(each.table_id == result.table_id for each in base.tables.values()):
         try:
             change_tokens = create_tokens(change_start_timestamp=base.timestamp)
@@ -154,7 +150,6 @@ def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBacku
         except Error:
             pass  # All rows are stored, whatever prevents a scan of the changes.
         else:
-            recent_deletion_tokens = create_deletion_tokens(base.timestamp)
             result.base_number, result.base_plan_id = base.number, base.plan_id
     result.planned_tablets = {
         tablet_id: TabletPlan(
@@ -162,7 +157,6 @@ def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBacku
             deletion_token=deletion_tokens.get(tablet_id),
             checksum_token=checksum_tokens.get(tablet_id),
             change_token=change_tokens.get(tablet_id),
-            recent_deletion_token=recent_deletion_tokens.get(tablet_id),
         )
         for tablet_id, token in scan_tokens.items()
     }

@@ -31,7 +31,7 @@ class TableReader:
             if (
                 not tables
                 or base.cluster_id != backup.cluster_id
-                or base.plan_id != table.base_plan_id
+                or table.base_plan_id not in (None, base.plan_id)
                 or base.number >= backup.number
             ):
                 raise Error(
@@ -74,7 +74,7 @@ class TableReader:
             if part is not None and part.file_name is not None:
                 self._archive.check_sha256(layer.number, part.file_name, part.sha256)
                 files.append((layer, part.file_name))
-            if row_part.is_full:
+            if row_part.is_full or (part is not None and part.is_full):
                 break
         return files
 
@@ -95,7 +95,7 @@ class TableReader:
                 rows = rows.select([each for each in stored_ids if each in names_by_id])
                 if has_changes:
                     changed_keys.append(rows.select(key_ids))
-                    rows = rows.filter(pc.invert(stored_rows["_is_deleted"]))
+                    rows = rows.filter(pc.invert(stored_rows.column(len(stored_ids))))
                 if newer_keys is not None:
                     rows = rows.join(newer_keys, key_ids, join_type="left anti")
                 yield rows.rename_columns([names_by_id[each] for each in rows.column_names])

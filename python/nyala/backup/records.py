@@ -46,9 +46,7 @@ class TabletPlan(Record):
     scan_token: bytes
     deletion_token: bytes | None = None  # Set for a table with a version column.
     checksum_token: bytes | None = None  # None in a plan of release 0.3.0.
-    # The counterparts of the first two for the changes since the base.
-    change_token: bytes | None = None
-    recent_deletion_token: bytes | None = None
+    change_token: bytes | None = None  # For the changes since the base.
     count_token: bytes | None = None  # Only in a plan of release 0.3.0.
 
 
@@ -84,7 +82,9 @@ class Backup(Record):
         """Compares what a manifest repeats of its plan, which finds damage without a checksum."""
 
         def get_common_fields(backup: Backup) -> dict[str, Any]:
-            fields = backup.model_dump(exclude={"tables"})
+            fields = backup.model_dump(
+                include={"format_version", "number", "cluster_id", "timestamp"}
+            )
             for name, table in backup.tables.items():
                 definition = dict(table.definition)
                 if len(self.tables[name].parts) < len(plan.tables[name].planned_tablets):

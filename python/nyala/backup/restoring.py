@@ -27,6 +27,7 @@ from nyala.table import Table
 RESTORE_TABLE_PATTERN = re.compile(r"_restore_[0-9a-f]{12}(_|$)")
 # A row says that a tablet of the backup is loaded into the staging table with that ID.
 PROGRESS_SCHEMA = pa.schema([("table_id", pa.string()), ("tablet_id", pa.string())])
+NEWEST_BACKUP_MARKER = "newest backup"  # For the progress table itself: no number was given.
 LARGE_ROWS_MARKER = "large rows"  # In place of a tablet ID: those of all tablets are loaded.
 
 
@@ -72,6 +73,8 @@ def restore_backup(
     )
     _create_progress_table(client, progress_name, replication_factor)
     progress = client.open_table(progress_name)
+    if number is None:
+        _record_progress(progress, progress, NEWEST_BACKUP_MARKER)
     for name, staging_name in staging_names.items():
         if _get_loaded_name(staging_name) not in client.list_tables():
             _load_table(client, readers[name], staging_name, progress, shard, job_count)
@@ -110,12 +113,14 @@ def _get_progress_name(backup: Backup, new_names: Mapping[str, str] | None) -> s
 def _find_unfinished_number(
     client: Client, archive: Archive, new_names: Mapping[str, str] | None
 ) -> int | None:
-    """Returns the backup that this restore has begun with, which may no longer be the newest."""
+    """Returns the backup that was the newest when this restore began."""
     if names := set(filter(RESTORE_TABLE_PATTERN.match, client.list_tables())):
         for number in reversed(archive.list_numbers()):
             with contextlib.suppress(Error):  # Damage to another backup does not matter.
-                if _get_progress_name(archive.read_manifest(number), new_names) in names:
-                    return number
+                if (name := _get_progress_name(archive.read_manifest(number), new_names)) in names:
+                    progress = client.open_table(name)
+                    if NEWEST_BACKUP_MARKER in _list_loaded_tablets(progress, progress):
+                        return number
     return None
 
 
