@@ -123,3 +123,17 @@ currency, so each block reports its signs along with its types.
 
 pyarrow refuses the other 15: two with wrong checksums, one invalid map, four with a logical type that it does not
 know, a 12-byte timestamp, and seven of DuckDB's files with a null fixed-size array. A pandas period is stored as its ordinal.
+
+## The cost of checking numbers and quotes
+
+CPU seconds of two alternating runs on a loaded machine, without a cluster, for 1,000,000 rows with a decimal, two
+floats (one of 17 digits), quoted text and a date. Parquet took 0.1 s before and after.
+
+| | 0.3.0 | With the checks |
+|---|---|---|
+| CSV, conversion | 0.6, 0.7 | 1.3, 1.3 |
+| CSV, type inference | 3.4, 2.6 | 4.0, 3.5 |
+| JSON Lines, conversion | 1.1, 1.1 | 2.9, 3.0 |
+| JSON Lines, type inference | 2.2, 2.0 | 5.1, 5.5 |
+
+The fast and slow paths of CSV and JSON Lines then agreed on 25,000 random numbers for decimal and float columns.
