@@ -22,3 +22,9 @@ and lose nanoseconds. They go as arrays.
 `test_unsigned_values_have_signed_types` in `tests/python/test_flight_sql.py`.
 
 **Cost.** Preparing a statement binds it once more for each column that is compared with a parameter.
+
+**Review.** A model that tested this fix and wrote none of the code found `jdbc_programs_lose_parameter_types`: `setLong`
+no longer worked for `coalesce(?, value)` or `CAST(? AS UBIGINT)`. Removing arithmetic had removed all operators, and the
+signed types of results were also applied to parameters. Both have their types of 0.3.0 again, and the manual now names
+`coalesce`; see `test_parameter_has_type_of_column_in_its_scope`. A parameter compared with `sum(id) AS id` stays a
+`DECIMAL(38, 0)`: taking the type of the table's `id` was the cause of the wrong values. The changelog has the upgrade step.

@@ -14,3 +14,8 @@ part of an interval that would overflow, casts `UHUGEINT` to the exported decima
 **Test.** `test_result_keeps_values_that_arrow_export_would_change` in `tests/python/test_sql_isolation.py`.
 
 **Cost.** Those four types are strings in a result, and a `UNION` value with a member of any of the six is refused.
+
+**Review.** A model that tested this fix and wrote none of the code found `comment_after_semicolon_refused`: with a
+converted column, `SELECT ...; -- comment` was a syntax error, since DuckDB nests the text in a subquery. `nyala serve` had
+always refused it, for the same reason, and the read-only check refused `; PIVOT ...`. `parse_statement` now cuts the text at the
+semicolons around the statement, before it checks it. `test_semicolons_and_comments_do_not_change_result` shows it.

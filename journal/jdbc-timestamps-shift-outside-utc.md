@@ -13,3 +13,5 @@ The URL's `timeZone=UTC` does not repair columns with a zone.
 
 **Change.** The documented set-up has `-Duser.timezone=UTC`, with which all three cases of the script are right. A JVM
 without that option still gets shifted times; this needs a fix in the driver.
+
+**Test.** `knownIssueTimestampsShiftOutsideUtc` in `JdbcDriverTest` expects the shift, and fails once the driver is fixed.

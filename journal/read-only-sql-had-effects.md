@@ -21,3 +21,10 @@ functions are on lists. DuckDB gives no tree of a `PIVOT`; its text must parse a
 
 **Cost.** `query()` takes only a literal. In a statement with `PIVOT`, a column named like a writing keyword needs quotes
 after a parenthesis.
+
+**Review.** A model that tested this fix and wrote none of the code found `serialized_plan_creates_directories`. The
+scalar function `json_serialize_plan()` binds any statement, and binding `EXPORT DATABASE` creates its directory. Only table
+functions were checked. It is now refused, in the tree and in the tokens; four cases of `test_statement_with_effects_is_refused`
+show it. Of DuckDB's other scalar functions that take SQL text, `json_serialize_sql` and `json_deserialize_sql` only parse and
+print, and no macro calls any of the three. A call inside the text of a type (`json_transform`, `make_type`), a name for
+`query_table` or `list_aggregate`, or an option of `EXPLAIN` was tried, and is not evaluated.

@@ -18,3 +18,12 @@ is dropped, and exits with the server.
 idle one waits for its start. Results are copied through a socket. `client.sql()` still runs DuckDB in its caller's process.
 The same statement therefore ends that process, or `nyala sql`: casts of the value to `VARCHAR` and to `JSON` both crash in
 plain DuckDB 2.0.1, as its Arrow export does.
+
+**Review.** A model that tested this fix and wrote none of the code found `open_cursors_hold_unbounded_workers`: 12
+cursors that had read one batch held 1,154 MiB, against 65 MiB in 0.3.0, and nothing limited their number. Now at most 64
+workers are busy. A further request ends the result that has been unread the longest, if that is 60 s or more, so that
+forgotten cursors cannot block the server. Otherwise it waits 10 s and is refused. `test_request_past_worker_limit_is_refused`
+and `test_longest_unread_result_is_evicted_at_worker_limit` show it. A worker still takes about 100 MiB and 1 s to start, so
+the script, which allows 40 MiB for each of 12 cursors, still reports that. Sharing workers would give up the isolation. Forking
+them from one process would share the 64 MiB of imports, but those imports start 32 threads, which makes a fork unsafe.
+`test_known_issue_deep_variant_does_not_crash_caller` is the expected failure for the crash of `client.sql()`.

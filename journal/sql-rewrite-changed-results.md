@@ -27,3 +27,9 @@ and a bound on `row_number()` was pushed below `USING SAMPLE`, which comes befor
 **Tests.** `test_rewrite_keeps_result` and `test_random_nested_statements` in `tests/python/test_sql_equivalence.py`.
 
 **Cost.** These forms read more rows.
+
+**Review.** A model that tested this fix and wrote none of the code found `rollup_by_alias_of_subquery`: a subquery
+that is a key of `ROLLUP` by its alias or number kept its value in the total row, where it was repeated. The check for
+subquery keys did not see select items. With several grouping sets, a subquery in any item now keeps the subqueries of
+those clauses as they are, so they read more rows. Two cases of `test_rewrite_keeps_result` show it. The bound below
+`USING SAMPLE` had no test, and now has `test_row_number_bound_applies_after_sample`.

@@ -299,6 +299,8 @@ def test_manual_example(uri, shared_cluster):
             "FROM {0} a, (SELECT 'x' AS id) b WHERE a.id = ? AND b.id IN (?)",
             [pa.int64(), pa.string()],
         ),
+        ("SELECT coalesce(id, ?) FROM {0} WHERE id = ifnull(?, id)", [pa.int64(), pa.int64()]),
+        ("SELECT CAST(? AS UBIGINT), ?::UTINYINT FROM {0}; -- comment", [pa.uint64(), pa.uint8()]),
         ("SELECT (SELECT 1 WHERE ? < id), id * ? FROM {0}", [pa.int64(), pa.string()]),
     ],
 )

@@ -88,6 +88,10 @@ def test_random_nested_statements(engines, seed):
         # Grouping sets.
         "SELECT (SELECT max(grade) FROM buyers), region, count(*) FROM orders "
         "GROUP BY ROLLUP ((SELECT max(grade) FROM buyers), region)",
+        "SELECT (SELECT max(grade) FROM buyers), count(*) FROM orders "
+        "GROUP BY ROLLUP (1) HAVING (SELECT max(grade) FROM buyers) IS NULL",
+        "SELECT (SELECT max(grade) FROM buyers) AS top, count(*), "
+        "coalesce((SELECT max(grade) FROM buyers), -1) FROM orders GROUP BY CUBE (top)",
         "SELECT amount > 2, 2 < amount, count(*) FROM orders "
         "GROUP BY ROLLUP (amount > 2, 2 < amount)",
         # An alias hides its table's name.
@@ -106,6 +110,26 @@ def test_random_nested_statements(engines, seed):
 def test_rewrite_keeps_result(engines, text):
     client, connection = engines
     assert_same_result(client, text, connection.sql(text).to_arrow_table())
+
+
+def test_row_number_bound_applies_after_sample(engines):
+    client, _ = engines
+    ranks = "(SELECT row_number() OVER (ORDER BY id) AS position FROM measurements)"
+    text = f"SELECT count(*) FROM {ranks} WHERE position <= 1"
+    plan, sample_plan = (
+        client.sql(f"EXPLAIN {each}").read_all()["explain_value"][0].as_py()
+        for each in (text, f"{text} USING SAMPLE 1")
+    )
+    assert "is computed by the tablet servers" in plan
+    assert "is computed by the tablet servers" not in sample_plan
+    # With the bound first, every sample would be the first row.
+    assert any(
+        client.sql(f"{text} USING SAMPLE reservoir(1 ROWS) REPEATABLE ({seed})")
+        .read_all()[0][0]
+        .as_py()
+        == 0
+        for seed in range(20)
+    )
 
 
 @pytest.mark.parametrize("max_serial_row_count", [0, 1000])
@@ -128,3 +152,27 @@ def test_name_means_table_of_snapshot(client, table_name, monkeypatch, max_seria
     monkeypatch.setattr(serial_attempt, "MAX_ROW_COUNT", max_serial_row_count)
     monkeypatch.setattr(statement, "rewrite_statement", swap_tables_and_rewrite)
     assert client.sql(f"SELECT count(*) FROM {table_name}").read_all()[0].to_pylist() == [40]
+
+
+@pytest.mark.parametrize("is_dropped_before_open", [False, True])
+@pytest.mark.parametrize("from_clause", ["{}", "{}, range(1)"])
+def test_drop_of_unread_table_does_not_fail_statement(
+    client, table_name, monkeypatch, from_clause, is_dropped_before_open
+):
+    other_name = f"{table_name}_other"
+    client.create_table(table_name, MEASUREMENTS.schema, ["id"]).insert(MEASUREMENTS)
+    client.create_table(other_name, MEASUREMENTS.schema, ["id"])
+    owner, name = (
+        (client, "list_tables") if is_dropped_before_open else (statement, "register_tables")
+    )
+    function = getattr(owner, name)
+
+    def call_and_drop_table(*arguments):
+        monkeypatch.setattr(owner, name, function)
+        result = function(*arguments)
+        client.drop_table(other_name)
+        return result
+
+    monkeypatch.setattr(owner, name, call_and_drop_table)
+    text = f"SELECT count(*) AS {other_name} FROM {from_clause.format(table_name)}"
+    assert client.sql(text).read_all()[0].to_pylist() == [40]

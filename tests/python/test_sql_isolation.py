@@ -13,10 +13,14 @@ import pytest
 from pyarrow import flight
 
 import nyala
+from nyala.flight import worker_pool
 from nyala.flight.messages import create_message, pack_message
+from nyala.sql.preparation import describe_statement
 
 TARGET = "(current_setting('temp_directory') || '/client_file.csv')"
+EXPORT = f"'EXPORT DATABASE ''' || {TARGET} || ''''"
 PIVOT = "PIVOT (SELECT 1 AS bucket) ON bucket"
+DEEP_VARIANT_QUERY = "SELECT (repeat('[', 200000) || repeat(']', 200000))::JSON::VARIANT"
 LONG_QUERY = "SELECT * FROM range(3000000)"
 ENDLESS_QUERY = "SELECT * FROM range(1000000000000000)"
 
@@ -39,6 +43,10 @@ ENDLESS_QUERY = "SELECT * FROM range(1000000000000000)"
         "FROM query('FROM checkpoint()')",
         "FROM query('FROM ' || 'checkpoint()')",
         "FROM json_execute_serialized_sql(json_serialize_sql('SELECT 1'))",
+        f"SELECT json_serialize_plan({EXPORT})",
+        f"SELECT ({EXPORT}).JSON_SERIALIZE_PLAN()",
+        f"FROM range(len(system.main.json_serialize_plan({EXPORT})))",
+        f'PIVOT (SELECT "json_serialize_plan"({EXPORT}) AS plan) ON plan',
         """PIVOT (FROM "GLOB" /**/ (current_setting('temp_directory') || '/*')) ON file""",
     ],
 )
@@ -81,6 +89,39 @@ def test_result_keeps_values_that_arrow_export_would_change(client, expression, 
     result = client.sql(f"SELECT {expression} AS value, 1 AS value").read_all()
     assert result.column_names == ["value", "value"]
     assert result[0].to_pylist() == [expected]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}; -- comment",
+        "{} -- comment",
+        "{};; /* ; */ ;",
+        "/* é */ ; {}",
+        "\u00a0;{}\u00a0;\u00a0\n",
+    ],
+)
+@pytest.mark.parametrize("query", ["SELECT to_days(2), ';' AS \";\"", PIVOT])
+def test_semicolons_and_comments_do_not_change_result(client, template, query):
+    expected = client.sql(query).read_all()
+    assert client.sql(template.format(query)).read_all() == expected
+    assert describe_statement(client, template.format(query))[0] == expected.schema
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB overflows its caller's stack")
+def test_known_issue_deep_variant_does_not_crash_caller(shared_cluster):
+    program = f"""
+import contextlib, resource, sys, nyala
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+with nyala.connect(sys.argv[1]) as client, contextlib.suppress(nyala.Error):
+    print("connected", flush=True)
+    client.sql({DEEP_VARIANT_QUERY!r}).read_all()
+"""
+    command = [sys.executable, "-c", program, shared_cluster.masters]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    if process.stdout != "connected\n" or process.returncode not in (0, -signal.SIGSEGV):
+        pytest.fail(f"unexpected exit status {process.returncode}: {process.stderr}")
+    assert process.returncode == 0
 
 
 def test_result_that_arrow_cannot_hold_is_refused(client):
@@ -127,9 +168,8 @@ def wait_until_exit(process_id):
 def test_deep_variant_does_not_end_other_statements(server):
     _, flight_client = server
     other_stream = open_stream(flight_client, LONG_QUERY)
-    statement = "SELECT (repeat('[', 200000) || repeat(']', 200000))::JSON::VARIANT"
     with contextlib.suppress(flight.FlightServerError):
-        open_stream(flight_client, statement).read_all()
+        open_stream(flight_client, DEEP_VARIANT_QUERY).read_all()
     assert other_stream.read_all().num_rows == 3_000_000
     assert open_stream(flight_client, "SELECT 1").read_all().num_rows == 1
 
@@ -155,3 +195,40 @@ def test_worker_ends_with_its_stream_and_with_the_server(server):
     (worker_id,) = list_worker_ids(process) - {worker_id}
     process.kill()
     wait_until_exit(worker_id)
+
+
+@pytest.fixture
+def small_pool(shared_cluster, monkeypatch):
+    """A pool of at most 2 busy workers."""
+    monkeypatch.setattr(worker_pool, "MAX_BUSY_WORKER_COUNT", 2)
+    monkeypatch.setattr(worker_pool, "BUSY_WORKER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(worker_pool, "UNREAD_RESULT_TIMEOUT_SECONDS", 3600)
+    pool = worker_pool.WorkerPool(shared_cluster.masters, "")
+    yield pool
+    while worker := pool._take_idle_worker():
+        worker.stop()
+
+
+def test_request_past_worker_limit_is_refused(small_pool):
+    for _ in range(3):
+        with pytest.raises(nyala.InvalidArgument):
+            small_pool.open_result("SELECT missing")
+    first_batches, second_batches = (small_pool.open_result(LONG_QUERY)[1] for _ in range(2))
+    with pytest.raises(nyala.Unavailable, match="limit of 2 statements"):
+        small_pool.open_result(LONG_QUERY)
+    first_batches.close()
+    assert small_pool.call_function(describe_statement, "SELECT 1 AS id")[0].names == ["id"]
+    assert sum(map(len, second_batches)) == 3_000_000
+
+
+def test_longest_unread_result_is_evicted_at_worker_limit(small_pool, monkeypatch):
+    first_batches, second_batches = (small_pool.open_result(LONG_QUERY)[1] for _ in range(2))
+    row_count = len(next(first_batches))
+    with monkeypatch.context() as patch:
+        patch.setattr(worker_pool, "UNREAD_RESULT_TIMEOUT_SECONDS", 0)
+        _, third_batches = small_pool.open_result(LONG_QUERY)
+    with pytest.raises(nyala.Error, match="was not read"):
+        next(second_batches)
+    with pytest.raises(nyala.Unavailable, match="limit of 2 statements"):
+        small_pool.open_result(LONG_QUERY)
+    assert row_count + sum(map(len, first_batches)) == sum(map(len, third_batches)) == 3_000_000

@@ -100,7 +100,8 @@ def _decode_field(field: pa.Field) -> pa.Field:
 
 def _convert_parameter_field(field: pa.Field) -> pa.Field:
     """The JDBC driver sends milliseconds, whatever unit the parameter schema declares."""
-    field = _decode_field(field)
+    if not pa.types.is_unsigned_integer(field.type):  # The driver can write those.
+        field = _decode_field(field)
     if pa.types.is_timestamp(field.type):
         return field.with_type(pa.timestamp("ms", field.type.tz))
     return field.with_type(pa.time32("ms")) if pa.types.is_time(field.type) else field

@@ -7,14 +7,19 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, TypeVar
 
 import pyarrow as pa
 
-from nyala.errors import Error
+from nyala.errors import Error, Unavailable
 from nyala.flight.worker import stream_result
 
+MAX_BUSY_WORKER_COUNT = 64  # Each takes about 100 MiB.
+BUSY_WORKER_TIMEOUT_SECONDS = 10
+# At MAX_BUSY_WORKER_COUNT, a result that was not read for this long is ended for a new request.
+UNREAD_RESULT_TIMEOUT_SECONDS = 60
 MAX_IDLE_WORKER_COUNT = 16
 # A burst of short requests then reuses workers, instead of starting one for each.
 MAX_STARTING_WORKER_COUNT = 4
@@ -82,7 +87,11 @@ class WorkerPool:
     def __init__(self, masters: str, certs_dir: str) -> None:
         self._worker_arguments = (masters, certs_dir)
         self._idle_workers = [Worker(masters, certs_dir)]
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # The garbage collector may close a result at any time.
+        self._busy_semaphore = threading.Semaphore(MAX_BUSY_WORKER_COUNT)
+        # Of the workers that wait for their result's reader, oldest first.
+        self._pause_times: dict[Worker, float] = {}
+        self._evicted_workers: set[Worker] = set()  # Their permits have gone to other requests.
         self._start_semaphore = threading.Semaphore(MAX_STARTING_WORKER_COUNT)
 
     def call_function(self, function: Callable[..., Result], *arguments: object) -> Result:
@@ -98,26 +107,75 @@ class WorkerPool:
         def read_result() -> Generator[Any, None, None]:
             with self._borrow_worker() as worker:
                 worker.send_request(stream_result, statement)
-                yield worker.receive_reply()
+                yield from self._yield_to_reader(worker, worker.receive_reply())
                 while (buffer := worker.receive_reply()) is not None:
-                    yield pa.ipc.open_stream(buffer).read_next_batch()
+                    batch = pa.ipc.open_stream(buffer).read_next_batch()
+                    yield from self._yield_to_reader(worker, batch)
 
         elements = read_result()
         return next(elements), elements
 
+    def _yield_to_reader(self, worker: Worker, element: object) -> Iterator[object]:
+        """The worker can be evicted until the reader asks for the next element."""
+        with self._lock:
+            self._pause_times[worker] = time.monotonic()
+        try:
+            yield element
+        finally:
+            with self._lock:
+                is_evicted = self._pause_times.pop(worker, None) is None
+        if is_evicted:
+            raise Error(
+                f"the result was not read for {UNREAD_RESULT_TIMEOUT_SECONDS} s, and was ended "
+                f"because {MAX_BUSY_WORKER_COUNT} statements were in progress; run it again"
+            )
+
     @contextlib.contextmanager
     def _borrow_worker(self) -> Iterator[Worker]:
-        worker = self._take_idle_worker()
-        if worker is None:
-            with self._start_semaphore:
-                worker = self._take_idle_worker() or Worker(*self._worker_arguments)
+        self._acquire_permit()
+        worker = None
         try:
+            if (worker := self._take_idle_worker()) is None:
+                with self._start_semaphore:
+                    worker = self._take_idle_worker() or Worker(*self._worker_arguments)
             yield worker
         finally:
-            if worker.is_reusable() and len(self._idle_workers) < MAX_IDLE_WORKER_COUNT:
-                self._idle_workers.append(worker)
+            if worker in self._evicted_workers:
+                self._evicted_workers.remove(worker)
             else:
-                worker.stop()
+                if worker is not None:
+                    self._return_worker(worker)
+                self._busy_semaphore.release()
+
+    def _return_worker(self, worker: Worker) -> None:
+        if worker.is_reusable() and len(self._idle_workers) < MAX_IDLE_WORKER_COUNT:
+            self._idle_workers.append(worker)
+        else:
+            worker.stop()
+
+    def _acquire_permit(self) -> None:
+        if not (
+            self._busy_semaphore.acquire(blocking=False)
+            or self._try_evict_worker()
+            or self._busy_semaphore.acquire(timeout=BUSY_WORKER_TIMEOUT_SECONDS)
+        ):
+            raise Unavailable(
+                f"nyala serve has reached its limit of {MAX_BUSY_WORKER_COUNT} statements in "
+                "progress; close the results that are no longer needed, or try again later"
+            )
+
+    def _try_evict_worker(self) -> bool:
+        with self._lock:
+            worker = next(iter(self._pause_times), None)
+            if (
+                worker is None
+                or time.monotonic() - self._pause_times[worker] < UNREAD_RESULT_TIMEOUT_SECONDS
+            ):
+                return False
+            del self._pause_times[worker]
+            self._evicted_workers.add(worker)
+        worker.stop()
+        return True
 
     def _take_idle_worker(self) -> Worker | None:
         with self._lock:

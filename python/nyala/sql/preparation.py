@@ -37,13 +37,14 @@ def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Sc
     """
     session = create_session(client, UNUSED_TIMESTAMP)
     with session.connection, translate_errors(session):
-        if root := _parse_query(session, statement):
+        explain_prefix, query, root = parse_statement(session, statement)
+        if root and not explain_prefix:
             register_tables(session, client, statement, root)
             names = _list_parameter_names(root)
             types = dict(_infer_parameter_types(session, root))
             parameter_schema = pa.schema((name, types.get(name, pa.string())) for name in names)
             if not names:
-                return _describe_query(session, statement), parameter_schema
+                return _describe_query(session, query), parameter_schema
             return _describe_parameterized_query(session, root, types), parameter_schema
     return open_result(client, statement)[0], pa.schema([])
 
@@ -52,17 +53,12 @@ def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar])
     """Returns a statement without parameters. `values` are in the parameter schema's order."""
     session = create_session(client)
     with session.connection, translate_errors(session):
-        root = _parse_query(session, statement)
-        names = _list_parameter_names(root)
+        explain_prefix, _, root = parse_statement(session, statement)
+        names = [] if explain_prefix else _list_parameter_names(root)
         if len(values) != len(names):
             raise InvalidArgument(f"expected {len(names)} parameters, but got {len(values)}")
         literals = dict(zip(names, map(_format_literal, values), strict=True))
         return _substitute_literals(session, root, literals) if root and names else statement
-
-
-def _parse_query(session: Session, statement: str) -> Node | None:
-    explain_prefix, _, root = parse_statement(session, statement)
-    return None if explain_prefix else root
 
 
 def _describe_query(session: Session, text: str) -> pa.Schema:
@@ -114,13 +110,13 @@ def _list_parameter_names(root: Node | None) -> list[str]:
 
 
 def _list_operands(node: Node) -> list[Node]:
-    """Returns the operands of a comparison, BETWEEN or IN."""
+    """Returns the operands of a comparison, BETWEEN, IN or coalesce()."""
     match node:
         case {"class": "COMPARISON"}:
             return [node["left"], node["right"]]
         case {"class": "BETWEEN"}:
             return [node["input"], node["lower"], node["upper"]]
-        case {"type": "COMPARE_IN" | "COMPARE_NOT_IN"}:
+        case {"type": "COMPARE_IN" | "COMPARE_NOT_IN" | "OPERATOR_COALESCE"}:
             return list(node["children"])
     return []
 

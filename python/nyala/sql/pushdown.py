@@ -80,6 +80,8 @@ def _rewrite_tree(session: Session, tree: Any, outer_terms: list[Node]) -> None:
             # DuckDB matches group keys, sort keys and select items by their trees, and two equal
             # subqueries would get sources of different names.
             keys = [tree["group_expressions"], tree["modifiers"]]
+            if len(tree["group_sets"]) > 1:  # A key may be the alias or number of any item.
+                keys.append(tree["select_list"])
             has_subquery_key = bool(find_expressions(keys, "SUBQUERY"))
             for key, child in tree.items():
                 if has_subquery_key and key not in ("cte_map", "from_table"):

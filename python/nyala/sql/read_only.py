@@ -30,13 +30,15 @@ READING_TABLE_FUNCTIONS = frozenset(
         *("duckdb_tables", "duckdb_types", "duckdb_variables", "duckdb_views"),
     ]
 )
+# These scalar functions bind the statement in their argument, which can create or list files.
+BINDING_FUNCTIONS = frozenset(["json_serialize_plan"])
 # DuckDB's parser takes these for spaces, and its tokenizer for letters.
 UNICODE_SPACES = re.compile("[\u00a0\u2000-\u200f\u202f\u205f\u2060\u3000\ufeff]")
 
 
 class ReadOnlyStatement(NamedTuple):
     explain_prefix: str  # Such as "EXPLAIN ANALYZE ", or empty.
-    query: str
+    query: str  # Without semicolons, so that it can be a subquery.
     root: Node | None  # DuckDB gives no tree of a PIVOT without IN, or of a very deep query.
 
 
@@ -48,7 +50,7 @@ class Token(NamedTuple):
 def parse_statement(session: Session, statement: str) -> ReadOnlyStatement:
     """Raises InvalidArgument unless `statement` is one query, or the EXPLAIN of one."""
     _get_statement_type(session, statement)
-    prefix, query = _split_explain_prefix(session, statement)
+    prefix, query = _split_explain_prefix(session, _strip_semicolons(statement))
     statement_type = _get_statement_type(session, query)
     # DuckDB expands any statement that contains PIVOT into several, which it calls MULTI.
     if statement_type not in ("SELECT", "MULTI"):
@@ -79,6 +81,7 @@ def _is_parsable(session: Session, statement: str) -> bool:
 
 def _list_tokens(text: str) -> list[Token]:
     """Omits comments. The text of an operator or a string literal is only its first character."""
+    text = UNICODE_SPACES.sub(lambda match: " " * len(match[0].encode()), text)
     data = text.encode()
     pattern = re.compile(rb'(?i)u&|"(?:[^"]|"")*"|[\w\x80-\xff]+|(?s:.)')
     return [
@@ -86,6 +89,20 @@ def _list_tokens(text: str) -> list[Token]:
         for offset, kind in duckdb.tokenize(text)
         if kind.name != "comment" and (match := pattern.match(data, offset))
     ]
+
+
+def _strip_semicolons(statement: str) -> str:
+    """Also removes the comments that a semicolon separates from the only statement."""
+    if ";" not in statement:
+        return statement
+    data = statement.encode()
+    tokens = _list_tokens(statement)
+    first_offset = next((token.offset for token in tokens if token.text != ";"), 0)
+    offsets = [token.offset for token in tokens if token.text == ";"]
+    start_offset = max((offset + 1 for offset in offsets if offset < first_offset), default=0)
+    end_offset = min((offset for offset in offsets if offset > first_offset), default=len(data))
+    # DuckDB does not recognize a Unicode space at the very end of a text.
+    return data[start_offset:end_offset].decode() + "\n"
 
 
 def _split_explain_prefix(session: Session, statement: str) -> tuple[str, str]:
@@ -109,6 +126,8 @@ def _check_tree(session: Session, root: Node) -> None:
     for node in walk_tree(root):
         if "cte_map" in node and node["type"] not in QUERY_NODE_TYPES:
             raise _create_statement_error(node["type"].removesuffix("_QUERY_NODE"))
+        if (name := node.get("function_name", "").lower()) in BINDING_FUNCTIONS:
+            raise _create_function_error(name)
         if node.get("type") != "TABLE_FUNCTION":
             continue
         name = node["function"]["function_name"].lower()
@@ -125,13 +144,12 @@ def _check_tree(session: Session, root: Node) -> None:
 
 def _check_tokens(session: Session, query: str) -> None:
     """Is stricter than `_check_tree()`, since a keyword may also be the name of a column."""
-    query = UNICODE_SPACES.sub(" ", query)
     tokens = _list_tokens(query)
-    end_offset = next((token.offset for token in tokens if token.text == ";"), None)
     # Of all statements, only a query can be a subquery.
-    if not _is_parsable(session, f"FROM ({query.encode()[:end_offset].decode()}\n)"):
+    if not _is_parsable(session, f"FROM ({query}\n)"):
         raise _create_statement_error(tokens[0].text.upper())
     other_functions = session.databases.function_names.table - READING_TABLE_FUNCTIONS
+    other_functions |= BINDING_FUNCTIONS
     for (_, text), (_, next_text) in itertools.pairwise(tokens):
         if text in ("(", ")") and next_text in WRITING_KEYWORDS:
             raise InvalidArgument(
@@ -153,5 +171,5 @@ def _create_statement_error(statement_type: str) -> InvalidArgument:
 
 def _create_function_error(name: str) -> InvalidArgument:
     return InvalidArgument(
-        f"nyala sql is read-only and opens no files, so the table function {name}() is disabled"
+        f"nyala sql is read-only and opens no files, so the function {name}() is disabled"
     )

@@ -1,5 +1,6 @@
 """Makes the cluster's tables known to a statement's DuckDB connection."""
 
+import contextlib
 import re
 from collections.abc import Iterator
 
@@ -9,7 +10,7 @@ import pyarrow as pa
 from nyala.client import Client
 from nyala.dataset import check_distinct_names
 from nyala.description import TableDescription
-from nyala.errors import InvalidArgument
+from nyala.errors import InvalidArgument, NotFound
 from nyala.sql.session import Session
 from nyala.sql.source import Source
 from nyala.sql.syntax import Node, fold_case, walk_tree
@@ -19,7 +20,7 @@ from nyala.table import Table
 def register_tables(session: Session, client: Client, statement: str, root: Node | None) -> None:
     snapshot = session.context.snapshot
     if snapshot.tables is None:
-        snapshot.tables = _open_mentioned_tables(client, statement)
+        snapshot.tables = _open_mentioned_tables(client, statement, root)
     for name, table in snapshot.tables.items():
         source = session.tables[fold_case(name)] = Source(table, table.schema, name)
         session.register_source(name, source)
@@ -32,16 +33,24 @@ def register_tables(session: Session, client: Client, statement: str, root: Node
                 _register_placeholder(session.connection, description)
 
 
-def _open_mentioned_tables(client: Client, statement: str) -> dict[str, Table]:
+def _open_mentioned_tables(client: Client, statement: str, root: Node | None) -> dict[str, Table]:
     """No other table can then make the statement fail."""
-    text = statement.replace('""', '"').replace("''", "'")
+    nodes = list(walk_tree(root))
+    if root is None or any(node.get("type") in ("SHOW_REF", "TABLE_FUNCTION") for node in nodes):
+        text = statement.replace('""', '"').replace("''", "'")  # A literal may name a table.
+    else:
+        text = "\n".join(node["table_name"] for node in nodes if node.get("type") == "BASE_TABLE")
     names = [
         name
         for name in client.list_tables()
         if re.search(rf"(?<!\w){re.escape(name)}(?!\w)", text, re.IGNORECASE)
     ]
     check_distinct_names("tables", names)
-    return {name: client.open_table(name) for name in names}
+    tables = {}
+    for name in names:
+        with contextlib.suppress(NotFound):  # It was dropped or renamed after the listing.
+            tables[name] = client.open_table(name)
+    return tables
 
 
 def _may_read_catalog(session: Session, node: Node) -> bool:

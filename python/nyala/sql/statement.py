@@ -9,7 +9,7 @@ import duckdb
 import pyarrow as pa
 
 from nyala.client import Client
-from nyala.errors import Error, InvalidArgument
+from nyala.errors import Error, InvalidArgument, NotFound
 from nyala.scan import LocalSteps
 from nyala.sql.database import Database, Databases
 from nyala.sql.explanation import explain_source
@@ -96,7 +96,8 @@ class Statement:
 
     def start_execution(self) -> Result:
         for _ in range(MAX_RENAME_RETRY_COUNT):
-            with contextlib.suppress(TableRenamed):
+            # The table that was renamed or dropped may be one that the statement only mentions.
+            with contextlib.suppress(TableRenamed, NotFound):
                 return self._execute_statement()
             self.session = create_session(self._client, self._timestamp)
         return self._execute_statement()

@@ -17,8 +17,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TimeZone;
 import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
 import org.junit.jupiter.api.AfterAll;
@@ -111,6 +113,31 @@ class JdbcDriverTest {
       }
       assertThat(rows.next()).isFalse();
     }
+  }
+
+  /** Returns what the server received for {@code instant}, and what the driver read for it. */
+  private static List<Instant> exchangeTimestamp(Instant instant, String zone) throws SQLException {
+    TimeZone originalZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone(zone));
+    String query = "SELECT epoch_ms(CAST(? AS TIMESTAMPTZ)), TIMESTAMPTZ '%s'".formatted(instant);
+    try (Connection zoneConnection = DriverManager.getConnection(url);
+        PreparedStatement statement = zoneConnection.prepareStatement(query)) {
+      statement.setTimestamp(1, Timestamp.from(instant));
+      ResultSet rows = statement.executeQuery();
+      assertThat(rows.next()).isTrue();
+      return List.of(Instant.ofEpochMilli(rows.getLong(1)), rows.getTimestamp(2).toInstant());
+    } finally {
+      TimeZone.setDefault(originalZone);
+    }
+  }
+
+  /** An expected failure: once the driver is fixed, the last check must pass as the first does. */
+  @Test
+  void knownIssueTimestampsShiftOutsideUtc() throws SQLException {
+    Instant noon = Instant.parse("2027-01-02T12:00:00Z");
+    assertThat(exchangeTimestamp(noon, "UTC")).containsExactly(noon, noon);
+    List<Instant> instants = exchangeTimestamp(noon, "Africa/Johannesburg");
+    assertThrows(AssertionError.class, () -> assertThat(instants).containsExactly(noon, noon));
   }
 
   @Test
