@@ -215,7 +215,10 @@ void CopyReceiver::StartDownload(ServerId source_id, std::vector<TabletId> table
   const auto on_postponed = [this, copied_ids](const std::vector<TabletId>& postponed_ids) {
     for (const TabletId tablet_id : postponed_ids) {
       if (std::erase(*copied_ids, tablet_id) == 0) continue;
-      requests_.at(tablet_id).is_running = false;
+      Request& request = requests_.at(tablet_id);
+      request.is_running = false;
+      // No other download follows if the replica becomes readable again.
+      if (HostedReplica* replica = FindReplica(tablet_id, request)) replica->SetApplyPaused(false);
       --running_tablet_count_;
       ScheduleStart(environment_.GetTime());
     }
