@@ -20,30 +20,43 @@ void UpgradeService::RunStep() {
       context_.view.HasUnknownServer()) {
     return;
   }
-  has_proposed_first_level_ = ProposeLevel(ComputeSupport().level) != 0;
+  has_proposed_first_level_ = ProposeLevel(ComputeSupport(ListServerReleases()).level) != 0;
 }
 
-UpgradeService::Support UpgradeService::ComputeSupport() const {
-  Support support{GetRelease().feature_levels.max, context_.options.host.advertised_address};
-  FeatureLevel highest_level = support.level;
-  const auto add_server = [&](const std::string& address, bool is_live,
-                              const proto::ServerInfo& info) {
-    if (!is_live) {
-      support.silent_address = address;
-    } else if (info.max_feature_level() < support.level) {
-      support.level = info.max_feature_level();
-      support.limiting_address = address;
-    } else {
-      highest_level = std::max(highest_level, info.max_feature_level());
-    }
-  };
-  for (const auto& [master_id, master] : context_.master_statuses) {
-    add_server(master.server().address(), master.is_live(), master.info());
+std::vector<UpgradeService::ServerRelease> UpgradeService::ListServerReleases() const {
+  std::vector<ServerRelease> servers;
+  for (const proto::ServerAddress& master : context_.ListMasters()) {
+    ServerRelease& server = servers.emplace_back(ServerRelease{
+        .server_id = ServerId(master.server_id()), .address = master.address(), .is_master = true});
+    const auto status = context_.master_statuses.find(server.server_id);
+    if (status == context_.master_statuses.end()) continue;
+    server.is_live = status->second.is_live();
+    server.info = status->second.info();
   }
   for (const auto& [server_id, server] : context_.view.servers()) {
-    if (server.IsLive() || (server.state != ServerState::kLost &&
-                            context_.catalog.load().GetServerLoad(server_id).member_count != 0)) {
-      add_server(server.address, server.IsLive(), server.info);
+    if (server.state == ServerState::kLost) continue;
+    servers.push_back(
+        {.server_id = server_id,
+         .address = server.address,
+         .has_replicas = context_.catalog.load().GetServerLoad(server_id).member_count != 0,
+         .is_live = server.IsLive(),
+         .info = server.info});
+  }
+  return servers;
+}
+
+UpgradeService::Support UpgradeService::ComputeSupport(
+    const std::vector<ServerRelease>& servers) const {
+  Support support{GetRelease().feature_levels.max, context_.options.host.advertised_address};
+  FeatureLevel highest_level = support.level;
+  for (const ServerRelease& server : servers) {
+    if (!server.is_live) {
+      if (server.has_replicas) support.silent_address = server.address;
+    } else if (server.info.max_feature_level() < support.level) {
+      support.level = server.info.max_feature_level();
+      support.limiting_address = server.address;
+    } else {
+      highest_level = std::max(highest_level, server.info.max_feature_level());
     }
   }
   if (support.level == highest_level) support.limiting_address.clear();
@@ -57,29 +70,91 @@ LogIndex UpgradeService::ProposeLevel(FeatureLevel level) const {
 }
 
 void UpgradeService::HandleFinalizeUpgrade(rpc::ServerCallPtr call) {
-  using Response = proto::FinalizeUpgradeResponse;
-  if (context_.master_statuses.size() < context_.ListMasters().size()) {
-    return call->RespondWithError(absl::UnavailableError("some masters have not been asked yet"));
+  if (context_.view.HasUnknownServer()) {
+    return call->RespondWithError(
+        absl::UnavailableError("some tablet servers have not reported yet"));
   }
-  const Support support = ComputeSupport();
+  StartSurvey(std::move(call));
+}
+
+// A server may have stopped, or have restarted with another release, since its last heartbeat.
+void UpgradeService::StartSurvey(rpc::ServerCallPtr call) {
+  using Response = proto::GetServerStatusResponse;
+  const auto survey = std::make_shared<Survey>(Survey{std::move(call), ListServerReleases()});
+  for (ServerRelease& server : survey->servers) {
+    if (server.server_id == context_.host.GetServerId()) {
+      server.is_live = context_.host.IsActive();
+      server.info = context_.host.GetServerInfo();
+      continue;
+    }
+    // Only the response to a heartbeat gives the level to a tablet server.
+    if (!server.is_master && !server.is_live) continue;
+    auto handle_reply =
+        guard_.Wrap([this, survey, &server](const absl::StatusOr<rpc::Reply<Response>>& reply) {
+          server.is_live = reply.ok() && reply->message.is_active();
+          if (reply.ok()) server.info = reply->message.info();
+          if (--survey->pending_call_count == 0) FinishSurvey(*survey);
+        });
+    const rpc::CallOptions options{server.address, context_.host.GetClusterId(), server.server_id,
+                                   context_.options.liveness_timeout};
+    const proto::GetServerStatusRequest request;
+    ++survey->pending_call_count;
+    if (server.is_master) {
+      context_.rpc_client.Call<Response>(options, proto::METHOD_GET_SERVER_STATUS, request, {},
+                                         std::move(handle_reply));
+    } else {
+      context_.command_client.Call<Response>(options, proto::METHOD_GET_SERVER_STATUS, request,
+                                             std::move(handle_reply));
+    }
+  }
+  if (survey->pending_call_count == 0) FinishSurvey(*survey);
+}
+
+void UpgradeService::FinishSurvey(Survey& survey) {
+  using Response = proto::FinalizeUpgradeResponse;
+  const Support support = ComputeSupport(survey.servers);
+  const FeatureLevel level = context_.catalog.feature_level();
   if (!support.limiting_address.empty()) {
-    return call->RespondWithError(absl::FailedPreconditionError(
+    return survey.call->RespondWithError(absl::FailedPreconditionError(
         absl::StrCat(support.limiting_address, " supports only feature level ", support.level,
                      "; upgrade every server first")));
   }
-  if (!support.silent_address.empty() && support.level > context_.catalog.feature_level()) {
-    return call->RespondWithError(absl::FailedPreconditionError(
-        absl::StrCat(support.silent_address,
-                     " is not live, so its release is unknown; start it or remove it first")));
+  if (!support.silent_address.empty()) {
+    return survey.call->RespondWithError(absl::FailedPreconditionError(absl::StrCat(
+        support.silent_address, " is not live, so its release is unknown; start it or remove it ",
+        "first. The cluster is at feature level ", level)));
   }
+  if (support.level <= level) return WaitForSyncedLevels(survey);
   const LogIndex index = ProposeLevel(support.level);
-  if (index == 0) return context_.RedirectCall<Response>(*call);
+  if (index == 0) return context_.RedirectCall<Response>(*survey.call);
   context_.FindCatalogReplica()->WaitUntilApplied(
-      index, guard_.Wrap([this, call = std::move(call)](const absl::StatusOr<LogIndex>& applied) {
+      index, guard_.Wrap([this, call = std::move(survey.call)](
+                             const absl::StatusOr<LogIndex>& applied) mutable {
         if (!applied.ok()) return context_.RedirectCall<Response>(*call);
-        Response response;
-        response.set_feature_level(context_.catalog.feature_level());
-        call->Respond(response);
+        StartSurvey(std::move(call));
+      }));
+}
+
+// An earlier release opens a data directory until the level is synced there.
+void UpgradeService::WaitForSyncedLevels(Survey& survey) {
+  const FeatureLevel level = context_.catalog.feature_level();
+  const auto lagging_server = std::ranges::find_if(survey.servers, [&](const auto& server) {
+    return server.is_live && server.info.synced_feature_level() < level;
+  });
+  if (lagging_server == survey.servers.end()) {
+    proto::FinalizeUpgradeResponse response;
+    response.set_feature_level(level);
+    return survey.call->Respond(response);
+  }
+  const MonotonicTime retry_time =
+      context_.runtime.clock.GetMonotonicTime() + context_.options.tick_interval;
+  if (retry_time >= survey.call->deadline()) {
+    return survey.call->RespondWithError(absl::UnavailableError(
+        absl::StrCat(lagging_server->address, " has not stored feature level ", level, " yet")));
+  }
+  context_.runtime.executor.ScheduleTimer(
+      retry_time, guard_.Wrap([this, call = std::move(survey.call)]() mutable {
+        StartSurvey(std::move(call));
       }));
 }
 

@@ -1,6 +1,10 @@
 // Raises the catalog's feature level on the leader. See docs/upgrades.md.
 #pragma once
 
+#include <memory>
+#include <string>
+#include <vector>
+
 #include "master/master_context.h"
 #include "rpc/rpc_server.h"
 
@@ -13,6 +17,7 @@ class UpgradeService {
   // Gives a catalog without a level the highest that the running servers support.
   void RunStep();
 
+  // Asks each server for its release, raises the level, and responds once each has synced it.
   void HandleFinalizeUpgrade(rpc::ServerCallPtr call);
 
   // Fails if `request` needs a level that the cluster has not reached.
@@ -27,7 +32,28 @@ class UpgradeService {
     std::string silent_address;    // Of a server that holds replicas, and may run any release.
   };
 
-  Support ComputeSupport() const;
+  struct ServerRelease {
+    ServerId server_id;
+    std::string address;
+    bool is_master = false;
+    bool has_replicas = true;
+    bool is_live = false;
+    proto::ServerInfo info;
+  };
+
+  // One round of status calls for a FinalizeUpgrade call.
+  struct Survey {
+    rpc::ServerCallPtr call;
+    std::vector<ServerRelease> servers;
+    size_t pending_call_count = 0;
+  };
+
+  // From the last heartbeats and polls. Omits the tablet servers that are lost.
+  std::vector<ServerRelease> ListServerReleases() const;
+  Support ComputeSupport(const std::vector<ServerRelease>& servers) const;
+  void StartSurvey(rpc::ServerCallPtr call);
+  void FinishSurvey(Survey& survey);
+  void WaitForSyncedLevels(Survey& survey);
   LogIndex ProposeLevel(FeatureLevel level) const;
   absl::Status CheckRangeOptions(bool are_used) const;
 

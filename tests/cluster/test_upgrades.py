@@ -88,6 +88,39 @@ def test_upgrade_rollback_and_finalization_under_load(start_cluster, run_nyala, 
         assert "is corrupt" not in process.log_path.read_text()
 
 
+def test_finalization_asks_each_server_and_waits_for_its_disk(start_cluster, monkeypatch):
+    new_server, old_server = find_executable("nyalad"), find_executable("nyalad-previous")
+    monkeypatch.setattr("nyala.local.cluster.find_executable", lambda name: old_server)
+    cluster = start_cluster(master_count=3, tserver_count=3)
+    client = cluster.connect()
+    client.create_table("rows", SIMPLE_SCHEMA, ["id"])
+    wait_until(lambda: client.get_cluster_status()["feature_level"] == 1)
+    processes = cluster.list_processes()
+    for process in processes:
+        cluster.kill(process.name)
+        process.spawn(new_server, cluster.masters)
+        wait_until_healthy(client)
+    wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+
+    # The masters' last heartbeat from this server still names the new release.
+    tserver = cluster.find_process("tserver-0")
+    cluster.kill(tserver.name)
+    with pytest.raises(nyala.Error, match=f"{tserver.address} is not live"):
+        client.finalize_upgrade()
+    assert client.get_cluster_status()["feature_level"] == 1
+    tserver.spawn(new_server, cluster.masters)
+    wait_for_verdict(cluster, "warning", "unfinished_upgrade")
+
+    assert client.finalize_upgrade() == LATEST_LEVEL
+    for process in processes:
+        process.send_signal(signal.SIGKILL)
+    for process in processes:
+        assert process.wait_for_exit(TIMEOUT)
+        process.spawn(old_server, cluster.masters)
+        assert process.wait_for_exit(TIMEOUT)
+        assert "supports at most level 1" in process.read_log_tail(1)
+
+
 def test_new_cluster_refuses_a_server_of_an_earlier_level(start_cluster):
     cluster = start_cluster(master_count=1, tserver_count=1)
     client = cluster.connect()

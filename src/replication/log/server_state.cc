@@ -36,6 +36,7 @@ ServerState::ServerState(HostEnvironment& environment, SharedLog& log, Recovered
     identity_.set_first_address(environment.options.advertised_address);
   }
   identity_.set_boot_id(random.GenerateId<BootId>().value());
+  synced_feature_level_ = GetFeatureLevel();
   addresses_[server_id()] = environment.options.advertised_address;
   environment.hybrid_clock.ObserveTimestamp(recovered.clock);
 }
@@ -54,10 +55,12 @@ void ServerState::RaiseFeatureLevel(FeatureLevel level) {
   environment_.runtime.logger.LogInfo("The cluster has reached feature level %d", level);
   identity_.set_feature_level(level);
   AppendFullRecord();
-  if (level < kFencingFeatureLevel) return;
-  // Release 0.3.0 stops at the record above, with an error that names the level.
-  identity_.set_format_version(kFinalizedFormatVersion);
-  AppendFullRecord();
+  if (level >= kFencingFeatureLevel) {
+    // Release 0.3.0 stops at the record above, with an error that names the level.
+    identity_.set_format_version(kFinalizedFormatVersion);
+    AppendFullRecord();
+  }
+  log_.RunAfterSync([this, level] { synced_feature_level_ = level; });
 }
 
 void ServerState::ConfirmBoot() {

@@ -31,6 +31,7 @@ class ServerState {
   void SetClusterId(ClusterId cluster_id);
 
   FeatureLevel GetFeatureLevel() const;
+  FeatureLevel synced_feature_level() const { return synced_feature_level_; }
   void RaiseFeatureLevel(FeatureLevel level);  // Ignores a level that this program lacks.
 
   // From then on, a server that contradicts this boot is itself out of date. The first boot of an
@@ -91,6 +92,7 @@ class ServerState {
   proto::HostRecord::Identity identity_;
   proto::WitnessConfiguration witness_configuration_;
   wal::LogOffset witnessed_offset_ = 0;
+  FeatureLevel synced_feature_level_ = 0;
   Timestamp appended_clock_bound_;
   Timestamp synced_clock_bound_;
   absl::btree_map<ServerId, std::string> addresses_;
