@@ -14,7 +14,7 @@ is held only if the sink omits columns, and is still sent before a row whose ver
 events cannot revive a deleted row.
 
 **Tests.** `NyalaSinkTest.sqlUpdateKeepsOmittedColumns`, `sqlUpdateNeedsNoHigherVersion` and
-`retractionWaitsForItsTicksAndDeleteHidesEqualVersion`.
+`retractionWaitsForItsTicksAndPrecedesLowerVersion`.
 
 **Cost.** If the sink omits columns or the table has a version column, a real retraction waits for the next
 checkpoint, or a minute. A key that returns sooner keeps its omitted columns. Such a job fails on an `UPDATE_BEFORE`
@@ -33,3 +33,20 @@ each other for retractions, and the data wins.
 - Without checkpoints a timeout is needed. It exceeds Flink's heartbeat timeout of 50 s, and is counted in timer
   ticks, so that a stall of the sink does not use it up. An input that stalls for over a minute between the two
   records without failing the job still gets the delete.
+
+## Review
+
+A model that read this fix and wrote none of it found three bugs on the real system.
+
+- `flink_late_event_cancels_retraction`, caused by the fix: +I(5), -U(5), +U(3) dropped the retraction, and the tablet
+  ignored version 3, so version 5 stayed. A retraction is now dropped only for an equal or higher version.
+  Test: `lateEventDoesNotCancelRetraction`.
+- `flink_left_join_deletes_row`, which the fix had missed: an outer join updates by `DELETE` and `INSERT` of one
+  version, and the tombstone hid the new row. Sending a `DELETE` before an equal version was thus the wrong choice: the
+  order of a changelog is defined per key, and it says that the row exists. Both kinds of retraction now follow one
+  rule. Test: `deleteAndInsertOfEqualVersionKeepTheRow`. Cost: on a table with a version column, a `DELETE` waits for a
+  checkpoint or a minute too. An unaligned or at-least-once checkpoint between the two records still loses the row;
+  refusing every `DELETE` of such jobs would stop those that only delete.
+- `flink_unaligned_job_restarts_forever`, caused by the fix: each replay threw the refusal again, which the test had
+  hidden by turning restarts off. It is now a `SuppressRestartsException`, and `sqlUpdateNeedsNoHigherVersion` uses the
+  default strategy.

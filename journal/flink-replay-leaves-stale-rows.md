@@ -26,3 +26,12 @@ since the checkpoint names it, but not its writer, so undoing it could destroy a
   are on a majority when it completes, and that a row waits at most 100 ms.
 - Keeping all three promises needs an undo log per attempt in the tablets, with each row's earlier value. That was
   not built.
+
+## Review
+
+A model that read this fix asked to accept a plain `GROUP BY` or a keep-first deduplication, which retract no key.
+Flink 2.3's planner has five calls of `getChangelogMode`. Each passes a constant or only the kinds of modification,
+which are the same with and without `HAVING`. Failing at the first retraction instead is unsound, because the replay
+may merge exactly that one. The refusal stays.
+
+`NyalaSinkTest.knownIssueReplayOfTopRowLeavesStaleRow` shows what remains, as an expected failure.

@@ -12,6 +12,7 @@ import org.apache.flink.api.common.operators.ProcessingTimeService;
 import org.apache.flink.api.connector.sink2.SinkWriter;
 import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.metrics.Counter;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.SerializableFunction;
 import org.slf4j.Logger;
@@ -129,15 +130,17 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
       return;
     }
     if (isUpdate && !sink.hasAlignedCheckpoints && mayDeleteLoseData()) {
-      throw new IllegalArgumentException(
-          "a checkpoint could split an update of this query into a delete and an insert,"
-              + " which loses data because table '"
-              + sink.tableName
-              + "' has a version column or columns that the sink omits; use aligned"
-              + " checkpoints in the mode EXACTLY_ONCE");
+      // Each replay would fail at the same record.
+      throw new SuppressRestartsException(
+          new IllegalArgumentException(
+              "a checkpoint could split an update of this query into a delete and an insert,"
+                  + " which loses data because table '"
+                  + sink.tableName
+                  + "' has a version column or columns that the sink omits; use aligned"
+                  + " checkpoints in the mode EXACTLY_ONCE"));
     }
-    retractions.addRetraction(values, isUpdate);
-    if (!isUpdate && !omitsColumns) {
+    retractions.addRetraction(values);
+    if (!isUpdate && !mayDeleteLoseData()) {
       retractions.releaseRetraction(values);
     }
   }

@@ -18,7 +18,7 @@ final class RetractionBuffer {
   private static final int MAX_RETRACTION_COUNT = 100_000;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Retraction(Object[] values, boolean isUpdate, long tick) {}
+  private record Retraction(Object[] values, long tick) {}
 
   private final int[] keyIndexes;
   private final int versionIndex;
@@ -37,22 +37,20 @@ final class RetractionBuffer {
     return retractionsByKey.isEmpty();
   }
 
-  /** {@code isUpdate} is true for an UPDATE_BEFORE, and false for a DELETE. */
-  void addRetraction(Object[] values, boolean isUpdate) {
+  void addRetraction(Object[] values) {
     releaseRetraction(values);
-    retractionsByKey.put(extractKey(values), new Retraction(values, isUpdate, currentTick));
+    retractionsByKey.put(extractKey(values), new Retraction(values, currentTick));
     if (retractionsByKey.size() > MAX_RETRACTION_COUNT) {
       releaseOldestRetraction();
     }
   }
 
-  /** Precedes the upsert of {@code values}. A DELETE still hides the versions up to its own. */
+  /** Precedes the upsert of {@code values}. A lower version would not replace the retracted row. */
   void resolveRetraction(Object[] values) {
     Retraction retraction = isEmpty() ? null : retractionsByKey.remove(extractKey(values));
     if (retraction != null
-        && !retraction.isUpdate()
         && versionIndex >= 0
-        && !isHigher(values[versionIndex], retraction.values()[versionIndex])) {
+        && !isAtLeast(values[versionIndex], retraction.values()[versionIndex])) {
       deleteRow.accept(retraction.values());
     }
   }
@@ -94,12 +92,12 @@ final class RetractionBuffer {
   }
 
   @SuppressWarnings("unchecked") // Both are from one column.
-  private static boolean isHigher(Object version, Object other) {
+  private static boolean isAtLeast(Object version, Object other) {
     if (version == null || other == null) {
       return false;
     }
     return version instanceof byte[] bytes
-        ? Arrays.compareUnsigned(bytes, (byte[]) other) > 0
-        : ((Comparable<Object>) version).compareTo(other) > 0;
+        ? Arrays.compareUnsigned(bytes, (byte[]) other) >= 0
+        : ((Comparable<Object>) version).compareTo(other) >= 0;
   }
 }

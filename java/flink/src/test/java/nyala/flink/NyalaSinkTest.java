@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.RichFlatMapFunction;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -39,7 +41,11 @@ import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
 import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.apache.flink.util.Collector;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,8 +138,13 @@ class NyalaSinkTest {
   }
 
   private static StreamTableEnvironment declareSink(String name, String columns, String options) {
-    StreamTableEnvironment environment =
-        StreamTableEnvironment.create(StreamExecutionEnvironment.getExecutionEnvironment());
+    return declareSink(
+        StreamExecutionEnvironment.getExecutionEnvironment(), name, columns, options);
+  }
+
+  private static StreamTableEnvironment declareSink(
+      StreamExecutionEnvironment job, String name, String columns, String options) {
+    StreamTableEnvironment environment = StreamTableEnvironment.create(job);
     environment.executeSql(
         "CREATE TABLE sink (%s) WITH ('connector'='nyala', 'masters'='%s', 'table-name'='%s' %s)"
             .formatted(columns, CLUSTER.getMasters(), name, options));
@@ -287,30 +298,68 @@ class NyalaSinkTest {
     environment.executeSql(statement).await();
     assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L, "revision", 3L));
     assertThat(table.getRow(2)).isEmpty();
-    StreamExecutionEnvironment job =
-        StreamExecutionEnvironment.getExecutionEnvironment(
-            Configuration.fromMap(Map.of("restart-strategy.type", "none")));
+    // The default restart strategy has no limit.
+    StreamExecutionEnvironment job = StreamExecutionEnvironment.getExecutionEnvironment();
     StreamTableEnvironment unaligned = StreamTableEnvironment.create(job);
     unaligned.executeSql(
         environment.executeSql("SHOW CREATE TABLE sink").collect().next().getFieldAs(0));
     job.enableCheckpointing(1000).getCheckpointConfig().enableUnalignedCheckpoints();
-    assertThatThrownBy(() -> unaligned.executeSql(statement).await())
+    assertThatThrownBy(() -> unaligned.executeSql(statement).await(1, TimeUnit.MINUTES))
         .hasStackTraceContaining("use aligned checkpoints");
   }
 
   @Test
-  void retractionWaitsForItsTicksAndDeleteHidesEqualVersion() {
+  void retractionWaitsForItsTicksAndPrecedesLowerVersion() {
     List<Object> deletedIds = new ArrayList<>();
     var buffer = new RetractionBuffer(new int[] {0}, 1, values -> deletedIds.add(values[0]));
-    for (int id = 1; id <= 3; id++) {
-      buffer.addRetraction(new Object[] {id, 5L}, /* isUpdate= */ false);
+    for (int id = 1; id <= 4; id++) {
+      buffer.addRetraction(new Object[] {id, 5L});
     }
     buffer.resolveRetraction(new Object[] {1, 6L});
-    buffer.resolveRetraction(new Object[] {2, 5L});
+    buffer.resolveRetraction(new Object[] {2, 4L});
+    buffer.resolveRetraction(new Object[] {4, 5L});
     buffer.advanceTick(1);
     assertThat(deletedIds).containsExactly(2);
     buffer.advanceTick(1);
     assertThat(deletedIds).containsExactly(2, 3);
+  }
+
+  /** Writes rows of an ID and a revision to a new table with a version column. */
+  private Table writeVersionedChangelog(Row... changes) throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTable(name, "--column revision:int64 --version-column revision");
+    var job = StreamExecutionEnvironment.getExecutionEnvironment().setParallelism(1);
+    StreamTableEnvironment environment =
+        declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, revision INT", "");
+    environment.createTemporaryView(
+        "changes",
+        environment.fromChangelogStream(
+            job.fromData(List.of(changes), Types.ROW(Types.INT, Types.INT)),
+            Schema.newBuilder()
+                .column("f0", "INT NOT NULL")
+                .column("f1", "INT")
+                .primaryKey("f0")
+                .build()));
+    environment.executeSql("INSERT INTO sink SELECT * FROM changes WHERE f1 > 0").await();
+    return table;
+  }
+
+  @Test
+  void lateEventDoesNotCancelRetraction() throws Exception {
+    Table table =
+        writeVersionedChangelog(
+            Row.of(1, 5),
+            Row.ofKind(RowKind.UPDATE_BEFORE, 1, 5),
+            Row.ofKind(RowKind.UPDATE_AFTER, 1, 3));
+    assertThat(table.getRow(1)).isEmpty();
+  }
+
+  /** An outer join replaces a null-padded row in this way. */
+  @Test
+  void deleteAndInsertOfEqualVersionKeepTheRow() throws Exception {
+    Table table =
+        writeVersionedChangelog(Row.of(1, 5), Row.ofKind(RowKind.DELETE, 1, 5), Row.of(1, 5));
+    assertThat(table.getRow(1)).isPresent();
   }
 
   /** The first attempt of subtask 0 fails with a buffered row, and its writer stays open. */
@@ -423,6 +472,51 @@ class NyalaSinkTest {
     environment.executeSql("ALTER TABLE sink DROP PRIMARY KEY");
     environment.executeSql("INSERT INTO sink VALUES (1, 2)").await();
     assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L));
+  }
+
+  /**
+   * The first attempt gets the score 1 of the ID 1, and fails once that row is stored. The replay
+   * gets the score 2 of the ID 2 first, as from another partition of the input.
+   */
+  private static final class ReorderedScores extends RichFlatMapFunction<Long, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void flatMap(Long unused, Collector<Long> scores) throws InterruptedException {
+      if (getRuntimeContext().getTaskInfo().getAttemptNumber() > 0) {
+        List.of(2L, 1L).forEach(scores::collect);
+        return;
+      }
+      scores.collect(1L);
+      try (Client reader = Client.connect(CLUSTER.getMasters())) {
+        while (reader.openTable("leaders").getRow(1).isEmpty()) {
+          Thread.sleep(50);
+        }
+      }
+      throw new IllegalStateException("injected failure");
+    }
+  }
+
+  /** An expected failure: see journal/flink-replay-leaves-stale-rows.md. */
+  @Test
+  void knownIssueReplayOfTopRowLeavesStaleRow() throws Exception {
+    final Table table = createTable("leaders", "");
+    var job =
+        StreamExecutionEnvironment.getExecutionEnvironment(
+                Configuration.fromMap(Map.of("restart-strategy.type", "fixed-delay")))
+            .setParallelism(1);
+    StreamTableEnvironment environment =
+        declareSink(job, "leaders", "id BIGINT PRIMARY KEY NOT ENFORCED", "");
+    environment.createTemporaryView(
+        "scores", job.fromSequence(1, 1).flatMap(new ReorderedScores()));
+    environment
+        .executeSql(
+            "INSERT INTO sink SELECT f0 FROM scores ORDER BY f0 DESC LIMIT 1"
+                + " ON CONFLICT DO DEDUPLICATE")
+        .await();
+    assertThat(table.getRow(2)).isPresent();
+    var retractedRow = table.getRow(1);
+    assertThatThrownBy(() -> assertThat(retractedRow).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test
