@@ -19,3 +19,15 @@ resolved one.
 
 **Cost.** A plain `insertInto` now needs a format and an option. `timestamp` is still ignored for a view that is
 defined by SQL text, and if the jar was added after the session started.
+
+## Review
+
+A model that read this fix and wrote none of it found `spark_create_table_append_refused`: `saveAsTable` of a new
+name, `writeTo().create()` and `CREATE TABLE AS SELECT` also append by position without SQL text, and were refused.
+They keep their options, but their plan is that of `insertInto`, so `AppendRule` recognizes them by the call stack.
+Test: `createAsSelectAppendsWithItsOptions`.
+
+It also asked to accept `insertInto` without any option. That stays refused: Spark builds the same plan for it as for
+one with `operation=delete`, and the `DataFrameWriter` is not reachable, so accepting one turns the other into an upsert.
+
+`knownIssueTimestampIsIgnoredOnViewOfSqlText` shows what remains of `timestamp`, as an expected failure.

@@ -21,3 +21,10 @@ not run.
 
 - `ACCEPT_ANY_SCHEMA` turns off Spark's casts, and the connector cannot tell a positional `INSERT` from one by name.
 - Declaring the columns `NOT NULL` refuses the append, but also every explicit null, and misleads the optimizer.
+
+## Review
+
+A model that read this fix and wrote none of it found `spark_explicit_null_not_written`: if the last `select` gave
+every column metadata, the rule took it for the analyzer's projection and dropped its constant null. The metadata
+cannot tell them apart, since a user's can be empty too. Expression IDs can: a `DataFrame` is analyzed before the
+target is resolved, and the analyzer projects afterwards. Test: `explicitNullWithMetadataIsWritten`.

@@ -22,3 +22,11 @@ catalog table by name. Tablets are read in key order.
 `partitionIsInKeyOrderWhereverItsRowsAreStored`.
 
 **Cost.** Every Spark scan without a pushed aggregation is an ordered scan, which merges a tablet's row sets.
+
+## Review
+
+A model that read this fix and wrote none of it found `spark_cache_never_used`: Spark finds by name only the cache of
+the table itself. A cached query or SQL view of a catalog table is found by equality, and each resolution loads a new
+table, so that cache was neither served nor freed. Tables that the session catalog loads are now equal by value.
+`getTable` gets no argument that names its caller, so the connector looks at the call stack.
+Test: `cachedQueryOfCatalogTableIsServedAndFreed`.

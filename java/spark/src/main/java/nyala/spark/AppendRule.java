@@ -11,6 +11,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.Origin;
 import org.apache.spark.sql.catalyst.trees.SQLQueryContext;
+import org.apache.spark.sql.execution.datasources.v2.V2CreateTableAsSelectBaseExec;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 
@@ -28,7 +29,7 @@ final class AppendRule extends Rule<LogicalPlan> {
               && append.write().get() instanceof NyalaWrite write
               && append.analyzedQuery().isDefined()) {
             checkOperationOption(append, write);
-            write.setOmittedColumns(findOmittedColumns(append.analyzedQuery().get()));
+            write.setOmittedColumns(findOmittedColumns(append));
           }
           return BoxedUnit.UNIT;
         });
@@ -38,9 +39,11 @@ final class AppendRule extends Rule<LogicalPlan> {
   private static void checkOperationOption(AppendData append, NyalaWrite write) {
     String clause = getSqlFragment(append.origin());
     write.checkInsertClause(clause);
-    // Only insertInto matches by position without SQL text. Nothing shows whether it had options.
+    // Besides create-as-select, only insertInto matches by position without SQL text. Nothing shows
+    // whether it had options.
     if (clause.isEmpty()
         && !append.isByName()
+        && !CallStack.containsClass(V2CreateTableAsSelectBaseExec.class)
         && CollectionConverters.asJava(append.writeOptions()).keySet().stream()
             .noneMatch("operation"::equalsIgnoreCase)) {
       throw new IllegalArgumentException(
@@ -56,13 +59,17 @@ final class AppendRule extends Rule<LogicalPlan> {
   /**
    * Unless a query already has the table's columns, the analyzer projects it to them, each as an
    * alias with the column's metadata. A null of the query is there a reference, and not a constant.
+   * A DataFrame's own aliases can have metadata too, but their IDs precede those of the target.
    */
-  private static BitSet findOmittedColumns(LogicalPlan analyzedQuery) {
+  private static BitSet findOmittedColumns(AppendData append) {
+    long targetId = ((LogicalPlan) append.table()).output().head().exprId().id();
     BitSet omittedIndexes = new BitSet();
-    if (analyzedQuery instanceof Project project) {
+    if (append.analyzedQuery().get() instanceof Project project) {
       List<NamedExpression> columns = CollectionConverters.asJava(project.projectList());
       for (int index = 0; index < columns.size(); index++) {
-        if (!(columns.get(index) instanceof Alias alias) || alias.explicitMetadata().isEmpty()) {
+        if (!(columns.get(index) instanceof Alias alias)
+            || alias.explicitMetadata().isEmpty()
+            || alias.exprId().id() < targetId) {
           return new BitSet();
         }
         Expression value = alias.child();

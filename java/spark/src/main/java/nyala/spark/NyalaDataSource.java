@@ -5,6 +5,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
 import org.apache.spark.sql.connector.catalog.TableProvider;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.execution.datasources.v2.V2SessionCatalog;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -31,6 +32,9 @@ public final class NyalaDataSource implements TableProvider, DataSourceRegister 
   public SupportsRead getTable(
       StructType schema, Transform[] partitioning, Map<String, String> properties) {
     OptimizerRules.registerRules(SparkSession.active());
-    return new NyalaTable(schema, new CaseInsensitiveStringMap(properties));
+    return new NyalaTable(
+        schema,
+        new CaseInsensitiveStringMap(properties),
+        CallStack.containsClass(V2SessionCatalog.class));
   }
 }

@@ -19,15 +19,33 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 /**
  * A table with the columns that Spark has inferred, or that the user has declared.
  *
- * <p>Equal only to itself, because Spark answers a query from the cached data of an equal table.
+ * <p>Spark answers a query from the cached data of an equal table, so the result of {@code load()}
+ * is equal only to itself. A catalog table is loaded anew for each query, and is compared by value.
  */
 final class NyalaTable implements SupportsRead, SupportsWrite {
   private final StructType rowType;
   private final CaseInsensitiveStringMap options;
+  private final boolean isInCatalog;
 
-  NyalaTable(StructType rowType, CaseInsensitiveStringMap options) {
+  NyalaTable(StructType rowType, CaseInsensitiveStringMap options, boolean isInCatalog) {
     this.rowType = rowType;
     this.options = options;
+    this.isInCatalog = isInCatalog;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof NyalaTable table
+            && isInCatalog
+            && table.isInCatalog
+            && rowType.equals(table.rowType)
+            && options.equals(table.options));
+  }
+
+  @Override
+  public int hashCode() {
+    return options.hashCode();
   }
 
   @Override

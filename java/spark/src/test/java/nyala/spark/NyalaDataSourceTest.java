@@ -39,8 +39,10 @@ import org.apache.spark.sql.connector.write.DataWriter;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.sql.vectorized.ArrowColumnVector;
@@ -378,6 +380,77 @@ class NyalaDataSourceTest {
     spark.sql("INSERT INTO keeping SELECT 5, length(\"WITH (operation 'delete')\")");
     assertThat(LongStream.range(0, 6).mapToObj(id -> table.getRow(id).orElseThrow().get("amount")))
         .containsOnly(1L);
+  }
+
+  private static String formatSource(String table) {
+    return " USING nyala OPTIONS (masters '%s', table '%s') "
+        .formatted(CLUSTER.getMasters(), table);
+  }
+
+  @Test
+  void createAsSelectAppendsWithItsOptions() throws Exception {
+    final Table table = createView("created", "--column amount:int64");
+    prepareWrite(spark.sql("SELECT 0L AS id, 1L AS amount"), "created").saveAsTable("created0");
+    spark
+        .sql("SELECT 1L AS id, 1L AS amount")
+        .writeTo("created1")
+        .using("nyala")
+        .options(getOptions("created"))
+        .create();
+    spark.sql(
+        "CREATE TABLE created2" + formatSource("created") + "AS SELECT 2L AS id, 1L AS amount");
+    Dataset<Row> rows = spark.range(3).selectExpr("id", "2L AS amount");
+    prepareWrite(rows, "created").option("operation", "insert_ignore").saveAsTable("created3");
+    rows.writeTo("created4")
+        .using("nyala")
+        .options(getOptions("created"))
+        .option("operation", "insert_ignore")
+        .create();
+    assertThat(LongStream.range(0, 3).mapToObj(id -> table.getRow(id).orElseThrow().get("amount")))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void explicitNullWithMetadataIsWritten() throws Exception {
+    final Table table = createView("erased", "--column amount:int64");
+    spark.sql("CREATE TABLE erased_table" + formatSource("erased"));
+    spark.sql("INSERT INTO erased SELECT id, 1 FROM range(2)");
+    Dataset<Row> rows =
+        spark
+            .range(2)
+            .select(
+                functions.col("id").as("id", Metadata.empty()),
+                functions.lit(null).cast("long").as("amount", Metadata.empty()));
+    prepareWrite(rows, "erased").save();
+    assertThat(table.getRow(0).orElseThrow()).containsEntry("amount", null);
+    spark.sql("INSERT INTO erased SELECT id, 1 FROM range(2)");
+    rows.writeTo("erased_table").append();
+    assertThat(table.getRow(0).orElseThrow()).containsEntry("amount", null);
+  }
+
+  @Test
+  void cachedQueryOfCatalogTableIsServedAndFreed() {
+    Table table = createView("viewed", "");
+    spark.sql("CREATE TABLE viewed_table" + formatSource("viewed"));
+    final int cachedCount = spark.sparkContext().getPersistentRDDs().size();
+    spark.sql("CACHE TABLE positive AS SELECT * FROM viewed_table WHERE id > 0");
+    table.writeRow(Operation.INSERT, List.of("id"), 1);
+    assertThat(spark.table("positive").count()).isZero();
+    spark.sql("INSERT INTO viewed_table VALUES 2");
+    assertThat(spark.table("positive").count()).isEqualTo(2);
+    spark.sql("UNCACHE TABLE positive");
+    assertThat(spark.sparkContext().getPersistentRDDs().size()).isEqualTo(cachedCount);
+  }
+
+  /** An expected failure: see journal/spark-discarded-options.md. */
+  @Test
+  void knownIssueTimestampIsIgnoredOnViewOfSqlText() {
+    Table table = createView("historic", "");
+    long timestamp = table.writeRow(Operation.INSERT, List.of("id"), 1);
+    table.writeRow(Operation.INSERT, List.of("id"), 2);
+    spark.sql("CREATE TEMPORARY VIEW historic_text AS SELECT * FROM historic");
+    long rowCount = spark.read().option("timestamp", timestamp).table("historic_text").count();
+    assertThatThrownBy(() -> assertThat(rowCount).isOne()).isInstanceOf(AssertionError.class);
   }
 
   @Test
