@@ -1,7 +1,7 @@
 # A recovery of the masters selected the wrong tablets, and the others kept serving
 
 Found by models that tested the catalog and durability and wrote none of the code, with
-`recovery_revives_dropped_range` and `recovery_orphans_serving_tablets`.
+`recovery_revives_dropped_range`, `recovery_orphans_serving_tablets` and `recovery_revives_range_of_replaced_servers`.
 
 **Symptom.** One server that had been down during a drop revived the range or table, which then hung for good and
 displaced the range that had replaced it. After an unfinished replacement, the empty new tablets were selected, and
@@ -13,7 +13,8 @@ was left out.
 **Fix.** `SelectRanges` weighs the evidence.
 
 - A tablet is deleted if a majority of its voters answered without it, and the silent servers are too few to hold
-  it. The second condition is new: a tablet that had moved to a silent server used to count as dropped.
+  it. The second condition is new: a tablet that had moved to a silent server used to count as dropped. If no server
+  has a replica, one such voter is enough, since the others may have been replaced. The first version lacked that.
 - In doubt the tablet stays, and the command says so. Once all servers are live or declared lost, a drop no longer
   waits for the seal of such a tablet.
 - A tablet with rows was visible, so it precedes an empty one. IDs separate the generations of a range.

@@ -117,10 +117,19 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
   const auto call = std::make_shared<TabletCall<proto::AlterTabletsResponse>>(
       context, std::move(rpc_call), request.tablet_ids_size());
   for (const uint64_t id : request.tablet_ids()) {
-    auto add_result = [call, id](std::optional<proto::TabletError> error) {
+    auto add_result = [&context, call, id,
+                       schema = *schema](std::optional<proto::TabletError> error) {
       auto& result = call->StartResult();
       result.set_tablet_id(id);
-      if (error) *result.mutable_error() = *std::move(error);
+      if (error) {
+        *result.mutable_error() = *std::move(error);
+      } else if (const Tablet* tablet = context.tablets.FindTablet(TabletId(id));
+                 schema && tablet != nullptr && tablet->schema().version() > schema->version()) {
+        proto::NewerSchema& newer = *result.mutable_newer_schema();
+        newer.set_version(tablet->schema().version());
+        newer.set_schema(tablet->schema().encoded());
+        newer.set_history_retention_ms(tablet->table().GetHistoryRetention() / 1ms);
+      }
       call->FinishResult();
     };
     context.tablets.WaitForLeader(

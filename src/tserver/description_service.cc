@@ -39,12 +39,16 @@ absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& 
   return state;
 }
 
-absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& context) {
+absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& context,
+                                                               const MasterReporter& reporter) {
   replication::Host& host = *context.host;
   proto::DescribeTabletsResponse response;
   response.set_server_id(host.GetServerId().value());
   response.set_timestamp(host.GetHybridClock().GetTimestamp());
   response.set_feature_level(host.GetFeatureLevel());
+  for (const std::string& address : reporter.ListReachableMasters()) {
+    response.add_master_addresses(address);
+  }
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
   std::set<ServerId> member_ids;
   for (const TabletId tablet_id : host.ListTablets()) {
@@ -84,10 +88,12 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
 
 }  // namespace
 
-void RegisterDescriptionService(ServerContext& context, rpc::RpcServer& rpc_server) {
+void RegisterDescriptionService(ServerContext& context, const MasterReporter& reporter,
+                                rpc::RpcServer& rpc_server) {
   rpc_server.RegisterMethod<proto::DescribeTabletsRequest>(
-      proto::METHOD_DESCRIBE_TABLETS, [&context](const auto& /*request*/, rpc::ServerCallPtr call) {
-        const auto response = DescribeTablets(context);
+      proto::METHOD_DESCRIBE_TABLETS,
+      [&context, &reporter](const auto& /*request*/, rpc::ServerCallPtr call) {
+        const auto response = DescribeTablets(context, reporter);
         response.ok() ? call->Respond(*response) : call->RespondWithError(response.status());
       });
 }

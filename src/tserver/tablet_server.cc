@@ -58,7 +58,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
                                                  context_.suspects, context_.tablets);
     RegisterReadService(context_, *rpc_server_);
     RegisterScanService(context_, *rpc_server_);
-    RegisterDescriptionService(context_, *rpc_server_);
+    RegisterDescriptionService(context_, *reporter_, *rpc_server_);
     RegisterChecksumService(context_, *rpc_server_);
     RegisterAdminService(context_, *rpc_server_);
     NYALA_RETURN_IF_ERROR(host_->Start(*this));

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from typing import Any
 
 import click
 
@@ -25,9 +26,16 @@ def make_wait_option(default: float) -> Callable[[Callable[..., None]], Callable
     )
 
 
-def _list_server_ids(client: Client, address: str) -> set[str]:
+def _list_servers(client: Client, address: str) -> list[dict[str, Any]]:
     servers = client.get_cluster_status()["tservers"]
-    return {server["server_id"] for server in servers if server["address"] == address}
+    return [server for server in servers if server["address"] == address]
+
+
+def _has_mode(client: Client, address: str, mode: str) -> bool:
+    """Ignores a former ID at `address` if a live server has taken its place."""
+    servers = _list_servers(client, address)
+    live_servers = [server for server in servers if server["live"]]
+    return any(server["mode"] == mode for server in live_servers or servers)
 
 
 def _set_mode_and_wait(
@@ -38,9 +46,9 @@ def _set_mode_and_wait(
     The server is identified by its ID, since it may restart on another address meanwhile. The
     progress goes to standard error.
     """
-    server_ids = _list_server_ids(client, address)
+    servers = _list_servers(client, address)
     client.set_server_mode(address, mode)
-    server_ids |= _list_server_ids(client, address)
+    server_ids = {server["server_id"] for server in servers + _list_servers(client, address)}
     noun = count_name.removesuffix("_count") + "s"
     start_time = last_report_time = time.monotonic()
     while True:
@@ -58,6 +66,8 @@ def _set_mode_and_wait(
             return address
         if all(server["mode"] == "normal" for server in servers):
             raise click.ClickException(f"{address} was returned to normal mode meanwhile")
+        if all(server["mode"] != mode for server in servers):
+            raise click.ClickException(f"the mode of {address} was changed meanwhile")
         message = f"{address} still has {count} {noun}"
         if status["repair_blocked_reason"]:
             message += f": {status['repair_blocked_reason']}"
@@ -77,6 +87,9 @@ def _set_mode_and_wait(
 @click.option("--cancel", is_flag=True, help="Return the server to normal service instead.")
 def drain_server(client: Client, address: str, wait_seconds: float, cancel: bool) -> None:
     """Move all replicas off the tablet server at ADDRESS, so that it can be removed."""
+    if cancel and _has_mode(client, address, "maintenance"):
+        click.echo(f"{address} is not draining, and stays in maintenance mode.")
+        return
     if cancel:
         client.set_server_mode(address, "normal")
         click.echo(f"{address} is in normal service.")
@@ -96,8 +109,9 @@ def maintenance() -> None:
 @make_wait_option(60)
 def enter_maintenance(client: Client, address: str, wait_seconds: float) -> None:
     """Move the leaderships off ADDRESS, and suspend the repair of its replicas."""
-    address = _set_mode_and_wait(client, address, "maintenance", "leader_count", wait_seconds)
-    click.echo(f"{address} is in maintenance mode and leads no tablet; it can be stopped.")
+    mode = "draining" if _has_mode(client, address, "draining") else "maintenance"
+    address = _set_mode_and_wait(client, address, mode, "leader_count", wait_seconds)
+    click.echo(f"{address} is in {mode} mode and leads no tablet; it can be stopped.")
 
 
 @maintenance.command("exit")
@@ -105,5 +119,8 @@ def enter_maintenance(client: Client, address: str, wait_seconds: float) -> None
 @client_option
 def exit_maintenance(client: Client, address: str) -> None:
     """Return ADDRESS to normal service. If it is still down, its replicas are repaired."""
+    if _has_mode(client, address, "draining"):
+        click.echo(f"{address} stays in draining mode; `nyala cluster drain --cancel` ends that.")
+        return
     client.set_server_mode(address, "normal")
     click.echo(f"{address} is in normal service.")

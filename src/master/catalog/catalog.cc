@@ -49,6 +49,17 @@ std::vector<int> ListDroppedRanges(const Table& table) {
   return range_indexes;
 }
 
+// The time of the lost alteration is unknown, so an earlier snapshot could give other values now.
+void AdoptSchema(const proto::NewerSchema& newer, Timestamp timestamp, Table& table) {
+  table.info.set_schema(newer.schema());
+  table.info.set_history_retention_ms(newer.history_retention_ms());
+  table.info.set_version(table.info.version() + 1);
+  table.info.set_timestamp(timestamp);
+  table.info.set_min_scan_timestamp(timestamp);
+  *table.operation->mutable_target() = table.info;
+  table.operation->set_attempt_number(table.operation->attempt_number() + 1);
+}
+
 }  // namespace
 
 bool Table::IsVisible() const {
@@ -242,6 +253,7 @@ void Catalog::AdvanceOperation(const proto::CatalogCommand::AdvanceOperation& co
       std::ranges::count(operation.tablet_ids(), 0U) != 0) {
     return;
   }
+  if (command.has_newer_schema()) return AdoptSchema(command.newer_schema(), timestamp, *table);
   if (operation.stage() == Operation::CREATING &&
       operation.first_new_tablet_id() < next_tablet_id_) {
     observer_->OnTabletsCreated(TabletId(operation.first_new_tablet_id()));
@@ -339,7 +351,7 @@ void Catalog::DeclareLosses(const proto::Losses& losses) {
     const Tablet* tablet = tablets_.Find(tablet_id);
     if (tablet == nullptr || CountLostMembers(tablet->configuration) == 0) continue;
     ServerId& survivor_id = survivor_ids_[tablet_id];
-    if (!survivor_id || lost_server_ids_.contains(survivor_id)) {
+    if (!survivor_id || lost_server_ids_.contains(survivor_id) || survivor.replaces_previous()) {
       survivor_id = ServerId(survivor.server_id());
     }
   }

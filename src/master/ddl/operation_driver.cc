@@ -63,6 +63,7 @@ void OperationDriver::RunStep() {
     command.mutable_advance_operation()->set_max_removal_count(
         context_.options.GetTabletsPerCatalogCommand());
     command.mutable_advance_operation()->set_attempt_number(running.attempt_number);
+    if (running.task) running.task->AddOutcome(*command.mutable_advance_operation());
     running.has_proposed = true;
     running.advance_index = context_.ProposeCommand(std::move(command));
     running.task.reset();

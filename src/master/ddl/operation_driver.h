@@ -17,6 +17,9 @@ class StageTask {
 
   // Does a bounded amount of work, and returns whether the stage is complete.
   virtual bool RunStep(const Table& table) = 0;
+
+  // Adds the outcome of the complete stage to the command that ends it.
+  virtual void AddOutcome(proto::CatalogCommand::AdvanceOperation& /*command*/) const {}
 };
 
 class OperationDriver {

@@ -33,6 +33,12 @@ bool TabletAlterer::RunStep(const Table& table) {
   return ready_ids_.empty() && deferred_ids_.empty() && sent_tablet_count_ == 0;
 }
 
+void TabletAlterer::AddOutcome(proto::CatalogCommand::AdvanceOperation& command) const {
+  if (newer_schema_.version() != 0 && context_.catalog.feature_level() >= kFencingFeatureLevel) {
+    *command.mutable_newer_schema() = newer_schema_;
+  }
+}
+
 bool TabletAlterer::IsTabletLost(TabletId tablet_id) const {
   const Catalog& catalog = context_.catalog;
   const ServerId survivor_id = catalog.FindSurvivor(tablet_id);
@@ -76,6 +82,9 @@ void TabletAlterer::SendChange(ServerId leader_id, absl::btree_set<TabletId> tab
           context_.host.GetHybridClock().ObserveTimestamp(reply->message.server_timestamp());
           for (const auto& result : reply->message.results()) {
             if (!result.has_error()) unconfirmed_ids.erase(TabletId(result.tablet_id()));
+            if (result.newer_schema().version() > newer_schema_.version()) {
+              newer_schema_ = result.newer_schema();
+            }
           }
           if (!reply->is_last) return;
         }

@@ -18,6 +18,7 @@ class TabletAlterer final : public StageTask {
       : context_(context), change_(std::move(change)), ready_ids_(std::move(tablet_ids)) {}
 
   bool RunStep(const Table& table) override;
+  void AddOutcome(proto::CatalogCommand::AdvanceOperation& command) const override;
 
  private:
   // Such a tablet can never elect a leader, so it needs no change and its table can be dropped. A
@@ -32,6 +33,7 @@ class TabletAlterer final : public StageTask {
   proto::AlterTabletsRequest change_;
   std::vector<TabletId> ready_ids_;
   std::vector<TabletId> deferred_ids_;  // Failed, or without a known leader.
+  proto::NewerSchema newer_schema_;     // The highest version that any tablet has reported.
   Duration next_retry_time_{};
   size_t sent_tablet_count_ = 0;  // In calls that have not ended.
   CallbackGuard guard_;

@@ -38,8 +38,12 @@ bool IsCreationCommitted(const Table& table) {
 
 class Reconciler {
  public:
-  Reconciler(const Catalog& copy, const TabletInventory& inventory, Timestamp timestamp)
-      : copy_(copy), inventory_(inventory), timestamp_(timestamp) {}
+  Reconciler(const Catalog& copy, const TabletInventory& inventory, Timestamp timestamp,
+             uint64_t first_unused_number)
+      : copy_(copy),
+        inventory_(inventory),
+        timestamp_(timestamp),
+        first_unused_number_(first_unused_number) {}
 
   absl::StatusOr<ReconciledCatalog> Reconcile() {
     proto::CatalogSnapshot& snapshot = result_.snapshot;
@@ -68,7 +72,7 @@ class Reconciler {
 
  private:
   uint64_t ComputeUnusedNumber(uint64_t max_known_number) const {
-    return std::max(max_known_number + 1, ComputeFirstUnusedNumber(timestamp_));
+    return std::max(max_known_number + 1, first_unused_number_);
   }
 
   bool IsDroppedInCopy(TabletId tablet_id) const {
@@ -122,6 +126,7 @@ class Reconciler {
     size_t voter_count = 0;
     size_t present_count = 0;
     size_t missing_count = 0;
+    size_t max_replica_count = reporter_ids.size() + inventory_.silent_server_count;
     for (const Member& member : tablet.configuration.members) {
       if (member.role == Role::kLearner) continue;
       ++voter_count;
@@ -129,13 +134,16 @@ class Reconciler {
         ++present_count;
       } else if (inventory_.server_ids.contains(member.id.server_id)) {
         ++missing_count;
+      } else if (inventory_.replaced_server_ids.contains(member.id.server_id)) {
+        ++max_replica_count;
       }
     }
     tablet.has_majority = present_count >= GetMajority(voter_count);
     tablet.has_missing_replica = missing_count > 0;
-    tablet.is_deleted = missing_count >= GetMajority(voter_count) &&
-                        reporter_ids.size() + inventory_.silent_server_count <
-                            ListFinalServers(tablet.configuration).size();
+    // The other members of an old configuration may have been replaced since.
+    const size_t min_missing_count = reporter_ids.empty() ? 1 : GetMajority(voter_count);
+    tablet.is_deleted = missing_count >= min_missing_count &&
+                        max_replica_count < ListFinalServers(tablet.configuration).size();
   }
 
   absl::Status AddTable(TableId table_id, const Table& table, const TableState& state) {
@@ -187,7 +195,13 @@ class Reconciler {
     }
     SuspendExpiry(info);
     NYALA_RETURN_IF_ERROR(CheckDefaultBucketCount(ranges, is_name_lost, info));
-    if (has_new_schema || table.operation) SendSchemaAgain(output);
+    // A majority of any tablet has every finished alteration. Without one, the operation keeps
+    // other DDL out until the tablets have reported their schema.
+    const bool is_schema_uncertain =
+        !ranges.empty() && std::ranges::none_of(evidence, [](const auto& entry) {
+          return entry.second.has_majority && !entry.second.is_sealed;
+        });
+    if (has_new_schema || table.operation || is_schema_uncertain) SendSchemaAgain(output);
     *result_.snapshot.add_tables() = std::move(output);
     return absl::OkStatus();
   }
@@ -368,6 +382,7 @@ class Reconciler {
   const Catalog& copy_;
   const TabletInventory& inventory_;
   const Timestamp timestamp_;
+  const uint64_t first_unused_number_;
   uint64_t first_uncertain_tablet_id_ = 0;
   TabletMap<Tablet> tablets_;
   ReconciledCatalog result_;
@@ -411,8 +426,9 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
 
 absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
                                                    const TabletInventory& inventory,
-                                                   Timestamp timestamp) {
-  return Reconciler(copy, inventory, timestamp).Reconcile();
+                                                   Timestamp timestamp,
+                                                   uint64_t first_unused_number) {
+  return Reconciler(copy, inventory, timestamp, first_unused_number).Reconcile();
 }
 
 }  // namespace nyala::master

@@ -29,6 +29,8 @@ struct TabletInventory {
   std::map<TableId, TableState> tables;
   absl::btree_set<ServerId> server_ids;  // Those that have answered.
   size_t silent_server_count = 0;
+  // Another server has answered at their address, and may have their replicas in quarantine.
+  absl::btree_set<ServerId> replaced_server_ids;
   std::map<ServerId, std::string> member_addresses;
   FeatureLevel feature_level = 0;
 };
@@ -38,17 +40,14 @@ struct ReconciledCatalog {
   std::vector<std::string> findings;  // For the operator.
 };
 
-// A number above the IDs, versions and terms of every earlier catalog, including those of other
-// recoveries from the same copy: none of them rises once per microsecond. It is below 2^53, so it
-// is exact in JSON.
-inline uint64_t ComputeFirstUnusedNumber(Timestamp timestamp) { return timestamp / 1000; }
-
 // Recovers the DDL that left a trace in the tablets: new tables (without their names), new schemas,
 // and added and dropped ranges. The result deletes only what was sealed or is dropped in the copy,
 // and assigns no ID that a lost catalog may have assigned. `copy` may include commands that never
-// committed. `timestamp` is the current one.
+// committed. `timestamp` is the current one, and `first_unused_number` is above the IDs and table
+// versions of every earlier catalog.
 absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
                                                    const TabletInventory& inventory,
-                                                   Timestamp timestamp);
+                                                   Timestamp timestamp,
+                                                   uint64_t first_unused_number);
 
 }  // namespace nyala::master

@@ -97,6 +97,7 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
 
   // The operator may have listed only some of the masters that run.
   void CheckOtherMaster(const std::string& address) {
+    if (!checked_master_addresses_.insert(address).second) return;
     ++open_call_count_;
     context_.IdentifyServer(address, [this, self = shared_from_this(), address](const auto& reply) {
       if (reply.ok() && reply->message.cluster_id() == response_.cluster_id() &&
@@ -124,6 +125,9 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
             status_.Update(inventory_.AddResponse(reply->message));
             context_.host.GetHybridClock().ObserveTimestamp(reply->message.timestamp());
             for (const std::string& peer : reply->message.peer_addresses()) DescribeTablets(peer);
+            for (const std::string& master : reply->message.master_addresses()) {
+              CheckOtherMaster(master);
+            }
           }
           FinishCall();
         });
@@ -136,8 +140,11 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   void CountSilentServers() {
     std::map<std::string, bool> has_silent_server;
     const auto add_server = [&](ServerId server_id, const std::string& address) {
-      has_silent_server[address] |=
-          !inventory_.server_ids.contains(server_id) && !IsLost(server_id);
+      const bool is_silent = !inventory_.server_ids.contains(server_id) && !IsLost(server_id);
+      has_silent_server[address] |= is_silent;
+      if (is_silent && !silent_addresses_.contains(address)) {
+        inventory_.replaced_server_ids.insert(server_id);
+      }
     };
     for (const auto& [id, server] : copy_view_.servers()) add_server(id, server.address);
     for (const auto& [id, address] : inventory_.member_addresses) add_server(id, address);
@@ -161,8 +168,14 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     replication::HybridClock& clock = context_.host.GetHybridClock();
     clock.ObserveTimestamp(response_.copy().last_timestamp());
     CountSilentServers();
+    const Timestamp timestamp = clock.IssueTimestamp();
+    // Other recoveries may have started from the same copy, but no ID, version, term or index rises
+    // once per microsecond. The number is below 2^53, so it is exact in JSON. The hybrid clock
+    // stands still if no tablet server answers.
+    first_unused_number_ =
+        std::max<Timestamp>(timestamp, context_.runtime.clock.GetWallTimeNanos()) / 1000;
     NYALA_ASSIGN_OR_RETURN(ReconciledCatalog rebuilt,
-                           ReconcileCatalog(copy_, inventory_, clock.IssueTimestamp()));
+                           ReconcileCatalog(copy_, inventory_, timestamp, first_unused_number_));
     for (std::string& finding : rebuilt.findings) response_.add_findings(std::move(finding));
     return request_.step() == Request::FOUND ? FoundGroup(rebuilt.snapshot) : absl::OkStatus();
   }
@@ -188,9 +201,8 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
         response_.directory_name(), response_.copy().last_index());
     // The group must also follow those that earlier recoveries have founded from the same copy.
     proto::QuarantinedReplica origin = response_.copy();
-    const uint64_t unused_number = ComputeFirstUnusedNumber(snapshot.recovery_timestamp());
-    origin.set_last_term(std::max(origin.last_term(), unused_number));
-    origin.set_last_index(std::max(origin.last_index(), unused_number));
+    origin.set_last_term(std::max(origin.last_term(), first_unused_number_));
+    origin.set_last_index(std::max(origin.last_index(), first_unused_number_));
     origin.set_last_timestamp(snapshot.recovery_timestamp());
     return host.FoundGroup(origin, snapshot.SerializeAsString());
   }
@@ -204,6 +216,8 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   TabletInventory inventory_;
   std::set<std::string> asked_addresses_;
   std::set<std::string> silent_addresses_;
+  std::set<std::string> checked_master_addresses_;
+  uint64_t first_unused_number_ = 0;
   size_t open_call_count_ = 1;
   absl::Status status_;
 };

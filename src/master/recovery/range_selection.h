@@ -28,7 +28,7 @@ struct TabletEvidence {
   // Of the voters: a majority has a replica, and at least one has answered without a replica.
   bool has_majority = false;
   bool has_missing_replica = false;
-  // A majority of the voters has no replica, and the silent servers are too few to have the tablet.
+  // Its voters lack their replicas, and the silent servers are too few to have the tablet.
   bool is_deleted = false;
 };
 

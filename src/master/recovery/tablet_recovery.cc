@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "base/check.h"
 #include "replication/quarantine.h"
 
 namespace nyala::master {
@@ -102,7 +103,7 @@ absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
 }
 
 void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
-  absl::btree_set<ServerId> surveyed_ids;
+  std::map<ServerId, proto::RecoverReplicasRequest> preparations;
   std::map<ServerId, proto::InspectQuarantineRequest> inspections;
   for (const auto& [tablet_id, problem] : repair_planner_.problems()) {
     const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
@@ -110,39 +111,78 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     proto::RecoverTabletsResponse::Tablet& result = recovery->results[tablet_id];
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
+    ServerIds member_ids;
+    size_t successor_count = 0;
     for (const Member& member : tablet->configuration.members) {
       if (!recovery->lost_ids.contains(member.id.server_id)) {
-        surveyed_ids.insert(member.id.server_id);
+        member_ids.push_back(member.id.server_id);
       } else if (const ServerId successor_id = FindSuccessor(member.id.server_id)) {
         inspections[successor_id].add_tablet_ids(tablet_id.value());
+        ++successor_count;
       }
     }
+    for (const ServerId member_id : member_ids) {
+      proto::RecoverReplicasRequest& preparation = preparations[member_id];
+      // The only candidate is used as it is.
+      if (member_ids.size() + successor_count > 1) {
+        preparation.add_verified_tablet_ids(tablet_id.value());
+      }
+    }
+    if (const ServerId id = FindPreviousSurvivor(*recovery, tablet_id))
+      preparations.try_emplace(id);
   }
-  recovery->open_call_count = surveyed_ids.size() + inspections.size();
+  recovery->revocation_index = context_.FindCatalogReplica()->GetAppliedEntry().index + 1;
+  recovery->open_call_count = preparations.size() + inspections.size();
   if (recovery->open_call_count == 0) return CommitSurvivors(recovery);
 
   for (auto& [server_id, inspection] : inspections) {
     inspection.set_cluster_id(context_.host.GetClusterId().value());
     InspectQuarantine(recovery, server_id, inspection);
   }
+  for (auto& [server_id, preparation] : preparations) {
+    PrepareServer(recovery, server_id, std::move(preparation));
+  }
+}
+
+void TabletRecovery::PrepareServer(const RecoveryRef& recovery, ServerId server_id,
+                                   proto::RecoverReplicasRequest request) {
+  if (recovery->request.is_dry_run()) return SurveyServer(recovery, server_id);
+  request.set_catalog_index(recovery->revocation_index);
+  if (const ServerView* server = context_.view.FindServer(server_id)) {
+    request.set_boot_id(server->boot_id.value());
+  }
+  context_.CallTabletServer<proto::RecoverReplicasResponse>(
+      server_id, proto::METHOD_RECOVER_REPLICAS, request,
+      guard_.Wrap([this, recovery, server_id](const auto& reply) {
+        if (!reply.ok()) {
+          if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
+          return;
+        }
+        if (reply->message.is_idle()) recovery->revoked_ids.insert(server_id);
+        for (const uint64_t tablet_id : reply->message.unverified_tablet_ids()) {
+          recovery->unverified_replicas[TabletId(tablet_id)] = server_id;
+        }
+        SurveyServer(recovery, server_id);
+      }));
+}
+
+void TabletRecovery::SurveyServer(const RecoveryRef& recovery, ServerId server_id) {
   proto::GetServerStatusRequest request;
   request.set_include_replicas(true);
-  for (const ServerId server_id : surveyed_ids) {
-    context_.CallTabletServer<proto::GetServerStatusResponse>(
-        server_id, proto::METHOD_GET_SERVER_STATUS, request,
-        guard_.Wrap([this, recovery, server_id](const auto& reply) {
-          // A survivor may be inactive until its witnesses are declared lost.
-          if (reply.ok()) {
-            if (reply->message.has_damaged_log()) recovery->entry_source_ids.insert(server_id);
-            auto& replicas = recovery->surveyed_replicas[server_id];
-            for (const proto::ReplicaStatus& status : reply->message.replicas()) {
-              const TabletId tablet_id(status.tablet_id());
-              if (recovery->results.contains(tablet_id)) replicas[tablet_id] = status;
-            }
+  context_.CallTabletServer<proto::GetServerStatusResponse>(
+      server_id, proto::METHOD_GET_SERVER_STATUS, request,
+      guard_.Wrap([this, recovery, server_id](const auto& reply) {
+        // A survivor may be inactive until its witnesses are declared lost.
+        if (reply.ok()) {
+          if (reply->message.has_damaged_log()) recovery->entry_source_ids.insert(server_id);
+          auto& replicas = recovery->surveyed_replicas[server_id];
+          for (const proto::ReplicaStatus& status : reply->message.replicas()) {
+            const TabletId tablet_id(status.tablet_id());
+            if (recovery->results.contains(tablet_id)) replicas[tablet_id] = status;
           }
-          if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
-        }));
-  }
+        }
+        if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
+      }));
 }
 
 ServerId TabletRecovery::FindSuccessor(ServerId lost_id) const {
@@ -173,14 +213,52 @@ void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId ser
       }));
 }
 
+ServerId TabletRecovery::FindPreviousSurvivor(const Recovery& recovery, TabletId tablet_id) const {
+  const ServerId server_id = context_.catalog.FindSurvivor(tablet_id);
+  return recovery.lost_ids.contains(server_id) ? ServerId() : server_id;
+}
+
+// A previous survivor that has founded its group has the highest term, and so is chosen again.
 absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery,
                                                         TabletId tablet_id) const {
+  NYALA_ASSIGN_OR_RETURN(const ServerId best_id, FindMostRecentReplica(recovery, tablet_id));
+  const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
+  if (!previous_id || previous_id == best_id) return best_id;
+  const std::string address = context_.GetTabletServerAddress(previous_id).address();
+  if (context_.catalog.feature_level() < kFencingFeatureLevel) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "an earlier run has chosen %s, whose replica is not the most recent; stop that server and "
+        "name it as lost",
+        address));
+  }
+  if (recovery.request.is_dry_run() || (recovery.revoked_ids.contains(previous_id) &&
+                                        last_declaration_index_ < recovery.revocation_index)) {
+    return best_id;
+  }
+  return absl::UnavailableError(
+      absl::StrFormat("%s may still be running an earlier recovery; repeat the command", address));
+}
+
+absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& recovery,
+                                                               TabletId tablet_id) const {
   const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
   if (tablet == nullptr) return absl::NotFoundError("the tablet was dropped");
-  const ServerId committed_id = context_.catalog.FindSurvivor(tablet_id);
-  if (committed_id && !recovery.lost_ids.contains(committed_id)) return committed_id;
+  if (const auto unverified = recovery.unverified_replicas.find(tablet_id);
+      unverified != recovery.unverified_replicas.end()) {
+    return absl::UnavailableError(
+        absl::StrFormat("%s has not verified its replica yet; repeat the command",
+                        context_.GetTabletServerAddress(unverified->second).address()));
+  }
 
   std::vector<Candidate> candidates;
+  // It is no member if it has imported a quarantined replica.
+  const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
+  if (previous_id &&
+      !AddCandidate(recovery.surveyed_replicas, previous_id, tablet_id, candidates)) {
+    return absl::UnavailableError(
+        absl::StrFormat("its survivor %s does not answer; start it, or name it as lost",
+                        context_.GetTabletServerAddress(previous_id).address()));
+  }
   for (const Member& member : tablet->configuration.members) {
     const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
     const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
@@ -199,8 +277,9 @@ absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery
   if (std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
     return absl::DataLossError("no intact replica survives; drop its range or its table");
   }
-  const Candidate best = std::ranges::max(candidates, {}, [](const Candidate& each) {
-    return std::tuple(each.last_term, each.last_index, !each.is_corrupt, !each.is_quarantined);
+  const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
+    return std::tuple(each.last_term, each.last_index, !each.is_corrupt,
+                      each.server_id == previous_id, !each.is_quarantined);
   });
   if (!best.is_corrupt) return best.server_id;
   // The new group would delete that replica, with the only copy of its last entries.
@@ -239,11 +318,15 @@ void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
     proto::Losses::Survivor& survivor = *losses.add_survivors();
     survivor.set_tablet_id(tablet_id.value());
     survivor.set_server_id(survivor_id->value());
+    const ServerId previous_id = FindPreviousSurvivor(*recovery, tablet_id);
+    survivor.set_replaces_previous(previous_id && previous_id != *survivor_id);
   }
   if (recovery->request.is_dry_run()) return Respond(*recovery);
 
+  for (const auto& [id, server] : context_.view.servers()) recovery->boot_ids[id] = server.boot_id;
   const LogIndex index = context_.ProposeCommand(std::move(command));
   if (index == 0) return context_.RedirectCall<proto::RecoverTabletsResponse>(*recovery->call);
+  last_declaration_index_ = recovery->commit_index = index;
   context_.FindCatalogReplica()->WaitUntilApplied(
       index, guard_.Wrap([this, recovery](const absl::StatusOr<LogIndex>& applied_index) {
         if (applied_index.ok()) {
@@ -274,6 +357,8 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
 
   recovery->open_call_count = requests.size();
   for (auto& [survivor_id, request] : requests) {
+    request.set_catalog_index(recovery->commit_index);
+    request.set_boot_id(recovery->boot_ids[survivor_id].value());
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
       request.add_lost_server_ids(lost_id.value());
     }

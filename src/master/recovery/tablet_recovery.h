@@ -12,7 +12,7 @@ namespace nyala::master {
 
 // Two survivors of one tablet must never both found a group. So the lost servers and each tablet's
 // survivor are committed in the catalog before any server is asked, and a repeated request, to this
-// or a later leader, asks the same survivor.
+// or a later leader, asks another survivor only after it has revoked the requests to the first.
 class TabletRecovery {
  public:
   TabletRecovery(MasterContext& context, const RepairPlanner& repair_planner)
@@ -30,6 +30,13 @@ class TabletRecovery {
     // The most recent one on each server that has replaced a lost member at its address.
     std::map<ServerId, std::map<TabletId, proto::QuarantinedReplica>> quarantined_replicas;
     absl::btree_set<ServerId> entry_source_ids;  // Those that may have quarantined or damaged logs.
+    // These servers run no recovery, and refuse those that were committed before
+    // `revocation_index`.
+    absl::btree_set<ServerId> revoked_ids;
+    LogIndex revocation_index = 0;
+    std::map<TabletId, ServerId> unverified_replicas;
+    std::map<ServerId, BootId> boot_ids;  // From before the commit.
+    LogIndex commit_index = 0;
     size_t open_call_count = 0;
   };
   using RecoveryRef = std::shared_ptr<Recovery>;
@@ -43,14 +50,22 @@ class TabletRecovery {
   void SendBans(const RecoveryRef& recovery);
   void Respond(Recovery& recovery) const;
 
+  void PrepareServer(const RecoveryRef& recovery, ServerId server_id,
+                     proto::RecoverReplicasRequest request);
+  void SurveyServer(const RecoveryRef& recovery, ServerId server_id);
   void InspectQuarantine(const RecoveryRef& recovery, ServerId server_id,
                          const proto::InspectQuarantineRequest& request);
   // The server that now has the address of `lost_id`. Zero if there is none, or if it is dead.
   ServerId FindSuccessor(ServerId lost_id) const;
+  absl::StatusOr<ServerId> FindMostRecentReplica(const Recovery& recovery,
+                                                 TabletId tablet_id) const;
+  // The survivor that an earlier request has committed, unless it is lost. Otherwise zero.
+  ServerId FindPreviousSurvivor(const Recovery& recovery, TabletId tablet_id) const;
   absl::StatusOr<ServerId> ChooseSurvivor(const Recovery& recovery, TabletId tablet_id) const;
 
   MasterContext& context_;
   const RepairPlanner& repair_planner_;
+  LogIndex last_declaration_index_ = 0;
   CallbackGuard guard_;
 };
 

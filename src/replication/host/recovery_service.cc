@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "proto/replication.pb.h"
+#include "replication/host/recovery_preparer.h"
 #include "replication/host/salvaged_entry_transfer.h"
 #include "replication/log/shared_log.h"
 #include "replication/proto_conversion.h"
@@ -18,6 +19,7 @@ using TabletResult = proto::RecoverReplicasResponse::TabletResult;
 
 struct RecoveryCall {
   rpc::ServerCallPtr call;
+  std::shared_ptr<const void> admission;
   proto::RecoverReplicasResponse response;
   size_t pending_count = 1;
   EntryPoolMap pools;  // From the damaged logs of all reachable members.
@@ -275,8 +277,12 @@ proto::ReadSalvagedEntriesRequest MakeEntryRequest(const ReplicaSet& replicas,
 }
 
 void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
+                     const std::shared_ptr<RecoveryPreparer>& preparer,
                      const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call) {
-  const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call)});
+  const auto admission = preparer->AdmitRequest(request);
+  if (!admission.ok()) return call->RespondWithError(admission.status());
+  if (request.tablet_ids().empty()) return preparer->PrepareReplicas(request, std::move(call));
+  const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call), *admission});
   // This server may have waited for the lost ones as its witnesses.
   for (const uint64_t server_id : request.lost_server_ids()) {
     replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
@@ -330,7 +336,8 @@ absl::Status FoundGroupFromState(ReplicaSet& replicas, const proto::QuarantinedR
 void RegisterRecoveryService(ReplicaSet& replicas, QuarantineStore& quarantine) {
   replicas.dependencies().environment.rpc_server.RegisterMethod<proto::RecoverReplicasRequest>(
       proto::METHOD_RECOVER_REPLICAS,
-      std::bind_front(&RecoverReplicas, std::ref(replicas), std::ref(quarantine)));
+      std::bind_front(&RecoverReplicas, std::ref(replicas), std::ref(quarantine),
+                      std::make_shared<RecoveryPreparer>(replicas)));
 }
 
 }  // namespace nyala::replication

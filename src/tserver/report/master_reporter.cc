@@ -64,8 +64,16 @@ void MasterReporter::OnReplicaChanged(TabletId tablet_id) {
 }
 
 std::string MasterReporter::FindReachableMaster() const {
-  const auto link = std::ranges::find(links_, Link::State::kConfirmed, &Link::state);
-  return link == links_.end() ? "" : (*link)->address;
+  const std::vector<std::string> addresses = ListReachableMasters();
+  return addresses.empty() ? "" : addresses.front();
+}
+
+std::vector<std::string> MasterReporter::ListReachableMasters() const {
+  std::vector<std::string> addresses;
+  for (const LinkRef& link : links_) {
+    if (link->state == Link::State::kConfirmed) addresses.push_back(link->address);
+  }
+  return addresses;
 }
 
 // One timer serves all masters, so an idle server wakes once per interval.

@@ -34,6 +34,7 @@ class MasterReporter {
   void OnReplicaChanged(TabletId tablet_id);
 
   std::string FindReachableMaster() const;  // Empty if there is none.
+  std::vector<std::string> ListReachableMasters() const;
 
  private:
   // The connection to one master address.

@@ -352,5 +352,39 @@ TEST_F(MasterRecoveryTest, ServersThatJoinedAfterTheCopyCanBeDeclaredLost) {
   EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 100));
 }
 
+TEST_F(ThreeServerRecoveryTest, DropStaysAfterTwoOfItsServersWereReplaced) {
+  CreateTable(DefineRangeTable(), MakePairs(0, 200));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  for (const char* name : {"tserver0", "tserver1"}) {
+    GetNode(name).Crash(CrashKind::kKill);
+    GetNode(name).disk().Wipe();
+    GetNode(name).Start();
+    world().RunFor(20s);
+  }
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("0 added and 1 dropped ranges")));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(100, 200));
+}
+
+TEST_F(MasterRecoveryTest, AlterationThatOnlyASilentServerKnewReturnsWithIt) {
+  TableDefinition definition = DefineHashTable(0);
+  definition.hash_columns.clear();
+  definition.replication_factor = 1;
+  CreateTable(definition, MakePairs(0, 10));
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}), IsOk());
+  simulation::SimulatedNode& node = GetNode(LocateId(0).leader_address);
+  node.Crash(CrashKind::kKill);
+  RecoverFromBackup(backup);
+  node.Start();
+
+  TestClient& other = OpenOtherClient();
+  ASSERT_THAT(other.AlterTable({.columns = {.add_columns = {MakeColumn("price")}}}), IsOk());
+  const schema::SchemaRef schema = other.table().GetDescription()->schema;
+  ASSERT_EQ(schema->columns().size(), 4);
+  EXPECT_EQ(schema->column(2).name, "count");
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
+}
+
 }  // namespace
 }  // namespace nyala::client

@@ -69,7 +69,8 @@ class CatalogReconciliationTest : public ::testing::Test {
       response.set_server_id(server_id);
       ASSERT_EQ(inventory.AddResponse(response), absl::OkStatus());
     }
-    const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp);
+    const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
+                                             /*first_unused_number=*/1000);
     ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
               absl::OkStatus());
   }

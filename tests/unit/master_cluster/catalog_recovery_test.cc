@@ -86,5 +86,25 @@ TEST(CatalogRecoveryTest, AdoptedTableIsRepairedAlteredAndDroppedLikeAnyOther) {
   EXPECT_TRUE(cluster.PollUntil([&] { return CountReplicas(cluster) == 0; }));
 }
 
+TEST(CatalogRecoveryTest, MastersThatOnlyTheTabletServersKnowPreventARecovery) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(1s);
+  TestServer& server = cluster.masters.emplace_back(TestServer{cluster.world.AddNode("restored")});
+  server.node.disk().RestoreImage(cluster.masters[0].node.disk().SaveImage());
+  ASSERT_EQ(server.node.disk().Rename("/data/current", "/data/discarded-1"), absl::OkStatus());
+  const MasterOptions options{.host = {.data_directory = "/data"},
+                              .listen_address = server.GetAddress(),
+                              .master_addresses = {server.GetAddress()}};
+  server.master = &server.node.Own(Master::Start(server.node.runtime(), options).value());
+  cluster.world.RunFor(5s);
+
+  Request request;
+  request.set_step(Request::FOUND);
+  const auto response = cluster.CallServer<proto::RecoverCatalogResponse>(
+      server, proto::METHOD_RECOVER_CATALOG, request, 1min);
+  EXPECT_THAT(response.status().ToString(), HasSubstr("has a replica of the catalog too"));
+}
+
 }  // namespace
 }  // namespace nyala::master

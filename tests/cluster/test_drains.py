@@ -1,4 +1,4 @@
-"""A tablet server restarts on another address during its drain."""
+"""A drain outlasts a change of address, and maintenance mode."""
 
 import dataclasses
 from concurrent.futures import ThreadPoolExecutor
@@ -29,3 +29,19 @@ def test_drain_follows_a_server_to_its_new_address(start_cluster, run_nyala):
         moved.spawn(find_executable("nyalad"), cluster.masters)
         assert f"{moved.address} is drained" in drain.result().stdout
     assert find_status(moved.address)["replica_count"] == 0
+
+
+def test_drain_and_maintenance_do_not_end_each_other(start_cluster, run_nyala):
+    cluster = start_cluster(tserver_count=1)
+    client = cluster.connect()
+    address = cluster.list_processes("tserver")[0].address
+    for arguments, expected_mode in [
+        (["drain"], "draining"),
+        (["maintenance", "enter"], "draining"),
+        (["maintenance", "exit"], "draining"),
+        (["drain", "--cancel"], "normal"),
+        (["maintenance", "enter"], "maintenance"),
+        (["drain", "--cancel"], "maintenance"),
+    ]:
+        run_nyala("cluster", *arguments, address, masters=cluster.masters)
+        assert client.get_cluster_status()["tservers"][0]["mode"] == expected_mode, arguments

@@ -1,0 +1,97 @@
+#include "replication/host/recovery_preparer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "replication/host/extent_verification.h"
+#include "runtime/scheduler.h"
+
+namespace nyala::replication {
+namespace {
+
+// Long enough for the other candidates to finish theirs, and for the operator to repeat the
+// command.
+constexpr Duration kVerificationLifetime = 1h;
+// Below the timeout of the masters' call.
+constexpr Duration kMaxResponseDelay = 2s;
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const void>> RecoveryPreparer::AdmitRequest(
+    const proto::RecoverReplicasRequest& request) {
+  // Masters of release 0.3.0 set neither field. The boot ID makes a revocation outlast a restart.
+  if (request.catalog_index() != 0 &&
+      (request.catalog_index() < min_catalog_index_ ||
+       BootId(request.boot_id()) != replicas_.dependencies().server_state.boot_id())) {
+    return absl::AbortedError("a restart or a later recovery has superseded the request");
+  }
+  if (request.tablet_ids().empty()) {
+    min_catalog_index_ = std::max(min_catalog_index_, request.catalog_index());
+    return nullptr;
+  }
+  std::shared_ptr<const void> running = running_recoveries_.lock();
+  if (!running) running_recoveries_ = running = std::make_shared<bool>();
+  return running;
+}
+
+void RecoveryPreparer::PrepareReplicas(const proto::RecoverReplicasRequest& request,
+                                       rpc::ServerCallPtr call) {
+  const MonotonicTime now = environment().GetTime();
+  std::erase_if(verification_times_, [&](const auto& entry) {
+    return entry.second && now - *entry.second > kVerificationLifetime;
+  });
+  std::vector<TabletId> tablet_ids;
+  for (const uint64_t id : request.verified_tablet_ids()) {
+    HostedReplica* replica = replicas_.FindReplica(TabletId(id));
+    if (replica == nullptr || replica->is_corrupt() || replica->recovery().extents.empty())
+      continue;
+    tablet_ids.emplace_back(id);
+    if (verification_times_.try_emplace(TabletId(id)).second) VerifyReplica(*replica);
+  }
+  RespondAfterVerification(std::move(tablet_ids), now + kMaxResponseDelay, std::move(call));
+}
+
+void RecoveryPreparer::VerifyReplica(HostedReplica& replica) {
+  ComputeOnWorker(
+      environment().runtime.scheduler, SchedulingGroup::kRepair,
+      [extents = replica.recovery().extents]() -> absl::Status {
+        for (const storage::ExtentRef& extent : extents) {
+          NYALA_RETURN_IF_ERROR(VerifyExtent(*extent));
+        }
+        return absl::OkStatus();
+      },
+      [self = shared_from_this(), tablet_id = replica.GetTabletId()](const absl::Status& status) {
+        HostedReplica* verified = self->replicas_.FindReplica(tablet_id);
+        if (verified != nullptr && absl::IsDataLoss(status)) verified->ReportCorruption(status);
+        if (status.ok() || absl::IsDataLoss(status)) {
+          self->verification_times_[tablet_id] = self->environment().GetTime();
+        } else {
+          self->verification_times_.erase(tablet_id);
+        }
+      });
+}
+
+void RecoveryPreparer::RespondAfterVerification(std::vector<TabletId> tablet_ids,
+                                                MonotonicTime deadline, rpc::ServerCallPtr call) {
+  std::erase_if(tablet_ids, [&](TabletId tablet_id) {
+    const auto entry = verification_times_.find(tablet_id);
+    return entry != verification_times_.end() && entry->second;
+  });
+  const MonotonicTime now = environment().GetTime();
+  if (!tablet_ids.empty() && now < deadline) {
+    environment().runtime.executor.ScheduleTimer(
+        now + kPollInterval, [self = shared_from_this(), tablet_ids = std::move(tablet_ids),
+                              deadline, call = std::move(call)]() mutable {
+          self->RespondAfterVerification(std::move(tablet_ids), deadline, std::move(call));
+        });
+    return;
+  }
+  proto::RecoverReplicasResponse response;
+  for (const TabletId id : tablet_ids) response.add_unverified_tablet_ids(id.value());
+  response.set_is_idle(running_recoveries_.expired());
+  call->Respond(response);
+}
+
+}  // namespace nyala::replication

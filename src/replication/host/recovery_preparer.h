@@ -1,0 +1,42 @@
+// Prepares a server's replicas for the masters' choice of a survivor.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "proto/replication.pb.h"
+#include "replication/replicas/replica_set.h"
+#include "rpc/rpc_server.h"
+
+namespace nyala::replication {
+
+// The masters delete the other replicas of a rebuilt tablet, so the survivor's extents are verified
+// first. They may choose another survivor only after no request to the previous one can take
+// effect, since two survivors must never both found a group.
+class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
+ public:
+  explicit RecoveryPreparer(ReplicaSet& replicas) : replicas_(replicas) {}
+
+  // Revokes the requests with a lower `catalog_index`. Fails if this one is revoked. A recovery
+  // counts as running while the result exists.
+  absl::StatusOr<std::shared_ptr<const void>> AdmitRequest(
+      const proto::RecoverReplicasRequest& request);
+
+  // Answers an admitted request without `tablet_ids`. A verification outlasts the call.
+  void PrepareReplicas(const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call);
+
+ private:
+  void VerifyReplica(HostedReplica& replica);
+  void RespondAfterVerification(std::vector<TabletId> tablet_ids, MonotonicTime deadline,
+                                rpc::ServerCallPtr call);
+  HostEnvironment& environment() const { return replicas_.dependencies().environment; }
+
+  ReplicaSet& replicas_;
+  LogIndex min_catalog_index_ = 0;
+  std::weak_ptr<const void> running_recoveries_;
+  // The end of each verification, or nullopt while it runs.
+  std::map<TabletId, std::optional<MonotonicTime>> verification_times_;
+};
+
+}  // namespace nyala::replication

@@ -1,0 +1,48 @@
+"""A forced recovery verifies its candidates before the masters delete all but one."""
+
+from random import Random
+
+import pyarrow as pa
+
+from support.damage import overwrite_bytes
+from support.load import wait_until, wait_until_healthy
+
+ROW_COUNT = 2000
+
+
+def list_large_extent_files(process):
+    directory = process.data_directory / "current" / "extents"
+    return [path for path in directory.iterdir() if path.stat().st_size > 1_000_000]
+
+
+def test_survivor_with_undetected_damage_is_not_chosen(start_cluster):
+    cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
+    client = cluster.connect()
+    schema = pa.schema([("id", pa.int64()), ("payload", pa.binary())])
+    table = client.create_table("rows", schema, ["id"], replication_factor=5)
+    random = Random(1)
+    payloads = [random.randbytes(10_000) for _ in range(ROW_COUNT)]
+    for first_id in range(0, ROW_COUNT, 100):
+        table.insert(
+            [{"id": id, "payload": payloads[id]} for id in range(first_id, first_id + 100)]
+        )
+    wait_until_healthy(client)
+    processes = cluster.list_processes("tserver")
+    wait_until(lambda: all(map(list_large_extent_files, processes)))
+    lost_addresses = [process.address for process in processes[:3]]
+    for address in lost_addresses:
+        cluster.kill(address)
+
+    def check_losses_are_noticed():
+        status = client.get_cluster_status()
+        live_count = sum(server["live"] for server in status["tservers"])
+        return live_count == 2 and status["unavailable_count"] == 1
+
+    wait_until(check_losses_are_noticed)
+    wait_until(lambda: client.recover_tablets(lost_addresses, dry_run=True))
+    damaged_address = client.recover_tablets(lost_addresses, dry_run=True)[0]["survivor"]
+    for path in list_large_extent_files(cluster.find_process(damaged_address)):
+        overwrite_bytes(path, 50_000, bytes(512))
+
+    wait_until(lambda: not any(each["refusal"] for each in client.recover_tablets(lost_addresses)))
+    assert table.scan(ordered=True).to_arrow()["payload"].to_pylist() == payloads
