@@ -8,12 +8,18 @@ rename was repeated, it gave the rows of another table.
 
 **Cause.** The recovery compared end states, and a range or a table that came and went leaves none.
 
-**Fix.** Such a range can only have been in a gap between the surviving ranges, so the recovery records the gaps as
-dropped. The catalog keeps the recovery's timestamp, and a later rename hides the history before it.
+**Fix.** The drop of a range that is newer than a kept one is recorded in one kept tablet. If a recovery finds such a
+record, or cannot rule one out, it records the gaps between the surviving ranges as dropped.
+The catalog keeps the recovery's timestamp, and a later rename hides the history before it.
 `CompleteNameHistory` no longer lowers the minimum scan timestamp. An undone exchange of two names was already
 refused, since it raises both schema versions.
+
+**Rejected.** The first version recorded the gaps of every table, and so refused old scans of tables that were never
+altered. Raising the schema version with each drop needs no new format, but makes every client ask the masters.
 
 **Tests.** `MasterRecoveryTest.ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails`,
 `NameThatPassedToAnotherTableAfterTheCopyIsRefused`, `NameHistoryTest.*`.
 
-**Cost.** A scan from before the recovery that covers a gap fails, even if the table was never altered.
+**Cost.** A tablet command and a snapshot format of feature level 3. Such a drop needs one kept tablet with a majority.
+With a copy from a lower level, or while a tablet of the table has no majority, a table with a forgotten range cannot
+be told from an unaltered one. Its scans from before the recovery then fail if they cover a gap.

@@ -104,9 +104,9 @@ void DeleteReplicas(replication::Host& host, const proto::DeleteReplicasRequest&
   }
 }
 
-// Returns null for a seal.
+// Returns null unless the change is a schema.
 absl::StatusOr<schema::SchemaRef> DecodeChange(const proto::AlterTabletsRequest& request) {
-  if (request.seal()) return nullptr;
+  if (request.seal() || request.dropped_tablet_id() != 0) return nullptr;
   return schema::Schema::Decode(request.schema());
 }
 
@@ -135,9 +135,9 @@ void HandleAlterTablets(ServerContext& context, const proto::AlterTabletsRequest
     context.tablets.WaitForLeader(
         TabletId(id), {},
         [&context, id, schema = *schema, retention_ms = request.history_retention_ms(),
-         add_result](Tablet* tablet) {
+         dropped_id = TabletId(request.dropped_tablet_id()), add_result](Tablet* tablet) {
           if (tablet != nullptr) {
-            tablet->pipeline().SubmitAlteration(schema, retention_ms, add_result);
+            tablet->pipeline().SubmitAlteration(schema, retention_ms, dropped_id, add_result);
           } else {
             add_result(context.tablets.MakeRoutingError(TabletId(id)));
           }

@@ -1,5 +1,6 @@
 #include "tserver/description_service.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -15,18 +16,21 @@ struct FinalState {
   schema::SchemaRef schema;
   bool is_sealed = false;
   bool has_rows = false;
+  TabletId max_dropped_tablet_id;
   uint64_t history_retention_ms = 0;
 };
 
 // The catalog commits an alteration before any tablet logs it, so an uncommitted entry counts too.
 absl::StatusOr<FinalState> GetFinalState(replication::Host& host, const Tablet& tablet) {
-  FinalState state{tablet.table().schema(), tablet.is_sealed(), tablet.HasRows()};
+  FinalState state{tablet.table().schema(), tablet.is_sealed(), tablet.HasRows(),
+                   tablet.max_dropped_tablet_id()};
   state.history_retention_ms = tablet.table().GetHistoryRetention() / 1ms;
   NYALA_ASSIGN_OR_RETURN(const auto commands, host.ListUnappliedCommands(tablet.id()));
   for (const replication::CommittedCommand& encoded : commands) {
     NYALA_ASSIGN_OR_RETURN(const auto command, TabletCommand::Decode(encoded.payload.view()));
     state.is_sealed |= command.kind == TabletCommand::Kind::kSeal;
     state.has_rows |= command.kind == TabletCommand::Kind::kWrite;
+    state.max_dropped_tablet_id = std::max(state.max_dropped_tablet_id, command.dropped_tablet_id);
     if (command.kind == TabletCommand::Kind::kAlterSchema) {
       NYALA_ASSIGN_OR_RETURN(state.schema, schema::Schema::Decode(command.body));
     } else if (command.HasPatch()) {
@@ -70,6 +74,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
     output.set_bucket_count(table.partition_schema().bucket_count());
     output.set_is_sealed(state.is_sealed);
     output.set_has_rows(state.has_rows);
+    output.set_max_dropped_tablet_id(state.max_dropped_tablet_id.value());
     *output.mutable_configuration() = tablet.replica().GetStatus().committed_configuration();
     for (const proto::Member& member : output.configuration().members()) {
       member_ids.emplace(member.server_id());

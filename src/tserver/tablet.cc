@@ -1,5 +1,6 @@
 #include "tserver/tablet.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -18,6 +19,8 @@ constexpr uint8_t kEmbeddedTableFormatVersion = 1;
 constexpr uint8_t kSnapshotFormatVersion = 2;
 // Attempt records follow the retry records. A tablet has them only from kFencingFeatureLevel.
 constexpr uint8_t kAttemptRecordsFormatVersion = 3;
+// Likewise, and the highest dropped tablet ID follows the attempt records.
+constexpr uint8_t kDropRecordFormatVersion = 4;
 
 // A snapshot's state continues with the retry records, and ends with the store's state.
 std::string EncodeStateHeader(const schema::KeyRange& partition, bool is_sealed,
@@ -47,15 +50,17 @@ absl::StatusOr<std::unique_ptr<Tablet>> Tablet::Restore(ServerContext& context,
   if (format_version == kEmbeddedTableFormatVersion) {
     snapshot.common_state =
         std::make_shared<const replication::CommonState>(std::string(reader.ReadLengthPrefixed()));
-  } else if ((format_version != kSnapshotFormatVersion &&
-              format_version != kAttemptRecordsFormatVersion) ||
+  } else if (format_version < kSnapshotFormatVersion || format_version > kDropRecordFormatVersion ||
              !snapshot.common_state) {
     reader.MarkFailed();
   }
   tablet->partition_.lower = reader.ReadLengthPrefixed();
   tablet->partition_.upper = reader.ReadLengthPrefixed();
   tablet->retry_records_.ReadFrom(reader);
-  if (format_version == kAttemptRecordsFormatVersion) tablet->attempt_records_.ReadFrom(reader);
+  if (format_version >= kAttemptRecordsFormatVersion) tablet->attempt_records_.ReadFrom(reader);
+  if (format_version >= kDropRecordFormatVersion) {
+    tablet->max_dropped_tablet_id_ = TabletId(reader.ReadVarint());
+  }
   if (!reader.ok()) {
     return absl::DataLossError(absl::StrCat("the snapshot of tablet ", tablet->id_.value(),
                                             " is malformed or has an unknown format version"));
@@ -128,6 +133,10 @@ absl::Status Tablet::ApplyAlteration(const TabletCommand& command) {
     is_sealed_ = true;
     return absl::OkStatus();
   }
+  if (command.kind == TabletCommand::Kind::kRecordDrop) {
+    max_dropped_tablet_id_ = std::max(max_dropped_tablet_id_, command.dropped_tablet_id);
+    return absl::OkStatus();
+  }
   NYALA_ASSIGN_OR_RETURN(
       table_, command.HasPatch()
                   ? context_.tables.ApplyPatch(*table_, command.body, command.history_retention_ms)
@@ -194,11 +203,13 @@ bool Tablet::UpdateDataBytes() {
 }
 
 void Tablet::CreateSnapshot(SnapshotCallback on_done) {
-  std::string state = EncodeStateHeader(
-      partition_, is_sealed_,
-      attempt_records_.empty() ? kSnapshotFormatVersion : kAttemptRecordsFormatVersion);
+  uint8_t format_version = kSnapshotFormatVersion;
+  if (!attempt_records_.empty()) format_version = kAttemptRecordsFormatVersion;
+  if (max_dropped_tablet_id_) format_version = kDropRecordFormatVersion;
+  std::string state = EncodeStateHeader(partition_, is_sealed_, format_version);
   retry_records_.AppendTo(state);
-  if (!attempt_records_.empty()) attempt_records_.AppendTo(state);
+  if (format_version >= kAttemptRecordsFormatVersion) attempt_records_.AppendTo(state);
+  if (max_dropped_tablet_id_) AppendVarint(state, max_dropped_tablet_id_.value());
   store_->CreateSnapshot([state = std::move(state), table = table_->encoded(),
                           on_done = std::move(on_done)](storage::StoreSnapshot snapshot) mutable {
     on_done({std::move(state) + snapshot.state, std::move(snapshot.extents), std::move(table)});

@@ -78,6 +78,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   const schema::Schema& schema() const { return *table_->schema(); }
   const schema::KeyRange& partition() const { return partition_; }
   bool is_sealed() const { return is_sealed_; }
+  TabletId max_dropped_tablet_id() const { return max_dropped_tablet_id_; }
   bool HasRows() const;  // Including deleted ones that the history still has.
   storage::TabletStore& store() { return *store_; }
   RetryRecords& retry_records() { return retry_records_; }
@@ -109,6 +110,7 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   AttemptRecords attempt_records_;
   WritePipeline pipeline_;
   schema::KeyRange partition_;
+  TabletId max_dropped_tablet_id_;  // See AlterTabletsRequest.
   uint64_t data_bytes_ = 0;
 };
 

@@ -33,6 +33,8 @@ SharedBuffer TabletCommand::Encode() const {
     end = StoreVarint(StoreVarint(end, schema_version), row_errors.size());
   } else if (kind == Kind::kPatchTable) {
     end = StoreVarint(end, history_retention_ms);
+  } else if (kind == Kind::kRecordDrop) {
+    end = StoreVarint(end, dropped_tablet_id.value());
   }
   const size_t size = (end - header.data()) + row_errors.size() + body.size();
   std::shared_ptr<char[]> bytes = std::make_shared_for_overwrite<char[]>(size);
@@ -61,6 +63,8 @@ absl::StatusOr<TabletCommand> TabletCommand::Decode(std::string_view payload) {
     command.row_errors = reader.ReadLengthPrefixed();
   } else if (command.kind == Kind::kPatchTable) {
     command.history_retention_ms = reader.ReadVarint();
+  } else if (command.kind == Kind::kRecordDrop) {
+    command.dropped_tablet_id = TabletId(reader.ReadVarint());
   }
   command.body = reader.remaining();
   if (!reader.ok() || !IsKnown(payload) || identity.watermark > identity.sequence_number) {
@@ -76,7 +80,8 @@ bool TabletCommand::IsKnown(std::string_view payload) {
   return (kind >= Kind::kWrite && kind <= Kind::kPatchSchema) ||
          (kind == Kind::kPatchTable &&
           GetRelease().feature_levels.max >= kRangeOptionsFeatureLevel) ||
-         (kind == kAttemptWriteKind && GetRelease().feature_levels.max >= kFencingFeatureLevel);
+         ((kind == kAttemptWriteKind || kind == Kind::kRecordDrop) &&
+          GetRelease().feature_levels.max >= kFencingFeatureLevel);
 }
 
 WriterId TabletCommand::PeekWriterId(std::string_view payload) {

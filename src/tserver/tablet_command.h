@@ -31,7 +31,8 @@ struct TabletCommand {
     kAlterSchema = 2,
     kSeal = 3,
     kPatchSchema = 4,
-    kPatchTable = 5
+    kPatchTable = 5,
+    kRecordDrop = 7  // Needs kFencingFeatureLevel.
   };
 
   SharedBuffer Encode() const;
@@ -52,6 +53,7 @@ struct TabletCommand {
   uint64_t history_retention_ms = 0;  // kPatchTable only. 0 keeps the tablet's.
   // kWrite only. The tablet records it. Needs kFencingFeatureLevel.
   std::optional<TaskAttempt> task_attempt;
+  TabletId dropped_tablet_id;  // kRecordDrop only. Another tablet of the table.
 };
 
 // Only INVALID_VALUE has a `message`, which is not empty; the other codes imply theirs.

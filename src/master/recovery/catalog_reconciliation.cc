@@ -190,7 +190,10 @@ class Reconciler {
     if (has_new_schema || has_new_ranges) {
       // The times of these changes are unknown, so an earlier snapshot could give other rows now.
       info.set_min_scan_timestamp(timestamp_);
-    } else {
+    } else if (HasRecordOfLaterDrop(state)) {
+      AddFinding(info, "had a range that was added and dropped again");
+      RecordGapsAsDropped(info);
+    } else if (!AreAllDropsRecorded(ranges)) {
       RecordGapsAsDropped(info);
     }
     SuspendExpiry(info);
@@ -257,8 +260,21 @@ class Reconciler {
                                      unavailable_count));
   }
 
-  // A range that was added and dropped after the copy leaves no trace, and may have been in any gap
-  // between the ranges.
+  bool HasRecordOfLaterDrop(const TableState& state) const {
+    return std::ranges::any_of(state.tablets, [&](const auto& entry) {
+      return entry.second.description.max_dropped_tablet_id() >= first_uncertain_tablet_id_;
+    });
+  }
+
+  // Any one tablet may have the record; see RangeSealer.
+  bool AreAllDropsRecorded(const RangeMap& ranges) const {
+    return copy_.feature_level() >= kFencingFeatureLevel && !ranges.empty() &&
+           std::ranges::all_of(ranges, [](const auto& range) {
+             return std::ranges::all_of(range.second, &TabletEvidence::has_majority);
+           });
+  }
+
+  // A range that was added and dropped after the copy may have been in any gap between the ranges.
   void RecordGapsAsDropped(proto::TableInfo& info) const {
     const auto record_gap = [&](const std::string& lower, const std::string& upper) {
       proto::TableInfo::DroppedRange& record = *info.add_dropped_ranges();
@@ -416,6 +432,8 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
     state.server_ids.push_back(server_id);
     proto::DescribeTabletsResponse::Tablet& merged = state.description;
     merged.set_is_sealed(merged.is_sealed() || tablet.is_sealed());
+    merged.set_max_dropped_tablet_id(
+        std::max(merged.max_dropped_tablet_id(), tablet.max_dropped_tablet_id()));
     merged.set_has_rows(merged.has_rows() || tablet.has_rows());
     if (tablet.configuration().index() > merged.configuration().index()) {
       *merged.mutable_configuration() = tablet.configuration();

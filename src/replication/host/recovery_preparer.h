@@ -23,7 +23,7 @@ class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
   absl::StatusOr<std::shared_ptr<const void>> AdmitRequest(
       const proto::RecoverReplicasRequest& request);
 
-  // Answers an admitted request without `tablet_ids`. A verification outlasts the call.
+  // Answers an admitted request without tablets or lost servers. A verification outlasts the call.
   void PrepareReplicas(const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call);
 
  private:

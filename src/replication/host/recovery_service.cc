@@ -281,7 +281,9 @@ void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
                      const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call) {
   const auto admission = preparer->AdmitRequest(request);
   if (!admission.ok()) return call->RespondWithError(admission.status());
-  if (request.tablet_ids().empty()) return preparer->PrepareReplicas(request, std::move(call));
+  if (request.tablet_ids().empty() && request.lost_server_ids().empty()) {
+    return preparer->PrepareReplicas(request, std::move(call));
+  }
   const auto recovery = std::make_shared<RecoveryCall>(RecoveryCall{std::move(call), *admission});
   // This server may have waited for the lost ones as its witnesses.
   for (const uint64_t server_id : request.lost_server_ids()) {

@@ -51,8 +51,9 @@ void WritePipeline::SubmitWrite(WriteAttempt attempt) {
 }
 
 void WritePipeline::SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
-                                     AlterationCallback on_done) {
-  alterations_.push_back({std::move(schema), history_retention_ms, std::move(on_done)});
+                                     TabletId dropped_tablet_id, AlterationCallback on_done) {
+  alterations_.push_back(
+      {std::move(schema), history_retention_ms, dropped_tablet_id, std::move(on_done)});
   ProcessQueue();
 }
 
@@ -96,6 +97,8 @@ void WritePipeline::ProcessAlteration() {
       if (schema && retention != 0ms && retention != tablet_.table().GetHistoryRetention()) {
         command.kind = TabletCommand::Kind::kPatchTable;
       }
+      if (alteration.dropped_tablet_id) command.kind = TabletCommand::Kind::kRecordDrop;
+      command.dropped_tablet_id = alteration.dropped_tablet_id;
       command.body = *patch;
       command.history_retention_ms = alteration.history_retention_ms;
       if (const auto proposal = tablet_.replica().Propose(command.Encode()); proposal.ok()) {

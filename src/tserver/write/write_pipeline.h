@@ -67,10 +67,10 @@ class WritePipeline {
 
   void SubmitWrite(WriteAttempt attempt);
 
-  // Seals the tablet if `schema` is null. `on_done` succeeds once the change, or a later one, is
-  // applied.
+  // Without `schema`, records `dropped_tablet_id`, or seals the tablet if that is zero. `on_done`
+  // succeeds once the change, or a later one, is applied.
   void SubmitAlteration(schema::SchemaRef schema, uint64_t history_retention_ms,
-                        AlterationCallback on_done);
+                        TabletId dropped_tablet_id, AlterationCallback on_done);
 
   // Called after the tablet has applied the command at `index`.
   void OnApplied(LogIndex index, Timestamp timestamp, std::string_view row_errors);
@@ -95,6 +95,7 @@ class WritePipeline {
   struct Alteration {
     schema::SchemaRef schema;
     uint64_t history_retention_ms = 0;
+    TabletId dropped_tablet_id;
     AlterationCallback on_done;
     LogIndex index = 0;  // Once it is proposed.
   };

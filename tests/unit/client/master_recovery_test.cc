@@ -277,19 +277,29 @@ TEST_F(MasterRecoveryTest, SecondRecoveryFromTheSameCopyReusesNoIdOrVersion) {
 
 TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails) {
   CreateTable(DefineRangeTable());
-  const Timestamp hash_timestamp = CreateNamedTable("hashed", MakePairs(0, 10)).second;
+  TestClient& other = AddClient();
+  TableDefinition definition = DefineRangeTable();
+  definition.name = "unaltered";
+  ASSERT_THAT(other.CreateTable(definition), IsOk());
+  const Timestamp other_timestamp = other.Write(Operation::kInsert, MakePairs(0, 10)).timestamp;
   const DiskImage backup = BackUpMaster();
   ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
   const Timestamp timestamp = client().Write(Operation::kInsert, MakePairs(190, 210)).timestamp;
   ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
-  world().RunFor(3s);
-  RecoverFromBackup(backup);
+  // The replacements get the record of the drop with a snapshot.
+  for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
+    GetNode(name).Crash(CrashKind::kKill);
+    GetNode(name).disk().Wipe();
+    GetNode(name).Start();
+    world().RunFor(20s);
+  }
+  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("added and dropped again")).Times(1));
 
   const auto is_refused = HasError(absl::StatusCode::kFailedPrecondition, "was dropped");
   EXPECT_THAT(ScanByName("events", {.timestamp = timestamp}), is_refused);
   EXPECT_THAT(ScanByName("events", {.change_start_timestamp = timestamp}), is_refused);
   EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
-  EXPECT_EQ(ScanByName("hashed", {.timestamp = hash_timestamp}).value(), MakePairs(0, 10));
+  EXPECT_EQ(ScanByName("unaltered", {.timestamp = other_timestamp}).value(), MakePairs(0, 10));
 }
 
 TEST_F(MasterRecoveryTest, NameThatPassedToAnotherTableAfterTheCopyIsRefused) {

@@ -32,5 +32,13 @@ TEST_F(RangeDropTest, DropNeedsNoTabletOfAnotherRange) {
   EXPECT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
 }
 
+TEST_F(RangeDropTest, DropOfANewerRangeNeedsOnlyOneKeptTablet) {
+  CreateTwoTablets();
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_NE(LocateId(0).leader_address, LocateId(200).leader_address);
+  GetNode(LocateId(0).leader_address).Crash(simulation::CrashKind::kKill);
+  EXPECT_THAT(client().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
+}
+
 }  // namespace
 }  // namespace nyala::client

@@ -143,6 +143,12 @@ TEST_F(CatalogReconciliationTest, FeatureLevelIsThatOfTheTabletServers) {
   EXPECT_EQ(result_.feature_level(), 2);
 }
 
+TEST_F(CatalogReconciliationTest, CopyFromBeforeDropsWereRecordedMayLackARangeInEachGap) {
+  ASSERT_LT(copy_.catalog.feature_level(), kFencingFeatureLevel);
+  Reconcile({});
+  EXPECT_EQ(result_.GetTable(TableId(1)).info.dropped_ranges_size(), 2);
+}
+
 TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {
   proto::TableInfo info;
   info.set_history_retention_ms(1000);
