@@ -62,7 +62,7 @@ endef
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
   python-test-dependencies configure package clean java java-library install-java test-java \
-  lint-java
+  lint-java test-known-bugs
 .NOTPARALLEL:
 
 build: configure
@@ -97,6 +97,15 @@ java-library: configure
 # About a minute of faults on real processes. docs/guarantees.md describes longer runs.
 test-history: package history-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest tests/history
+
+# An expected failure for each known issue. Most scripts wait, but those in stress/ use many cores.
+test-known-bugs: export NYALA_BUILD := $(abspath $(BUILD_DIRECTORY))
+test-known-bugs: package history-dependencies $(VENV)/requirements-test
+	$(call install_packages,e2fsprogs openssl)
+	$(VENV)/bin/python -m pytest -rs --numprocesses $$(( ($(JOB_COUNT) + 1) / 2 )) --dist worksteal \
+	  tests/known_bugs -k 'not stress/'
+	$(VENV)/bin/python -m pytest -rs --numprocesses $$(( ($(JOB_COUNT) + 7) / 8 )) --dist worksteal \
+	  tests/known_bugs -k stress/
 
 # The unit and simulation tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-sanitized: dependencies
