@@ -196,6 +196,10 @@ class LogSalvager {
       first_sequence = std::min(first_sequence, last_sequence);
       NYALA_ASSIGN_OR_RETURN(auto scanner, FileScanner::Open(directory, last_sequence, kMode));
       NYALA_RETURN_IF_ERROR(SalvageFile(scanner, file));
+      // Without the header, these batches may be from before the file was recycled. Those name a
+      // file that no longer exists.
+      result_.is_end_unreadable |=
+          file.is_start_unreadable && retained_sequence_ < files.front().identity.sequence;
     }
     result_.lacks_oldest_file = first_sequence > retained_sequence_;
     return result_;

@@ -46,6 +46,30 @@ TEST(WalSectorDamageTest, GarbledSectorInProgressLosesNoSyncedRecord) {
   }
 }
 
+TEST(WalSectorDamageTest, RecycledFileWithAnUnreadableHeaderIsNotTakenForTheEnd) {
+  CheckedLog checked(1, 64 * kKiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 100, 300);
+  checked.ReleaseBefore(checked.records().back().location.offset);
+  checked.world().RunFor(1s);
+  AppendBatches(checked, 1, 300);
+  checked.world().RunFor(1s);
+  ASSERT_GT(checked.GetCounter("wal_recycled_files_total"), 0);
+  checked.Crash(CrashKind::kKill);
+  checked.node().Start();
+
+  checked.node().disk().SetReadFault([spare_path = checked.ListFiles().back()](
+                                         const std::string& path, uint64_t offset, uint64_t) {
+    return path != spare_path || offset == 0;
+  });
+  const auto result = SalvageLog(checked.node().runtime().file_system, "/data/wal",
+                                 [](RecordLocation, std::string_view) { return absl::OkStatus(); });
+  ASSERT_EQ(result.status(), absl::OkStatus());
+  ASSERT_GT(result->end_offset, 0);
+  ASSERT_LT(result->end_offset, checked.confirmed_offset());
+  EXPECT_TRUE(result->is_end_unreadable);
+}
+
 TEST(WalSectorDamageTest, RangeThatIncludesTheSyncMarkerIsRepaired) {
   for (const bool is_newest_file : {false, true}) {
     CheckedLog checked(1, 1 * kMiB);
