@@ -11,4 +11,4 @@ dropped, and no later download ended the pause.
 
 **Fix.** A postponement ends the pause, as a failed download does. It has no cost.
 
-**Test.** Seed 41 of `simulation_test` fails without the fix at the commit that adds `synced_feature_level`.
+**Test.** `CopyTest.ReplicaThatIsReadableAgainAppliesAfterItsCopyWasPostponed`.

@@ -42,6 +42,28 @@ TEST(CopyTest, QueuedCopiesRunOneAtATimeAndOutlastTheLearnerTimeout) {
   EXPECT_EQ(cluster.GetCounter("replacements_cancelled_total"), 0);
 }
 
+TEST(CopyTest, ReplicaThatIsReadableAgainAppliesAfterItsCopyWasPostponed) {
+  HostOptions options = MakeSlowCopyOptions();
+  options.max_concurrent_copies = 1;
+  options.max_bytes_per_copy = 1;
+  ListCluster cluster(3, options);
+  cluster.CreateTablets(3);
+  cluster.AppendToAll(100);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    for (size_t server = 0; server < cluster.server_count(); ++server) {
+      cluster.GetHost(server).FindReplica(tablet_id)->RequestCheckpoint();
+    }
+  }
+  cluster.world().RunFor(2s);
+  for (const TabletId tablet_id : cluster.tablet_ids()) {
+    cluster.GetHost(1).FindReplica(tablet_id)->ReportCorruption(absl::DataLossError("injected"));
+  }
+  cluster.world().RunFor(8s);
+  ASSERT_EQ(cluster.GetCounter("cleared_corruptions_total"), 3);
+  cluster.AppendToAll(1);
+  EXPECT_TRUE(WaitForConvergence(cluster));
+}
+
 TEST(CopyTest, IdleServerCopiesSmallTabletsWithoutPauses) {
   ListCluster cluster(4, {});
   cluster.CreateTablets(250);
