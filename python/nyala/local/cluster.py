@@ -16,7 +16,7 @@ from nyala.durable_files import replace_durably
 from nyala.errors import Error
 from nyala.executables import find_executable
 from nyala.local.file_lock import open_locked
-from nyala.local.ports import reserve_ports
+from nyala.local.ports import is_address_in_use, reserve_ports
 from nyala.local.process import ServerProcess
 
 STATE_FILE_NAME = "cluster.json"
@@ -149,6 +149,7 @@ class LocalCluster:
         with self._lock():
             process = self.find_process(name)
             _stop_processes([process])
+            _check_addresses_are_free([process])
             process.spawn(find_executable("nyalad"), self.masters)
 
     def stop(self) -> None:
@@ -236,6 +237,7 @@ class LocalCluster:
         """Starts those of `processes` that are not running, and stops them if the block fails."""
         executable, masters = find_executable("nyalad"), self.masters
         stopped_processes = [process for process in processes if process.pid is None]
+        _check_addresses_are_free(stopped_processes)
         try:
             for process in stopped_processes:
                 process.spawn(executable, masters)
@@ -310,6 +312,17 @@ def _build_arguments(options: LocalClusterOptions, role: str, index: int) -> lis
         ),
         *extra_arguments,
     ]
+
+
+def _check_addresses_are_free(processes: list[ServerProcess]) -> None:
+    """The servers of a copy of the directory would answer in place of `processes`."""
+    for process in processes:
+        for address in (process.address, process.http_address):
+            if is_address_in_use(address):
+                raise Error(
+                    f"cannot start {process.name} of {process.cluster_directory}: another process, "
+                    f"such as a server of a copy of that directory, listens on {address}"
+                )
 
 
 def _stop_processes(processes: list[ServerProcess]) -> None:

@@ -5,6 +5,7 @@ ports lie outside the kernel's ephemeral range, where no outgoing connection tak
 registry per user keeps them from other local clusters for as long as their owner's file exists.
 """
 
+import errno
 import itertools
 import json
 import os
@@ -39,6 +40,16 @@ def reserve_ports(owner_path: Path, host: str, port_count: int) -> list[int]:
         registry.truncate()
         registry.writelines(json.dumps(entry) + "\n" for entry in reservations)
         return ports
+
+
+def is_address_in_use(address: str) -> bool:
+    """Returns whether a process listens on `address`, which is HOST:PORT."""
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_server((host, int(port))).close()
+    except OSError as error:
+        return error.errno == errno.EADDRINUSE
+    return False
 
 
 def _list_candidate_ports() -> list[int]:

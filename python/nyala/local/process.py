@@ -58,7 +58,8 @@ class ServerProcess:
             ],
             setsid=True,
         )
-        self._pid_path.write_text(f"{pid} {_read_process_identity(pid)}")
+        directory_inode = self.cluster_directory.stat().st_ino
+        self._pid_path.write_text(f"{pid} {_read_process_identity(pid)}\n{directory_inode}")
 
     def send_signal(self, signal_number: int) -> bool:
         """Returns False if the server is not running."""
@@ -81,7 +82,8 @@ class ServerProcess:
     def _open_process(self) -> Iterator[tuple[int, int] | None]:
         """Yields (pid, pidfd) if the recorded process is running, and not a reuse of its ID."""
         try:
-            pid_text, _, identity = self._pid_path.read_text().partition(" ")
+            process_line, _, inode_text = self._pid_path.read_text().partition("\n")
+            pid_text, _, identity = process_line.partition(" ")
             pid = int(pid_text)
             descriptor = os.pidfd_open(pid)
         except (FileNotFoundError, ProcessLookupError, ValueError):
@@ -90,7 +92,9 @@ class ServerProcess:
         try:
             # The identity is read after the descriptor is open, so both name the same process.
             is_same_process = _read_process_identity(pid) == identity
-            is_running = is_same_process and not _wait_for_exit(descriptor, timeout=0)
+            # A copy of the directory has the original's PID files. Release 0.3.0 wrote no inode.
+            is_copy = inode_text not in ("", str(self.cluster_directory.stat().st_ino))
+            is_running = is_same_process and not is_copy and not _wait_for_exit(descriptor, 0)
             yield (pid, descriptor) if is_running else None
         finally:
             os.close(descriptor)
