@@ -8,6 +8,7 @@ from typing import Any
 
 import click
 
+from nyala.cli.output import escape_error_message
 from nyala.errors import Error
 from nyala.executables import get_version
 
@@ -44,7 +45,11 @@ class RootGroup(click.Group):
         except BrokenPipeError:
             raise  # Click exits quietly when the reader of standard output is gone.
         except (Error, OSError) as error:
-            raise click.ClickException(str(error)) from error
+            raise click.ClickException(escape_error_message(str(error))) from error
+        except click.ClickException as error:
+            if (message := escape_error_message(error.message)) != error.message:
+                raise click.ClickException(message) from error
+            raise
         except (UnicodeEncodeError, TypeError) as error:
             # Python holds each byte that it cannot decode as a surrogate, which no library accepts.
             for argument in sys.argv:

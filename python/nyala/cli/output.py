@@ -24,6 +24,11 @@ def escape_control_characters(text: str) -> str:
     return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in text)
 
 
+def escape_error_message(message: str) -> str:
+    """Escapes the stored text that `message` may quote, and keeps its line breaks."""
+    return "\n".join(map(escape_control_characters, message.split("\n")))
+
+
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Prints aligned columns. No cell is truncated or read as markup."""
     table = Table(box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)

@@ -8,6 +8,7 @@ import click
 import duckdb
 
 from nyala.cli.options import certs_dir_option, json_option, masters_option, timestamp_option
+from nyala.cli.output import escape_error_message
 from nyala.cli.rows import print_rows
 from nyala.client import connect
 from nyala.errors import Error
@@ -47,7 +48,8 @@ def sql(
         except (Error, KeyboardInterrupt) as error:
             if not is_interactive:
                 raise
-            click.echo(f"Error: {error}" if isinstance(error, Error) else "Interrupted.", err=True)
+            message = f"Error: {error}" if isinstance(error, Error) else "Interrupted."
+            click.echo(escape_error_message(message), err=True)
 
 
 def _read_statements(is_interactive: bool) -> Iterator[str]:
