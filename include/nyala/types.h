@@ -332,6 +332,8 @@ struct ClusterHealth {
   uint64_t checksum_mismatch_count = 0;
   std::vector<UnhealthyTablet> unhealthy_tablets;
   std::vector<std::string> problems;  // The messages of the findings that are no warnings.
+  // Not OK if the caller's certificate or role was refused. The verdict is then not the cluster's.
+  absl::Status refusal;
 };
 
 }  // namespace nyala

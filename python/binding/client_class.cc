@@ -138,6 +138,7 @@ nb::list ExportFindings(const std::vector<HealthFinding>& findings) {
 }
 
 nb::dict ExportClusterHealth(const ClusterHealth& health) {
+  RaiseIfError(health.refusal);
   nb::list unhealthy_tablets;
   for (const ClusterHealth::UnhealthyTablet& unhealthy : health.unhealthy_tablets) {
     nb::dict tablet;

@@ -78,6 +78,15 @@ void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& reques
                                        rpc::ServerCallPtr call) {
   using Response = proto::SetServerModeResponse;
   const auto change_mode = [this, request](rpc::ServerCallPtr confirmed) {
+    // The validation must see the previous change of a mode.
+    if (mode_change_index_ > context_.applied_index) {
+      return context_.FindCatalogReplica()->WaitUntilApplied(
+          mode_change_index_,
+          AnswerOnSuccess<Response>(std::move(confirmed),
+                                    [this, request](rpc::ServerCallPtr retried) {
+                                      HandleSetServerMode(request, std::move(retried));
+                                    }));
+    }
     const absl::StatusOr<const ServerView*> server = ValidateModeChange(request);
     if (!server.ok()) {
       confirmed->RespondWithError(server.status());
@@ -93,6 +102,7 @@ void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& reques
       context_.RedirectCall<Response>(*confirmed);
       return;
     }
+    mode_change_index_ = index;
     context_.runtime.logger.LogInfo("Tablet server %s changes to mode %s", request.address(),
                                     proto::ServerMode_Name(request.mode()));
     context_.FindCatalogReplica()->WaitUntilApplied(
@@ -129,10 +139,9 @@ void AdminService::DrainDegradedServer() {
   proto::SetServerModeRequest request;
   request.set_address(candidate->address);
   request.set_mode(proto::SERVER_MODE_DRAINING);
-  if (!ValidateModeChange(request).ok() ||
-      catalog_writer_.WriteServerMode(*candidate, request.mode()) == 0) {
-    return;
-  }
+  if (mode_change_index_ > context_.applied_index || !ValidateModeChange(request).ok()) return;
+  mode_change_index_ = catalog_writer_.WriteServerMode(*candidate, request.mode());
+  if (mode_change_index_ == 0) return;
   context_.runtime.metrics.CountEvent("master_degraded_drains_total");
   context_.runtime.logger.LogWarning("Draining tablet server %s, which stays degraded: %s",
                                      candidate->address,

@@ -45,6 +45,7 @@ class AdminService {
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
   Duration next_drain_check_time_{};
+  LogIndex mode_change_index_ = 0;  // Of the last command that changes a server's mode.
   CallbackGuard guard_;
 };
 

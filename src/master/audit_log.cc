@@ -36,24 +36,38 @@ void ListColumnChanges(const std::string& encoded_alteration, std::vector<std::s
   }
 }
 
-}  // namespace
+std::string FormatLine(const rpc::ServerCall& call, const std::string& action) {
+  return absl::StrFormat("Audit: client %08x at %s: %s", call.caller_id(), call.DescribeCaller(),
+                         action);
+}
 
-void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action) {
-  std::string line = absl::StrFormat("Audit: client %08x at %s: %s", call.caller_id(),
-                                     call.DescribeCaller(), action);
-  logger.LogInfo("%s", line);
+bool IsRefusal(const absl::Status& status) {
+  return !status.ok() && !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+}
+
+void LogOnRefusal(Logger& logger, rpc::ServerCall& call, std::string line) {
   call.AddCompletionCallback([&logger, line = std::move(line)](const rpc::CallOutcome& outcome) {
-    const absl::Status& status = outcome.status;
-    if (status.ok() || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) return;
-    logger.LogInfo("%s: refused: %s", line, absl::Utf8SafeCEscape(status.message()));
+    if (!IsRefusal(outcome.status)) return;
+    logger.LogInfo("%s: refused: %s", line, absl::Utf8SafeCEscape(outcome.status.message()));
   });
 }
 
-void AuditLog::RecordAction(std::string action, rpc::ServerCall& call) {
-  if (call.caller_id() == last_caller_id_ && action == last_action_) return;
-  last_caller_id_ = call.caller_id();
-  last_action_ = std::move(action);
-  LogAction(logger_, call, last_action_);
+}  // namespace
+
+void LogAction(Logger& logger, rpc::ServerCall& call, const std::string& action) {
+  std::string line = FormatLine(call, action);
+  logger.LogInfo("%s", line);
+  LogOnRefusal(logger, call, std::move(line));
+}
+
+void AuditLog::RecordAction(const std::string& action, rpc::ServerCall& call) {
+  std::string line = FormatLine(call, action);
+  if (std::exchange(last_line_, line) != line) logger_.LogInfo("%s", line);
+  LogOnRefusal(logger_, call, std::move(line));
+  // The repetition of a refused request may be accepted.
+  call.AddCompletionCallback(guard_.Wrap([this](const rpc::CallOutcome& outcome) {
+    if (IsRefusal(outcome.status)) last_line_.clear();
+  }));
 }
 
 std::string AuditLog::DescribeAction(const proto::CreateTableRequest& request) {

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/callback_guard.h"
 #include "master/catalog/catalog.h"
 #include "proto/activity.pb.h"
 #include "rpc/rpc_server.h"
@@ -16,7 +17,8 @@ class AuditLog {
  public:
   AuditLog(Logger& logger, const Catalog& catalog) : logger_(logger), catalog_(catalog) {}
 
-  // Ignores a request that changes nothing, and a direct repetition, since clients poll and retry.
+  // Ignores a request that changes nothing, and a caller's direct repetition of one that was not
+  // refused, since clients poll and retry.
   template <typename Request>
   void RecordRequest(const Request& request, rpc::ServerCall& call) {
     if constexpr (requires { DescribeAction(request); })
@@ -33,12 +35,12 @@ class AuditLog {
   static std::string DescribeAction(const proto::CancelScanRequest& request);
   static std::string DescribeAction(const proto::FinalizeUpgradeRequest& request);
 
-  void RecordAction(std::string action, rpc::ServerCall& call);
+  void RecordAction(const std::string& action, rpc::ServerCall& call);
 
   Logger& logger_;
   const Catalog& catalog_;
-  uint32_t last_caller_id_ = 0;
-  std::string last_action_;
+  std::string last_line_;
+  CallbackGuard guard_;
 };
 
 }  // namespace nyala::master

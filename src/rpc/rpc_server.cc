@@ -344,6 +344,11 @@ void FrameRpcServer::HandleRequest(const std::shared_ptr<Connection>& connection
       request->attachment.empty() ? SharedBuffer() : body.Slice(request->attachment),
       std::move(connection->reservation));
   if (const absl::Status status = AdmitRequest(*connection, header); !status.ok()) {
+    if (const auto method = static_cast<proto::Method>(header.method);
+        absl::IsUnauthenticated(status) && GetRequiredRole(method) == PeerRole::kAdmin) {
+      runtime_.logger.LogInfo("Audit: client %08x at %s: %s: refused: %s", header.caller_id,
+                              call->DescribeCaller(), GetMethodName(method), status.message());
+    }
     call->RespondWithError(status);
     return;
   }

@@ -162,7 +162,12 @@ class ChecksumVerifier : public std::enable_shared_from_this<ChecksumVerifier> {
   void HandleFailure(Batch& batch, ServerId server_id,
                      const proto::ChecksumReplicasRequest& request, const absl::Status& status) {
     for (const auto& replica : request.replicas()) {
-      RecordProblem(*batch.tablets.at(TabletId(replica.tablet_id())), server_id, status.message());
+      TabletState& tablet = *batch.tablets.at(TabletId(replica.tablet_id()));
+      RecordProblem(tablet, server_id, status.message());
+      // A failed handshake with one server may be the fault of that server's certificate.
+      if (absl::IsUnauthenticated(status) && !IsConnectionFailure(status)) {
+        tablet.outcome.refusal = status;
+      }
     }
   }
 

@@ -16,7 +16,8 @@ struct ChecksumTarget {
 
 struct ChecksumOutcome {
   bool is_mismatch = false;
-  std::string problem;  // Empty if all replicas agree.
+  std::string problem;   // Empty if all replicas agree.
+  absl::Status refusal;  // Not OK if a server refused the caller's role.
 };
 
 // Gives one outcome per target. `survey` supplies the addresses, and outlives the callback. Targets

@@ -214,6 +214,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
                        std::vector<ChecksumOutcome> outcomes) {
     for (size_t index = 0; index < outcomes.size(); ++index) {
       if (outcomes[index].problem.empty()) continue;
+      health_.refusal.Update(outcomes[index].refusal);
       findings_.push_back({.tablet = tablets[index],
                            .is_mismatch = outcomes[index].is_mismatch,
                            .reason = std::move(outcomes[index].problem)});
@@ -270,6 +271,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
   }
 
   void Fail(const absl::Status& status) {
+    if (absl::IsUnauthenticated(status)) health_.refusal = status;
     diagnosis::Verdict verdict;
     verdict.AddFinding(diagnosis::FindingKind::kNoLeaderMaster, std::string(status.message()));
     ReportVerdict(verdict);
