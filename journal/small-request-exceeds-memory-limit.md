@@ -30,5 +30,11 @@ A projection could name one large column a thousand times; more than four are no
 about 65,536 keys. Two connections no longer share a compiled specification. A client of release 0.1.0 gets at most
 a quarter of the divisible memory from one tablet at a time.
 
-**What remains.** By the code, a query with hundreds of aggregates of one large column holds a copy for each.
+**Review.** A model that tested this fix and wrote none of the code showed, with `aggregates_exceed_memory_limit`, that
+100 maxima of one cell of 2 MiB took 415 MiB of 128. A page ends only between batches, and each aggregate holds a copy.
+Refusing more than four aggregates of a column would break pivots of short strings. Such a query is instead refused
+once its states exceed twice the server's query budget, which is checked after each aggregate. The peak is now 35 MiB.
+`QuerySinkTest.AggregatesCannotMultiplyALargeCell` shows it. Other queries pay one branch per aggregate and batch.
+
+**What remains.** By the code, each of up to 32 group keys can hold a copy of one large cell.
 A get of a million keys takes about 60 MiB while it is parsed, since stock clients may send that many.

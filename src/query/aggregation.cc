@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "absl/container/inlined_vector.h"
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "query/accumulator.h"
 #include "query/row_consumer.h"
@@ -27,15 +28,37 @@ std::unique_ptr<Accumulator> CreateAccumulator(const CompiledAggregate& aggregat
   }
 }
 
+// Whether the aggregates can hold many copies of one string or binary cell.
+bool HasRepeatedStringArguments(const CompiledQuery& query) {
+  constexpr size_t kMaxCopyCount = 4;
+  // By input index. The last element counts the arguments that are not columns.
+  std::vector<size_t> copy_counts(query.input_kinds.size() + 1);
+  for (const CompiledAggregate& aggregate : query.aggregates) {
+    if (aggregate.function == AggregateFunction::kCount) continue;
+    for (const CompiledExpression& argument : aggregate.arguments) {
+      if (argument.type.kind != TypeKind::kString && argument.type.kind != TypeKind::kBinary)
+        continue;
+      const bool is_column = argument.kind == ExpressionKind::kColumn;
+      if (++copy_counts[is_column ? argument.input_index : copy_counts.size() - 1] > kMaxCopyCount)
+        return true;
+    }
+  }
+  return false;
+}
+
 class Aggregation final : public RowConsumer {
  public:
-  Aggregation(const CompiledQuery& query, ExpressionEvaluator& expressions)
+  Aggregation(const CompiledQuery& query, ExpressionEvaluator& expressions,
+              size_t max_repeated_bytes)
       : query_(query), expressions_(expressions), groups_(query) {
+    if (HasRepeatedStringArguments(query)) max_state_bytes_ = max_repeated_bytes;
     std::ranges::transform(query.aggregates, std::back_inserter(accumulators_), CreateAccumulator);
   }
 
   void AddRows() override {
+    if (!status_.ok()) return;
     const GroupedRows& rows = EvaluateGroups(query_, expressions_, groups_);
+    size_t state_bytes = 0;
     for (size_t index = 0; index < accumulators_.size(); ++index) {
       const CompiledAggregate& aggregate = query_.aggregates[index];
       const ExpressionEvaluator::Scope scope(expressions_);
@@ -50,6 +73,14 @@ class Aggregation final : public RowConsumer {
         }
       }
       accumulators_[index]->AddRows(rows, groups_.group_count(), arguments, mask);
+      if (!max_state_bytes_) continue;
+      state_bytes += accumulators_[index]->GetByteCount();
+      if (state_bytes > *max_state_bytes_) {
+        status_ = absl::InvalidArgumentError(absl::StrCat(
+            "the aggregates hold more than ", *max_state_bytes_,
+            " bytes of repeated string or binary values; use fewer aggregates of one column"));
+        return;
+      }
     }
   }
 
@@ -60,6 +91,7 @@ class Aggregation final : public RowConsumer {
   }
 
   absl::StatusOr<Batch> Finish() override {
+    NYALA_RETURN_IF_ERROR(status_);
     Batch result(query_.partial_kinds);
     result.row_count = groups_.group_count();
     size_t column_index = 0;
@@ -79,6 +111,8 @@ class Aggregation final : public RowConsumer {
   ExpressionEvaluator& expressions_;
   GroupTable groups_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
+  std::optional<size_t> max_state_bytes_;
+  absl::Status status_;
 };
 
 }  // namespace
@@ -93,8 +127,9 @@ const GroupedRows& EvaluateGroups(const CompiledQuery& query, ExpressionEvaluato
 }
 
 std::unique_ptr<RowConsumer> CreateAggregation(const CompiledQuery& query,
-                                               ExpressionEvaluator& expressions) {
-  return std::make_unique<Aggregation>(query, expressions);
+                                               ExpressionEvaluator& expressions,
+                                               size_t max_repeated_bytes) {
+  return std::make_unique<Aggregation>(query, expressions, max_repeated_bytes);
 }
 
 }  // namespace nyala::query

@@ -40,16 +40,19 @@ class RowCollector final : public RowConsumer {
 };
 
 std::unique_ptr<RowConsumer> CreateConsumer(const CompiledQuery& query,
-                                            ExpressionEvaluator& expressions) {
-  if (query.is_aggregation) return CreateAggregation(query, expressions);
+                                            ExpressionEvaluator& expressions,
+                                            size_t max_repeated_bytes) {
+  if (query.is_aggregation) return CreateAggregation(query, expressions, max_repeated_bytes);
   if (!query.sort_keys.empty()) return CreateTopRows(query, expressions);
   return std::make_unique<RowCollector>(query, expressions);
 }
 
 }  // namespace
 
-QueryEvaluator::QueryEvaluator(const CompiledQuery& query)
-    : query_(query), inputs_(query.input_kinds), consumer_(CreateConsumer(query, expressions_)) {}
+QueryEvaluator::QueryEvaluator(const CompiledQuery& query, size_t max_repeated_bytes)
+    : query_(query),
+      inputs_(query.input_kinds),
+      consumer_(CreateConsumer(query, expressions_, max_repeated_bytes)) {}
 
 QueryEvaluator::~QueryEvaluator() = default;
 

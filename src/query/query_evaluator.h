@@ -1,6 +1,7 @@
 // Builds one partial result of a query from batches of rows.
 #pragma once
 
+#include <limits>
 #include <memory>
 
 #include "query/compiled_query.h"
@@ -15,8 +16,10 @@ class RowConsumer;
 // just the selected rows to the others.
 class QueryEvaluator {
  public:
-  // `query` outlives this object.
-  explicit QueryEvaluator(const CompiledQuery& query);
+  // `query` outlives this object. If more than four aggregates copy one string or binary column,
+  // and the aggregates' states exceed `max_repeated_bytes`, Finish() gives InvalidArgument.
+  explicit QueryEvaluator(const CompiledQuery& query,
+                          size_t max_repeated_bytes = std::numeric_limits<size_t>::max());
   QueryEvaluator(const QueryEvaluator&) = delete;
   QueryEvaluator& operator=(const QueryEvaluator&) = delete;
   ~QueryEvaluator();

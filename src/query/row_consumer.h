@@ -29,7 +29,8 @@ class RowConsumer {
 
 // `query` and `expressions` outlive the consumer.
 std::unique_ptr<RowConsumer> CreateAggregation(const CompiledQuery& query,
-                                               ExpressionEvaluator& expressions);
+                                               ExpressionEvaluator& expressions,
+                                               size_t max_repeated_bytes);
 std::unique_ptr<RowConsumer> CreateTopRows(const CompiledQuery& query,
                                            ExpressionEvaluator& expressions);
 

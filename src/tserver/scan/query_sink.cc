@@ -63,6 +63,12 @@ NYALA_VECTORIZED void WidenFloats(std::span<const float> numbers, double* __rest
   std::ranges::copy(numbers, target);
 }
 
+// A page ends only between batches, but a single row can fill every aggregate.
+std::unique_ptr<query::QueryEvaluator> CreateEvaluator(const query::CompiledQuery& query,
+                                                       const QueryMemory& memory) {
+  return std::make_unique<query::QueryEvaluator>(query, 2 * memory.budget_bytes);
+}
+
 }  // namespace
 
 QuerySink::QuerySink(const query::CompiledQuery& query, size_t max_bytes,
@@ -70,7 +76,7 @@ QuerySink::QuerySink(const query::CompiledQuery& query, size_t max_bytes,
     : query_(query),
       max_bytes_(max_bytes),
       memory_(std::move(memory)),
-      evaluator_(std::make_unique<query::QueryEvaluator>(query)) {}
+      evaluator_(CreateEvaluator(query, *memory_)) {}
 
 void QuerySink::AppendCells(size_t column, const ColumnVector& source, RowSelection selection) {
   const size_t count = selection.rows.size();
@@ -133,7 +139,7 @@ size_t QuerySink::GetByteCount() const {
 }
 
 void QuerySink::Clear() {
-  evaluator_ = std::make_unique<query::QueryEvaluator>(query_);
+  evaluator_ = CreateEvaluator(query_, *memory_);
   checked_input_count_ = 0;
   is_incomplete_ = false;
   ++clear_count_;

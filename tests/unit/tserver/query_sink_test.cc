@@ -1,0 +1,35 @@
+#include "tserver/scan/query_sink.h"
+
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_cat.h"
+
+namespace nyala::tserver {
+namespace {
+
+// Returns the status of `aggregate_count` maxima of one cell, with a query budget of 1 MiB.
+absl::Status ComputeMaxima(size_t aggregate_count, size_t cell_bytes) {
+  query::QuerySpec spec{.input_names = {"payload"}};
+  for (size_t index = 0; index < aggregate_count; ++index) {
+    spec.query.aggregates.push_back({absl::StrCat("max", index),
+                                     query::AggregateFunction::kMax,
+                                     {query::MakeColumn("payload")}});
+  }
+  const std::vector<schema::DataType> input_types = {{schema::TypeKind::kBinary}};
+  const auto compiled = query::CompiledQuery::Compile(spec, input_types).value();
+  QuerySink sink(*compiled, kMiB / 2, std::make_shared<QueryMemory>(kMiB));
+  const std::string cell(cell_bytes, 'x');
+  *sink.evaluator().inputs()[0].Extend<std::string_view>(1) = cell;
+  sink.AddRows(1);
+  EXPECT_LT(sink.GetByteCount(), 5 * kMiB);
+  return sink.evaluator().Finish().status();
+}
+
+TEST(QuerySinkTest, AggregatesCannotMultiplyALargeCell) {
+  EXPECT_TRUE(absl::IsInvalidArgument(ComputeMaxima(100, kMiB)));
+  EXPECT_EQ(ComputeMaxima(4, kMiB), absl::OkStatus());
+  EXPECT_EQ(ComputeMaxima(1000, kKiB), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace nyala::tserver
