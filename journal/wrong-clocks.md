@@ -34,11 +34,30 @@ jumps already, but no check that they could fail. It now has `boot_with_wrong_cl
 entry is 2 hours in the future.
 
 **Cost.** One optional field in the heartbeat's response, and a read of the monotonic clock per timestamp as before.
-With two tablet servers and no earlier estimate, a slow clock holds back the timestamps of both.
+
+**Review.** A model that tested this fix and wrote none of the code found three more cases. The fix had caused the
+first two.
+- `slow_master_clock_stops_timestamps`: a sole master's clock stepped back, and it took the lower of its own and its
+  sole tablet server's. The previous estimate now decides there too.
+- `slow_clock_at_boot_stops_timestamps`: with one of three machines down, a master restarted with a slow clock, took
+  the lower of two samples, and made the server that had run throughout drop its right estimate. One wrong clock can
+  only make an estimate too low, so a tablet server now breaks a tie with the higher of its own and the master's.
+  That does not help the restarted machine, which has no estimate. It uses the latest timestamp: if that is more than
+  12 s above the lower clock, and nearer to the higher one, the higher one wins. Sending the present time as each
+  heartbeat's timestamp would sharpen that evidence, but a brief clock jump on an idle cluster of one machine would
+  then move the timestamps.
+- `sole_master_clock_moves_timestamps`: before the first table, a sole master trusted the tablet server on its
+  machine, if both started before the others. It now trusts a single sample only once the catalog has tablets. The
+  heartbeat that reports the first leader brings the estimate, before the creation ends.
+
+`ClockEstimatorTest.*` has a test for each, and `WrongClockTest.SlowClockAtBootStopsNoTimestampWhileAnotherMachineIsDown`
+runs the second on a cluster.
 
 **What remains.** Nothing outvotes the clock of a cluster on one machine, or most of a server's peers. Timestamps
 that are already ahead stay there, since lowering them would reorder writes. A tablet server without a peer trusts
 its own clock while its masters run release 0.3.0.
+With only two clocks, a machine that boots with a slow one uses it until a recent timestamp reaches it, and for good if
+it is less than 12 s slow: a fast clock of its peer would look the same.
 A master that hears only one or two of many registered tablet servers keeps its last estimate, also if all clocks step.
 A server with only tablets of one replica that boots while no master runs has no estimate. Its writes get timestamps
 just above its last one, which may be older than the retention, until a master returns.

@@ -10,18 +10,22 @@ namespace {
 constexpr size_t kMinVotingClockCount = 3;
 // Keeps a master's cost per heartbeat constant.
 constexpr Duration kMinUpdateInterval = 100ms;
-
-// The highest offset that more than half of `offsets` reach. Of two clocks, neither is known to be
-// right, so `tie_breaker` decides. Without it the lower one does, since a timestamp never falls.
-Duration ComputeMajorityOffset(std::vector<Duration> offsets,
-                               const std::optional<ClockEstimator::Estimate>& tie_breaker = {}) {
-  if (offsets.size() == 2 && tie_breaker) offsets.push_back(tie_breaker->offset);
-  const auto median = offsets.begin() + (std::ssize(offsets) - 1) / 2;
-  std::ranges::nth_element(offsets, median);
-  return *median;
-}
+// A client's lead of 10 s, two servers' deviations from the estimate, and a restart's lead of 1 s.
+constexpr Duration kMaxTimestampLead = 12s;
 
 }  // namespace
+
+Duration ClockEstimator::ComputeMajorityOffset(std::vector<Duration> offsets,
+                                               const std::optional<Estimate>& tie_breaker) const {
+  std::ranges::sort(offsets);
+  if (offsets.size() != 2) return offsets[(offsets.size() - 1) / 2];
+  const Duration offset =
+      tie_breaker ? std::clamp(tie_breaker->offset, offsets[0], offsets[1]) : offsets[0];
+  // The latest timestamp shows that an offset is too low, also after a restart.
+  const Duration timestamp_offset = get_timestamp_offset_();
+  const Duration lag = timestamp_offset - offset;
+  return lag > kMaxTimestampLead && offsets[1] - timestamp_offset < lag ? offsets[1] : offset;
+}
 
 void ClockEstimator::SetPeerOffsets(std::vector<Duration> offsets) {
   peer_offsets_ = std::move(offsets);
@@ -29,17 +33,28 @@ void ClockEstimator::SetPeerOffsets(std::vector<Duration> offsets) {
 }
 
 void ClockEstimator::SetMasterEstimate(Estimate estimate) {
+  // Discards the result of SetUnconfirmedOffset().
+  if (!master_estimate_ && peer_offsets_.size() < 2) estimate_.reset();
   master_estimate_ = estimate;
   UpdateTabletServerEstimate();
 }
 
+// One wrong clock can make an estimate too low, but not too high. A lower estimate from a master,
+// which may have restarted, therefore does not replace one that a clock here still supports.
 void ClockEstimator::UpdateTabletServerEstimate() {
-  if (peer_offsets_.size() < 2) {
-    if (master_estimate_) estimate_ = master_estimate_;
+  Duration offset;
+  if (peer_offsets_.size() >= 2) {
+    const bool is_master_higher =
+        master_estimate_ && (!estimate_ || master_estimate_->offset > estimate_->offset);
+    offset = ComputeMajorityOffset(peer_offsets_, is_master_higher ? master_estimate_ : estimate_);
+  } else if (master_estimate_) {
+    offset = master_estimate_->offset;
+    if (estimate_ && !peer_offsets_.empty()) {
+      offset = std::max(offset, std::min(estimate_->offset, peer_offsets_.front()));
+    }
+  } else {
     return;
   }
-  const Duration offset =
-      ComputeMajorityOffset(peer_offsets_, master_estimate_ ? master_estimate_ : estimate_);
   estimate_ = {offset, master_estimate_ ? std::max(offset, master_estimate_->max_offset) : offset};
 }
 
@@ -62,11 +77,15 @@ void ClockEstimator::UpdateMasterEstimate(const Population& population) {
       (estimate_ || !population.has_heard_running_servers)) {
     return;
   }
-  // So may the only one that a new or lagging master knows of.
-  if (offsets.size() == 1 && peer_offsets_.size() < 2 && !population.is_sole_master) return;
+  // So may the only one that a new or lagging master knows of. Until its first tablet, a cluster
+  // needs no estimate, and the servers of other machines may still start.
+  if (offsets.size() == 1 && peer_offsets_.size() < 2 &&
+      !(population.is_sole_master && population.has_tablets)) {
+    return;
+  }
   Duration offset = ComputeMajorityOffset(offsets, estimate_);
   if (offsets.size() == 1 && !peer_offsets_.empty()) {
-    offset = std::min(offset, ComputeMajorityOffset(peer_offsets_));
+    offset = ComputeMajorityOffset({offset, ComputeMajorityOffset(peer_offsets_)}, estimate_);
   }
   std::ranges::sort(offsets, std::greater());
   estimate_ = {offset, offsets.size() < kMinVotingClockCount ? offset : offsets[1]};

@@ -4,8 +4,10 @@
 // role. All offsets are a wall time minus this server's monotonic time.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -26,10 +28,13 @@ class ClockEstimator {
     size_t server_count = 0;
     bool has_heard_running_servers = false;  // A silent one is down, and not only late.
     bool is_sole_master = false;
+    bool has_tablets = false;
     Duration max_sample_age{};
   };
 
-  explicit ClockEstimator(bool is_master) : is_master_(is_master) {}
+  // `get_timestamp_offset` returns the offset of the hybrid clock's latest timestamp.
+  ClockEstimator(bool is_master, std::function<Duration()> get_timestamp_offset)
+      : is_master_(is_master), get_timestamp_offset_(std::move(get_timestamp_offset)) {}
 
   // Unset until another server's clock has been compared with this one's.
   const std::optional<Estimate>& estimate() const { return estimate_; }
@@ -55,10 +60,15 @@ class ClockEstimator {
     MonotonicTime time;
   };
 
+  // The highest offset that more than half of `offsets` reach. Of two clocks, neither is known to
+  // be right, so `tie_breaker` decides, or else the lower one, since a timestamp never falls.
+  Duration ComputeMajorityOffset(std::vector<Duration> offsets,
+                                 const std::optional<Estimate>& tie_breaker = {}) const;
   void UpdateTabletServerEstimate();
   void UpdateMasterEstimate(const Population& population);
 
   const bool is_master_;
+  const std::function<Duration()> get_timestamp_offset_;
   std::optional<Estimate> estimate_;
   std::vector<Duration> peer_offsets_;
   std::optional<Estimate> master_estimate_;

@@ -14,7 +14,12 @@ namespace nyala::replication {
 // Used on the loop only. Never goes back while the server runs.
 class HybridClock {
  public:
-  HybridClock(const Clock& clock, bool is_master) : clock_(clock), estimator_(is_master) {}
+  HybridClock(const Clock& clock, bool is_master)
+      : clock_(clock), estimator_(is_master, [this] {
+          return Duration(latest_) - clock_.GetMonotonicTime().time_since_epoch();
+        }) {}
+  HybridClock(const HybridClock&) = delete;
+  HybridClock& operator=(const HybridClock&) = delete;
 
   // At least every timestamp that was issued or observed so far.
   Timestamp GetTimestamp() { return latest_ = std::max(latest_, GetClusterTime()); }

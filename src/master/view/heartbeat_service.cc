@@ -165,6 +165,7 @@ proto::ClockEstimate HeartbeatService::UpdateClockEstimate(const proto::Heartbea
              context_.host.IsActive() && first_confirmation_time_ && HaveWitnessesAnswered(),
          .is_sole_master =
              context_.FindCatalogReplica() != nullptr && context_.ListMasters().size() == 1,
+         .has_tablets = context_.catalog.tablets().size() > 0,
          .max_sample_age = context_.view.GetLivenessTimeout()});
   }
   proto::ClockEstimate message;

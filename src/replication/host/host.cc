@@ -395,10 +395,10 @@ absl::StatusOr<std::unique_ptr<Host>> Host::Open(const Runtime& runtime, HostOpt
   if (options.advertised_address.empty()) options.advertised_address = rpc_server.GetAddress();
   auto monitor =
       std::make_unique<space::SpaceMonitor>(runtime, options.data_directory, options.space);
-  HybridClock clock(runtime.clock, options.is_master);
-  auto environment = std::make_unique<HostEnvironment>(
-      HostEnvironment{monitor->GetRuntime(space::WriteClass::kLog), std::move(options), rpc_server,
-                      rpc_client, std::move(clock), std::move(monitor)});
+  const bool is_master = options.is_master;
+  std::unique_ptr<HostEnvironment> environment(new HostEnvironment{
+      monitor->GetRuntime(space::WriteClass::kLog), std::move(options), rpc_server, rpc_client,
+      HybridClock(runtime.clock, is_master), std::move(monitor)});
   NYALA_ASSIGN_OR_RETURN(DataDirectory data, OpenDataDirectory(*environment));
   return std::make_unique<AssembledHost>(std::move(environment), std::move(data));
 }

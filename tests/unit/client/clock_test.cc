@@ -51,6 +51,19 @@ TEST_F(WrongClockTest, MachineThatBootsFirstWithAFastClockMovesNoTimestamp) {
   ExpectCurrentWriteTimestamps();
 }
 
+TEST_F(WrongClockTest, SlowClockAtBootStopsNoTimestampWhileAnotherMachineIsDown) {
+  CreateTable(DefineHashTable(), MakePairs(0, 24));
+  for (const char* name : {"master2", "tserver2"}) GetNode(name).Crash(CrashKind::kKill);
+  world().RunFor(4s);
+  for (const char* name : {"master0", "tserver0"}) GetNode(name).Crash(CrashKind::kKill);
+  SetMachineSkew(-48h);
+  for (const char* name : {"master0", "tserver0"}) GetNode(name).Start();
+  world().RunFor(20s);
+  ExpectCurrentWriteTimestamps();
+  world().RunFor(20s);
+  EXPECT_THAT(client().ScanSorted({.timestamp = GetTrueTime()}), IsOk());
+}
+
 TEST_F(WrongClockTest, FastClocksOfAllMastersMoveNoTimestamp) {
   for (const std::string& address : master_addresses()) GetNode(address).clock().SetWallSkew(48h);
   world().RunFor(5s);

@@ -6,9 +6,12 @@ namespace nyala::replication {
 namespace {
 
 constexpr Duration kFastOffset = 48h;
+constexpr Duration kSlowOffset = -2h;
+
+Duration GetOldTimestampOffset() { return -1000h; }
 
 TEST(ClockEstimatorTest, MasterWithoutACatalogDoesNotTrustTheServerOnItsMachine) {
-  ClockEstimator estimator(/*is_master=*/true);
+  ClockEstimator estimator(/*is_master=*/true, GetOldTimestampOffset);
   const ClockEstimator::Population population{.has_heard_running_servers = true,
                                               .max_sample_age = 2s};
   estimator.SetPeerOffsets({kFastOffset});
@@ -19,7 +22,7 @@ TEST(ClockEstimatorTest, MasterWithoutACatalogDoesNotTrustTheServerOnItsMachine)
 }
 
 TEST(ClockEstimatorTest, IsolatedMasterKeepsItsEstimate) {
-  ClockEstimator estimator(/*is_master=*/true);
+  ClockEstimator estimator(/*is_master=*/true, GetOldTimestampOffset);
   const ClockEstimator::Population population{.server_count = 3,
                                               .has_heard_running_servers = true,
                                               .is_sole_master = true,
@@ -33,13 +36,64 @@ TEST(ClockEstimatorTest, IsolatedMasterKeepsItsEstimate) {
 }
 
 TEST(ClockEstimatorTest, EarlierEstimateDecidesBetweenTwoClocksUnlessTheyAgree) {
-  ClockEstimator estimator(/*is_master=*/false);
+  ClockEstimator estimator(/*is_master=*/false, GetOldTimestampOffset);
   estimator.SetPeerOffsets({0s, 0s, kFastOffset});
   for (const Duration wrong_offset : {kFastOffset, -kFastOffset}) {
     estimator.SetPeerOffsets({wrong_offset, 0s});
     EXPECT_EQ(estimator.estimate().value().offset, 0s);
   }
   estimator.SetPeerOffsets({kFastOffset, kFastOffset});
+  EXPECT_EQ(estimator.estimate().value().offset, kFastOffset);
+}
+
+TEST(ClockEstimatorTest, RestartedMasterWithASlowClockLowersNoEstimate) {
+  for (const std::vector<Duration>& offsets : {std::vector<Duration>{0s}, {0s, kSlowOffset}}) {
+    ClockEstimator estimator(/*is_master=*/false, GetOldTimestampOffset);
+    estimator.SetPeerOffsets(offsets);
+    estimator.SetMasterEstimate({0s, 0s});
+    estimator.SetMasterEstimate({kSlowOffset, kSlowOffset});
+    EXPECT_EQ(estimator.estimate().value().offset, 0s) << offsets.size();
+  }
+}
+
+TEST(ClockEstimatorTest, MasterEstimateReplacesAnUnconfirmedOffset) {
+  ClockEstimator estimator(/*is_master=*/false, GetOldTimestampOffset);
+  estimator.SetPeerOffsets({kFastOffset});
+  estimator.SetUnconfirmedOffset(kFastOffset);
+  estimator.SetMasterEstimate({0s, 0s});
+  EXPECT_EQ(estimator.estimate().value().offset, 0s);
+}
+
+TEST(ClockEstimatorTest, LatestTimestampDecidesBetweenTwoClocksAfterARestart) {
+  for (const Duration wrong_offset : {kSlowOffset, kFastOffset, Duration(12s)}) {
+    for (const Duration timestamp_offset : {-1min, 0min}) {
+      ClockEstimator estimator(/*is_master=*/false, [&] { return timestamp_offset + 10s; });
+      estimator.SetPeerOffsets({wrong_offset, 0s});
+      EXPECT_EQ(estimator.estimate().value().offset, 0s);
+    }
+  }
+}
+
+TEST(ClockEstimatorTest, EarlierEstimateDecidesBetweenASoleMasterAndASoleTabletServer) {
+  ClockEstimator estimator(/*is_master=*/true, GetOldTimestampOffset);
+  const ClockEstimator::Population population{
+      .server_count = 1, .is_sole_master = true, .has_tablets = true, .max_sample_age = 2s};
+  for (const Duration master_offset : {Duration(), kSlowOffset, kFastOffset}) {
+    estimator.SetPeerOffsets({master_offset});
+    estimator.AddTabletServerSample("right", 0s, {}, population);
+    EXPECT_EQ(estimator.estimate().value().offset, 0s);
+  }
+}
+
+TEST(ClockEstimatorTest, SoleMasterTrustsASingleTabletServerOnlyOnceTabletsExist) {
+  ClockEstimator estimator(/*is_master=*/true, GetOldTimestampOffset);
+  ClockEstimator::Population population{
+      .server_count = 1, .is_sole_master = true, .max_sample_age = 2s};
+  estimator.SetPeerOffsets({kFastOffset});
+  estimator.AddTabletServerSample("first", kFastOffset, {}, population);
+  EXPECT_FALSE(estimator.estimate());
+  population.has_tablets = true;
+  estimator.AddTabletServerSample("first", kFastOffset, {}, population);
   EXPECT_EQ(estimator.estimate().value().offset, kFastOffset);
 }
 
