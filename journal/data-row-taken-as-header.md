@@ -14,3 +14,12 @@ cannot be told from a header below a title.
 
 **Tests.** `test_data_cell_with_the_name_of_the_key_is_data` and `test_ambiguous_csv_needs_an_option` in
 `tests/python/test_file_structure.py`. **Cost.** Two full title rows directly above a header need the option.
+
+**Review.** Found by a model that reviewed the fixes to imports and wrote none of the code, with
+`title_row_taken_as_header` and `first_data_row_taken_as_header`. This fix took the title `Account,12345,` for the
+header, because only a row with twice as many names counted as a rival. Now any later row with the key and more names
+or words does, unless it continues the data. And one full row above the header was always a title, so `term,meaning`
+above `name,label` lost a row; now it is one only if a name of the header is above digits. Both cases ask for
+`--header-row`. Tests: `test_title_that_names_the_key_needs_the_header_row` and
+`test_first_data_row_that_names_the_key_is_no_header` in `tests/python/test_file_ambiguities.py`. Cost: some titles
+that 0.3.0 skipped need the option. Limit: in a file of one column, the rows above the key's name are still titles.

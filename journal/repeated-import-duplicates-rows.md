@@ -14,3 +14,12 @@ by their full paths. **Limit.** Two files with the same name, contents and parti
 
 **Tests.** `test_spelling_of_a_path_does_not_change_the_rows` in `tests/python/test_file_values.py`. **Cost.** A
 directory such as `run=3` above the working directory now adds a column, as it did for a full path.
+
+**Review.** Found by a model that reviewed the fixes to imports and wrote none of the code, with
+`upgrade_duplicates_keyless_rows` and `equal_files_count_as_one`. This fix changed the ID of a file that 0.3.0 had
+imported through a link or a relative path, so repeating the command added its rows again. No hash can both ignore
+the spelling and match those IDs. So if the two IDs differ and the table has rows with only the old one, the import
+uses that. Equal files of one command now get consecutive IDs; the limit above remains between commands, where a copy
+cannot be told from a moved file. Tests: `test_repeated_import_uses_the_file_id_of_the_previous_release` and
+`test_equal_files_of_one_import_are_all_kept_once` in `tests/python/test_file_ambiguities.py`. Cost: up to two counts
+for each file whose IDs differ.

@@ -10,7 +10,12 @@ Found by a model that tested imports and exports and wrote none of the code, wit
 rejected, also in nested values. For timestamps the limit is 1900, unless the writer's zone was UTC.
 
 **Rejected.** Converting them: some Julian days (1500-02-29) have no equivalent, and timestamps need Java's old zone
-rules. **Limit.** Hive's files are not recognized.
+rules. **Limit.** Hive's files are recognized only by their marker.
 
 **Tests.** `test_old_time_in_the_legacy_calendar_is_rejected` in `tests/python/test_file_values.py`. **Cost.** Such
 rows must be written again.
+
+**Review.** Hive's `writer.date.proleptic=false` now rejects dates and INT96 times before 1582-10-15 too. A file
+without that key does not state its calendar, and stays open as an expected failure. Both tests, in
+`tests/python/test_file_ambiguities.py`, use files that pyarrow wrote, with Hive's key or schema name; no file from
+Hive itself was tried.

@@ -19,3 +19,11 @@ cell of several lines, and only `--quoting none` reads it otherwise.
 
 **Tests.** `test_ambiguous_csv_needs_an_option` and `test_inch_mark_in_a_padded_file` in
 `tests/python/test_file_structure.py`. **Cost.** One regular expression over each block that has a quote.
+
+**Review.** Found by a model that reviewed the fixes to imports and wrote none of the code, with
+`balanced_stray_quotes_merge_rows`. `"fragile` and a later `pipe 12"` form a valid cell, so the syntax check passed
+and the rows between were merged, as in 0.3.0. Now the import asks for `--quoting` if a block has a cell of several
+lines and every line has the header's number of cells. It does not ask if the header has quotes, as an export's has,
+or if only the rows start with digits. Test: `test_quotes_around_complete_rows_need_the_quoting` in
+`tests/python/test_file_ambiguities.py`. Cost: a valid file of that shape needs `--quoting double`. Limit: another
+line with a different number of cells in the block hides the merge.

@@ -16,3 +16,11 @@ inference applies the same rule.
 **Tests.** `test_number_that_would_change_is_rejected` and `test_number_is_kept` in
 `tests/python/test_file_values.py`. **Cost.** Long texts are formatted again for comparison; those that are not the
 shortest form are checked in Python.
+
+**Review.** Found by a model that reviewed the fixes to imports and wrote none of the code, with
+`printed_doubles_rejected`. SQLite prints 1.37 as `1.3700000000000001065`, and pandas' `to_json` also misrounds the
+last digit, so this fix rejected such doubles or made their column text. Now a float64 text of 17 or more digits (16,
+with 15 decimals) may be off by less than one unit of its last or 18th digit. Allowing that for every length, or for
+whole numbers, would accept `99999999999999.99` and round long IDs again. Tests:
+`test_doubles_that_sqlite_prints_are_stored` and `test_doubles_that_pandas_prints_are_inferred` in
+`tests/python/test_file_ambiguities.py`.

@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import functools
+import math
 import operator
 import re
 from collections import Counter
@@ -16,7 +17,6 @@ import pyarrow.compute as pc
 from nyala.conditions import is_exact_number
 from nyala.errors import InvalidArgument
 from nyala.files.definitions import parse_bound, parse_type, parse_value
-from nyala.files.float_texts import convert_to_float
 
 UNBOUNDED = "unbounded"
 MAX_OPERAND_DIGIT_COUNT = 76
@@ -93,12 +93,36 @@ def _parse_operand(text: str, field: pa.Field) -> pa.Scalar:
     except InvalidArgument:
         with contextlib.suppress(ArithmeticError, ValueError, TypeError):
             number = Decimal(text)
-            if field.type == pa.float32():
-                return pa.scalar(convert_to_float(number, pa.float64()))
             is_in_range = number.is_finite() and abs(number.adjusted()) < MAX_OPERAND_DIGIT_COUNT
             if is_exact_number(field.type) and is_in_range:
                 return pa.scalar(number)
         raise
+
+
+def _compare_with_float(field: pa.Field, symbol: str, text: str) -> pc.Expression:
+    """Compares with the number in `text`, which the float column `field` cannot hold.
+
+    The number is rounded to the column's type, as it was for a row that was written with it. A
+    whole number, and one beyond the type's range, is compared exactly.
+    """
+    column, compare = pc.field(field.name), COMPARISONS[symbol]
+    number = Decimal(text)
+    nearest = float(number)
+    rounded = pa.scalar(nearest, field.type)
+    is_whole_number = number == number.to_integral_value() and "e" not in text.lower()
+    if not is_whole_number and 0 < abs(rounded.as_py()) < math.inf:
+        return compare(column, rounded)
+    if Decimal(nearest) == number:
+        return compare(column, pa.scalar(nearest))
+    lower, upper = sorted(
+        [nearest, math.nextafter(nearest, math.inf if Decimal(nearest) < number else -math.inf)]
+    )
+    if symbol in ("<", ">="):
+        return compare(column, pa.scalar(upper))
+    if symbol in ("<=", ">"):
+        return compare(column, pa.scalar(lower))
+    is_equal = (column >= upper) & (column <= lower)
+    return is_equal if compare is operator.eq else ~is_equal
 
 
 def _unquote_operand(text: str) -> str:
@@ -126,7 +150,14 @@ def _parse_condition(text: str, schema: pa.Schema) -> pc.Expression:
             f"'COLUMN is [not] null', not {text!r}; `nyala sql` takes any other"
         )
     field = find_field(schema, match[1])
-    value = _parse_operand(_unquote_operand(match[3]), field)
+    operand = _unquote_operand(match[3])
+    try:
+        value = _parse_operand(operand, field)
+    except InvalidArgument:
+        if pa.types.is_floating(field.type):
+            with contextlib.suppress(ArithmeticError, ValueError):
+                return _compare_with_float(field, match[2], operand)
+        raise
     if not value.is_valid:
         raise InvalidArgument(f"{text!r} is never true; write '{field.name} is [not] null'")
     return COMPARISONS[match[2]](pc.field(field.name), value)

@@ -30,7 +30,7 @@ from nyala.files.csv_quotes import QUOTING_STYLES
 from nyala.files.definitions import export_definition
 from nyala.files.exporting import export_scan
 from nyala.files.formats import FORMATS, select_format
-from nyala.files.importing import create_table_for_files, import_file, open_sources
+from nyala.files.importing import assign_file_ids, create_table_for_files, import_file, open_sources
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
@@ -105,9 +105,8 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
 @click.option(
     "--quoting",
     type=click.Choice(QUOTING_STYLES),
-    default="double",
-    show_default=True,
-    help="How a quoted CSV cell escapes a quote. With none, every quote is text.",
+    help="How a quoted CSV cell escapes a quote. With none, every quote is text. "
+    "Default: double, unless the quotes may join rows.",
 )
 @click.option("--decimal-separator", type=click.Choice([".", ","]))
 @click.option(
@@ -188,7 +187,9 @@ def import_files(
             progress.remove_task(task)
             columns = ", ".join(f"{each.name} {format_type(each.type)}" for each in table.schema)
             print_message(f"Created table {name!r} ({columns}).")
-        for source in open_sources(paths, options, table.primary_key):
+        sources = open_sources(paths, options, table.primary_key)
+        assign_file_ids(table, sources)
+        for source in sources:
             task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
             for result in import_file(table, source, operation):
                 imported_count += result.imported_count

@@ -27,6 +27,9 @@ class Header(NamedTuple):
     def count_names(self) -> int:
         return sum(map(bool, self.names))
 
+    def count_words(self) -> int:
+        return sum(bool(re.search(r"[^\W\d]", name)) for name in self.names)
+
 
 def find_header_by_key(
     text: str, options: ReadOptions, primary_key: Sequence[str]
@@ -48,22 +51,51 @@ def find_header_by_key(
     if header is None or options.header_row is not None:
         return header
     width = len(header.names)
+    rows = rows_by_delimiter[header.delimiter]
     for row in candidates:
-        has_same_delimiter = width == 1 or row.delimiter == header.delimiter
-        if has_same_delimiter and row.count_names() >= 2 * header.count_names():
+        is_fuller = (
+            row.count_names() > header.count_names() or row.count_words() > header.count_words()
+        )
+        is_later = row.row_number > header.row_number
+        if is_fuller and is_later and not _is_data_row(row, header, rows, key_names):
             raise AmbiguousText(
                 f"rows {header.row_number} and {row.row_number} both name the primary key "
                 "columns; pass --header-row with the number of the header"
             )
-    rows_above = rows_by_delimiter[header.delimiter][: header.row_number - 1][-2:]
-    full_row_count = sum(len(row.names) == width < 2 * row.count_names() for row in rows_above)
-    if width > 1 and full_row_count == 2:
+    rows_above = rows[: header.row_number - 1][-2:]
+    is_full = [len(row.names) == width < 2 * row.count_names() for row in rows_above]
+    may_be_data = is_full == [True, True] or (
+        is_full[-1:] == [True] and not _has_name_above_digits(header, rows)
+    )
+    if width > 1 and may_be_data:
         raise AmbiguousText(
             f"row {header.row_number} is the first to name the primary key columns "
-            f"({', '.join(primary_key)}), but the rows above it look like data; "
+            f"({', '.join(primary_key)}), but it may be data below another header; "
             f"pass --header-row {header.row_number} if it is the header"
         )
     return header
+
+
+def _is_data_row(row: Header, header: Header, rows: list[Header], key_names: set[str]) -> bool:
+    """Returns whether `row`, which also names the key columns, continues the data below `header`.
+
+    `rows` are split at the delimiter of `header`.
+    """
+    width = len(header.names)
+    if row.delimiter != header.delimiter:
+        enclosing_row = next((each for each in rows if each.byte_count >= row.byte_count), rows[-1])
+        return 1 < width == len(enclosing_row.names)
+    row_above = rows[row.row_number - 2]
+    if row_above is header or not width == len(row.names) == len(row_above.names):
+        return False
+    repeats_key = any(
+        normalize_name(name) == normalize_name(cell) in key_names
+        for name, cell in zip(header.names, row.names, strict=True)
+    )
+    return not repeats_key and any(
+        re.search(r"\d", cell_above) and re.search(r"\d", cell)
+        for cell_above, cell in zip(row_above.names, row.names, strict=True)
+    )
 
 
 def find_header_by_width(text: str, options: ReadOptions) -> Header | None:
@@ -124,16 +156,21 @@ def _check_row_above(header: Header, rows: list[Header]) -> None:
         return
     if len(row_above.names) > 1 and row_above.names[0]:
         return
+    if not _has_name_above_digits(header, rows):
+        raise AmbiguousText(
+            f"row {row_above.row_number} may be the header, or a title above the header in row "
+            f"{header.row_number}; pass --header-row with the number of the header"
+        )
+
+
+def _has_name_above_digits(header: Header, rows: list[Header]) -> bool:
     data_rows = [row.names for row in rows[header.row_number :]]
     for index, name in enumerate(header.names):
         cells = [each[index] for each in data_rows if index < len(each) and each[index]]
         digit_cell_count = sum(bool(re.search(r"\d", cell)) for cell in cells)
         if name and not re.search(r"\d", name) and digit_cell_count > len(cells) // 2:
-            return
-    raise AmbiguousText(
-        f"row {row_above.row_number} may be the header, or a title above the header in row "
-        f"{header.row_number}; pass --header-row with the number of the header"
-    )
+            return True
+    return False
 
 
 def _list_rows_by_delimiter(text: str, options: ReadOptions) -> dict[str, list[Header]]:

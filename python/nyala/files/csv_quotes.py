@@ -12,13 +12,13 @@ BACKSLASH_ESCAPE = re.compile(rb'\\(["\\])')
 MAX_EXCERPT_BYTES = 60
 
 
-def normalize_cells(data: bytes, delimiter: str, quoting: str, is_padded: bool) -> bytes:
+def normalize_cells(data: bytes, delimiter: str, quoting: str | None, is_padded: bool) -> bytes:
     """Removes the padding after each delimiter, and replaces backslash escapes in quoted cells."""
     separator = _escape_delimiter(delimiter)
     if quoting == "none":
         return re.sub(rb"(%b) +" % separator, rb"\1", data) if is_padded else data
     cell_start = rb"(?:(%b)%b|(?<![^\r\n]))" % (separator, b" *" if is_padded else b"")
-    if quoting == "double":
+    if quoting != "backslash":
         return (
             re.sub(rb"%b(%b)?" % (cell_start, QUOTED_CELL), rb"\1\2", data) if is_padded else data
         )
@@ -30,7 +30,7 @@ def normalize_cells(data: bytes, delimiter: str, quoting: str, is_padded: bool) 
     return re.sub(rb"%b(%b)?" % (cell_start, BACKSLASH_QUOTED_CELL), unescape_cell, data)
 
 
-def mask_literal_quotes(data: bytes, quoting: str) -> bytes:
+def mask_literal_quotes(data: bytes, quoting: str | None) -> bytes:
     """Replaces the quotes that `quoting` makes plain text with spaces, and keeps all offsets."""
     if quoting == "none":
         return data.replace(b'"', b" ")
@@ -53,6 +53,30 @@ def find_malformed_cell(data: bytes, delimiter: str) -> str | None:
     assert valid_cells is not None
     start = valid_cells.end()
     return data[start : start + MAX_EXCERPT_BYTES].splitlines()[0].decode(errors="ignore")
+
+
+def may_have_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> bool:
+    """Returns whether `table`, parsed from `data`, joins lines that are all complete rows.
+
+    They are not if every row starts with a digit and some line does not.
+    """
+    if b'"' not in data or table.num_columns == 1:
+        return False
+    if data.count(delimiter.encode()) <= (table.num_columns - 1) * (
+        table.num_rows - min(column.null_count for column in table.columns)
+    ):
+        return False
+    if not any(
+        pc.any(pc.match_substring_regex(column, r"[\r\n]")).as_py() for column in table.columns
+    ):
+        return False
+    lines = [line for line in data.splitlines() if line.strip()]
+    if any(line.count(delimiter.encode()) != table.num_columns - 1 for line in lines):
+        return False
+    has_numbered_rows = pc.all(pc.match_substring_regex(table.column(0), r"^\d")).as_py()
+    return not has_numbered_rows or all(
+        line[:1].isdigit() or line.startswith(delimiter.encode()) for line in lines
+    )
 
 
 def _escape_delimiter(delimiter: str) -> bytes:

@@ -21,7 +21,12 @@ from nyala.files.csv_header import (
     find_header_by_key,
     find_header_by_width,
 )
-from nyala.files.csv_quotes import find_malformed_cell, mask_literal_quotes, normalize_cells
+from nyala.files.csv_quotes import (
+    find_malformed_cell,
+    mask_literal_quotes,
+    may_have_merged_rows,
+    normalize_cells,
+)
 from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.source import (
@@ -165,18 +170,26 @@ class CsvSource(Source):
     def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
         """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
 
-        def process_block(blocks: tuple[Any, Any]) -> tuple[Result, int]:
-            block, next_block = blocks
+        def process_block(blocks: tuple[tuple[Any, Any], tuple[Any, Any]]) -> tuple[Result, int]:
+            (previous_block, block), (_, next_block) = blocks
             chunk, row_count = self._parse_block(*block)
             if self.options.total_rows != "keep":
-                self._remove_total_rows(chunk, ends_file=next_block is None)
+                self._remove_total_rows(chunk, previous_block, ends_file=next_block is None)
             return function(chunk), row_count
 
-        blocks = itertools.chain(self._read_data_blocks(), [None])
-        return map_in_parallel(process_block, itertools.pairwise(blocks))
+        blocks = itertools.chain([None], self._read_data_blocks(), [None])
+        return map_in_parallel(process_block, itertools.pairwise(itertools.pairwise(blocks)))
 
-    def _remove_total_rows(self, chunk: Chunk, ends_file: bool) -> None:
-        labels_by_index = find_total_rows(chunk.batch.select(self._names), ends_file)
+    def _remove_total_rows(
+        self, chunk: Chunk, previous_block: tuple[bytes, float] | None, ends_file: bool
+    ) -> None:
+        def read_previous_batch() -> pa.RecordBatch | None:
+            if previous_block is None:
+                return None
+            return self._parse_block(*previous_block)[0].batch.select(self._names)
+
+        batch = chunk.batch.select(self._names)
+        labels_by_index = find_total_rows(batch, read_previous_batch, ends_file)
         if self.options.total_rows == "skip":
             chunk.remove_rows(labels_by_index)
             return
@@ -223,6 +236,12 @@ class CsvSource(Source):
                 quoted_strings_can_be_null=False,
             ),
         )
+        is_quoting_known = self.options.quoting is not None or '"' in header.text
+        if not is_quoting_known and may_have_merged_rows(data, header.delimiter, table):
+            raise AmbiguousText(
+                f"{self.path} has quotes around several lines that may each be a row; pass "
+                "--quoting none if they are rows, or --quoting double if they are one cell"
+            )
         row_count = table.num_rows + len(malformed_rows)
         positions: Sequence[int] = range(1, row_count + 1)
         if malformed_rows:

@@ -2,6 +2,7 @@
 
 import math
 import struct
+import sys
 from decimal import Decimal, InvalidOperation
 
 import pyarrow as pa
@@ -9,6 +10,9 @@ import pyarrow.compute as pc
 
 # Every number of this many significant digits survives a conversion to the type and back.
 EXACT_DIGIT_COUNTS = {pa.float32(): 6, pa.float64(): 15}
+# Every float64 has a distinct text of this many significant digits.
+FLOAT64_ROUND_TRIP_DIGIT_COUNT = 17
+MAX_PANDAS_FRACTION_DIGIT_COUNT = 15
 
 
 def convert_to_float(number: Decimal, data_type: pa.DataType) -> float:
@@ -25,11 +29,31 @@ def convert_to_float(number: Decimal, data_type: pa.DataType) -> float:
         raise ValueError("it is out of range")
     digit_count = max(1, len(bytes(number.as_tuple().digits).rstrip(b"\0")))
     if Decimal(f"{nearest:.{digit_count}g}") != number:
+        if data_type == pa.float64() and _is_printed_float64(number, digit_count, nearest):
+            return nearest
         # Next to a power of 2, the shortest text of a float need not be the nearest one.
         shortest_text = pa.scalar(nearest, data_type).cast(pa.string()).as_py()
         if Decimal(shortest_text) != number:
             raise ValueError(f"it would be rounded to {shortest_text}")
     return nearest
+
+
+def _is_printed_float64(number: Decimal, digit_count: int, nearest: float) -> bool:
+    """SQLite and pandas print a float64 at full precision without rounding the end correctly.
+
+    Such a `number` differs from `nearest` by less than one unit of its last or its 18th digit.
+    """
+    exponent = int(number.as_tuple().exponent)
+    is_whole_number = exponent <= 0 and number == number.to_integral_value()
+    has_full_precision = digit_count >= FLOAT64_ROUND_TRIP_DIGIT_COUNT or (
+        digit_count > EXACT_DIGIT_COUNTS[pa.float64()]
+        and exponent <= -MAX_PANDAS_FRACTION_DIGIT_COUNT
+    )
+    if is_whole_number or not has_full_precision or abs(nearest) < sys.float_info.min:
+        return False
+    compared_digit_count = min(digit_count, FLOAT64_ROUND_TRIP_DIGIT_COUNT + 1)
+    tolerance = Decimal(1).scaleb(number.adjusted() + 1 - compared_digit_count)
+    return abs(number - Decimal(nearest)) < tolerance
 
 
 def cast_to_floats(texts: pa.Array, data_type: pa.DataType) -> pa.Array | None:

@@ -6,18 +6,21 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, RowErrorCode, RowErrors
 from nyala.files.csv_source import CsvSource
 from nyala.files.definitions import (
     create_table_from_definition,
+    import_columns,
     override_definition,
     resume_rolling,
 )
 from nyala.files.formats import select_format
 from nyala.files.json_source import JsonSource
 from nyala.files.parquet_source import ParquetSource
+from nyala.files.partitions import parse_directory_names, parse_partition_texts
 from nyala.files.source import (
     GENERATED_KEY,
     ReadOptions,
@@ -61,6 +64,29 @@ def open_sources(
     for source in sources:
         source.unit_chooser = unit_chooser
     return sources
+
+
+def assign_file_ids(table: Table, sources: Sequence[Source]) -> None:
+    """Gives each file the `_file_id` that `table` has for it, and equal files consecutive ones."""
+    if not set(GENERATED_KEY) <= set(table.schema.names):
+        return
+
+    def has_rows(file_id: int) -> bool:
+        return table.scan([], filter=pc.field(GENERATED_KEY[0]) == file_id).count_rows() > 0
+
+    paths_by_file_id: dict[int, list[Path]] = {}
+    for source in sources:
+        partition_texts = parse_partition_texts(source.path)
+        file_id = source.compute_file_id(partition_texts)
+        # Tables hold IDs from 0.3.0, which hashed only the directories in the path as typed.
+        typed_texts = parse_directory_names(source.path.parent.parts)
+        if list(typed_texts.items()) != list(partition_texts.items()) and not has_rows(file_id):
+            previous_file_id = source.compute_file_id(typed_texts)
+            file_id = previous_file_id if has_rows(previous_file_id) else file_id
+        equal_paths = paths_by_file_id.setdefault(file_id, [])
+        if (path := source.path.resolve()) not in equal_paths:
+            equal_paths.append(path)
+        source.file_id = (file_id + equal_paths.index(path)) % 2**63
 
 
 def read_stored_definition(path: Path, options: ReadOptions) -> dict[str, Any] | None:
@@ -128,6 +154,30 @@ def _unify_types(name: str, data_types: set[pa.DataType]) -> pa.DataType:
     return pa.string() if unified_type == pa.null() else unified_type
 
 
+def _add_missing_columns(
+    definition: dict[str, Any],
+    paths: Sequence[Path],
+    options: ReadOptions,
+    column_types: Mapping[str, pa.DataType],
+) -> dict[str, Any]:
+    """Adds the columns of partition directories and of `column_types` that `definition` lacks."""
+    names = list(column_types)
+    if not options.ignore_unknown_columns:
+        names += dict.fromkeys(name for path in paths for name in parse_partition_texts(path))
+    defined_types = {field.name: field.type for field in import_columns(definition)[0]}
+    names = [name for name in names if find_matching_name(name, defined_types) is None]
+    if not names:
+        return definition
+    sources = open_sources(paths, options, definition["primary_key"])
+    added_types = {name: column_types[name] for name in names if name in column_types}
+    columns = [
+        {"name": field.name, "type": format_type(field.type), "nullable": True, "default": None}
+        for field in infer_schema(sources, definition["primary_key"], defined_types | added_types)
+        if field.name in names
+    ]
+    return definition | {"columns": definition["columns"] + columns}
+
+
 def create_table_for_files(
     client: Client,
     name: str,
@@ -141,6 +191,7 @@ def create_table_for_files(
     """Uses the definition in an exported Parquet file, as far as the arguments keep it."""
     definition = read_stored_definition(paths[0], options)
     if definition is not None and list(primary_key) in ([], definition["primary_key"]):
+        definition = _add_missing_columns(definition, paths, options, column_types)
         definition = override_definition(definition, column_types, hash_buckets)
         table = create_table_from_definition(client, name, definition)
         resume_rolling(table, definition, report_notice)

@@ -16,6 +16,7 @@ from nyala.files.source import list_true_indexes
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
 SPARK_SCHEMA_KEY = SPARK_KEY_PREFIX + b"sql.parquet.row.metadata"
+HIVE_CALENDAR_KEY = b"writer.date.proleptic"
 GREGORIAN_START = date(1582, 10, 15)
 # Before this day, Spark's legacy calendar also has other UTC offsets.
 STANDARD_TIME_START = date(1900, 1, 1)
@@ -87,8 +88,9 @@ def decode_leaf(
         limit = pa.scalar(leaf.first_exact_day).cast(times.type)
         problems |= dict.fromkeys(
             list_true_indexes(pc.less(times, limit)),
-            f"before {leaf.first_exact_day} in Spark's legacy calendar; write the file again with "
-            "Spark's datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED",
+            f"before {leaf.first_exact_day} in the legacy calendar of Spark or Hive; write the "
+            "file again with Spark's datetimeRebaseModeInWrite and int96RebaseModeInWrite set to "
+            "CORRECTED",
         )
     return values, problems
 
@@ -125,9 +127,11 @@ def _get_first_exact_day(
     data_type: pa.DataType, encoding: Encoding, metadata: dict[bytes, bytes]
 ) -> date | None:
     """Spark marks the legacy calendar from 3.0, and for INT96 from 3.1. It had no other before."""
+    is_int96 = encoding is Encoding.INT96
+    if metadata.get(HIVE_CALENDAR_KEY) == b"false" and (is_int96 or data_type == pa.date32()):
+        return GREGORIAN_START
     if not any(key.startswith(SPARK_KEY_PREFIX) for key in metadata):
         return None
-    is_int96 = encoding is Encoding.INT96
     marker, first_version = (b"legacyINT96", b"3.1") if is_int96 else (b"legacyDateTime", b"3.0")
     version = metadata.get(SPARK_KEY_PREFIX + b"version", b"")
     if SPARK_KEY_PREFIX + marker not in metadata and version >= first_version:

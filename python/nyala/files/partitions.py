@@ -1,7 +1,7 @@
 """Directories of files, and the columns that Hive-style directory names (region=north) hold."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -16,7 +16,12 @@ def parse_partition_texts(path: Path) -> dict[str, str | None]:
 
     The name of a symbolic link takes precedence over those in its target.
     """
-    parts = [*path.resolve().parent.parts, *Path(os.path.abspath(path)).parent.parts]
+    return parse_directory_names(
+        [*path.resolve().parent.parts, *Path(os.path.abspath(path)).parent.parts]
+    )
+
+
+def parse_directory_names(parts: Sequence[str]) -> dict[str, str | None]:
     pairs = (part.partition("=") for part in parts)
     return {
         unquote(name): None if text == NULL_PARTITION_TEXT else unquote(text)

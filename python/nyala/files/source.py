@@ -17,13 +17,22 @@ import pyarrow.compute as pc
 from nyala.errors import InvalidArgument
 from nyala.files.formatting import is_text_type
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.spellings import UNIT_PATTERNS, AmbiguousText, Conventions
+from nyala.files.spellings import (
+    FORMATTED_NUMBER_PATTERNS,
+    UNIT_PATTERNS,
+    AmbiguousText,
+    Conventions,
+)
 from nyala.files.text_columns import match_texts, parse_column
 from nyala.files.type_inference import list_possible_types
 
 CHUNK_BYTES = 4 << 20
 MAX_ROW_BYTES = 128 << 20
 MAX_THREAD_COUNT = 8
+# This many values with one decimal separator decide it for the rest of their column.
+CONCLUSIVE_VALUE_COUNT = 1000
+# How many values such as 1,234 one value with the file's usual decimal separator can decide.
+MAX_AMBIGUOUS_VALUE_RATIO = 10
 COMPRESSIONS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 # The primary key of a table that was created from files without one.
@@ -39,7 +48,9 @@ class ReadOptions:
     encoding: str = "utf-8"
     delimiter: str | None = None
     header_row: int | None = None
-    quoting: str = "double"  # How a CSV cell holds a quote; or "backslash" or "none".
+    # How a CSV cell holds a quote: "double", "backslash" or "none". None is "double", except that
+    # quotes that may join rows are refused.
+    quoting: str | None = None
     decimal_separator: str | None = None
     date_format: str | None = None
     quoted_empty: str | None = None  # What the CSV cell "" means: "null" or "text".
@@ -86,6 +97,7 @@ class Source(ABC):
         self.options = options
         self.may_group_with_point = False
         self.partition_names: list[str] = []  # The columns that `read_chunks` adds from the path.
+        self.file_id: int | None = None  # Default: from `compute_file_id`.
         self.unit_chooser = UnitChooser([self])
         self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
         self._pattern_lock = threading.Lock()
@@ -112,7 +124,9 @@ class Source(ABC):
             )
         generates_key = set(GENERATED_KEY) <= set(schema.names) and not stored_key_names
         if generates_key:
-            partition_values[file_id_name] = pa.scalar(self._compute_file_id())
+            if self.file_id is None:
+                self.file_id = self.compute_file_id(parse_partition_texts(self.path))
+            partition_values[file_id_name] = pa.scalar(self.file_id)
             schema = schema.remove(schema.get_field_index(row_number_name))
         stored_schema = pa.schema(each for each in schema if each.name not in partition_values)
         stored_defaults = {name: defaults[name] for name in defaults.keys() - partition_values}
@@ -244,9 +258,9 @@ class Source(ABC):
         except AmbiguousText as error:
             raise AmbiguousText(f"{self.path}: {error}") from None
 
-    def _compute_file_id(self) -> int:
+    def compute_file_id(self, partition_texts: dict[str, str | None]) -> int:
         """A repeated import of a file gives the same keys, and so adds no row twice."""
-        prefix = repr((self.path.name, parse_partition_texts(self.path))).encode()
+        prefix = repr((self.path.name, partition_texts)).encode()
         with self.path.open("rb") as file:
             digest = hashlib.file_digest(file, lambda: hashlib.sha256(prefix)).digest()
         return int.from_bytes(digest[:8]) >> 1
@@ -268,7 +282,12 @@ class Source(ABC):
             key = (name, *patterns)
             with self._pattern_lock:
                 if key not in self._chosen_patterns:
-                    self._chosen_patterns[key] = _choose_pattern(self.read_texts(name), patterns)
+                    parts = self.read_texts(name)
+                    self._chosen_patterns[key] = (
+                        _choose_decimal_separator(parts, "," if self.may_group_with_point else ".")
+                        if patterns is FORMATTED_NUMBER_PATTERNS
+                        else _choose_pattern(parts, patterns)
+                    )
                 return self._chosen_patterns[key]
 
         options = self.options
@@ -310,6 +329,40 @@ def _choose_pattern(parts: Iterator[pa.Array], patterns: dict[str, str]) -> str 
         if len(set(counts.values())) > 1:
             return max(counts, key=lambda key: counts[key])
     return None
+
+
+def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -> str | None:
+    """Returns the decimal separator of a column, or None if no value shows it.
+
+    Raises AmbiguousText if a few values such as 1,5 would turn many such as 1.459 into thousands,
+    and no value such as 1.234,5 shows that the column groups digits.
+    """
+    separator = None
+    deciding_counts: Counter[str] = Counter()
+    ambiguous_counts: Counter[str] = Counter()
+    grouped_counts: Counter[str] = Counter()
+    for texts in parts:
+        masks = {key: match_texts(texts, each) for key, each in FORMATTED_NUMBER_PATTERNS.items()}
+        for key, group_separator in (".,", ",."):
+            is_deciding = pc.and_not(masks[key], masks[group_separator])
+            is_grouped = pc.and_(masks[key], pc.match_substring(texts, group_separator))
+            deciding_counts[key] += is_deciding.true_count
+            grouped_counts[key] += pc.and_(is_grouped, is_deciding).true_count
+            ambiguous_counts[key] += pc.and_not(is_grouped, is_deciding).true_count
+        if separator is None and deciding_counts["."] != deciding_counts[","]:
+            separator = deciding_counts.most_common(1)[0][0]
+        if separator and (
+            grouped_counts[separator] or deciding_counts[separator] >= CONCLUSIVE_VALUE_COUNT
+        ):
+            return separator
+    max_ratio = MAX_AMBIGUOUS_VALUE_RATIO if separator == usual_separator else 1
+    if separator and ambiguous_counts[separator] > max_ratio * deciding_counts[separator]:
+        raise AmbiguousText(
+            f"the separator in {ambiguous_counts[separator]} values may mark decimals or "
+            f"thousands, and the decimal separator {separator!r} is in only "
+            f"{deciding_counts[separator]}; pass --decimal-separator"
+        )
+    return separator
 
 
 def normalize_name(name: str) -> str:

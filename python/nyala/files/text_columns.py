@@ -28,8 +28,11 @@ def parse_column(
     """Returns the values, and a message for the index of each text that has none."""
     if field.type == pa.string():
         return texts, {}
-    if (values := _cast_standard_spelling(texts, field.type, conventions)) is not None:
-        return values, {}
+    try:
+        if (values := _cast_standard_spelling(texts, field.type, conventions)) is not None:
+            return values, {}
+    except AmbiguousText as error:
+        raise AmbiguousText(f"column {field.name!r}: {error}") from None
     codec, is_decimal = ColumnCodec(field), pa.types.is_decimal(field.type)
     encoded_texts = texts.dictionary_encode()
     distinct_values, messages = [], []

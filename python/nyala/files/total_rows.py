@@ -1,6 +1,7 @@
 """Finds the total and subtotal rows that a spreadsheet adds to its data."""
 
 import re
+from collections.abc import Callable
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -18,7 +19,9 @@ TOTAL_LABEL = rf"(?:.* )?(?:{TOTAL_WORDS})(?: ?\(.*\))? ?:?"
 NUMERIC_CELL = re.compile(r"(?:[A-Z]{3}|kr)?\W*\d[\W\d]*(?:E[+-]\d+|[A-Z]{3}|kr)?")
 
 
-def find_total_rows(batch: pa.RecordBatch, ends_file: bool) -> dict[int, str]:
+def find_total_rows(
+    batch: pa.RecordBatch, read_previous_batch: Callable[[], pa.RecordBatch | None], ends_file: bool
+) -> dict[int, str]:
     """Returns the label of each total row of `batch`.
 
     Such a row has a label followed only by numbers. A word list can have that row too, so it must
@@ -32,7 +35,11 @@ def find_total_rows(batch: pa.RecordBatch, ends_file: bool) -> dict[int, str]:
         labels = pc.if_else(is_label_blank, texts, labels)
 
     def get_cells(row_index: int) -> list[str]:
-        return [(texts[row_index].as_py() or "").strip() for texts in batch.columns]
+        """A negative `row_index` counts from the end of the previous batch."""
+        rows = batch if row_index >= 0 else read_previous_batch()
+        if rows is None or len(rows) == 0:
+            return [""] * batch.num_columns
+        return [(texts[row_index].as_py() or "").strip() for texts in rows.columns]
 
     nonblank_indexes = pc.indices_nonzero(pc.invert(is_blank(labels)))
     labels_by_index = {}
@@ -41,7 +48,7 @@ def find_total_rows(batch: pa.RecordBatch, ends_file: bool) -> dict[int, str]:
         label, *values = filter(None, cells)
         differs_from_data = (
             "" in cells
-            or (index > 0 and NUMERIC_CELL.fullmatch(get_cells(index - 1)[cells.index(label)]))
+            or NUMERIC_CELL.fullmatch(get_cells(index - 1)[cells.index(label)])
             or (ends_file and index == nonblank_indexes[-1].as_py())
         )
         if differs_from_data and values and all(map(NUMERIC_CELL.fullmatch, values)):

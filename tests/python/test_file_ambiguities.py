@@ -1,0 +1,212 @@
+"""An import reads what a file's writer meant, or refuses the file and names an option."""
+
+import hashlib
+import io
+import json
+import struct
+from datetime import date
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import nyala
+from nyala.cli.table_arguments import parse_conditions
+from nyala.files.importing import infer_schema, open_source
+from nyala.files.source import ReadOptions
+from support.tables import list_rows
+
+
+def read_file(path, contents, key="id", column_types=None, **options):
+    """Returns the rows, and the messages of the rejections."""
+    path.write_bytes(contents.encode() if isinstance(contents, str) else contents)
+    source = open_source(path, ReadOptions(**options), [key])
+    chunks = list(source.read_chunks(infer_schema([source], [key], column_types or {}), {}))
+    rows = [row for chunk in chunks for row in chunk.batch.to_pylist()]
+    return rows, [each.message for chunk in chunks for each in chunk.rejections]
+
+
+def read_floats(path, texts, delimiter=",", **options):
+    text = "".join(f'{index}{delimiter}"{each}"\n' for index, each in enumerate(texts))
+    rows, rejections = read_file(
+        path, f"id{delimiter}v\n{text}", column_types={"v": pa.float64()}, **options
+    )
+    return [row["v"] for row in rows], rejections
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Account,12345,\nAccount,Date,Amount\nA1,x,5\n",
+        "Account,12345\n\nAccount,Date,Amount\nA1,x,5\n",
+        "Account,12345\nAccount,Amount\nA1,5\n",
+        "Account,12345\nAccount;Date;Amount\nA1;x;5\n",
+        "Account,12345,\nYear,2027,\nAccount,2026,Amount\nA1,4,5\n",
+    ],
+)
+def test_title_that_names_the_key_needs_the_header_row(tmp_path, text):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row"):
+        read_file(tmp_path / "a.csv", text, "Account", ignore_unknown_columns=True)
+    rows, _ = read_file(tmp_path / "a.csv", text, "Account", header_row=text.count("\n") - 1)
+    assert [(row["Account"], row["Amount"]) for row in rows] == [("A1", 5)]
+
+
+def test_first_data_row_that_names_the_key_is_no_header(tmp_path):
+    with pytest.raises(nyala.InvalidArgument, match="--header-row 2"):
+        read_file(tmp_path / "a.csv", "term,meaning\nname,label\nsize,extent\n", "name")
+    result = read_file(tmp_path / "a.csv", "Created,today\nname,count\nbox,3\n", "name")
+    assert result == ([{"name": "box", "count": 3}], [])
+
+
+@pytest.mark.parametrize("chunk_bytes", [16, 1 << 20])
+@pytest.mark.parametrize(
+    ("delimiter", "texts", "separator"),
+    [
+        (",", ["1.459"] * 2 + ["1,5"], "."),
+        (",", ["1,5"] + ["1.459"] * 9, "."),
+        (";", ["1.459"] * 11 + ["1,5"], "."),
+        ("\t", ["1,459"] * 11 + ["1.5"], ","),
+    ],
+)
+def test_one_value_does_not_scale_a_column(
+    tmp_path, monkeypatch, chunk_bytes, delimiter, texts, separator
+):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
+    with pytest.raises(nyala.InvalidArgument, match=r"column 'v'.*--decimal-separator"):
+        read_floats(tmp_path / "a.csv", texts, delimiter)
+    values, rejections = read_floats(
+        tmp_path / "a.csv", texts, delimiter, decimal_separator=separator
+    )
+    assert (values, len(rejections)) == ([1.459] * (len(texts) - 1), 1)
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "texts"), [(",", ["1,459", "2,000", "1.5"]), (";", ["1.459", "2.000", "1,5"])]
+)
+def test_usual_decimal_separator_decides_a_column(tmp_path, delimiter, texts):
+    assert read_floats(tmp_path / "a.csv", texts, delimiter) == ([1459, 2000, 1.5], [])
+
+
+def test_doubles_that_sqlite_prints_are_stored(tmp_path):
+    texts = ["1.3700000000000001065", "2.7400000000000002131"]
+    long_texts = ["1.3700000000000001965", "1234567890123456789", "12345678901234567.0"]
+    values, rejections = read_floats(tmp_path / "a.csv", texts + long_texts)
+    assert (values, len(rejections)) == ([1.37, 2.74], len(long_texts))
+
+
+def test_doubles_that_pandas_prints_are_inferred(tmp_path):
+    frame = pd.DataFrame({"id": range(20_000), "v": np.random.default_rng(1).random(20_000) * 100})
+    text = frame.to_json(orient="records", lines=True, double_precision=15)
+    assert read_file(tmp_path / "a.jsonl", text) == (list(map(json.loads, text.splitlines())), [])
+
+
+@pytest.mark.parametrize("chunk_bytes", range(8, 20))
+def test_subtotal_row_is_rejected_in_any_block(tmp_path, monkeypatch, chunk_bytes):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
+    rows, rejections = read_file(tmp_path / "a.csv", "id,v\n1,5\n2,6\nSubtotal,11\n3,7\n4,8\n5,9\n")
+    assert [row["id"] for row in rows] == [1, 2, 3, 4, 5] and "total row" in rejections[0]
+
+
+@pytest.mark.parametrize("notes", [['"fragile', "box", 'pipe 12"'], ['"', "box", '"']])
+def test_quotes_around_complete_rows_need_the_quoting(tmp_path, notes):
+    text = "id\tnote\n" + "".join(f"{index}\t{note}\n" for index, note in enumerate(notes))
+    with pytest.raises(nyala.InvalidArgument, match=r"--quoting none.*--quoting double"):
+        read_file(tmp_path / "a.tsv", text)
+    assert [row["note"] for row in read_file(tmp_path / "a.tsv", text, quoting="none")[0]] == notes
+    assert len(read_file(tmp_path / "a.tsv", text, quoting="double")[0]) == 1
+
+
+@pytest.mark.parametrize(
+    ("header", "cell"), [("id,v", "a\nb"), ("id,v", "Main St\nOslo, NO"), ('"id","v"', "a\n2,b")]
+)
+def test_cell_of_several_lines_is_one_value(tmp_path, header, cell):
+    assert read_file(tmp_path / "a.csv", f'{header}\n1,"{cell}"\n') == ([{"id": 1, "v": cell}], [])
+
+
+def serialize_old_date(metadata):
+    stream = io.BytesIO()
+    table = pa.table({"id": [1, 2], "v": [date(1, 1, 1), date(2027, 1, 1)]}, metadata=metadata)
+    pq.write_table(table, stream)
+    return stream.getvalue()
+
+
+@pytest.mark.parametrize(("is_proleptic", "expected_ids"), [("true", [1, 2]), ("false", [2])])
+def test_old_date_in_the_legacy_calendar_of_hive_is_rejected(tmp_path, is_proleptic, expected_ids):
+    contents = serialize_old_date({"writer.date.proleptic": is_proleptic})
+    assert [row["id"] for row in read_file(tmp_path / "a.parquet", contents)[0]] == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The calendar is not in the metadata")
+def test_old_date_of_hive_without_a_calendar_marker_is_rejected(tmp_path):
+    contents = serialize_old_date(None)
+    (footer_size,) = struct.unpack("<I", contents[-8:-4])
+    # Only the name of the schema's root shows the writer.
+    footer = contents[-8 - footer_size : -8].replace(b"\x06schema", b"\x0bhive_schema", 1)
+    contents = contents[: -8 - footer_size] + footer + struct.pack("<I", len(footer)) + b"PAR1"
+    assert [row["id"] for row in read_file(tmp_path / "a.parquet", contents)[0]] == [2]
+
+
+def test_condition_finds_a_float_by_the_number_that_was_written(client, table_name):
+    schema = pa.schema({"id": pa.int8(), "single": pa.float32(), "double": pa.float64()})
+    table = client.create_table(table_name, schema, ["id"])
+    table.insert(
+        pa.table([[1, 2, 3], [59.9139123, 0, None], [100 / 3, 2.0**63, None]], schema=schema)
+    )
+    for text, expected_ids in {
+        "single = 59.9139123": [1],
+        "single <= 59.9139123": [1, 2],
+        "single != 59.9139123": [2],
+        "single < 1e-50": [2],
+        "single < 1e400": [1, 2],
+        "double = 33.3333333333333333": [1],
+        "double <= 9223372036854775807": [1],
+        "double > 9223372036854775807": [2],
+        "double < 9223372036854775809": [1, 2],
+        "double = 9223372036854775807": [],
+        "double != 9223372036854775807": [1, 2],
+    }.items():
+        scan = table.scan(["id"], parse_conditions([text], schema), ordered=True)
+        assert scan.to_arrow()["id"].to_pylist() == expected_ids, text
+
+
+def test_repeated_import_uses_the_file_id_of_the_previous_release(
+    run_nyala, client, table_name, tmp_path
+):
+    contents = b"day,v\n8,5\n"
+    (tmp_path / "day=8").mkdir()
+    (tmp_path / "day=8" / "a.csv").write_bytes(contents)
+    (tmp_path / "latest").symlink_to(tmp_path / "day=8")
+    file_id = int.from_bytes(hashlib.sha256(b"('a.csv', {})" + contents).digest()[:8]) >> 1
+    row = {"day": 8, "v": 5, "_file_id": file_id, "_row_number": 2}
+    schema = pa.schema(dict.fromkeys(row, pa.int64()))
+    table = client.create_table(table_name, schema, ["_file_id", "_row_number"])
+    table.insert([row])
+    run_nyala("table", "import", table_name, tmp_path / "latest" / "a.csv", "--upsert")
+    assert list_rows(table) == [row]
+
+
+def test_equal_files_of_one_import_are_all_kept_once(run_nyala, client, table_name, tmp_path):
+    paths = [tmp_path / name / "a.csv" for name in ("monday", "tuesday")]
+    for path in paths:
+        path.parent.mkdir()
+        path.write_text("v\n5\n")
+    run_nyala("table", "import", table_name, tmp_path, "--create")
+    run_nyala("table", "import", table_name, *reversed(paths), tmp_path, "--upsert")
+    assert [row["v"] for row in list_rows(client.open_table(table_name))] == [5, 5]
+
+
+@pytest.mark.parametrize(("options", "depot"), [([], 7), (["--column", "depot:string"], "7")])
+def test_partition_directory_extends_an_exported_definition(
+    run_nyala, client, table_name, tmp_path, options, depot
+):
+    schema = pa.schema({"id": pa.int8(), "v": pa.int8()})
+    client.create_table(table_name, schema, ["id"], defaults={"v": 3}).insert([{"id": 1}])
+    (tmp_path / "depot=7").mkdir()
+    run_nyala("table", "export", table_name, tmp_path / "depot=7" / "a.parquet")
+    client.drop_table(table_name)
+    run_nyala("table", "import", table_name, tmp_path, "--create", *options)
+    copy = client.open_table(table_name)
+    assert list_rows(copy) == [{"id": 1, "v": 3, "depot": depot}]
+    assert copy.description.defaults == {"v": 3}
