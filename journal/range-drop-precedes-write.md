@@ -15,3 +15,11 @@ and with it the new ranges of a rolling table.
 
 **Tests.** `RangeDropTest.*`. **Cost.** One call to each tablet server per drop, and a wait of up to 2 s after a server
 has failed.
+
+**Review.** A model that tested this fix and wrote none of the code showed, with `range_drop_skips_cut_server`, that
+the 2 s of silence prove nothing: a server that is cut off only from the masters keeps accepting writes to tablets of
+one replica. If any server is not live, the drop now waits until 1 s after the seal, the largest difference of two
+servers' clocks. `RangeDropTest.DropFollowsAnEarlierWriteToAServerThatIsCutOffFromTheMasters` shows it.
+
+**What remains.** A scan at a future timestamp can put such a server 10 s ahead, and a server that is cut off for long
+has only its last estimate. Waiting out 10 s would delay every drop and expiry while any server is down.

@@ -3,9 +3,17 @@
 #include <algorithm>
 
 namespace nyala::master {
+namespace {
+
+// The clocks of two servers can deviate from the cluster's time by 500 ms in opposite directions.
+constexpr Duration kMaxClockLead = 1s;
+
+}  // namespace
 
 bool RangeSealer::RunStep(const Table& table) {
   if (sealer_ && !sealer_->RunStep(table)) return false;
+  const MonotonicTime now = context_.runtime.clock.GetMonotonicTime();
+  if (sealer_) seal_time_ = now;
   sealer_.reset();
   is_drop_recorded_ = is_drop_recorded_ || RecordDrop(table);
   if (!is_drop_recorded_) return false;
@@ -14,7 +22,12 @@ bool RangeSealer::RunStep(const Table& table) {
   if (may_call) next_call_time_ = view.running_time() + context_.options.tick_interval;
   bool is_complete = !view.HasUnknownServer();
   for (const auto& [server_id, server] : view.servers()) {
-    if (!server.IsLive() || observed_ids_.contains(server_id)) continue;
+    if (observed_ids_.contains(server_id)) continue;
+    if (!server.IsLive()) {
+      // It may be cut off only from the masters, and still accept writes.
+      is_complete &= now - seal_time_ >= kMaxClockLead;
+      continue;
+    }
     is_complete = false;
     if (may_call && called_ids_.insert(server_id).second) ObserveClock(server_id);
   }

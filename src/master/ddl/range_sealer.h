@@ -33,6 +33,7 @@ class RangeSealer final : public StageTask {
   absl::btree_set<ServerId> observed_ids_;
   absl::btree_set<ServerId> called_ids_;  // Those with an open call.
   Duration next_call_time_{};
+  MonotonicTime seal_time_;
   CallbackGuard guard_;
 };
 

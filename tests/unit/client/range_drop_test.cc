@@ -26,6 +26,21 @@ TEST_F(RangeDropTest, DropFollowsAnEarlierWriteToAServerWhoseClockIsAhead) {
               HasError(absl::StatusCode::kFailedPrecondition, "was dropped"));
 }
 
+TEST_F(RangeDropTest, DropFollowsAnEarlierWriteToAServerThatIsCutOffFromTheMasters) {
+  CreateTwoTablets();
+  simulation::SimulatedNode& fast_node = GetNode(LocateId(100).leader_address);
+  fast_node.clock().SetWallSkew(400ms);
+  for (const std::string& address : master_addresses()) {
+    world().network().SetLinkBlocked(fast_node.name(), GetNode(address).name(), true);
+    world().network().SetLinkBlocked(GetNode(address).name(), fast_node.name(), true);
+  }
+  world().RunFor(8s);
+  const Timestamp timestamp = client().Write(Operation::kInsert, {{0, 1}, {100, 1}}).timestamp;
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
+  EXPECT_THAT(client().ScanSorted({.timestamp = timestamp}),
+              HasError(absl::StatusCode::kFailedPrecondition, "was dropped"));
+}
+
 TEST_F(RangeDropTest, DropNeedsNoTabletOfAnotherRange) {
   CreateTwoTablets();
   GetNode(LocateId(100).leader_address).Crash(simulation::CrashKind::kKill);
