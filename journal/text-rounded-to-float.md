@@ -24,3 +24,4 @@ with 15 decimals) may be off by less than one unit of its last or 18th digit. Al
 whole numbers, would accept `99999999999999.99` and round long IDs again. Tests:
 `test_doubles_that_sqlite_prints_are_stored` and `test_doubles_that_pandas_prints_are_inferred` in
 `tests/python/test_file_ambiguities.py`.
+Limit: a whole number that SQLite misprints, such as `33699875314064588799.0`, is still rejected.

@@ -1,5 +1,6 @@
 """An import reads what a file's writer meant, or refuses the file and names an option."""
 
+import contextlib
 import hashlib
 import io
 import json
@@ -210,3 +211,37 @@ def test_partition_directory_extends_an_exported_definition(
     copy = client.open_table(table_name)
     assert list_rows(copy) == [{"id": 1, "v": 3, "depot": depot}]
     assert copy.description.defaults == {"v": 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file also has a valid reading")
+@pytest.mark.parametrize(
+    ("text", "key", "expected_row_count"),
+    [
+        pytest.param("term\nsize\nname\nmass\n", "name", 3, id="one column"),
+        pytest.param('id\tv\n1\t"a\n2\n3\t5"\n4\tb\n', "id", 4, id="quotes around a short row"),
+    ],
+)
+def test_no_row_is_lost_without_an_error(tmp_path, text, key, expected_row_count):
+    with contextlib.suppress(nyala.InvalidArgument):
+        rows, rejections = read_file(tmp_path / "a.csv", text, key)
+        assert len(rows) + len(rejections) == expected_row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A copy has the ID of a moved file")
+def test_equal_files_of_separate_imports_are_all_kept(run_nyala, client, table_name, tmp_path):
+    row_counts = []
+    for name, option in {"monday": "--create", "tuesday": "--upsert"}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.csv").write_text("v\n5\n")
+        try:
+            run_nyala("table", "import", table_name, tmp_path / name, option)
+        except AssertionError as error:
+            pytest.fail(f"the import of {name} failed: {error}")
+        row_counts.append(len(list_rows(client.open_table(table_name))))
+    assert row_counts == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may also be a long identifier")
+def test_large_whole_double_that_sqlite_prints_is_stored(tmp_path):
+    text = "33699875314064588799.0"
+    assert read_floats(tmp_path / "a.csv", [text]) == ([float(text)], [])
