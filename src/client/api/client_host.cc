@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 
+#include <system_error>
+
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "client/write/write_operation.h"
 
@@ -23,7 +26,12 @@ absl::StatusOr<std::shared_ptr<ClientLoop>> StartTlsClientLoop(std::string certi
       std::unique_ptr<posix::PosixRuntime> runtime,
       posix::PosixRuntime::Create({.certificate_directory = std::move(certificate_directory),
                                    .discards_unsent_bytes = true}));
-  return std::make_shared<ClientLoop>(std::move(runtime));
+  try {
+    return std::make_shared<ClientLoop>(std::move(runtime));
+  } catch (const std::system_error& error) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("cannot start the client's thread: ", error.what()));
+  }
 }
 
 std::shared_ptr<ClientLoop> StartClientLoop() { return StartTlsClientLoop("").value(); }
@@ -42,7 +50,10 @@ ClientHost::ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options)
 }
 
 void ClientHost::Close() {
-  loop_->runtime().executor.Post([slot = slot_] { slot->core.reset(); });
+  loop_->runtime().executor.Post([slot = slot_] {
+    slot->core.reset();
+    slot->batch_reads.clear();
+  });
 }
 
 Future<absl::StatusOr<GetResult>> ClientHost::StartRead(std::shared_ptr<TableHandle> table,
@@ -70,6 +81,18 @@ Future<WriteResult> ClientHost::StartWrite(std::shared_ptr<WriteOperation> opera
     }
   });
   return future;
+}
+
+Future<Scanner::ReadResult> ClientHost::StartBatchRead(std::shared_ptr<ScanStream> stream) {
+  return StartOperation<Scanner::ReadResult>(
+      [&reads = slot_->batch_reads, stream = std::move(stream)](ClientCore& /*core*/,
+                                                                auto promise) {
+        const auto read = reads.insert(reads.end(), {stream, std::move(promise)});
+        stream->ReadBatch([&reads, read](Scanner::ReadResult result) {
+          read->promise(std::move(result));
+          reads.erase(read);
+        });
+      });
 }
 
 ScannerState::~ScannerState() {

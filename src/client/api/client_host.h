@@ -1,6 +1,7 @@
 // Runs a ClientCore on a loop thread, for the public API.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <thread>
 #include <type_traits>
@@ -99,11 +100,20 @@ class ClientHost {
 
   Future<WriteResult> StartWrite(std::shared_ptr<WriteOperation> operation, Duration timeout);
 
+  Future<Scanner::ReadResult> StartBatchRead(std::shared_ptr<ScanStream> stream);
+
   const Metrics& metrics() const { return slot_->metrics; }
 
  private:
+  struct BatchRead {
+    std::shared_ptr<ScanStream> stream;
+    Promise<Scanner::ReadResult> promise;
+  };
+
   struct CoreSlot {
     Metrics metrics;
+    // A stream can outlive the core, so it must not own a promise. Used on the loop only.
+    std::list<BatchRead> batch_reads;
     std::unique_ptr<ClientCore> core;  // Used on the loop only.
   };
 

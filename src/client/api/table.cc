@@ -76,10 +76,7 @@ Timestamp Scanner::GetTimestamp() const { return state_->stream->GetTimestamp();
 const std::vector<Column>& Scanner::GetColumns() const { return state_->stream->GetColumns(); }
 
 Future<Scanner::ReadResult> Scanner::ReadBatchAsync() const {
-  return state_->host->StartOperation<ReadResult>(
-      [stream = state_->stream](ClientCore& /*core*/, auto promise) {
-        stream->ReadBatch(std::move(promise));
-      });
+  return state_->host->StartBatchRead(state_->stream);
 }
 
 }  // namespace nyala

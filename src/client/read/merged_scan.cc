@@ -15,7 +15,7 @@ constexpr int64_t kSplitFactor = 4;
 // Ends the splitting if one group alone exceeds the budget.
 constexpr int64_t kMaxHashModulus = 1 << 16;
 
-// A pending read of partial results owns it; otherwise its user does.
+// Its user owns it. A read of partial results does not, because that would be a cycle.
 class MergedScan : public ScanStream, public std::enable_shared_from_this<MergedScan> {
  public:
   MergedScan(const ScanServices& services, CachedTable& table, const ScanOptions& options,
@@ -45,7 +45,9 @@ class MergedScan : public ScanStream, public std::enable_shared_from_this<Merged
     if (!status_.ok()) return FinishRead(status_);
     if (remaining_row_count_ == 0) return FinishRead(std::nullopt);
     if (partials_) {
-      return partials_->ReadBatch([self = shared_from_this()](const auto& batch) {
+      return partials_->ReadBatch([weak_self = weak_from_this()](const auto& batch) {
+        const auto self = weak_self.lock();
+        if (!self) return;
         self->status_ = batch.ok() ? self->MergeBatch(*batch) : batch.status();
         self->ServeRead();
       });

@@ -1,6 +1,7 @@
 // The threaded API, against one master and one tablet server in this process, on loopback.
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <thread>
@@ -125,6 +126,20 @@ TEST_F(PublicApiTest, CloseEndsWritesThatHoldTheWritersCapacity) {
   EXPECT_EQ(table->Write(Operation::kUpsert, MakeRows({{1, 1}})).outcome,
             WriteOutcome::kNotApplied);
   EXPECT_THAT(table->GetRow({int64_t{1}}), HasError(StatusCode::kCancelled, "closed"));
+}
+
+TEST_F(PublicApiTest, CloseEndsPendingBatchReads) {
+  ScanOptions options{.defers_read_ahead = true};
+  const Scanner row_scanner = table->OpenScan(options).value();
+  options.query.aggregates.emplace_back().name = "row_count";
+  const Scanner count_scanner = table->OpenScan(options).value();
+  tserver.reset();
+  std::array reads{row_scanner.ReadBatchAsync(), count_scanner.ReadBatchAsync()};
+  client->Close();
+  for (Future<Scanner::ReadResult>& read : reads) {
+    ASSERT_TRUE(read.WaitFor(30s));
+    EXPECT_THAT(read.Get().status(), HasError(StatusCode::kCancelled, "closed"));
+  }
 }
 
 TEST_F(PublicApiTest, ArrowStreamOutlivesItsClient) {
