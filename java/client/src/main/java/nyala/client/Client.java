@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Client implements AutoCloseable {
   private final Handle handle;
   private final long timeoutMillis;
+  private final DependentHandles dependents = new DependentHandles();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   private Client(long address, long timeoutMillis) {
@@ -47,7 +48,7 @@ public final class Client implements AutoCloseable {
       long fields = definition.copyTo(arena);
       long table =
           getOutput(output -> NativeApi.createTable(client, fields, timeoutMillis, output));
-      return new Table(table, timeoutMillis);
+      return new Table(table, timeoutMillis, dependents);
     }
   }
 
@@ -57,7 +58,7 @@ public final class Client implements AutoCloseable {
       long client = arena.addHandle(handle);
       long text = arena.addText(name);
       long table = getOutput(output -> NativeApi.openTable(client, text, timeoutMillis, output));
-      return new Table(table, timeoutMillis);
+      return new Table(table, timeoutMillis, dependents);
     }
   }
 
@@ -96,7 +97,10 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Ends every operation of this client and of its tables. A write's outcome becomes unknown. */
+  /**
+   * Ends every operation of this client, and frees its tables and writers. A write's outcome
+   * becomes unknown.
+   */
   @Override
   public void close() {
     if (isClosed.getAndSet(true)) {
@@ -106,5 +110,6 @@ public final class Client implements AutoCloseable {
         Arena arena = new Arena()) {
       NativeApi.closeClient(arena.addHandle(handle));
     }
+    dependents.closeHandles();
   }
 }

@@ -11,6 +11,7 @@ final class Handle implements AutoCloseable {
   private final Cleaner.Cleanable cleanable;
   private int callCount;
   private boolean isClosed;
+  private boolean isClosedByClient;
 
   Handle(long address, LongConsumer free) {
     this.address = address;
@@ -18,6 +19,9 @@ final class Handle implements AutoCloseable {
   }
 
   synchronized void checkOpen() {
+    if (isClosedByClient) {
+      throw new NyalaException(NyalaException.Code.OTHER, "the client was closed");
+    }
     if (isClosed) {
       throw new IllegalStateException("the client, writer or scanner is closed");
     }
@@ -33,6 +37,12 @@ final class Handle implements AutoCloseable {
     if (--callCount == 0 && isClosed) {
       cleanable.clean();
     }
+  }
+
+  /** Later calls fail as those do that the client's closing interrupts. */
+  synchronized void closeWithClient() {
+    isClosedByClient = !isClosed;
+    close();
   }
 
   @Override

@@ -14,12 +14,12 @@ import org.apache.arrow.vector.types.pojo.Schema;
 /** Reads and writes one table, through its alterations and renames. Thread-safe. */
 public final class Table {
   private final Handle handle;
-  private final Handle sharedWriter;
+  private final DependentHandles dependents;
   private final long timeoutMillis;
 
-  Table(long address, long timeoutMillis) {
-    handle = new Handle(address, NativeApi::freeTable);
-    sharedWriter = createWriterHandle();
+  Table(long address, long timeoutMillis, DependentHandles dependents) {
+    handle = dependents.addHandle(new Handle(address, NativeApi::freeTable));
+    this.dependents = dependents;
     this.timeoutMillis = timeoutMillis;
   }
 
@@ -62,8 +62,8 @@ public final class Table {
 
   /** Writes the rows, each atomically. Returns or throws as {@link WriteFuture#get} does. */
   public long writeBatch(Operation operation, VectorSchemaRoot rows) {
-    try {
-      return startBatchWrite(sharedWriter, operation, rows).get();
+    try (Handle writer = createWriterHandle()) {
+      return startBatchWrite(writer, operation, rows).get();
     } catch (OutcomeUnknownException error) {
       rows.clear(); // The write continues, so its buffers must not be overwritten.
       throw error;
@@ -75,7 +75,9 @@ public final class Table {
     checkValueCount(columns, values);
     ValueList list = new ValueList();
     list.addAll(values);
-    return startValueWrite(sharedWriter, operation, List.copyOf(columns), list).get();
+    try (Handle writer = createWriterHandle()) {
+      return startValueWrite(writer, operation, List.copyOf(columns), list).get();
+    }
   }
 
   public Writer createWriter() {
@@ -87,7 +89,7 @@ public final class Table {
    * always throws for {@link RowError.Code#NOT_WRITTEN}.
    */
   public Writer createWriter(Predicate<RowError> isTolerated) {
-    return new Writer(this, createWriterHandle(), isTolerated);
+    return new Writer(this, dependents.addHandle(createWriterHandle()), isTolerated);
   }
 
   /** Reads the row with these values of the key columns, linearizably. */
@@ -174,6 +176,10 @@ public final class Table {
     }
   }
 
+  /**
+   * A blocking write has a writer of its own, because a shared one waits for capacity without a
+   * timeout.
+   */
   private Handle createWriterHandle() {
     try (Arena arena = new Arena()) {
       return new Handle(NativeApi.createWriter(arena.addHandle(handle)), NativeApi::freeWriter);

@@ -7,6 +7,8 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -188,6 +190,62 @@ class ClientTest {
       assertThat(assertThrows(OutcomeUnknownException.class, writer::flush).canRetry()).isFalse();
     } finally {
       CLUSTER.controlServer("resume");
+    }
+  }
+
+  private static long countFileDescriptors() throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors.count();
+    }
+  }
+
+  @Test
+  void closeFreesTheClientWhileItsTablesAreReachable() throws IOException {
+    client.createTable(definition);
+    int clientCount = 50;
+    long initialCount = countFileDescriptors();
+    List<Writer> writers = new ArrayList<>();
+    for (int id = 0; id < clientCount; id++) {
+      try (Client other = Client.connect(CLUSTER.getMasters())) {
+        Table table = other.openTable(name);
+        table.writeRow(Operation.INSERT, COLUMNS, id, 0);
+        writers.add(table.createWriter());
+      }
+    }
+    assertThat(countFileDescriptors()).isLessThan(initialCount + clientCount);
+    for (Writer writer : writers) {
+      assertFailure(
+          NyalaException.Code.OTHER,
+          "closed",
+          () -> writer.writeRow(Operation.INSERT, COLUMNS, 0, 0));
+    }
+  }
+
+  /** An interrupt ends only the wait for a result, so each call must have started its write. */
+  @Test
+  void blockingWriteDoesNotWaitForEarlierOnes() {
+    Table table =
+        client.createTable(
+            definition.addColumn("payload", new ArrowType.Binary()).setReplicationFactor(1));
+    List<String> columns = List.of("id", "payload");
+    byte[] payload = new byte[4 << 20];
+    String script = "for index in 0 1 2; do nyala local %s tserver-$index --dir cluster; done";
+    CLUSTER.runScript(script.formatted("pause"));
+    try {
+      long startNanos = System.nanoTime();
+      for (int count = 0; count < 20; count++) {
+        Thread.currentThread().interrupt();
+        assertFailure(
+            NyalaException.Code.OUTCOME_UNKNOWN,
+            "interrupted",
+            () -> table.writeRow(Operation.UPSERT, columns, 1, payload));
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(ClientOptions.DEFAULT_TIMEOUT);
+    } finally {
+      Thread.interrupted();
+      client.close();
+      CLUSTER.runScript(script.formatted("resume"));
     }
   }
 
