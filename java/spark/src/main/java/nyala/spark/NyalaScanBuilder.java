@@ -26,6 +26,7 @@ final class NyalaScanBuilder
   private final CaseInsensitiveStringMap options;
   private final ScanOptions scanOptions = new ScanOptions();
   private final List<Filter> pushedFilters = new ArrayList<>();
+  private final FilterBudget budget = new FilterBudget();
   private Condition condition;
   private StructType resultType;
   private boolean isAggregated;
@@ -41,7 +42,8 @@ final class NyalaScanBuilder
   public Filter[] pushFilters(Filter[] filters) {
     List<Filter> remainingFilters = new ArrayList<>();
     for (Filter filter : filters) {
-      Optional<Condition> translated = FilterTranslator.translateFilter(filter);
+      Optional<Condition> translated =
+          FilterTranslator.translateFilter(filter).filter(unused -> budget.reserveFilter(filter));
       translated.ifPresent(added -> condition = condition == null ? added : condition.and(added));
       (translated.isPresent() ? pushedFilters : remainingFilters).add(filter);
     }

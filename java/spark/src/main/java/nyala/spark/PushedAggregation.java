@@ -23,11 +23,18 @@ import org.apache.spark.sql.types.StructType;
 /** An aggregation of plain columns that the servers compute whole. */
 record PushedAggregation(
     List<String> groupColumns, List<Aggregate> aggregates, StructType resultType) {
+  // The limits of src/query/query_spec.cc.
+  static final int MAX_AGGREGATE_COUNT = 1000;
+  private static final int MAX_GROUP_COLUMN_COUNT = 32;
   // Spark's sum of a decimal has 10 more digits, but at most 38.
   private static final int MAX_SUMMED_PRECISION = 28;
 
   static Optional<PushedAggregation> translateAggregation(
       Aggregation aggregation, StructType rowType) {
+    if (aggregation.aggregateExpressions().length > MAX_AGGREGATE_COUNT
+        || aggregation.groupByExpressions().length > MAX_GROUP_COLUMN_COUNT) {
+      return Optional.empty();
+    }
     List<String> groupColumns = new ArrayList<>();
     List<Aggregate> aggregates = new ArrayList<>();
     StructType resultType = new StructType();

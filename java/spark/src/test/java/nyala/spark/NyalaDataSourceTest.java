@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import nyala.client.Client;
 import nyala.client.NyalaException;
@@ -40,6 +42,11 @@ import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.sources.And;
+import org.apache.spark.sql.sources.EqualTo;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.sources.In;
+import org.apache.spark.sql.sources.Or;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Metadata;
@@ -476,6 +483,43 @@ class NyalaDataSourceTest {
     spark.range(0, 1, 1, 1).foreachPartition(runTask);
     assertThatThrownBy(ABANDONED_WRITER.get()::commit).hasMessageContaining("is superseded");
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1L);
+  }
+
+  private static String joinTerms(int count, String format, String separator) {
+    return IntStream.range(0, count)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(separator));
+  }
+
+  @Test
+  void aggregationBeyondTheServersLimitsIsNotPushedDown() {
+    createTable("wide", joinTerms(334, "--column c%d:int32", " "));
+    prepareRead("wide").option("pushGroupBy", true).load().createOrReplaceTempView("wide");
+    spark.sql("INSERT INTO wide (id, c0) VALUES (1, 7)");
+    String aggregates = joinTerms(333, "min(c%1$d), max(c%1$d), count(c%1$d)", ", ");
+    for (String query :
+        List.of(
+            "SELECT %s, min(c333) FROM wide".formatted(aggregates),
+            "SELECT %s, min(c333), max(c333) FROM wide".formatted(aggregates),
+            "SELECT DISTINCT %s FROM wide".formatted(joinTerms(33, "c%d", ", ")))) {
+      assertThat(spark.sql(query).first().getInt(0)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void filtersBeyondTheServersLimitsAreNotPushedDown() {
+    Filter list = new In("id", LongStream.range(0, 600_000).boxed().toArray());
+    Filter tree = new EqualTo("id", 1L);
+    for (int depth = 0; depth < 12; depth++) {
+      tree = depth % 2 == 0 ? new And(tree, tree) : new Or(tree, tree);
+    }
+    var builder =
+        new NyalaScanBuilder(
+            spark.table("stored").schema(), new CaseInsensitiveStringMap(getOptions("stored")));
+    assertThat(builder.pushFilters(new Filter[] {list, tree, list, tree}).length).isEqualTo(2);
+    NyalaScan scan = (NyalaScan) builder.build();
+    scan.shareSnapshot();
+    assertThat(scan.toBatch().planInputPartitions()).isNotEmpty();
   }
 
   @Test
