@@ -55,4 +55,5 @@ successor has told the tablet, it receives the same messages in both. That leave
   its partition first.
 - A Flink subtask that is paused before its sink opens, across a change of the execution graph.
 
-A version column orders all of these.
+A version column orders all of these. `TaskAttemptTest.KnownIssueDelayedWriteOfFailedJobOverwritesLaterJob` shows the
+first, as an expected failure.

@@ -1,6 +1,7 @@
 // The fence against the writes of superseded task attempts.
 #include "base/task_attempt.h"
 
+#include "gtest/gtest-spi.h"
 #include "tserver/write/attempt_records.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -42,6 +43,21 @@ TEST_F(TaskAttemptTest, DelayedWriteOfAnEarlierAttemptIsRefused) {
   SetLinksBlocked(first, false);
   EXPECT_EQ(delayed_write.Await(world()).outcome, WriteOutcome::kNotApplied);
   EXPECT_EQ(client().GetAmount(1), 3);
+}
+
+// An expected failure: see journal/superseded-attempts.md.
+TEST_F(TaskAttemptTest, KnownIssueDelayedWriteOfFailedJobOverwritesLaterJob) {
+  CreateTable(DefineHashTable(1));
+  TestClient& failed_job = OpenAttemptClient({.job_id = 7});
+  ASSERT_THAT(failed_job.Write(Operation::kUpsert, {{1, 1}}), IsOk());
+  SetLinksBlocked(failed_job, true);
+  const auto delayed_write = failed_job.StartWrite(Operation::kUpsert, MakeRows({{1, 2}}));
+  ASSERT_THAT(OpenAttemptClient({.job_id = 8}).Write(Operation::kUpsert, {{1, 3}}), IsOk());
+  ASSERT_EQ(client().GetAmount(1), 3);
+  SetLinksBlocked(failed_job, false);
+  delayed_write.Await(world());
+  const auto final_amount = client().GetAmount(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(final_amount, 3), "final_amount");
 }
 
 TEST_F(TaskAttemptTest, WriteBehindTheSuccessorsProposalIsRefused) {
