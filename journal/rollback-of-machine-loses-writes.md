@@ -46,3 +46,8 @@ failures that are further apart cost nothing. A 3-node cluster of containers now
 
 **Open.** An image of a leader that resumes without a clock gap, before its followers have elected another, can reuse log
 indexes of its term. So can one that has forgotten only a position that it had not yet announced, once its log overtakes it.
+
+**The simulator's seed 36** then met the price of the removed waiver: one of a server's four witnesses was a lost machine,
+a second had rejoined under a new ID, and the server restarted. It waits for an operator, as the manual says, while the
+simulator required it to start alone. That requirement was the waiver itself. The faults and all checks are unchanged;
+in exactly this state the simulator now takes the operator's step after 30 s (`AssistBlockedStart`).

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
 #include "base/check.h"
 #include "master/master.h"
 #include "tserver/tablet_server.h"
@@ -317,6 +318,8 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
     options.master_addresses = GetMasterAddresses();
     options.host.data_directory = kDataDirectory;
     options.host.lost_witness_ids = lost_witness_ids_;
+    std::ranges::copy(std::exchange(server.lost_witness_ids, {}),
+                      std::back_inserter(options.host.lost_witness_ids));
     options.host.observer = &observer;
     NYALA_ASSIGN_OR_RETURN(auto role, Role::Start(server.node.runtime(), std::move(options)));
     server.last_host = &server.node.Own(std::move(role)).GetHost();
@@ -332,6 +335,35 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
   return start.operator()<tserver::TabletServer>(std::move(options));
 }
 
+// A start needs three of four witnesses. If one has lost its data and the machine of another is
+// gone, the operator of docs/witnesses.md names that machine in --lost-witnesses.
+void SimulatedCluster::AssistBlockedStart(SimulatedServer& server) {
+  constexpr Duration kOperatorDelay = 30s;
+  const replication::Host* host = server.GetHost();
+  if (host == nullptr || host->IsActive()) return server.blocked_start_time.reset();
+  if (!server.blocked_start_time) server.blocked_start_time = context_.now();
+  if (context_.now() - *server.blocked_start_time < kOperatorDelay ||
+      server.node.metrics().GetMetric("witnesses").value() != 4) {
+    return;
+  }
+  server.blocked_start_time.reset();
+  const std::string inactivity = host->DescribeInactivity();
+  if (!absl::StartsWith(inactivity, "waiting for more of its witnesses")) return;
+  std::vector<ServerId> lost_ids;
+  bool has_replaced_witness = false;
+  for (const SimulatedServer* other : servers_) {
+    for (const ServerId id : other->server_ids) {
+      if (!absl::StrContains(inactivity, absl::StrFormat("%016x", id.value()))) continue;
+      if (other->is_lost) lost_ids.push_back(id);
+      has_replaced_witness |= other->GetHost() != nullptr && other->GetHost()->GetServerId() != id;
+    }
+  }
+  if (lost_ids.empty() || !has_replaced_witness) return;
+  context_.CountEvent("assisted_starts");
+  server.lost_witness_ids = std::move(lost_ids);
+  server.node.Crash(CrashKind::kKill);
+}
+
 void SimulatedCluster::SuperviseProcesses() {
   for (SimulatedServer* server : servers_) {
     SimulatedNode& node = server->node;
@@ -341,6 +373,7 @@ void SimulatedCluster::SuperviseProcesses() {
       if (std::exchange(server->checked_copy_count, copy_count) != copy_count) {
         CheckDurability(*server);
       }
+      AssistBlockedStart(*server);
       continue;
     }
     if (!node.termination_reason().ok() && !server->may_see_disk_error) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -36,10 +37,12 @@ struct SimulatedServer {
   int active_disk_fault_count = 0;
   // A fault has destroyed data, so the server may find corruption or become a new server.
   bool has_lost_data = false;
-  int64_t checked_copy_count = 0;    // The installed copies at the last durability check.
-  ServerId durable_server_id;        // Zero until the first boot's log has been synced.
-  std::set<ServerId> server_ids;     // All that the machine has had.
-  std::set<ServerId> recovered_ids;  // Those that a forced recovery has named.
+  int64_t checked_copy_count = 0;              // The installed copies at the last durability check.
+  ServerId durable_server_id;                  // Zero until the first boot's log has been synced.
+  std::set<ServerId> server_ids;               // All that the machine has had.
+  std::set<ServerId> recovered_ids;            // Those that a forced recovery has named.
+  std::optional<Duration> blocked_start_time;  // See AssistBlockedStart().
+  std::vector<ServerId> lost_witness_ids;      // For the next start only.
 };
 
 // Restarts the processes that end, and reports those that end or lose data without a cause. Checks
@@ -99,6 +102,7 @@ class SimulatedCluster {
   void AddServer(const std::string& name, bool is_master);
   absl::Status StartProcess(SimulatedServer& server, size_t location_index);
   void SuperviseProcesses();
+  void AssistBlockedStart(SimulatedServer& server);
   void CheckDataIsIntact(SimulatedServer& server);
   void CheckDurability(SimulatedServer& server);
 
