@@ -18,3 +18,10 @@ remembers only a checksum mismatch. It refuses to answer during the first 30 s o
 
 **Cost.** One more read of a corrupt replica. A forced recovery takes 30 s longer if a quarantined extent has a bad sector.
 A tablet whose replicas have different damaged extents is still not repaired.
+
+**Review.** A model that tested this fix and wrote none of the code found that a tablet then stopped for as long as the obsolete
+copy ran (`cleared_corruption_stalls_tablet`). A corrupt follower pauses its apply during a download, and clearing the flag did not
+end the pause. The replica got its leadership back and never applied its no-op, so it could neither serve nor transfer the
+leadership. Release 0.3.0 stalls likewise on an idle tablet, whose leader does not learn that the follower avoids leadership.
+Now both clearing the flag and becoming the leader end the pause. A copy that the applied index has passed is refused, and repeated
+if it is still needed. `ApplyPauseTest` has a case for each.

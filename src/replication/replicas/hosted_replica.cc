@@ -87,6 +87,8 @@ void HostedReplica::ReceiveMessage(const raft::ReplicaId& sender, Term term,
 }
 
 void HostedReplica::Process() {
+  // A leader can neither serve nor transfer its leadership until it has applied its no-op.
+  if (group_.is_leader()) is_apply_paused_ = false;
   ReportLeadership();
   ApplyCommittedEntries();
   ReportLeadership();
@@ -327,6 +329,7 @@ void HostedReplica::ReportCorruption(const absl::Status& cause) {
 
 void HostedReplica::ClearCorruption() {
   is_corrupt_ = false;
+  is_apply_paused_ = false;
   CountEvent("cleared_corruptions_total");
   environment_.runtime.logger.LogWarning("Tablet %d is readable again, and passes its checksums",
                                          tablet_id_.value());
