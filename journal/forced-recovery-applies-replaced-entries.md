@@ -20,3 +20,13 @@ and `HostTest.ForcedRecoveryKeepsTheSurvivorsLogAndFencesTheOldMembers`, which h
 
 **Cost.** The time is often one write earlier than necessary. The entries after a lost one are not applied unless another disk has
 it. If no intact record shows whether an uncommitted entry was replaced, it is kept, since it may have been acknowledged.
+
+**Review.** A model that tested this fix and wrote none of the code destroyed the hard state record of an election in a log of
+release 0.3.0 (`recovery_of_old_log_stops_at_election`). Such a log has no `TermStart`, so the no-op had no proven predecessor, and
+the recovery left out all later entries, which 0.3.0 had recovered. The salvage now knows two more proofs: the no-op's term directly
+follows that of a committed entry, or the replica is its group's only member. The test is
+`LogSalvageTest.NoOpWithoutATermStartContinuesTheLogIfItsPredecessorIsProven`.
+
+A replicated log without a `TermStart` still ends at such damage if the no-op's term is two or more above that of the last entry known
+to be committed, unless another disk has the entries. Attaching that no-op without proof was rejected: lost records may have replaced its
+predecessors, and the later commit indexes would make the printed time false again.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "replication/entry_coding.h"
 #include "replication/log/log_record.h"
 
 namespace nyala::replication {
@@ -16,6 +17,26 @@ EntryId GetLastEntryId(const proto::VotingState& state) {
 
 EntryId GetLastEntryId(const proto::Checkpoint& checkpoint) {
   return {checkpoint.index_term(), checkpoint.index()};
+}
+
+// Whether `entry` is a no-op whose predecessor is provably in `replica`, without a TermStart.
+// Release 0.3.0 wrote none.
+bool HasPredecessorOfNoOp(const RecoveredReplica& replica, const EntryRecord& entry) {
+  if (entry.kind != EncodeEntryKind({.type = raft::EntryType::kNoOp}) || !replica.IsComplete() ||
+      replica.ContainsEntry({entry.term.value(), entry.index})) {
+    return false;
+  }
+  // The predecessor's term is below the no-op's, and at least that of any committed entry.
+  const uint64_t previous_term = entry.term.value() - 1;
+  if (entry.index > replica.GetCommitIndex() &&
+      replica.FindTerm(replica.GetCommitIndex()) == previous_term) {
+    return replica.ContainsEntry({previous_term, entry.index - 1});
+  }
+  // Every stored entry of a group's only member is committed.
+  return entry.index == replica.FindLastEntryId()->index + 1 &&
+         replica.checkpoint->configuration().members_size() == 1 &&
+         std::ranges::count(replica.entries, raft::EntryType::kConfiguration, &raft::Entry::type) ==
+             0;
 }
 
 // After a gap, every replica is unverified: it holds an earlier state of its log, which the lost
@@ -132,7 +153,8 @@ class GapTolerantReplay {
     const bool is_attached =
         replica.FindLastEntryId() == EntryId{entry.term.value(), entry.index - 1} ||
         (replica.IsComplete() && entry.index == replica.GetCommitIndex() + 1 &&
-         !replica.ContainsEntry({entry.term.value(), entry.index}));
+         !replica.ContainsEntry({entry.term.value(), entry.index})) ||
+        HasPredecessorOfNoOp(replica, entry);
     if (is_attached) MarkVerified(entry.tablet_id);
     return is_attached;
   }

@@ -15,17 +15,21 @@ namespace {
 constexpr TabletId kTabletId{7};
 constexpr const char* kLostRecord = "a record that the test destroys";
 
-std::string MakeEntry(LogIndex index) {
+std::string MakeEntry(LogIndex index, uint64_t term = 1, LogIndex commit_index = 0,
+                      raft::EntryType type = raft::EntryType::kCommand) {
   char buffer[EntryRecord::kMaxPrefixBytes];
   const EntryRecord record{.tablet_id = kTabletId,
                            .index = index,
-                           .term = Term(1),
-                           .kind = EncodeEntryKind({.type = raft::EntryType::kCommand})};
+                           .commit_index = commit_index,
+                           .term = Term(term),
+                           .kind = EncodeEntryKind({.type = type})};
   return std::string(record.EncodePrefix(buffer));
 }
 
-std::string MakeCheckpoint(LogIndex index, LogIndex last_index) {
+std::string MakeCheckpoint(LogIndex index, LogIndex last_index, int member_count = 3) {
   proto::Checkpoint checkpoint;
+  for (int server_id = 1; server_id <= member_count; ++server_id)
+    checkpoint.mutable_configuration()->add_members()->set_server_id(server_id);
   checkpoint.set_tablet_id(kTabletId.value());
   checkpoint.set_index(index);
   checkpoint.set_index_term(1);
@@ -61,6 +65,19 @@ LogIndex GetSalvagedLastIndex(const std::vector<std::string>& records) {
 TEST(LogSalvageTest, ReplicaEndsAtItsFirstLostEntry) {
   EXPECT_EQ(GetSalvagedLastIndex({MakeCheckpoint(1, 1), MakeEntry(2), kLostRecord, MakeEntry(4)}),
             2);
+}
+
+// As release 0.3.0 wrote it: no TermStart follows the no-op. The hard state record is lost.
+TEST(LogSalvageTest, NoOpWithoutATermStartContinuesTheLogIfItsPredecessorIsProven) {
+  const auto get_last_index = [](uint64_t term, int member_count) {
+    return GetSalvagedLastIndex({MakeCheckpoint(1, 1, member_count), MakeEntry(2), kLostRecord,
+                                 MakeEntry(3, term, 1, raft::EntryType::kNoOp),
+                                 MakeEntry(4, term, 3)});
+  };
+  EXPECT_EQ(get_last_index(/*term=*/2, /*member_count=*/3), 4);
+  EXPECT_EQ(get_last_index(/*term=*/3, /*member_count=*/1), 4);
+  // The leader of term 2 may have replaced entry 2.
+  EXPECT_EQ(get_last_index(/*term=*/3, /*member_count=*/3), 2);
 }
 
 // Entry 2 has been released.
