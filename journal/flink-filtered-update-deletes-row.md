@@ -47,6 +47,7 @@ A model that read this fix and wrote none of it found three bugs on the real sys
   rule. Test: `deleteAndInsertOfEqualVersionKeepTheRow`. Cost: on a table with a version column, a `DELETE` waits for a
   checkpoint or a minute too. An unaligned or at-least-once checkpoint between the two records still loses the row;
   refusing every `DELETE` of such jobs would stop those that only delete.
+  `knownIssueCheckpointBetweenDeleteAndInsertLosesRow` shows it, as an expected failure.
 - `flink_unaligned_job_restarts_forever`, caused by the fix: each replay threw the refusal again, which the test had
   hidden by turning restarts off. It is now a `SuppressRestartsException`, and `sqlUpdateNeedsNoHigherVersion` uses the
   default strategy.

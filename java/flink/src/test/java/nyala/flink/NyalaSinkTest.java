@@ -362,6 +362,35 @@ class NyalaSinkTest {
     assertThat(table.getRow(1)).isPresent();
   }
 
+  /** Flushes between the DELETE and the INSERT of an update, as an unaligned checkpoint can. */
+  private record UpdateSplittingSink(NyalaSink<RowKind> sink) implements Sink<RowKind> {
+    @Override
+    public SinkWriter<RowKind> createWriter(WriterInitContext context) {
+      var writer = (NyalaSinkWriter<RowKind>) sink.createWriter(context);
+      writer.write(RowKind.INSERT, null);
+      writer.write(RowKind.DELETE, null);
+      writer.flush(false);
+      return writer;
+    }
+  }
+
+  /** An expected failure: see journal/flink-filtered-update-deletes-row.md. */
+  @Test
+  void knownIssueCheckpointBetweenDeleteAndInsertLosesRow() throws Exception {
+    final Table table = createTable("split", "--column revision:int64 --version-column revision");
+    NyalaSink<RowKind> sink =
+        new NyalaSink<RowKind>(new ClientOptions(CLUSTER.getMasters()), "split")
+            .addColumn("id", kind -> 1)
+            .addColumn("revision", kind -> 5);
+    sink.rowKindGetter = kind -> kind;
+    sink.hasAlignedCheckpoints = false;
+    var job = StreamExecutionEnvironment.getExecutionEnvironment().setParallelism(1);
+    job.fromData(RowKind.INSERT).sinkTo(new UpdateSplittingSink(sink));
+    job.execute();
+    var row = table.getRow(1);
+    assertThatThrownBy(() -> assertThat(row).isPresent()).isInstanceOf(AssertionError.class);
+  }
+
   /** The first attempt of subtask 0 fails with a buffered row, and its writer stays open. */
   private record AbandoningSink(NyalaSink<Long> sink) implements Sink<Long> {
     @Override
