@@ -366,8 +366,16 @@ class AssembledHost final : public Host {
       {.has_replicas = [this] { return !replicas_.replicas().empty(); },
        .have_voters_checked = [this] { return activation_.HaveRemainingVotersChecked(); }}};
   Activation activation_{
-      environment_, server_state_, transport_, liveness_, publisher_, recruiter_, [this] {
-        return replicas_.ListVoters();
+      environment_,
+      server_state_,
+      transport_,
+      liveness_,
+      publisher_,
+      recruiter_,
+      [this] { return replicas_.ListVoters(); },
+      [this]() -> LogIndex {
+        if (replicas_.replicas().empty()) return 0;
+        return replicas_.replicas().begin()->second->group().GetActiveConfiguration().index;
       }};
   ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, history_checker_,
                         witness_service_, publisher_},

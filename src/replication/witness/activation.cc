@@ -3,19 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "proto/replication.pb.h"
+#include "replication/proto_conversion.h"
+
 namespace nyala::replication {
 namespace {
 
 // Covers the changes of configurations, which are not reported.
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kWarningDelay = 5s;
+constexpr Duration kQueryInterval = 1s;
 
 }  // namespace
 
 Activation::Activation(HostEnvironment& environment, ServerState& server_state,
                        const PeerTransport& transport, Liveness& liveness,
                        const PositionPublisher& publisher, const WitnessRecruiter& recruiter,
-                       VoterLister list_voters)
+                       VoterLister list_voters, IndexGetter get_configuration_index)
     : environment_(environment),
       server_state_(server_state),
       transport_(transport),
@@ -23,6 +27,8 @@ Activation::Activation(HostEnvironment& environment, ServerState& server_state,
       publisher_(publisher),
       recruiter_(recruiter),
       list_voters_(std::move(list_voters)),
+      get_configuration_index_(std::move(get_configuration_index)),
+      next_query_time_(environment.GetTime() + kQueryInterval),
       retry_timer_(environment.runtime.executor),
       warning_time_(environment.GetTime() + kWarningDelay) {}
 
@@ -52,6 +58,36 @@ bool Activation::AwaitsVoters() const {
          !HaveRemainingVotersChecked();
 }
 
+bool Activation::HaveRemainingVotersChecked() const {
+  return is_start_complete_ || have_current_masters_checked_ || ListAwaitedVoters().empty();
+}
+
+// An inactive master takes no Raft messages, so its configuration may name removed masters. The
+// voters of a later committed configuration replace them in the check.
+void Activation::QueryMasterConfiguration() {
+  next_query_time_ = environment_.GetTime() + kQueryInterval;
+  const auto on_reply = [this](const auto& reply) {
+    if (!reply.ok() || reply->message.replicas_size() != 1) return;
+    const auto configuration = FromProto(reply->message.replicas(0).committed_configuration());
+    if (!configuration.ok() || configuration->index <= get_configuration_index_()) return;
+    have_current_masters_checked_ |=
+        std::ranges::all_of(configuration->members, [&](const raft::Member& member) {
+          const ServerId server_id = member.id.server_id;
+          return !member.can_vote() || server_id == server_state_.server_id() ||
+                 confirming_peer_ids_.contains(server_id) || publisher_.IsLost(server_id);
+        });
+  };
+  proto::GetServerStatusRequest request;
+  request.set_include_replicas(true);
+  for (const ServerId server_id : list_voters_()) {
+    if (!confirming_peer_ids_.contains(server_id)) continue;
+    environment_.rpc_client.Call<proto::GetServerStatusResponse>(
+        {server_state_.GetAddress(server_id), server_state_.cluster_id(), server_id,
+         kQueryInterval},
+        proto::METHOD_GET_SERVER_STATUS, request, {}, on_reply);
+  }
+}
+
 // A disk that names no witness, and finds none, serves unconfirmed: any contradiction still counts.
 void Activation::UpdateActivation() {
   if (rule_ == ActivationRule::kNotAllowed) return;
@@ -61,6 +97,10 @@ void Activation::UpdateActivation() {
     if (now >= warning_time_) {
       warning_time_ = MonotonicTime::max();
       environment_.runtime.logger.LogWarning("Not serving: %s", DescribeInactivity());
+    }
+    if (server_state_.is_master() && now >= next_query_time_ && publisher_.HasConfirmation() &&
+        AwaitsVoters()) {
+      QueryMasterConfiguration();
     }
     if (!HavePeersChecked() || AwaitsVoters()) return;
   }
@@ -88,7 +128,9 @@ absl::btree_set<ServerId> Activation::ListAwaitedVoters() const {
     const auto found = transport_.connections().find(server_id);
     const ServerId responder_id =
         found != transport_.connections().end() ? found->second->responder_id() : ServerId();
-    return publisher_.IsLost(server_id) || (responder_id && responder_id != server_id);
+    return publisher_.IsLost(server_id) ||
+           (publisher_.IsDecommissioned(server_id) && !liveness_.IsRunning(server_id)) ||
+           (responder_id && responder_id != server_id);
   });
   return server_ids;
 }

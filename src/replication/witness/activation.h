@@ -18,10 +18,13 @@ class Activation {
  public:
   // Returns the servers that vote in the latest configuration of any local replica.
   using VoterLister = absl::AnyInvocable<absl::btree_set<ServerId>() const>;
+  // On a master, returns the index of the catalog's latest configuration, or 0 without a replica.
+  using IndexGetter = absl::AnyInvocable<LogIndex() const>;
 
   Activation(HostEnvironment& environment, ServerState& server_state,
              const PeerTransport& transport, Liveness& liveness, const PositionPublisher& publisher,
-             const WitnessRecruiter& recruiter, VoterLister list_voters);
+             const WitnessRecruiter& recruiter, VoterLister list_voters,
+             IndexGetter get_configuration_index);
 
   // See Host::AllowActivation().
   void AllowActivation(ActivationRule rule);
@@ -31,7 +34,8 @@ class Activation {
   void OnFrameReceived(ServerId server_id);
 
   // Whether every server that votes with this one, and is not lost, has accepted this boot.
-  bool HaveRemainingVotersChecked() const { return ListAwaitedVoters().empty(); }
+  // Voters that it gains after its start do not count.
+  bool HaveRemainingVotersChecked() const;
 
   // Tells Liveness whether a confirmation is still needed.
   void UpdateActivation();
@@ -41,6 +45,7 @@ class Activation {
   absl::btree_set<ServerId> ListUnconfirmedVoters() const;
   absl::btree_set<ServerId> ListAwaitedVoters() const;
   bool AwaitsVoters() const;
+  void QueryMasterConfiguration();
 
   HostEnvironment& environment_;
   ServerState& server_state_;
@@ -49,6 +54,9 @@ class Activation {
   const PositionPublisher& publisher_;
   const WitnessRecruiter& recruiter_;
   const VoterLister list_voters_;
+  const IndexGetter get_configuration_index_;
+  bool have_current_masters_checked_ = false;
+  MonotonicTime next_query_time_;
   absl::btree_set<ServerId> confirming_peer_ids_;
   Timer retry_timer_;
   ActivationRule rule_ = ActivationRule::kNotAllowed;

@@ -82,6 +82,11 @@ bool PositionPublisher::IsLost(ServerId server_id) const {
   return IsDeclaredLost(server_id) || (link != links_.end() && link->second->is_replaced);
 }
 
+bool PositionPublisher::IsDecommissioned(ServerId server_id) const {
+  return std::ranges::count(drained_server_ids_, server_id) != 0 &&
+         (!links_.contains(server_id) || GetFailureDuration(server_id) >= kWitnessReplacementDelay);
+}
+
 bool PositionPublisher::IsLeaving(ServerId server_id) const {
   const auto link = links_.find(server_id);
   return IsLost(server_id) || std::ranges::count(draining_server_ids_, server_id) != 0 ||
@@ -99,12 +104,10 @@ absl::InlinedVector<WitnessState, 8> PositionPublisher::GetStates(const MemberLi
   for (const proto::WitnessConfiguration::Member& member : members) {
     const ServerId server_id(member.server_id());
     const Link& link = *links_.at(server_id);
-    const bool is_decommissioned = std::ranges::count(drained_server_ids_, server_id) != 0 &&
-                                   GetFailureDuration(server_id) >= kWitnessReplacementDelay;
     states.push_back({.answered_offset = link.*answer,
                       .has_same_role = member.is_master() == server_state_.is_master(),
-                      .is_declared_lost =
-                          is_decommissioned || link.has_new_successor || IsDeclaredLost(server_id),
+                      .is_declared_lost = IsDecommissioned(server_id) || link.has_new_successor ||
+                                          IsDeclaredLost(server_id),
                       .is_banned = IsBanned(server_id),
                       .is_replaced = link.is_replaced});
   }

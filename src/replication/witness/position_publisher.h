@@ -77,6 +77,9 @@ class PositionPublisher {
   // The server is declared lost, or is a witness at whose address another one answers.
   bool IsLost(ServerId server_id) const;
 
+  // The server has been drained of all replicas and, if it is a witness, has stopped answering.
+  bool IsDecommissioned(ServerId server_id) const;
+
   // The server is lost or draining, or is a witness that was removed from the masters.
   bool IsLeaving(ServerId server_id) const;
 

@@ -46,10 +46,15 @@ class WitnessSelector {
   }
 
   std::vector<WitnessCandidate> SelectWitnesses() && {
+    const auto is_live_with_same_role = [&](const WitnessCandidate& candidate) {
+      return IsLive(candidate) && candidate.is_master == self_.is_master;
+    };
     AddWitnesses(kMaxWitnessCount, [&](const WitnessCandidate& candidate) {
-      return IsLive(candidate) && candidate.is_master == self_.is_master &&
-             !IsLocationFull(candidate.location);
+      return is_live_with_same_role(candidate) && !IsLocationFull(candidate.location);
     });
+    // Every quorum would include one of only two with this role, so the limit per location gains
+    // nothing. A third keeps a quorum without the other role and one more server.
+    AddWitnesses(3, is_live_with_same_role);
     // With a second server of the other role, its outage and one more failure would stop writes.
     const size_t count = selected_.size() == 3 ? 4 : kMaxWitnessCount;
     // If only one role has locations, a fifth witness may be the third in one of them.

@@ -41,5 +41,30 @@ TEST(MasterWitnessTest, RemovedMasterIsNoWitnessWhenItsRemovalReturns) {
   }
 }
 
+TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
+  TestCluster cluster(3);
+  cluster.InitializeCluster();
+  proto::ChangeMastersRequest request;
+  for (int count = 0; count < 2; ++count) {
+    request.set_add_address(cluster.AddMaster().GetAddress());
+    cluster.world.RunFor(2s);
+    ASSERT_TRUE(ChangeMasters(cluster, request));
+  }
+  cluster.world.RunFor(15s);
+  TestServer& restarted_master = cluster.masters[0];
+  restarted_master.node.Crash(CrashKind::kKill);
+  for (const int index : {3, 4}) {
+    request.set_remove_address(cluster.masters[index].GetAddress());
+    ASSERT_TRUE(ChangeMasters(cluster, request));
+    cluster.masters[index].node.Crash(CrashKind::kKill);
+  }
+  cluster.masters[1].node.Crash(CrashKind::kKill);
+  restarted_master.node.Start();
+  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
+  EXPECT_FALSE(cluster.world.RunUntil(is_active, 10s));
+  cluster.masters[1].node.Start();
+  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
+}
+
 }  // namespace
 }  // namespace nyala::master

@@ -248,6 +248,31 @@ TEST(RollbackTest, DiskThatNamesNoWitnessesWaitsForAllVoters) {
   ExpectCommandCount(cluster, 2, 1);
 }
 
+TEST(RollbackTest, ServerThatRestartedWithoutWitnessesChoosesThemAfterItHasGainedVoters) {
+  ListCluster cluster(3);
+  cluster.world().RunFor(1s);
+  cluster.GetNode(0).Crash(CrashKind::kKill);
+  cluster.GetNode(0).Start();
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return cluster.GetHost(0).IsActive(); }, 5s));
+  cluster.CreateTablet({0, 1, 2});
+  cluster.world().RunFor(5s);
+  EXPECT_EQ(cluster.GetNode(0).metrics().GetMetric("witnesses").value(), 2);
+}
+
+TEST(RollbackTest, StartDoesNotWaitForVotersThatWereDrainedAndStopped) {
+  ListCluster cluster(6);
+  CreateWitnessedTablets(cluster);
+  const std::vector<ServerId> server_ids = {cluster.GetHost(0).GetServerId(),
+                                            cluster.GetHost(2).GetServerId()};
+  for (const size_t server : {0, 1, 2}) cluster.GetNode(server).Crash(CrashKind::kKill);
+  cluster.GetNode(1).Start();
+  const auto is_active = [&] { return cluster.GetHost(1).IsActive(); };
+  cluster.GetHost(1).SetDrainingServers(server_ids, /*drained_ids=*/{server_ids[0]});
+  EXPECT_FALSE(cluster.world().RunUntil(is_active, 10s));
+  cluster.GetHost(1).SetDrainingServers(server_ids, /*drained_ids=*/server_ids);
+  EXPECT_TRUE(cluster.world().RunUntil(is_active, 5s));
+}
+
 TEST(RollbackTest, ServersRecoverFromAPowerLossThatFollowsALongNetworkOutage) {
   ListCluster cluster(6);
   CreateWitnessedTablets(cluster);

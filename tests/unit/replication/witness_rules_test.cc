@@ -136,6 +136,17 @@ TEST(WitnessSelectionTest, TakesNoThirdWitnessInAnotherLocationUnlessItHasOnlyTw
   EXPECT_THAT(SelectAddresses(candidates), ElementsAre("y1:1", "y2:1", "x1:1", "x2:1"));
 }
 
+TEST(WitnessSelectionTest, KeepsAQuorumWithoutTheMastersAndOneServerOfTheOnlyOtherLocation) {
+  EXPECT_THAT(SelectAddresses({{.address = "y1:1", .location = "y"},
+                               {.address = "y2:1", .location = "y"},
+                               {.address = "y3:1", .location = "y"},
+                               {.address = "y4:1", .location = "y"},
+                               {.address = "m1:1", .is_master = true},
+                               {.address = "m2:1", .is_master = true},
+                               {.address = "m3:1", .is_master = true}}),
+              ElementsAre("y1:1", "y2:1", "y3:1", "m1:1"));
+}
+
 TEST(WitnessSelectionTest, TakesAMasterAsTheFifthWitnessOnlyIfItsLocationIsKnown) {
   std::vector<WitnessCandidate> candidates = {{.address = "y1:1", .location = "y"},
                                               {.address = "y2:1", .location = "y"},
