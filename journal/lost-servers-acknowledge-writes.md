@@ -23,3 +23,8 @@ asks its witnesses when it resumes, and is refused before it serves.
 **What has no fix.** Named servers that keep running, and have a quorum among servers that have heard nothing of the
 recovery: all three voters, or two and their witnesses. They see exactly what they would see if the masters had failed,
 and must serve then. Only a lease could stop them, and safety may not depend on clocks.
+
+**Review.** A model that tested the change noted that the bans are also sent after a survivor has refused with "a server that
+was declared lost is reachable". By the code, that is right: the catalog has committed the loss before any survivor is asked,
+nothing revokes it, and each server stores the ban with its next heartbeat anyway. Withholding it would let the named server
+acknowledge writes for that much longer. It quarantines its data, which a repeated recovery inspects.

@@ -51,3 +51,15 @@ indexes of its term. So can one that has forgotten only a position that it had n
 a second had rejoined under a new ID, and the server restarted. It waits for an operator, as the manual says, while the
 simulator required it to start alone. That requirement was the waiver itself. The faults and all checks are unchanged;
 in exactly this state the simulator now takes the operator's step after 30 s (`AssistBlockedStart`).
+
+## Review
+
+A model that tested the change and wrote none of it found two outages that it had caused.
+
+| Reproduction | Cause | Fix | Test |
+|---|---|---|---|
+| `restarted_server_never_gets_witnesses`: a sole master restarted, gained two more, and then needed all three | A server without witnesses completes its start unconfirmed, and then recorded no more checks. Each later voter kept it from choosing witnesses. | The voters' check ends with the start. The server could have chosen witnesses at that time. | `RollbackTest.ServerThatRestartedWithoutWitnessesChoosesThemAfterItHasGainedVoters` |
+| `start_waits_for_drained_peers`: a server that was down while two others were drained and stopped never started | The wait for voters excused every kind of lost server but the drained one. | It excuses that kind too. | `RollbackTest.StartDoesNotWaitForVotersThatWereDrainedAndStopped` |
+| The same with two removed masters | An inactive master does not learn the new configuration. | It asks the masters that have accepted its boot for their committed configuration. If that is later than its own, the check of its voters suffices. | `MasterWitnessTest.StartWaitsForTheRemainingMastersButNotForRemovedOnes` |
+
+No witness quorum has changed: a removed master still counts as a missing witness.

@@ -21,3 +21,9 @@ while a machine was down.
 
 **What remains.** With locations of 1, 1 and n tablet servers, and masters without a location, the fourth witness can
 still be the third in the large one. The manual asks for locations of about the same size.
+
+**Review.** A model that tested the change and wrote none of it found `uneven_locations_stop_writes`. With four tablet servers
+in one location and one in another, the latter took two tablet servers and three masters, so the loss of the masters and one
+tablet server stopped its tablets. The limit gained nothing there, since each quorum includes one of such a pair. A server now
+takes three witnesses of its role before the limit applies, and so only one of the other role.
+`WitnessSelectionTest.KeepsAQuorumWithoutTheMastersAndOneServerOfTheOnlyOtherLocation` shows it.
