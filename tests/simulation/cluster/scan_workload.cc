@@ -271,12 +271,7 @@ absl::Status ScanWorkload::RecordResult(RunningScan& scan) {
 void ScanWorkload::FinishWithError(RunningScan& scan, const absl::Status& status) const {
   // The snapshot expired, or the table lost a range or a column that the scan reads.
   const bool is_refusal = absl::IsFailedPrecondition(status) || absl::IsOutOfRange(status);
-  // A recovery of the masters counts each gap between the ranges as a range that it has forgotten.
-  const bool may_lack_range =
-      scan.earlier_result != nullptr &&
-      status.message().find("was dropped") != std::string_view::npos &&
-      scan.session.context().GetCounter("rebuilt_master_groups").value() > 0;
-  if (is_refusal && (table_.has_short_retention() || table_.has_alterations() || may_lack_range)) {
+  if (is_refusal && (table_.has_short_retention() || table_.has_alterations())) {
     scan.session.context().CountEvent("refused_scans");
     return scan.on_done(absl::OkStatus());
   }
