@@ -9,7 +9,6 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_replace.h"
-#include "replication/host_options.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -32,9 +31,6 @@ class GrayFailureTest : public SimulatedClusterFixture, public testing::WithPara
   using TickCallback = std::function<void(Duration elapsed)>;
 
   GrayFailureTest() : SimulatedClusterFixture(kServerCount, /*seed=*/GetParam()) {}
-
-  // As in production. A shrunken file would hold only 64 syncs of this load.
-  uint64_t GetLogFileBytes() const override { return replication::HostOptions().log_file_bytes; }
 
   // Even seeds have the round trip of virtual machines, and more tablets.
   void SetUp() override {

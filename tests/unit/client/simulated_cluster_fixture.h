@@ -98,7 +98,6 @@ class SimulatedClusterFixture : public testing::Test {
   void SetUp() override;
 
   virtual bool ShouldRelayHeartbeats() const { return true; }
-  virtual uint64_t GetLogFileBytes() const { return 256 * kKiB; }
   void StartServers();
   TestClient& AddClient(CoreOptions options = {});
 
