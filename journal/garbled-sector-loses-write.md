@@ -32,6 +32,17 @@ power loss copies one log file.
 `CopyTest.LaggingReplicaGetsOnlyTheExtentsThatItLacks` stopped two of four servers, and passed only while the witnesses had
 not begun to change. The first of them now returns before the second stops.
 
-`GrayFailureTest` now uses log files of the default size. With the fixture's 256 KiB, padding made the files change far more
-often, and two or three of its cases missed a latency bound. Those cases depend on the exact trace: with eight other seeds each,
-8 of 24 runs failed before the padding, and 5 of 24 with it.
+`GrayFailureTest` was given log files of the default size, after two or three of its cases had missed a latency bound with the
+fixture's 256 KiB. Those cases depend on the exact trace: with eight other seeds each, 8 of 24 runs failed before the padding, and
+5 of 24 with it.
+
+**Review.** A model that tested this fix and wrote none of the code rejected that change of a fault test's set-up, and it is undone.
+All cases pass with 256 KiB and their default seeds. The guess that frequent file changes caused the misses is not supported.
+These are the failures among seeds 1 to 20:
+
+| Case | Just after the padding, 256 KiB | At the review, 256 KiB | At the review, 16 MiB |
+|---|---|---|---|
+| `SlowLink` | 3 | 0 | 0 |
+| `CutOffServerAndADelayedOne` | 4 | 2 (seeds 4 and 6) | 4 |
+
+So the second case exceeds its bound of 1 s in some traces at either size, by up to 0.6 s at 256 KiB. The cause was not found.
