@@ -30,8 +30,8 @@ follower, gets a leader's round instead. Only the cluster's status keeps the pla
 **Cost.** A get waits for the slower follower. Without its third replica it takes three round trips, and waits for the
 syncs of concurrent writes. In `GrayFailureTest.SilentLoss`, the first version raised the p99 of gets from under 2.1 to
 6.8 ms with a round trip of up to 1 ms, and from under 21 to 25 ms with one of up to 6 ms. That test allowed gets twice
-their own p99 before the fault, which relied on the plain majority. It now holds them to the bound of writes, which is
-looser. Gets also stop whenever writes do; see [get-needs-witnesses.md](get-needs-witnesses.md).
+their own p99 before the fault, which relied on the plain majority. It then held them to the bound of writes, which the
+review below tightened. Gets also stop whenever writes do; see [get-needs-witnesses.md](get-needs-witnesses.md).
 
 **Scans during a failure** take two more round trips, and then missed their bounds in the same test whenever they met the
 master's balancing, once a second. 0.3.0 missed them too, in 4 of 12 seeds of `SlowLink`. Skipping only the transfers of
@@ -46,3 +46,13 @@ recent slowness. Two of 16 seeds, outside the default ones, still fail there, as
 that only repeat a position took the slots of new positions, and waited for other servers' syncs.
 
 **What remains.** A sole voter asks no witness, so its two boots both serve until the first one reaches a witness.
+
+**Review.** A model that tested the change and wrote none of it rejected the bound of writes as too loose. The original bound is
+back for new and idle clients, and for busy ones wherever all three replicas can still confirm a get. Elsewhere the baseline of a
+busy client's gets is their own plus that of writes.
+
+The review saw `DelayThatGrowsWithoutASilence/2` miss for idle clients, with 42.8 against 39.5 ms. Their p99 is the second slowest
+of 80 gets. The first guess, the 10 ms that a client waits for a slow follower, was wrong. A trace shows two clients that still took
+the delayed server for the leader, hedged after 19 and 22 ms, and then waited 25 and 22 ms for the new leader's witnessed round.
+That cost of the fix remains: the p99 is 43.5 ms. The case passes only because the test's original log file size, restored since,
+raises the p99 before the fault to 18.5 ms, and so the bound to 47. Seeds 3 to 18 pass too, with at most 33.2 ms.

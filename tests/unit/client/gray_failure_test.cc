@@ -8,7 +8,6 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
-#include "absl/strings/str_replace.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -93,12 +92,18 @@ class GrayFailureTest : public SimulatedClusterFixture, public testing::WithPara
     return latencies[(latencies.size() - 1) * percent / 100];
   }
 
+  // For faults that leave all three replicas able to confirm a get at once.
+  void ExpectLatencyIsUnaffectedWithAllReplicas(const TickCallback& on_tick = nullptr) {
+    ExpectLatencyIsUnaffected(on_tick, /*gets_need_witnesses=*/false);
+  }
+
   // A client that has heard nothing of the fault needs a hedge or a probe to find it.
-  void ExpectLatencyIsUnaffected(const TickCallback& on_tick = nullptr) {
+  void ExpectLatencyIsUnaffected(const TickCallback& on_tick = nullptr,
+                                 bool gets_need_witnesses = true) {
     for (const auto& [kind, samples] : RunLoad(kFaultDuration, on_tick)) {
-      // Without its third replica, a get needs the same witnessed quorum as a write.
-      const Duration baseline =
-          GetPercentile(baseline_[absl::StrReplaceAll(kind, {{"get", "write"}})], 99);
+      Duration baseline = GetPercentile(baseline_[kind], 99);
+      // Without its third replica, a get also needs the witnessed quorum of a write.
+      if (gets_need_witnesses && kind == "get") baseline += GetPercentile(baseline_["write"], 99);
       const Duration p99 = GetPercentile(samples, 99, 1s);
       const Duration maximum = GetPercentile(samples, 100);
       const std::string summary =
@@ -236,14 +241,14 @@ TEST_P(GrayFailureTest, SilentLoss) {
 
 TEST_P(GrayFailureTest, ServerThatClientsCannotReach) {
   BlockLinks("tserver0", "client");
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
   ExpectDemotedServers({"tserver0"});
 }
 
 TEST_P(GrayFailureTest, ServerThatAcceptsNoNewConnection) {
   ImpairLinks("", "tserver0", {.drops_new_connections = true});
   world().network().ResetConnections(busy_clients_[0]->name());
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
   ExpectDemotedServers({"tserver0"});
 }
 
@@ -306,7 +311,7 @@ TEST_P(GrayFailureTest, FullDisk) {
 
 TEST_P(GrayFailureTest, SlowDisk) {
   GetNode("tserver0").SetCapacity({.disk = {.per_operation = 450ms}});
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
 }
 
 TEST_P(GrayFailureTest, FlappingServer) {
@@ -343,21 +348,21 @@ TEST_P(GrayFailureTest, StutterBelowTheSuspicionTimeout) {
 
 TEST_P(GrayFailureTest, LeaderMasterThatClientsCannotReach) {
   BlockLinks(FindLeaderMaster(), "client");
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
 }
 
 TEST_P(GrayFailureTest, DelayedLeaderMaster) {
   ImpairLinks(FindLeaderMaster(), "", {.delay = 100ms});
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
 }
 
 TEST_P(GrayFailureTest, LossyLeaderMaster) {
   ImpairLinks(FindLeaderMaster(), "", {.loss_percent = 25});
-  ExpectLatencyIsUnaffected();
+  ExpectLatencyIsUnaffectedWithAllReplicas();
 }
 
 TEST_P(GrayFailureTest, StutteringLeaderMaster) {
-  ExpectLatencyIsUnaffected(MakeStutter(FindLeaderMaster(), 300ms, 350ms));
+  ExpectLatencyIsUnaffectedWithAllReplicas(MakeStutter(FindLeaderMaster(), 300ms, 350ms));
 }
 
 TEST_P(GrayFailureTest, LoadThatFollowsTheLeaderMasterStopsMovingIt) {
