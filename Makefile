@@ -102,9 +102,9 @@ test-history: package history-dependencies $(VENV)/requirements-test
 test-known-bugs: export NYALA_BUILD := $(abspath $(BUILD_DIRECTORY))
 test-known-bugs: package history-dependencies $(VENV)/requirements-test
 	$(call install_packages,e2fsprogs openssl)
-	$(VENV)/bin/python -m pytest -rs --numprocesses $$(( ($(JOB_COUNT) + 1) / 2 )) --dist worksteal \
+	$(VENV)/bin/python -m pytest -rsX --numprocesses $$(( ($(JOB_COUNT) + 1) / 2 )) --dist worksteal \
 	  tests/known_bugs -k 'not stress/'
-	$(VENV)/bin/python -m pytest -rs --numprocesses $$(( ($(JOB_COUNT) + 7) / 8 )) --dist worksteal \
+	$(VENV)/bin/python -m pytest -rsX --numprocesses $$(( ($(JOB_COUNT) + 7) / 8 )) --dist worksteal \
 	  tests/known_bugs -k stress/
 
 # The unit and simulation tests under AddressSanitizer and UndefinedBehaviorSanitizer.

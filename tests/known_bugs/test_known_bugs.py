@@ -33,7 +33,7 @@ def list_scripts():
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
-@pytest.mark.parametrize("script", list_scripts())
+@pytest.mark.parametrize("script", list(list_scripts()))
 def test_promise_holds(script, tmp_path):
     module_directories = [SCRIPT_DIRECTORY, *SCRIPT_DIRECTORY.glob("*/")]
     log_path = tmp_path / "output.log"
