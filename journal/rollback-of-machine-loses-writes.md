@@ -50,7 +50,10 @@ indexes of its term. So can one that has forgotten only a position that it had n
 **The simulator's seed 36** then met the price of the removed waiver: one of a server's four witnesses was a lost machine,
 a second had rejoined under a new ID, and the server restarted. It waits for an operator, as the manual says, while the
 simulator required it to start alone. That requirement was the waiver itself. The faults and all checks are unchanged;
-in exactly this state the simulator now takes the operator's step after 30 s (`AssistBlockedStart`).
+in exactly this state the simulator now takes the operator's step after 30 s (`AssistBlockedStart`). A model that wrote none of
+the code confirmed that the old requirement contradicts the tolerance of an emptied second machine. It found the first
+version too lenient, since it also fired with two lost machines, a third silent witness or an answering pair, and found no
+test that ran it. `RegressionTest.StartWithALostAndAReplacedWitnessOfFourNeedsTheOperator` now does.
 
 ## Review
 

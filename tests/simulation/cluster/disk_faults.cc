@@ -60,8 +60,9 @@ void DiskFaults::UpdateState() {
 }
 
 // A lost machine has no successor, so it counts against a quorum until each server has replaced it
-// as a witness. Four witnesses survive that and one more loss, before or after it. Resets
-// `loss_time` once all servers have replaced the witnesses that were lost until then.
+// as a witness. With four witnesses, a running server survives that and one more loss; for a start,
+// see AssistBlockedStart(). Resets `loss_time` once all servers have replaced the witnesses that
+// were lost until then.
 bool DiskFaults::CanLoseAnotherWitness(std::optional<Duration>& loss_time) {
   if (!loss_time) return true;
   if (environment_.context().now() - *loss_time < kSilenceReportDelay) return false;

@@ -350,15 +350,19 @@ void SimulatedCluster::AssistBlockedStart(SimulatedServer& server) {
   const std::string inactivity = host->DescribeInactivity();
   if (!absl::StartsWith(inactivity, "waiting for more of its witnesses")) return;
   std::vector<ServerId> lost_ids;
+  int silent_count = 0;
   bool has_replaced_witness = false;
+  bool has_same_role = false;  // Otherwise the two that answer are a pair, which confirms alone.
   for (const SimulatedServer* other : servers_) {
     for (const ServerId id : other->server_ids) {
       if (!absl::StrContains(inactivity, absl::StrFormat("%016x", id.value()))) continue;
+      ++silent_count;
       if (other->is_lost) lost_ids.push_back(id);
       has_replaced_witness |= other->GetHost() != nullptr && other->GetHost()->GetServerId() != id;
+      has_same_role |= other->is_master == server.is_master;
     }
   }
-  if (lost_ids.empty() || !has_replaced_witness) return;
+  if (silent_count != 2 || lost_ids.size() != 1 || !has_replaced_witness || !has_same_role) return;
   context_.CountEvent("assisted_starts");
   server.lost_witness_ids = std::move(lost_ids);
   server.node.Crash(CrashKind::kKill);

@@ -109,6 +109,28 @@ TEST(RegressionTest, VoterWhoseCopyKeepsFailingIsReplaced) {
   }
 }
 
+// The two remaining witnesses cannot tell this state from a rollback of the starting server.
+TEST(RegressionTest, StartWithALostAndAReplacedWitnessOfFourNeedsTheOperator) {
+  TestCluster test(/*seed=*/1, MakeScenario());
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  ASSERT_EQ(test.workloads.CreateTables(), absl::OkStatus());
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  SimulatedServer& server = *test.cluster.tservers().at(1);
+  ASSERT_EQ(server.node.metrics().GetMetric("witnesses").value(), 4);
+
+  SimulatedServer& lost_server = *test.cluster.tservers().at(3);
+  lost_server.is_lost = true;
+  ++lost_server.restart_block_count;
+  lost_server.node.Crash(CrashKind::kKill);
+  test.WipeTabletServer(0);
+  server.node.Crash(CrashKind::kKill);
+
+  ASSERT_EQ(test.context.RunFor(25s), absl::OkStatus());
+  EXPECT_FALSE(server.GetHost()->IsActive());
+  ASSERT_EQ(test.context.RunFor(15s), absl::OkStatus());
+  EXPECT_TRUE(server.GetHost()->IsActive()) << server.GetHost()->DescribeInactivity();
+}
+
 TEST(RegressionTest, RestartsDoNotGrowTheLogBeyondItsLimit) {
   Scenario scenario = MakeScenario();
   scenario.master_count = 1;
