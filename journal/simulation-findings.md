@@ -281,3 +281,12 @@ trace hashes, on a saturated machine whose noise is about 5%:
 | Free lists instead of the C library's allocator | 17% |
 | Profile-guided and link-time optimization, on top of that | 13% |
 | Link-time optimization alone; huge pages; two heaps of 128-bit keys as the event queue | None |
+
+## Open: a start is charged at the price of an overload that has ended
+
+Seed 317 fails at 52e3cd0 with "tserver4 is not active". A model that reviewed fixes and wrote none of the code found it.
+The server rebuilds its log of about 170 tiny files during a `disk_overload` of 1.9 s with a factor of 4,656. A simulated
+start is one task, so all 688 of its transfers get that price, and the server is busy for 296 s. A trace of the transfers
+shows this. The first guess, that the rebuild reads one file again for each record, was wrong: it reads each file four
+times. The cause is in the simulator's cost model, which should shorten a running task when the overload ends. It is
+unchanged, so about one seed in a thousand can fail this way.
