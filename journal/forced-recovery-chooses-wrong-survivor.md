@@ -20,3 +20,11 @@ better than none.
 **Cost.** A recovery reads all data of its candidates first, and a repetition needs every member that is not lost. A
 verification counts for an hour. Below feature level 3, the command refuses instead of replacing a survivor. The
 other survivors are still deleted before the rebuilt tablet has its second replica.
+
+**Review.** Found by a model that reviewed the fixes of the recoveries and wrote none of the code, with 
+`recover_refuses_sole_damaged_survivor`. The fix caused it: an empty server at a lost address counted as a second
+candidate, so the only survivor was verified, marked as corrupt for one block, and refused. Two damaged survivors were
+refused too. Counting the candidates exactly would have cured only the first case. Now the most recent replica is used if
+all are corrupt, and its server accepts that unless the cause is an unknown command. As in 0.3.0, the other damaged
+survivors are deleted, though they may have the blocks that the chosen one lacks; nothing can merge extents.
+`test_tablet_is_rebuilt_if_every_survivor_is_damaged` shows it.

@@ -31,3 +31,11 @@ that had missed a server would have deleted the rows that it was meant to find.
 **Cost.** Each access to a tablet searches the unknown IDs, which are empty without a recovery. The stale replicas of a
 dropped tablet keep their space. A server learns the IDs from a master and does not store them, so one that has
 reached no master since the recovery, or since its start, still serves such a tablet.
+
+**Review.** Found by a model that reviewed the fixes of the recoveries and wrote none of the code, with 
+`recovery_drops_table_on_silent_servers`. The rule that one voter without the replica is enough caused it: that voter had
+been drained to a silent server that the copy did not know, and the other two were silent. A tablet now stays if a majority
+of its voters is silent. A dropped tablet whose servers were retired gives the same evidence, and so stays in doubt too.
+`CatalogReconciliationTest.TableWithASilentMajorityIsKeptThoughOneVoterLacksIt` shows it. A tablet still counts as dropped
+if a majority has moved to unknown, silent servers. Keeping it for any silent voter would revive every dropped range
+whenever one server is down.

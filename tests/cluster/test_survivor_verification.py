@@ -15,9 +15,8 @@ def list_large_extent_files(process):
     return [path for path in directory.iterdir() if path.stat().st_size > 1_000_000]
 
 
-def test_survivor_with_undetected_damage_is_not_chosen(start_cluster):
-    cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
-    client = cluster.connect()
+def create_table_with_two_survivors(cluster, client):
+    """Return the table, its payloads by ID, and the addresses of its three killed servers."""
     schema = pa.schema([("id", pa.int64()), ("payload", pa.binary())])
     table = client.create_table("rows", schema, ["id"], replication_factor=5)
     random = Random(1)
@@ -40,9 +39,30 @@ def test_survivor_with_undetected_damage_is_not_chosen(start_cluster):
 
     wait_until(check_losses_are_noticed)
     wait_until(lambda: client.recover_tablets(lost_addresses, dry_run=True))
+    return table, payloads, lost_addresses
+
+
+def test_survivor_with_undetected_damage_is_not_chosen(start_cluster):
+    cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
+    client = cluster.connect()
+    table, payloads, lost_addresses = create_table_with_two_survivors(cluster, client)
     damaged_address = client.recover_tablets(lost_addresses, dry_run=True)[0]["survivor"]
     for path in list_large_extent_files(cluster.find_process(damaged_address)):
         overwrite_bytes(path, 50_000, bytes(512))
 
     wait_until(lambda: not any(each["refusal"] for each in client.recover_tablets(lost_addresses)))
     assert table.scan(ordered=True).to_arrow()["payload"].to_pylist() == payloads
+
+
+def test_tablet_is_rebuilt_if_every_survivor_is_damaged(start_cluster):
+    cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
+    client = cluster.connect()
+    table, payloads, lost_addresses = create_table_with_two_survivors(cluster, client)
+    for process in cluster.list_processes("tserver"):
+        if process.address not in lost_addresses:
+            for path in list_large_extent_files(process):
+                overwrite_bytes(path, 50_000, bytes(512))
+
+    wait_until(lambda: not any(each["refusal"] for each in client.recover_tablets(lost_addresses)))
+    # The damage is in the first rows of each extent.
+    assert table.get({"id": ROW_COUNT - 1})["payload"] == payloads[-1]

@@ -58,7 +58,10 @@ bool TabletAlterer::IsTabletLost(TabletId tablet_id) const {
       ++remaining_count;
     }
   }
-  return remaining_count < GetMajority(ListFinalServers(configuration).size());
+  const size_t voter_count = std::ranges::count_if(configuration.members, [](const Member& member) {
+    return member.role == Role::kVoter || member.role == Role::kIncoming;
+  });
+  return remaining_count < GetMajority(voter_count);
 }
 
 bool TabletAlterer::AreAllReplicasReported(TabletId tablet_id) const {

@@ -118,6 +118,7 @@ class Reconciler {
       CountReplicas(reported == state.tablets.end() ? ServerIds() : reported->second.server_ids,
                     tablet);
     }
+    RemoveEmptyReplacements(tablets);
     return tablets;
   }
 
@@ -126,6 +127,7 @@ class Reconciler {
     size_t voter_count = 0;
     size_t present_count = 0;
     size_t missing_count = 0;
+    size_t silent_count = 0;
     size_t max_replica_count = reporter_ids.size() + inventory_.silent_server_count;
     for (const Member& member : tablet.configuration.members) {
       if (member.role == Role::kLearner) continue;
@@ -136,13 +138,17 @@ class Reconciler {
         ++missing_count;
       } else if (inventory_.replaced_server_ids.contains(member.id.server_id)) {
         ++max_replica_count;
+      } else if (!copy_.lost_server_ids().contains(member.id.server_id)) {
+        ++silent_count;
       }
     }
     tablet.has_majority = present_count >= GetMajority(voter_count);
     tablet.has_missing_replica = missing_count > 0;
     // The other members of an old configuration may have been replaced since.
     const size_t min_missing_count = reporter_ids.empty() ? 1 : GetMajority(voter_count);
+    // A silent majority may have replaced the missing voter by a server that the copy lacks.
     tablet.is_deleted = missing_count >= min_missing_count &&
+                        silent_count < GetMajority(voter_count) &&
                         max_replica_count < ListFinalServers(tablet.configuration).size();
   }
 
@@ -204,7 +210,13 @@ class Reconciler {
         !ranges.empty() && std::ranges::none_of(evidence, [](const auto& entry) {
           return entry.second.has_majority && !entry.second.is_sealed;
         });
-    if (has_new_schema || table.operation || is_schema_uncertain) SendSchemaAgain(output);
+    // A range that an earlier recovery omitted has missed the alterations since then.
+    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(info.schema()));
+    const bool has_outdated_range =
+        ranges.size() > kept_count && state.min_schema_version < schema->version();
+    if (has_new_schema || table.operation || is_schema_uncertain || has_outdated_range) {
+      SendSchemaAgain(output);
+    }
     *result_.snapshot.add_tables() = std::move(output);
     return absl::OkStatus();
   }
@@ -416,6 +428,9 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
   for (const auto& table : response.tables()) {
     NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(table.schema()));
     TableState& state = tables[TableId(table.table_id())];
+    if (state.schema == nullptr || schema->version() < state.min_schema_version) {
+      state.min_schema_version = schema->version();
+    }
     if (state.schema != nullptr && state.schema->version() >= schema->version()) continue;
     state.description = table;
     state.schema = std::move(schema);

@@ -21,6 +21,7 @@ struct TabletInventory {
   struct TableState {
     proto::DescribeTabletsResponse::Table description;
     schema::SchemaRef schema;
+    schema::SchemaVersion min_schema_version = 0;  // Of all replicas.
     std::map<TabletId, TabletState> tablets;
   };
 

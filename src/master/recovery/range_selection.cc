@@ -112,4 +112,28 @@ RangeMap SelectRanges(const std::map<TabletId, TabletEvidence>& tablets) {
   return ranges;
 }
 
+void RemoveEmptyReplacements(std::map<TabletId, TabletEvidence>& tablets) {
+  std::map<TabletId, TabletEvidence> unlisted_tablets = tablets;
+  std::erase_if(unlisted_tablets, [](const auto& entry) { return entry.second.is_listed; });
+  RangeMap omitted_ranges = SelectRanges(unlisted_tablets);
+  // The stale replicas of a dropped range are a minority, or a voter has deleted its replica.
+  std::erase_if(omitted_ranges, [](const auto& range) {
+    return std::ranges::none_of(range.second, &TabletEvidence::has_rows) ||
+           std::ranges::any_of(range.second, [](const TabletEvidence* tablet) {
+             return !tablet->has_majority || tablet->has_missing_replica;
+           });
+  });
+  RangeMap retained_ranges;  // The listed ones that may have rows, or whose drop has begun.
+  for (const auto& [id, tablet] : tablets) {
+    if (tablet.is_listed && (tablet.has_rows || !tablet.has_majority || tablet.is_sealed)) {
+      retained_ranges.try_emplace(tablet.bounds);
+    }
+  }
+  std::erase_if(omitted_ranges,
+                [&](const auto& range) { return OverlapsAnyRange(retained_ranges, range.first); });
+  std::erase_if(tablets, [&](const auto& entry) {
+    return entry.second.is_listed && OverlapsAnyRange(omitted_ranges, entry.second.bounds);
+  });
+}
+
 }  // namespace nyala::master

@@ -38,4 +38,8 @@ using RangeMap = std::map<RangeBounds, std::vector<const TabletEvidence*>>;  // 
 // it takes the last that was visible, and otherwise the first. The result points into `tablets`.
 RangeMap SelectRanges(const std::map<TabletId, TabletEvidence>& tablets);
 
+// After a recovery has omitted a range, rolling ranges or a user may add another for its keys.
+// Removes such listed ranges if they are empty, and the omitted one is complete and has rows.
+void RemoveEmptyReplacements(std::map<TabletId, TabletEvidence>& tablets);
+
 }  // namespace nyala::master

@@ -274,14 +274,17 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
           absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
     }
   }
-  if (std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
+  if (candidates.empty()) {
     return absl::DataLossError("no intact replica survives; drop its range or its table");
   }
   const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
     return std::tuple(each.last_term, each.last_index, !each.is_corrupt,
                       each.server_id == previous_id, !each.is_quarantined);
   });
-  if (!best.is_corrupt) return best.server_id;
+  // Without an intact candidate, the rebuilt tablet fails only the reads of the damaged blocks.
+  if (!best.is_corrupt || std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
+    return best.server_id;
+  }
   // The new group would delete that replica, with the only copy of its last entries.
   return absl::FailedPreconditionError(absl::StrFormat(
       "its most recent replica, on %s, is corrupt; stop that server and name it as lost",

@@ -47,7 +47,8 @@ std::string CheckRecovery(const ReplicaSet& replicas, const HostedReplica* repli
                           const proto::RecoverReplicasRequest& request) {
   if (replica == nullptr) return "the server has no replica of the tablet";
   if (!replicas.dependencies().liveness.is_serving()) return "the server is not serving";
-  if (replica->is_corrupt()) return "the replica is corrupt";
+  // The masters choose a replica with damaged extents only if no candidate is intact.
+  if (replica->is_corrupt() && !replica->has_failed_read()) return "the replica is corrupt";
   if (replica->GetLeaderId()) return "the tablet has a leader";
   if (std::ranges::any_of(request.lost_server_ids(), [&](uint64_t server_id) {
         return replicas.dependencies().liveness.IsReachable(ServerId(server_id));

@@ -224,6 +224,56 @@ TEST_F(MasterRecoveryTest, IncompleteRangeStopsServingUntilALaterRecoveryFindsAl
   EXPECT_THAT(writer.Write(Operation::kUpdate, {{id, 1}}, 10s), IsOk());
 }
 
+// The first recovery omits the range [200, 300), whose only server is down.
+class RepeatedRecoveryTest : public MasterRecoveryTest {
+ protected:
+  void SetUp() override {
+    MasterRecoveryTest::SetUp();
+    TableDefinition definition = DefineRangeTable();
+    definition.hash_columns.clear();
+    definition.hash_bucket_count = 0;
+    definition.replication_factor = 1;
+    CreateTable(definition);
+    const DiskImage backup = BackUpMaster();
+    EXPECT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+    EXPECT_THAT(client().Write(Operation::kInsert, MakePairs(190, 210)), IsOk());
+    simulation::SimulatedNode& node = GetNode(LocateId(200).leader_address);
+    node.Crash(CrashKind::kKill);
+    RecoverFromBackup(backup);
+    node.Start();
+    world().RunFor(5s);
+    EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
+  }
+
+  Findings RepeatRecovery() {
+    world().RunFor(2s);
+    simulation::SimulatedDisk& disk = GetNode(master_addresses()[0]).disk();
+    EXPECT_THAT(disk.Rename("/data/current", "/data/discarded-9"), IsOk());
+    return RecoverFromBackup(disk.SaveImage());
+  }
+};
+
+TEST_F(RepeatedRecoveryTest, OmittedRangeGetsTheCurrentSchema) {
+  ASSERT_THAT(OpenOtherClient().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}),
+              IsOk());
+  RepeatRecovery();
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+}
+
+TEST_F(RepeatedRecoveryTest, OmittedRangeReplacesAnEmptyRange) {
+  ASSERT_THAT(OpenOtherClient().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  RepeatRecovery();
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+}
+
+TEST_F(RepeatedRecoveryTest, OmittedRangeDoesNotReplaceARangeWithRows) {
+  TestClient& other = OpenOtherClient();
+  ASSERT_THAT(other.AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_THAT(other.Write(Operation::kInsert, MakePairs(200, 205)), IsOk());
+  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 of them with rows")));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 205));
+}
+
 TEST_F(MasterRecoveryTest, TabletThatMovedToASilentServerIsKept) {
   TableDefinition definition = DefineHashTable(0);
   definition.hash_columns.clear();
@@ -277,6 +327,7 @@ TEST_F(MasterRecoveryTest, SecondRecoveryFromTheSameCopyReusesNoIdOrVersion) {
 
 TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails) {
   CreateTable(DefineRangeTable());
+  const Timestamp hash_timestamp = CreateNamedTable("hashed", MakePairs(0, 10)).second;
   TestClient& other = AddClient();
   TableDefinition definition = DefineRangeTable();
   definition.name = "unaltered";
@@ -299,6 +350,7 @@ TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails
   EXPECT_THAT(ScanByName("events", {.timestamp = timestamp}), is_refused);
   EXPECT_THAT(ScanByName("events", {.change_start_timestamp = timestamp}), is_refused);
   EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
+  EXPECT_EQ(ScanByName("hashed", {.timestamp = hash_timestamp}).value(), MakePairs(0, 10));
   EXPECT_EQ(ScanByName("unaltered", {.timestamp = other_timestamp}).value(), MakePairs(0, 10));
 }
 

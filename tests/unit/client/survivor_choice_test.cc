@@ -50,5 +50,40 @@ TEST_F(SurvivorChoiceTest, RepetitionOfAFailedRecoveryTakesAMoreRecentReplica) {
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 20));
 }
 
+TEST_F(SurvivorChoiceTest, AlterationWaitsForTheOnlyVoterOfARebuiltTabletWithALearner) {
+  Addresses addresses = CreateTablet(MakePairs(0, 10));
+  Addresses spare_addresses;
+  for (int index = 0; index < 5; ++index) {
+    const std::string address = absl::StrCat("tserver", index, ":7051");
+    if (std::ranges::count(addresses, address) == 0) spare_addresses.push_back(address);
+  }
+  simulation::SimulatedNode& survivor = GetNode(addresses.back());
+  addresses.pop_back();
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+  world().RunFor(5s);
+  const auto set_hanging = [&](bool is_hanging) {
+    for (const std::string& address : spare_addresses) GetNode(address).SetDiskHanging(is_hanging);
+  };
+  set_hanging(true);
+  ASSERT_EQ(RecoverTablet(addresses).refusal, "");
+  world().RunFor(500ms);
+  survivor.Crash(CrashKind::kKill);
+  set_hanging(false);
+  ASSERT_THAT(client().Run<absl::Status>([&](auto on_done) {
+    client().core().AlterTable(client().table(),
+                               {.columns = {.add_columns = {MakeColumn("count")}}}, 5s, on_done);
+  }),
+              testing::Not(IsOk()));
+
+  survivor.Start();
+  // The server reports to the masters, but cannot store its vote.
+  world().RunFor(1ms);
+  survivor.SetDiskHanging(true);
+  world().RunFor(1s);
+  survivor.SetDiskHanging(false);
+  world().RunFor(10s);
+  EXPECT_EQ(OpenOtherClient().ScanSorted().value(), MakePairs(0, 10));
+}
+
 }  // namespace
 }  // namespace nyala::client

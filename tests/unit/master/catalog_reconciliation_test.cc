@@ -149,6 +149,17 @@ TEST_F(CatalogReconciliationTest, CopyFromBeforeDropsWereRecordedMayLackARangeIn
   EXPECT_EQ(result_.GetTable(TableId(1)).info.dropped_ranges_size(), 2);
 }
 
+// Server 1 may have been drained to a silent server that the copy does not know.
+TEST_F(CatalogReconciliationTest, TableWithASilentMajorityIsKeptThoughOneVoterLacksIt) {
+  TabletInventory inventory;
+  inventory.server_ids = {ServerId(1)};
+  inventory.silent_server_count = 2;
+  const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
+                                           /*first_unused_number=*/1000);
+  ASSERT_EQ(reconciled.value().snapshot.tables_size(), 1);
+  EXPECT_THAT(reconciled->snapshot.tables(0).tablet_ids(), ElementsAre(2, 3));
+}
+
 TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {
   proto::TableInfo info;
   info.set_history_retention_ms(1000);
