@@ -27,3 +27,9 @@ and `test_longest_unread_result_is_evicted_at_worker_limit` show it. A worker st
 the script, which allows 40 MiB for each of 12 cursors, still reports that. Sharing workers would give up the isolation. Forking
 them from one process would share the 64 MiB of imports, but those imports start 32 threads, which makes a fork unsafe.
 `test_known_issue_deep_variant_does_not_crash_caller` is the expected failure for the crash of `client.sql()`.
+
+**Review.** A model that tested the limit and wrote none of the code found `disconnected_statements_block_serve`, an outage
+that the limit caused: 64 clients timed out on a long aggregate and disconnected, and the server refused `SELECT 1` until an
+aggregate ended. A request kept its permit while it waited for its worker, and only a failed send showed that the client had
+gone. Every such wait now checks the call's cancellation twice a second, and a cancelled call stops its worker.
+`test_worker_ends_if_call_is_cancelled_before_first_batch` shows it. The cost is one `poll` call for each batch.

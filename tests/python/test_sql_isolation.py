@@ -197,6 +197,17 @@ def test_worker_ends_with_its_stream_and_with_the_server(server):
     wait_until_exit(worker_id)
 
 
+def test_worker_ends_if_call_is_cancelled_before_first_batch(server):
+    process, flight_client = server
+    (worker_id,) = list_worker_ids(process)
+    query = "SELECT count(sleep_ms(600000 + range::INT)) FROM range(1)"
+    ticket = flight.Ticket(pack_message(create_message("CommandStatementQuery", query=query)))
+    with pytest.raises(flight.FlightTimedOutError):
+        flight_client.do_get(ticket, flight.FlightCallOptions(timeout=2)).read_all()
+    wait_until_exit(worker_id)
+    assert open_stream(flight_client, "SELECT 1").read_all().num_rows == 1
+
+
 @pytest.fixture
 def small_pool(shared_cluster, monkeypatch):
     """A pool of at most 2 busy workers."""

@@ -119,17 +119,19 @@ class FlightSqlServer(flight.FlightServerBase):
     def get_flight_info(self, context: Any, descriptor: Any) -> flight.FlightInfo:
         command = _parse_command(descriptor.command)
         endpoint = flight.FlightEndpoint(pack_message(command), [])
-        return flight.FlightInfo(self._describe_result(command), descriptor, [endpoint])
+        return flight.FlightInfo(self._describe_result(context, command), descriptor, [endpoint])
 
     @_translate_errors()
     def get_schema(self, context: Any, descriptor: Any) -> flight.SchemaResult:
-        return flight.SchemaResult(self._describe_result(_parse_command(descriptor.command)))
+        return flight.SchemaResult(
+            self._describe_result(context, _parse_command(descriptor.command))
+        )
 
     @_translate_errors()
     def do_get(self, context: Any, ticket: flight.Ticket) -> flight.GeneratorStream:
         command = _parse_command(ticket.ticket)
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            schema, batches = self._workers.open_result(command.query)
+            schema, batches = self._workers.open_result(command.query, context.is_cancelled)
             decoded_schema = pa.schema(map(_decode_field, schema))
             if decoded_schema != schema:
                 batches = (batch.cast(decoded_schema) for batch in batches)
@@ -152,7 +154,7 @@ class FlightSqlServer(flight.FlightServerBase):
                 )
             columns = batch.columns
         handle.bound_statement = self._workers.call_function(
-            bind_parameter_columns, handle.statement, columns
+            bind_parameter_columns, handle.statement, columns, is_cancelled=context.is_cancelled
         )
         result = create_message(
             "DoPutPreparedStatementResult", prepared_statement_handle=handle.to_bytes()
@@ -173,7 +175,7 @@ class FlightSqlServer(flight.FlightServerBase):
         if action.type == "ClosePreparedStatement":
             return []
         result_schema, parameter_schema = self._workers.call_function(
-            describe_statement, request.query
+            describe_statement, request.query, is_cancelled=context.is_cancelled
         )
         result_schema = pa.schema(map(_decode_field, result_schema))
         parameter_schema = pa.schema(map(_convert_parameter_field, parameter_schema))
@@ -185,8 +187,10 @@ class FlightSqlServer(flight.FlightServerBase):
         )
         return [pack_message(result)]
 
-    def _describe_result(self, command: Message) -> pa.Schema:
+    def _describe_result(self, context: Any, command: Message) -> pa.Schema:
         if command.DESCRIPTOR.name == "CommandStatementQuery":
-            schema, _ = self._workers.call_function(describe_statement, command.query)
+            schema, _ = self._workers.call_function(
+                describe_statement, command.query, is_cancelled=context.is_cancelled
+            )
             return pa.schema(map(_decode_field, schema))
         return read_metadata(self._client, command).schema

@@ -20,6 +20,7 @@ MAX_BUSY_WORKER_COUNT = 64  # Each takes about 100 MiB.
 BUSY_WORKER_TIMEOUT_SECONDS = 10
 # At MAX_BUSY_WORKER_COUNT, a result that was not read for this long is ended for a new request.
 UNREAD_RESULT_TIMEOUT_SECONDS = 60
+CANCELLATION_POLL_INTERVAL_SECONDS = 0.5
 MAX_IDLE_WORKER_COUNT = 16
 # A burst of short requests then reuses workers, instead of starting one for each.
 MAX_STARTING_WORKER_COUNT = 4
@@ -55,9 +56,15 @@ class Worker:
         with self._report_exit():
             self._connection.send((function, arguments))
 
-    def receive_reply(self) -> Any:
-        """Returns the next element or the result, or raises the function's error."""
+    def receive_reply(self, is_cancelled: Callable[[], bool] = lambda: False) -> Any:
+        """Returns the next element or the result, or raises the function's error.
+
+        Raises Error if `is_cancelled()` becomes true first. The worker is then not reusable.
+        """
         with self._report_exit():
+            while not self._connection.poll(CANCELLATION_POLL_INTERVAL_SECONDS):
+                if is_cancelled():
+                    raise Error("the client cancelled the statement")
             kind, value = self._connection.recv()
         self._is_busy = kind == "element"
         if kind == "error":
@@ -94,21 +101,28 @@ class WorkerPool:
         self._evicted_workers: set[Worker] = set()  # Their permits have gone to other requests.
         self._start_semaphore = threading.Semaphore(MAX_STARTING_WORKER_COUNT)
 
-    def call_function(self, function: Callable[..., Result], *arguments: object) -> Result:
+    def call_function(
+        self,
+        function: Callable[..., Result],
+        *arguments: object,
+        is_cancelled: Callable[[], bool] = lambda: False,
+    ) -> Result:
         """Returns `function(client, *arguments)`, with the worker's client."""
         with self._borrow_worker() as worker:
             worker.send_request(function, *arguments)
-            result: Result = worker.receive_reply()
+            result: Result = worker.receive_reply(is_cancelled)
         return result
 
-    def open_result(self, statement: str) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
-        """The statement ends when the iterator is dropped."""
+    def open_result(
+        self, statement: str, is_cancelled: Callable[[], bool] = lambda: False
+    ) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+        """The statement ends when the iterator is dropped, or `is_cancelled()` becomes true."""
 
         def read_result() -> Generator[Any, None, None]:
             with self._borrow_worker() as worker:
                 worker.send_request(stream_result, statement)
-                yield from self._yield_to_reader(worker, worker.receive_reply())
-                while (buffer := worker.receive_reply()) is not None:
+                yield from self._yield_to_reader(worker, worker.receive_reply(is_cancelled))
+                while (buffer := worker.receive_reply(is_cancelled)) is not None:
                     batch = pa.ipc.open_stream(buffer).read_next_batch()
                     yield from self._yield_to_reader(worker, batch)
 
