@@ -13,3 +13,9 @@ Writes then went to the copy.
 directory, which a rename keeps and a copy does not. Two copies that start at the same moment can still pass the check.
 
 **Test.** tests/cluster/test_local_copies.py. **Cost.** None.
+
+**Review.** A model that tested this fix and wrote none of the code found `earlier_local_stop_ignores_servers`: after a
+rollback of the package, `local stop` of 0.3.0 exited with 0 and stopped nothing, because it read the inode as a part of the
+process identity. The PID file has the format of 0.3.0 again, and the inode is in `NAME.origin`. That file also names its
+process, since 0.3.0 does not replace it when it starts a server. `test_pid_file_has_the_format_of_the_previous_release` and
+`test_copy_finds_a_server_that_the_previous_release_started_in_it` show it.

@@ -1,6 +1,7 @@
 """`nyala local` with two copies of one cluster's directory, which have the same addresses."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -27,3 +28,22 @@ def test_copy_does_not_stop_the_servers_of_the_original(start_cluster, tmp_path)
     shutil.copytree(original.directory, tmp_path / "copy", ignore=ignore_data)
     LocalCluster(tmp_path / "copy").stop()
     assert original.find_process("master-0").pid is not None
+
+
+def test_pid_file_has_the_format_of_the_previous_release(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=0)
+    pid = cluster.find_process("master-0").pid
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    start_time = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    assert (cluster.directory / "master-0.pid").read_text() == f"{pid} {boot_id} {start_time}"
+
+
+def test_copy_finds_a_server_that_the_previous_release_started_in_it(start_cluster, tmp_path):
+    original = start_cluster(master_count=1, tserver_count=0)
+    ignore_data = shutil.ignore_patterns("master-0")
+    shutil.copytree(original.directory, tmp_path / "copy", ignore=ignore_data)
+    original.restart("master-0")
+    # Release 0.3.0 replaces only the PID file.
+    shutil.copy(original.directory / "master-0.pid", tmp_path / "copy")
+    expected_pid = original.find_process("master-0").pid
+    assert LocalCluster(tmp_path / "copy").find_process("master-0").pid == expected_pid

@@ -38,6 +38,11 @@ class ServerProcess:
     def _pid_path(self) -> Path:
         return self.cluster_directory / f"{self.name}.pid"
 
+    @property
+    def _origin_path(self) -> Path:
+        """Holds the PID file's text and the directory's inode. 0.3.0 reads only the PID file."""
+        return self.cluster_directory / f"{self.name}.origin"
+
     def spawn(self, executable: Path, masters: str) -> None:
         """Starts the server in its own session, with its output appended to `log_path`."""
         command = [str(executable), self.role, "--data-dir", str(self.data_directory)]
@@ -58,8 +63,9 @@ class ServerProcess:
             ],
             setsid=True,
         )
-        directory_inode = self.cluster_directory.stat().st_ino
-        self._pid_path.write_text(f"{pid} {_read_process_identity(pid)}\n{directory_inode}")
+        process_line = f"{pid} {_read_process_identity(pid)}"
+        self._pid_path.write_text(process_line)
+        self._origin_path.write_text(f"{process_line}\n{self.cluster_directory.stat().st_ino}")
 
     def send_signal(self, signal_number: int) -> bool:
         """Returns False if the server is not running."""
@@ -82,7 +88,7 @@ class ServerProcess:
     def _open_process(self) -> Iterator[tuple[int, int] | None]:
         """Yields (pid, pidfd) if the recorded process is running, and not a reuse of its ID."""
         try:
-            process_line, _, inode_text = self._pid_path.read_text().partition("\n")
+            process_line = self._pid_path.read_text()
             pid_text, _, identity = process_line.partition(" ")
             pid = int(pid_text)
             descriptor = os.pidfd_open(pid)
@@ -92,12 +98,20 @@ class ServerProcess:
         try:
             # The identity is read after the descriptor is open, so both name the same process.
             is_same_process = _read_process_identity(pid) == identity
-            # A copy of the directory has the original's PID files. Release 0.3.0 wrote no inode.
-            is_copy = inode_text not in ("", str(self.cluster_directory.stat().st_ino))
+            is_copy = self._is_pid_file_copied(process_line)
             is_running = is_same_process and not is_copy and not _wait_for_exit(descriptor, 0)
             yield (pid, descriptor) if is_running else None
         finally:
             os.close(descriptor)
+
+    def _is_pid_file_copied(self, process_line: str) -> bool:
+        """If 0.3.0 started the process, the origin file is missing or names an earlier process."""
+        try:
+            origin_line, _, inode_text = self._origin_path.read_text().partition("\n")
+        except FileNotFoundError:
+            return False
+        directory_inode = self.cluster_directory.stat().st_ino
+        return origin_line == process_line and inode_text != str(directory_inode)
 
 
 def _read_process_identity(pid: int) -> str | None:
