@@ -23,3 +23,8 @@ uses that. Equal files of one command now get consecutive IDs; the limit above r
 cannot be told from a moved file. Tests: `test_repeated_import_uses_the_file_id_of_the_previous_release` and
 `test_equal_files_of_one_import_are_all_kept_once` in `tests/python/test_file_ambiguities.py`. Cost: up to two counts
 for each file whose IDs differ.
+
+**Review.** A model that reviewed that fallback and wrote none of the code found `previous_file_id_drops_partition`, which
+is open. A file that is named relative to a working directory such as `day=2` takes the ID of an equal file from a plain
+directory. Comparing the stored partition values does not help: 0.3.0 stored the same ID and a null `day` for both files, so
+its repeated import would add the rows again. `test_equal_file_in_a_partition_working_directory_is_kept` is the expected failure.

@@ -27,3 +27,9 @@ lines and every line has the header's number of cells. It does not ask if the he
 or if only the rows start with digits. Test: `test_quotes_around_complete_rows_need_the_quoting` in
 `tests/python/test_file_ambiguities.py`. Cost: a valid file of that shape needs `--quoting double`. Limit: another
 line with a different number of cells in the block hides the merge.
+
+**Review.** A model that reviewed that check and wrote none of the code found `stray_quotes_still_merge_rows`: a cell
+such as `"Lee, Jo"` anywhere in the block disabled it, since its delimiter was counted. A line now also counts as a
+complete row if it is one without its quoted cells. Test: `test_quoted_delimiter_does_not_hide_merged_rows`. Cost: more
+valid files of that shape need `--quoting double`. Still open: a quote in the header disables the check, because an export
+must import without options. `test_quoted_header_does_not_hide_merged_rows` is the expected failure.

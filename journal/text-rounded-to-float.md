@@ -25,3 +25,9 @@ whole numbers, would accept `99999999999999.99` and round long IDs again. Tests:
 `test_doubles_that_sqlite_prints_are_stored` and `test_doubles_that_pandas_prints_are_inferred` in
 `tests/python/test_file_ambiguities.py`.
 Limit: a whole number that SQLite misprints, such as `33699875314064588799.0`, is still rejected.
+
+**Review.** A model that reviewed that tolerance and wrote none of the code found `inferred_float_changes_last_digit`:
+`123456789012345.68` was inferred as a float64 and became `123456789012345.69`. The tolerance no longer applies to 17
+digits with fewer than 10 decimals, which is pandas' default count. Such a number stays text, or is rejected by an
+existing column. Test: `test_amount_of_17_digits_keeps_its_last_digit`. Limit: with 10 or more decimals, an exact number
+cannot be told from a misprinted double, and its 17th digit may still change by one.

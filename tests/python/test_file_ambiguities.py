@@ -19,6 +19,8 @@ from nyala.files.importing import infer_schema, open_source
 from nyala.files.source import ReadOptions
 from support.tables import list_rows
 
+DITTO_MARK_ROWS = '1,Ann,Oslo\n2,Bob,"\n3,Cy,Rome\n4,Di,"\n'
+
 
 def read_file(path, contents, key="id", column_types=None, **options):
     """Returns the rows, and the messages of the rejections."""
@@ -245,3 +247,41 @@ def test_equal_files_of_separate_imports_are_all_kept(run_nyala, client, table_n
 def test_large_whole_double_that_sqlite_prints_is_stored(tmp_path):
     text = "33699875314064588799.0"
     assert read_floats(tmp_path / "a.csv", [text]) == ([float(text)], [])
+
+
+@pytest.mark.parametrize("amount", ["123456789012345.68", "-123456789012345.43"])
+def test_amount_of_17_digits_keeps_its_last_digit(tmp_path, amount):
+    rows, _ = read_file(tmp_path / "a.csv", f"id,v\n1,{amount}\n2,1.50\n")
+    assert [row["v"] for row in rows] == [amount, "1.50"]
+    values, rejections = read_floats(tmp_path / "a.csv", [amount, "1.50"])
+    assert (values, len(rejections)) == ([1.5], 1)
+
+
+@pytest.mark.parametrize("last_row", ['5,"Lee, Jo",Bern', '5,"""Jo"", Lee","Bern, CH"'])
+def test_quoted_delimiter_does_not_hide_merged_rows(tmp_path, last_row):
+    with pytest.raises(nyala.InvalidArgument, match=r"--quoting none.*--quoting double"):
+        read_file(tmp_path / "a.csv", f"id,name,city\n{DITTO_MARK_ROWS}{last_row}\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An export may have the same text")
+def test_quoted_header_does_not_hide_merged_rows(tmp_path):
+    with contextlib.suppress(nyala.InvalidArgument):
+        rows, rejections = read_file(tmp_path / "a.csv", f'id,"name",city\n{DITTO_MARK_ROWS}')
+        assert len(rows) + len(rejections) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 gave both files the same ID")
+def test_equal_file_in_a_partition_working_directory_is_kept(
+    run_nyala, client, table_name, tmp_path, monkeypatch
+):
+    schema = pa.schema(dict.fromkeys(["_file_id", "_row_number", "v", "day"], pa.int64()))
+    table = client.create_table(table_name, schema, ["_file_id", "_row_number"])
+    for directory in (tmp_path, tmp_path / "day=2"):
+        directory.mkdir(exist_ok=True)
+        (directory / "a.csv").write_text("v\n5\n")
+        monkeypatch.chdir(directory)
+        try:
+            run_nyala("table", "import", table_name, "a.csv", "--upsert")
+        except AssertionError as error:
+            pytest.fail(f"the import in {directory} failed: {error}")
+    assert {row["day"] for row in list_rows(table)} == {None, 2}

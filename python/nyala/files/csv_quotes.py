@@ -71,7 +71,12 @@ def may_have_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> bool:
     ):
         return False
     lines = [line for line in data.splitlines() if line.strip()]
-    if any(line.count(delimiter.encode()) != table.num_columns - 1 for line in lines):
+    quoted_cell = re.compile(rb"(?<![^%b])%b" % (_escape_delimiter(delimiter), QUOTED_CELL))
+    if any(
+        line.count(delimiter.encode()) != table.num_columns - 1
+        and quoted_cell.sub(b"", line).count(delimiter.encode()) != table.num_columns - 1
+        for line in lines
+    ):
         return False
     has_numbered_rows = pc.all(pc.match_substring_regex(table.column(0), r"^\d")).as_py()
     return not has_numbered_rows or all(

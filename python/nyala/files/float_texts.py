@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 EXACT_DIGIT_COUNTS = {pa.float32(): 6, pa.float64(): 15}
 # Every float64 has a distinct text of this many significant digits.
 FLOAT64_ROUND_TRIP_DIGIT_COUNT = 17
+DEFAULT_PANDAS_FRACTION_DIGIT_COUNT = 10
 MAX_PANDAS_FRACTION_DIGIT_COUNT = 15
 
 
@@ -51,6 +52,9 @@ def _is_printed_float64(number: Decimal, digit_count: int, nearest: float) -> bo
     )
     if is_whole_number or not has_full_precision or abs(nearest) < sys.float_info.min:
         return False
+    has_short_fraction = -DEFAULT_PANDAS_FRACTION_DIGIT_COUNT < exponent < 0
+    if digit_count == FLOAT64_ROUND_TRIP_DIGIT_COUNT and has_short_fraction:
+        return False  # An exact amount, such as 123456789012345.68.
     compared_digit_count = min(digit_count, FLOAT64_ROUND_TRIP_DIGIT_COUNT + 1)
     tolerance = Decimal(1).scaleb(number.adjusted() + 1 - compared_digit_count)
     return abs(number - Decimal(nearest)) < tolerance
