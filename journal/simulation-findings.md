@@ -290,3 +290,11 @@ start is one task, so all 688 of its transfers get that price, and the server is
 shows this. The first guess, that the rebuild reads one file again for each record, was wrong: it reads each file four
 times. The cause is in the simulator's cost model, which should shorten a running task when the overload ends. It is
 unchanged, so about one seed in a thousand can fail this way.
+
+## Open: a destroyed summary that is read as a torn write
+
+Of 700 fresh seeds at 5016575, seed 900547 fails with "tserver1 has removed what may be a last copy". The scenario destroys
+the last log summary of a second server and assumes that it is quarantined. That server instead discards a torn write and
+starts with all of its replicas, so the tablets keep a majority, are repaired, and the first server's quarantine is
+superseded. Presumably the summary was in the log's last batch; that is inferred from the log, and not confirmed. The run
+ends before its rows are read again. The scenario is unchanged.
