@@ -1,59 +1,41 @@
 # The cost of the correctness fixes
 
-Release 0.3.0 (`a47d63b`) and 0.4.0 (at `1645580`) ran alternately, three times each, on one virtual machine: 32 AMD EPYC
-cores, 125 GiB, Linux 6.18. Later commits were not measured, among them further changes of the witness rules. Each run was:
+Release 0.3.0 (`a47d63b`) and 0.4.0 (at `3c800e4`) ran alternately, three times each, on one virtual machine with 32 AMD EPYC
+cores. Later commits were not measured. Each run was:
 
 ```
 make package
-run() { .venv/bin/nyala bench run bench/workloads/dense/$1.toml "${@:2}" --output out/$1; rm -rf out/$1; sync; }
-run small-writes --set duration=10
-run point-reads --set duration=10
-run scan-flushed --set duration=5
-run freight
-run silent-loss --set recovery_timeout=30
-run upsert-scattered --set duration=8
+run() { .venv/bin/nyala bench run bench/workloads/dense/$1.toml --set $2 --output out/$1; rm -rf out/$1; sync; }
+run small-writes duration=8
+run point-reads duration=8
+run scan-flushed duration=5
+run silent-loss recovery_timeout=30
 ```
 
 ## Every run
 
-**Only the first pair can be compared.** The host became short of CPU during the second run of 0.3.0, by its figures after
-`freight`, and stayed so. The medians therefore describe the host. The measurement was not repeated, for lack of time.
+All 24 runs passed. [performance.md](../docs/performance.md#release-040-beside-030) has the medians. The latency of `small-writes`
+was not recorded: the script printed `latency.all.small_write`, but that workload uses writers, which report `latency.all.write`.
 
 | Runs 1; 2; 3 | 0.3.0 | 0.4.0 |
 |---|---|---|
-| Wait of the virtual CPUs for the host, in s | 15; 948; 1,916 | 2; 1,765; 1,678 |
-| `small-writes`: p50, in ms | 1.09; 1.09; 10.1 | 1.98; 13.1; 11.1 |
-| Its p99, in ms | 2.18; 2.21; 35.3 | 5.63; 56.8; 45.1 |
-| Its server CPU, in s | 14.3; 14.3; 18.2 | 20.2; 18.1; 17.8 |
-| Its log syncs | 53,511; 53,385; 20,180 | 45,197; 16,552; 18,645 |
-| Its synced log, in MB | 32.9; 32.9; 31.4 | 185.8; 75.6; 82.6 |
-| Its elections | 0; 0; 387 | 0; 0; 221 |
-| `point-reads`: p50, in ms | 0.32; 0.31; 1.87 | 0.49; 3.04; 2.03 |
-| Its p99, in ms | 0.90; 0.88; 13.4 | 2.78; 18.4; 14.1 |
-| Its server CPU, in s | 4.99; 4.89; 8.98 | 7.35; 9.99; 8.29 |
-| `scan-flushed`: million rows/s | 929; 1,009; 305 | 942; 292; 414 |
-| Its million rows per CPU-second | 128; 131; 110 | 107; 108; 120 |
-| Its p50, in ms | 52; 47; 158 | 50; 160; 114 |
-| Its requests per scan | 30.0; 30.0; 30.3 | 30.1; 30.4; 30.3 |
-| `freight`: thousand rows per CPU-second | 57.7; 61.4; 58.7 | 62.9; 64.9; 69.7 |
-| Its write p50 / p99, in ms | 9.5 / 103; 10.2 / 79; 223 / 967 | 7.6 / 42; 487 / 1,376; 631 / 2,753 |
-| Its get p50 / p99, in ms | 1.17 / 31; 1.39 / 23; 48 / 319 | 1.17 / 13; 152 / 614; 180 / 664 |
-| Its scan p50 / p99, in ms | 36 / 174; 35 / 154; 410 / 1,802 | 34 / 54; 1,507 / 5,898; 2,654 / 6,488 |
-| Its requests per scan | 26.1; 25.9; 28.2 | 25.0; 28.3; 28.3 |
-| Its synced log, in MB | 5,433; 5,443; 5,303 | 5,589; 5,220; 5,347 |
-| `silent-loss`: verdict | Passed; failed; failed | Passed; failed; failed |
-| Its write outage, in s | 0.103; 8.3; 13.6 | 0.074; 3.8; 3.3 |
-| Its repair, in s | 2.16; unfinished; unfinished | 2.19; unfinished; unfinished |
-| Its write p50 / p99 before the fault, in ms | 6.5 / 21; 114 / 406; 223 / 1,229 | 6.7 / 24; 100 / 336; 442 / 1,573 |
-| The same in the repair | 15 / 52; 975 / 12,976; 3,375 / 18,350 | 17 / 62; 1,040 / 3,637; 868 / 3,244 |
-| Its get p99 during the fault, in ms | 14; 729; 1,753 | 28; 2,163; 2,359 |
-| `upsert-scattered`: thousand rows/s | 702; 317; 339 | 761; 453; 411 |
-| Its thousand rows per CPU-second | 68.9; 57.2; 58.3 | 73.0; 64.3; 64.8 |
-| Its p50 / p99, in ms | 178 / 291; 385 / 582; 369 / 623 | 170 / 229; 279 / 410; 303 / 512 |
-
-**Failed runs.** In four runs of `silent-loss`, some tablets did not recover within 30 s. In the second run of 0.4.0, the final
-cluster check with checksums also failed. Its findings were not kept, so it is not known whether the repair was still unfinished
-or checksums differed. The other 32 runs passed. None of the 36 reported a failed request, a wrong answer or a lost row.
+| Wait of the virtual CPUs for the host, in s | 6.0; 0.6; 1.0 | 0.9; 1.6; 8.1 |
+| `small-writes`: server CPU, in s | 11.4; 11.2; 12.0 | 11.8; 12.5; 11.8 |
+| Its log syncs | 43,248; 43,400; 42,606 | 42,897; 42,189; 42,542 |
+| Its synced log, in MB | 26.4; 26.4; 26.4 | 176.3; 173.4; 174.9 |
+| Its mean log sync, in ms | 0.39; 0.39; 0.42 | 0.41; 0.45; 0.43 |
+| `point-reads`: p50 / p99, in ms | 0.34 / 0.98; 0.35 / 0.99; 0.39 / 1.07 | 0.31 / 0.88; 0.36 / 1.07; 0.36 / 1.07 |
+| Its server CPU, in s | 4.25; 4.35; 4.67 | 3.76; 4.14; 4.08 |
+| `scan-flushed`: million rows/s | 962; 1,025; 1,011 | 998; 1,001; 934 |
+| Its million rows per CPU-second | 122; 122; 131 | 125; 125; 120 |
+| `silent-loss`: write outage, in s | 0.135; 0.058; 0.087 | 0.059; 0.060; 0.063 |
+| Its repair, in s | 4.2; 3.2; 2.7 | 2.7; 2.7; 3.2 |
+| Its write p50 / p99 before the fault, in ms | 7.9 / 30; 6.7 / 31; 7.8 / 26 | 7.1 / 23; 7.4 / 24; 8.4 / 32 |
+| The same in the repair | 24 / 166; 21 / 70; 21 / 78 | 20 / 65; 21 / 68; 22 / 68 |
+| Its get p50 / p99 before the fault, in ms | 1.06 / 9.9; 0.90 / 9.6; 0.98 / 9.0 | 1.23 / 10.0; 1.26 / 9.6; 1.30 / 13.1 |
+| The same during the fault | 1.9 / 40; 1.9 / 19; 1.7 / 18 | 4.9 / 37; 4.7 / 35; 4.5 / 35 |
+| Its scan p50 / p99 before the fault, in ms | 17 / 40; 16 / 39; 17 / 50 | 15 / 39; 17 / 40; 20 / 57 |
+| Its checksum mismatches | 0; 0; 0 | 0; 0; 0 |
 
 ## Which fix plausibly costs what
 
@@ -61,9 +43,19 @@ No fix was measured alone.
 
 | Fix | Observation |
 |---|---|
-| [Padded log syncs](garbled-sector-loses-write.md) | A sync of `small-writes` holds 4,110 bytes instead of 615, so the log grows 5.6 times as fast. Under `freight` it grows 3% faster. The padding is also the first suspect for the 0.9 ms and 41% more CPU of small writes, but on the contended host their CPU time was equal. |
-| [Gets wait for both followers](restored-copy-gives-stale-gets.md) | 0.16 ms more at the median, three times the p99 and 47% more CPU at a low load. Twice the p99 while a replica is missing, when a get also asks the witnesses. Under `freight` the median did not move, except on the contended host, where gets were slower than in 0.3.0, as were writes and scans. |
-| [Fenced scans](snapshot-timestamp-not-fenced.md) | No cost in latency or requests is visible. `scan-flushed` has no writes, so the fence does not explain its 16% fewer rows per CPU-second. |
+| [Padded log syncs](garbled-sector-loses-write.md) | A sync of `small-writes` holds 4,111 bytes instead of 611, so the log grows 6.6 times as fast. The mean sync takes 9% longer and the servers use 4% more CPU, but both ranges overlap. |
+| [Gets wait for both followers](restored-copy-gives-stale-gets.md) | No cost is visible at a low load. Beside heavy writes, the median get takes 0.28 ms (28%) longer. While a replica is missing, when a get also asks the witnesses, it takes 2.5 times as long. |
+| [Fenced scans](snapshot-timestamp-not-fenced.md) | The median latency of scans is unchanged, with and without writes. |
 
-The first three workloads all used more CPU in the first run of 0.4.0, and the last three did not as a rule. A slow minute of the
-machine may therefore account for a part of the cost of small writes, gets and scans.
+## An earlier attempt on a contended host
+
+The first attempt, with 0.4.0 at `1645580`, also ran `freight` and `upsert-scattered`. The host became short of CPU after the
+first pair of runs: the virtual CPUs waited 948 to 1,916 s in each later run. This file's history has all figures.
+
+- **The first pair** suggested that gets and scans cost 47% and 20% more CPU, and small writes 41% more. None of that repeated.
+  It is the only figure for the latency of `small-writes`: p50 / p99 of 1.98 / 5.6 ms, beside 1.09 / 2.2 ms for 0.3.0. That is
+  suspect for the same reason. `freight` and `upsert-scattered` showed no cost, except 3% more log under `freight`.
+- **Failed runs.** In the four contended runs of `silent-loss`, two of each release, some tablets did not recover within 30 s.
+  In one of 0.4.0, the final cluster check with checksums also failed. Its findings were not kept, so it remains unknown whether
+  the repair was still unfinished or checksums differed. The runs above did not reproduce it, but their repairs all finished.
+  No run reported a failed request, a wrong answer or a lost row.
