@@ -58,6 +58,8 @@ bool TabletAlterer::IsTabletLost(TabletId tablet_id) const {
       ++remaining_count;
     }
   }
+  // A repeated recovery rebuilds the tablet from a remaining voter, which has the old schema.
+  if (remaining_count > 0 && catalog.CountLostMembers(configuration) > 0) return false;
   const size_t voter_count = std::ranges::count_if(configuration.members, [](const Member& member) {
     return member.role == Role::kVoter || member.role == Role::kIncoming;
   });

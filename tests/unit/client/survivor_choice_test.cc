@@ -50,6 +50,26 @@ TEST_F(SurvivorChoiceTest, RepetitionOfAFailedRecoveryTakesAMoreRecentReplica) {
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 20));
 }
 
+TEST_F(SurvivorChoiceTest, AlterationWaitsForATabletThatARepeatedRecoveryRebuilds) {
+  Addresses addresses = CreateTablet(MakePairs(0, 10));
+  for (const std::string& address : addresses) GetNode(address).Crash(CrashKind::kKill);
+  simulation::SimulatedNode& survivor = GetNode(addresses.back());
+  addresses.pop_back();
+  world().RunFor(5s);
+  ASSERT_NE(RecoverTablet(addresses).refusal, "");
+  survivor.Start();
+  world().RunFor(5s);
+  EXPECT_THAT(client().Run<absl::Status>([&](auto on_done) {
+    client().core().AlterTable(client().table(),
+                               {.columns = {.add_columns = {MakeColumn("count")}}}, 5s, on_done);
+  }),
+              testing::Not(IsOk()));
+
+  ASSERT_EQ(RecoverTablet(addresses).refusal, "");
+  world().RunFor(10s);
+  EXPECT_EQ(OpenOtherClient().ScanSorted().value(), MakePairs(0, 10));
+}
+
 TEST_F(SurvivorChoiceTest, AlterationWaitsForTheOnlyVoterOfARebuiltTabletWithALearner) {
   Addresses addresses = CreateTablet(MakePairs(0, 10));
   Addresses spare_addresses;
