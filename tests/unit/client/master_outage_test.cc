@@ -1,4 +1,5 @@
 // Clients whose cached description is outdated, or unconfirmed, while the masters have no leader.
+#include "gtest/gtest-spi.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -53,15 +54,15 @@ TEST_P(MasterOutageTest, IdleClientsLearnOfAlterations) {
 using TotalMasterOutageTest = MasterOutageTest;
 INSTANTIATE_TEST_SUITE_P(Masters, TotalMasterOutageTest, testing::Values(true));
 
-// An expected failure: it is skipped while the README's known issue shows.
+// An expected failure, for one of the README's known issues.
 TEST_P(TotalMasterOutageTest, IdleClientLearnsOfAnAlterationFromRestartedServers) {
   TestClient& writer = OpenOtherClient();
   ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("extra")}}}), IsOk());
   StartOutage();
   GetNode("master2").Crash(CrashKind::kKill);
   const absl::Status status = writer.Write(Operation::kUpsert, {{3, 3}}, 3s).status;
-  if (absl::IsUnavailable(status)) GTEST_SKIP() << status;
-  EXPECT_THAT(status, IsOk());
+  const bool is_unavailable = absl::IsUnavailable(status);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unavailable), "is_unavailable");
 }
 
 TEST_P(MasterOutageTest, HandleWhoseNameAnotherTableHasTakenWritesNothing) {

@@ -1,4 +1,5 @@
 // Clients whose cached schema and ranges predate another client's DDL.
+#include "gtest/gtest-spi.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -164,7 +165,7 @@ TEST_P(StaleCacheTest, WritesToAReplacedRangeWhileAFormerLeaderIsSilent) {
   EXPECT_EQ(client().ScanSorted().value().size(), 101);
 }
 
-// An expected failure: it is skipped while the README's known issue shows.
+// Without a wait after the drop, an expected failure for one of the README's known issues.
 TEST_P(StaleCacheTest, WritesToAReplacedRangeWhoseLeaderFallsSilentRightAfterTheDrop) {
   const std::string former_leader = LocateId(1).leader_address;
   ASSERT_THAT(stale().Write(Operation::kUpsert, {{1, 1}}), IsOk());
@@ -172,8 +173,12 @@ TEST_P(StaleCacheTest, WritesToAReplacedRangeWhoseLeaderFallsSilentRightAfterThe
   world().RunFor(1s);
   GetNode(former_leader).Pause();
   const WriteResult result = stale().Write(Operation::kInsert, MakePairs(0, 100, 1));
-  if (result.outcome == WriteOutcome::kUnknown) GTEST_SKIP() << result.status;
-  EXPECT_THAT(result, IsOk());
+  if (GetParam() >= 10s) {
+    EXPECT_THAT(result, IsOk());
+    return;
+  }
+  const bool is_outcome_unknown = result.outcome == WriteOutcome::kUnknown;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_outcome_unknown), "is_outcome_unknown");
 }
 
 TEST_P(StaleCacheTest, FindsAReplacedRangeOnEveryPageOfLocationsAtOnce) {
