@@ -110,6 +110,11 @@ def test_random_nested_statements(engines, seed):
         # The name of a struct's field is no alias.
         "SELECT unnest({'weight': id}) FROM measurements WHERE id > 2 ORDER BY weight LIMIT 3",
         "SELECT current_query(), count(*) FROM visits WHERE id > 1",
+        # alias() returns the text of its argument, or its own alias.
+        "SELECT alias(count(*)) AS name, upper(alias(sum(id))) AS sum_name FROM visits",
+        "SELECT alias(id) FROM visits WHERE id > 1",
+        "SELECT id.ALIAS() FROM visits WHERE id > 1",
+        "SELECT region FROM orders GROUP BY region HAVING alias(count(*)) = 'count_star()'",
         # An alias hides its table's name.
         "SELECT count(*) FROM orders, (SELECT orders.region FROM orders AS other) inner_orders "
         "WHERE inner_orders.region = 3 AND orders.id < 3",

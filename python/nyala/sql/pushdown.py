@@ -32,6 +32,8 @@ def rewrite_statement(session: Session, text: str, root: Node) -> str:
         or "current_query" in text.lower()
         or any(NAME_PREFIX in each.lower() for each in [text, *column_names])
         or any(node.get("type") in ("SHOW_REF", "PIVOT") for node in syntax.walk_tree(root))
+        # alias() returns the text of its argument, which the rewrite changes.
+        or any(node.get("function_name", "").lower() == "alias" for node in syntax.walk_tree(root))
         or not syntax.has_printable_modifiers(root)
     ):
         return text
