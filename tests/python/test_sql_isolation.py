@@ -209,6 +209,21 @@ def test_crash_of_worker_ends_only_its_statement(server):
     assert other_stream.read_all().num_rows == 3_000_000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each open result holds a process")
+def test_known_issue_open_result_takes_little_memory(server):
+    process, flight_client = server
+
+    def measure_memory_kib():
+        process_ids = {process.pid, *list_worker_ids(process)}
+        texts = (Path(f"/proc/{each}/status").read_text() for each in process_ids)
+        return sum(int(text.partition("RssAnon:")[2].split()[0]) for text in texts)
+
+    streams = [open_stream(flight_client, LONG_QUERY)]
+    initial_kib = measure_memory_kib()
+    streams += [open_stream(flight_client, LONG_QUERY) for _ in range(2)]
+    assert measure_memory_kib() - initial_kib < 2 * 40 * 1024
+
+
 def test_worker_ends_with_its_stream_and_with_the_server(server):
     process, flight_client = server
     stream = open_stream(flight_client, ENDLESS_QUERY)
