@@ -23,5 +23,8 @@ tokens after it. Applying the timestamp instead was rejected: a view's tables ma
 **Cost.** A relation with one of these options is analyzed twice. The statement that installs the rules has passed most of
 them, so it fails once if it could have read a global temporary view of another session.
 
-**Open.** That statement still ignores the options of a common table expression:
-`knownIssueInstallingStatementIgnoresOptionsOfCommonTableExpression`.
+**The installing statement.** It still ignored the options of a common table expression, because it gets only the check
+rule, for which Spark has inlined the references. But a reference leaves its alias, with the origin of its name, above the
+alias of the definition. The check rule now looks for that pair. A mere projection below the alias does not count,
+since Spark may add one above a table, as for `CHAR` columns. Tests: `installingStatementRefusesOptionsOfCommonTableExpression`,
+which replaces the expected failure, and `optionsOfOtherRelationsAreAccepted`.

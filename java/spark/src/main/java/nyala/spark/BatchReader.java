@@ -9,7 +9,6 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
-import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.ArrowUtils;
 import org.apache.spark.sql.vectorized.ColumnVector;
@@ -34,12 +33,11 @@ record BatchReader(TableAddress table, Scanner scanner, VectorSchemaRoot batch)
       Scanner scanner = ((NyalaScan.Partition) partition).openScanner(table);
       try {
         VectorSchemaRoot batch = scanner.getVectorSchemaRoot();
-        StructType actualType = ArrowUtils.fromArrowSchema(batch.getSchema());
-        if (!DataType.equalsIgnoreNullability(actualType, expectedType)) {
+        try {
+          table.checkColumnTypes(ArrowUtils.fromArrowSchema(batch.getSchema()), expectedType);
+        } catch (IllegalArgumentException error) {
           scanner.close();
-          throw new IllegalArgumentException(
-              "table '%s' has the columns %s, but the query expects %s"
-                  .formatted(table.name(), actualType.toDDL(), expectedType.toDDL()));
+          throw error;
         }
         return new BatchReader(table, scanner, batch);
       } catch (IOException error) {

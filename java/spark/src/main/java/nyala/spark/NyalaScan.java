@@ -1,5 +1,6 @@
 package nyala.spark;
 
+import java.util.List;
 import nyala.client.Condition;
 import nyala.client.ScanOptions;
 import nyala.client.Scanner;
@@ -7,14 +8,17 @@ import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** Plans one task per tablet, or one task for an aggregation, at the snapshot of its query. */
 final class NyalaScan implements Scan, Batch {
+  /** The {@code operands} are the columns of the pushed filters and aggregates. */
   record Pushdown(
       ScanOptions options,
       Condition condition,
+      List<StructField> operands,
       StructType resultType,
       boolean isAggregated,
       String description) {}
@@ -76,6 +80,7 @@ final class NyalaScan implements Scan, Batch {
     }
     ScanOptions options = pushdown.options();
     options.setTimestamp(requestedTimestamp != null ? requestedTimestamp : snapshot.getTimestamp());
+    checkOperandTypes();
     if (pushdown.isAggregated()) {
       return new Partition[] {address -> address.openTable().openScan(options)};
     }
@@ -87,6 +92,24 @@ final class NyalaScan implements Scan, Batch {
   @Override
   public PartitionReaderFactory createReaderFactory() {
     return new BatchReader.Factory(table, readSchema());
+  }
+
+  /**
+   * Spark has fitted the filters to its own types: for an INT, {@code > 1.5} becomes {@code > 1}.
+   * The snapshot must be fixed, so that the scan itself fails if a column is replaced afterwards.
+   */
+  private void checkOperandTypes() {
+    if (pushdown.operands().isEmpty()) {
+      return;
+    }
+    StructType currentType = table.readSchema();
+    for (StructField expected : pushdown.operands()) {
+      if (currentType.getFieldIndex(expected.name()).isDefined()) {
+        table.checkColumnTypes(
+            new StructType().add(currentType.apply(expected.name())),
+            new StructType().add(expected));
+      }
+    }
   }
 
   private long readLatestTimestamp() {

@@ -1,8 +1,11 @@
 package nyala.spark;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import nyala.client.Aggregate;
 import nyala.client.Condition;
 import nyala.client.ScanOptions;
@@ -13,6 +16,7 @@ import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
 import org.apache.spark.sql.connector.read.SupportsPushDownLimit;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -27,6 +31,7 @@ final class NyalaScanBuilder
   private final ScanOptions scanOptions = new ScanOptions();
   private final List<Filter> pushedFilters = new ArrayList<>();
   private final FilterBudget budget = new FilterBudget();
+  private final Set<String> operandNames = new HashSet<>();
   private Condition condition;
   private StructType resultType;
   private boolean isAggregated;
@@ -85,6 +90,7 @@ final class NyalaScanBuilder
       scanOptions.setGroupColumns(pushed.groupColumns().toArray(String[]::new));
       scanOptions.setAggregates(pushed.aggregates().toArray(Aggregate[]::new));
       resultType = pushed.resultType();
+      pushed.aggregates().forEach(aggregate -> operandNames.add(aggregate.column()));
     }
     return isAggregated;
   }
@@ -95,12 +101,22 @@ final class NyalaScanBuilder
       // Spark assumes that a partition repeats its order, which a flush or a compaction changes.
       scanOptions.setColumns(resultType.fieldNames()).setOrdered(true);
     }
+    pushedFilters.stream()
+        .flatMap(filter -> Stream.of(filter.v2references()))
+        .forEach(path -> operandNames.add(path[0]));
+    List<StructField> operands =
+        Stream.of(rowType.fields()).filter(field -> operandNames.contains(field.name())).toList();
     String description =
         "PushedAggregation: %s, PushedLimit: %s, PushedFilters: %s"
             .formatted(isAggregated, pushedLimit, pushedFilters);
     return new NyalaScan(
         options,
         new NyalaScan.Pushdown(
-            scanOptions.setCondition(condition), condition, resultType, isAggregated, description));
+            scanOptions.setCondition(condition),
+            condition,
+            operands,
+            resultType,
+            isAggregated,
+            description));
   }
 }

@@ -8,6 +8,8 @@ import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
 import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.Origin;
@@ -43,8 +45,12 @@ final class ResolvedOptionsCheck extends Rule<LogicalPlan> {
     }
   }
 
-  /** Of all views, only a permanent one still has its options in the resolved {@code plan}. */
-  static BoxedUnit checkPermanentViews(LogicalPlan plan) {
+  /**
+   * The only check of the statement that installs the extension. Of all views, only a permanent one
+   * still has its options in the resolved {@code plan}.
+   */
+  static BoxedUnit checkAnalyzedPlan(LogicalPlan plan) {
+    checkCommonTableReferences(plan);
     for (View view : findNodes(plan, View.class)) {
       if (hasCheckedOption(view.options())) {
         checkView(view.desc().qualifiedName(), view.options(), view);
@@ -53,20 +59,34 @@ final class ResolvedOptionsCheck extends Rule<LogicalPlan> {
     return BoxedUnit.UNIT;
   }
 
-  /** Runs after resolution, because Spark inlines common table expressions for a check rule. */
+  /** Runs after resolution, before Spark inlines common table expressions for a check rule. */
   @Override
   public LogicalPlan apply(LogicalPlan plan) {
+    checkCommonTableReferences(plan);
+    return plan;
+  }
+
+  private static void checkCommonTableReferences(LogicalPlan plan) {
     if (findNodes(plan, DataSourceV2Relation.class).stream()
         .anyMatch(relation -> relation.table() instanceof NyalaTable)) {
-      for (CTERelationRef reference : findNodes(plan, CTERelationRef.class)) {
-        if (precedesOptionsClause(reference.origin())) {
+      for (LogicalPlan node : findNodes(plan, LogicalPlan.class)) {
+        if (isCommonTableReference(node) && precedesOptionsClause(node.origin())) {
           throw new IllegalArgumentException(
               "Spark ignores the options of a common table expression; set them on the tables in"
                   + " its definition");
         }
       }
     }
-    return plan;
+  }
+
+  /** An inlined reference is an alias of the definition's alias, maybe through a projection. */
+  private static boolean isCommonTableReference(LogicalPlan node) {
+    if (node instanceof SubqueryAlias alias) {
+      LogicalPlan child =
+          alias.child() instanceof Project project ? project.child() : alias.child();
+      return child instanceof SubqueryAlias;
+    }
+    return node instanceof CTERelationRef;
   }
 
   /** Spark substitutes a common table expression before any rule of an extension runs. */

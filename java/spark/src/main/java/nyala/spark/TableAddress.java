@@ -10,6 +10,7 @@ import nyala.client.ClientOptions;
 import nyala.client.NyalaException;
 import nyala.client.Scanner;
 import nyala.client.Table;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.ArrowUtils;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -56,6 +57,14 @@ record TableAddress(ClientOptions clientOptions, String name) implements Seriali
         throw error;
       }
       return function.apply(SHARED_CLIENTS.computeIfAbsent(clientOptions, Client::connect));
+    }
+  }
+
+  void checkColumnTypes(StructType actualType, StructType expectedType) {
+    if (!DataType.equalsIgnoreNullability(actualType, expectedType)) {
+      throw new IllegalArgumentException(
+          "table '%s' has the columns %s, but the query expects %s"
+              .formatted(name, actualType.toDDL(), expectedType.toDDL()));
     }
   }
 

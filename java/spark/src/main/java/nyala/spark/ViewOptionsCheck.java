@@ -29,7 +29,7 @@ public final class ViewOptionsCheck implements SparkSessionExtensionsProvider {
   public BoxedUnit apply(SparkSessionExtensions extensions) {
     extensions.injectHintResolutionRule(AnalyzerRule::new);
     extensions.injectPostHocResolutionRule(session -> new ResolvedOptionsCheck());
-    extensions.injectCheckRule(session -> ResolvedOptionsCheck::checkPermanentViews);
+    extensions.injectCheckRule(session -> ResolvedOptionsCheck::checkAnalyzedPlan);
     return BoxedUnit.UNIT;
   }
 

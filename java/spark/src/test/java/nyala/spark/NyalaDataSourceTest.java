@@ -20,8 +20,11 @@ import nyala.client.Client;
 import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.Table;
+import nyala.client.TableAlteration;
 import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.ForeachPartitionFunction;
 import org.apache.spark.api.java.function.MapFunction;
@@ -607,15 +610,88 @@ class NyalaDataSourceTest {
     assertThat(spark.sql(query.replace("stored", "expected") + clause).count()).isEqualTo(4);
   }
 
-  /** An expected failure: see journal/spark-text-view-ignores-timestamp.md. */
   @Test
-  void knownIssueInstallingStatementIgnoresOptionsOfCommonTableExpression() {
-    Table table = createView("installing", "");
-    long timestamp = table.writeRow(Operation.INSERT, List.of("id"), 1);
-    table.writeRow(Operation.INSERT, List.of("id"), 2);
+  void installingStatementRefusesOptionsOfCommonTableExpression() {
+    createTable("installing", "");
     spark.sql("CREATE TABLE installing_table" + formatSource("installing"));
-    String query = "WITH t AS (TABLE installing_table) SELECT * FROM t WITH (timestamp '%d')";
-    int rowCount = createUnextendedSession().sql(query.formatted(timestamp)).collectAsList().size();
+    spark.sql("CREATE VIEW installing_view AS TABLE installing_table");
+    String clause = " WITH (timeoutSeconds 30)";
+    for (String format :
+        List.of(
+            "WITH t AS (TABLE installing_table) SELECT * FROM t%s",
+            "WITH t(key) AS (TABLE installing_view) SELECT * FROM t, t%s AS u",
+            "WITH t AS (TABLE installing_table) SELECT (SELECT max(id) FROM t%s)",
+            "WITH t AS (TABLE installing_table), u AS (SELECT * FROM t%s) TABLE u",
+            "WITH t AS (TABLE installing_table) INSERT INTO installing_table SELECT * FROM t%s",
+            "INSERT INTO installing_table WITH t AS (TABLE installing_table) SELECT * FROM t%s",
+            "WITH RECURSIVE t AS (TABLE installing_table UNION ALL"
+                + " SELECT id + 1 FROM t WHERE id < 3) SELECT * FROM t%s")) {
+      createUnextendedSession().sql(format.formatted(""));
+      assertThatThrownBy(
+              () -> createUnextendedSession().sql(format.formatted(clause)), "%s", format)
+          .hasMessageContaining("ignores the options of a common table expression");
+    }
+    for (String format :
+        List.of(
+            "WITH t AS (SELECT * FROM installing_table%s) TABLE t",
+            "WITH t AS (SELECT * FROM installing_view%s AS u) SELECT * FROM t, t AS v",
+            "WITH installing_table AS (SELECT * FROM installing_table%s) TABLE installing_table")) {
+      assertThat(createUnextendedSession().sql(format.formatted(clause)).count()).isZero();
+    }
+  }
+
+  @Test
+  void optionsOfOtherRelationsAreAccepted(@TempDir Path directory) {
+    spark.sql("CREATE TABLE padded (code CHAR(3)) USING csv LOCATION '%s'".formatted(directory));
+    spark.sql("CREATE TEMPORARY VIEW aliased_text AS SELECT * FROM (TABLE stored) AS inner_rows");
+    spark.table("stored").as("first").as("second").createOrReplaceTempView("aliased_frame");
+    for (String name : List.of("padded", "stored", "aliased_text", "aliased_frame")) {
+      for (String alias : List.of("", "AS other")) {
+        String query = "SELECT 1 FROM %s WITH (header 'true') %s, stored AS joined";
+        assertThat(spark.sql(query.formatted(name, alias)).count())
+            .isEqualTo(4 * spark.table(name).count());
+      }
+    }
+  }
+
+  /** The view has an INT column amount, and the table a DOUBLE one with the value 1.25. */
+  private Table createViewWithReplacedColumn(String name) {
+    Table table = createView(name, "--column amount:int32");
+    table.alter(
+        new TableAlteration()
+            .dropColumn("amount")
+            .addColumn("amount", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)));
+    table.writeRow(Operation.INSERT, List.of("id", "amount"), 1, 1.25);
+    return table;
+  }
+
+  @Test
+  void queryOfColumnWithAnotherTypeIsRefused() {
+    final Table table = createViewWithReplacedColumn("replaced");
+    for (String query :
+        List.of(
+            "SELECT id FROM replaced WHERE amount > 1.5",
+            "SELECT count(*) FROM replaced WHERE id = 2 OR amount > 1.5",
+            "SELECT avg(amount) FROM replaced",
+            "SELECT amount FROM replaced")) {
+      assertThatThrownBy(() -> spark.sql(query).collectAsList(), "%s", query)
+          .hasStackTraceContaining("expects amount INT");
+    }
+    assertThat(spark.sql("SELECT id FROM replaced WHERE id = 1").count()).isOne();
+    assertThat(prepareRead("replaced").load().where("amount > 1.1").count()).isOne();
+    table.alter(
+        new TableAlteration()
+            .dropColumn("amount")
+            .addColumn("amount", new ArrowType.Int(32, true)));
+    table.writeRow(Operation.UPSERT, List.of("id", "amount"), 1, 2);
+    assertThat(spark.sql("SELECT id FROM replaced WHERE amount > 1.5").count()).isOne();
+  }
+
+  /** An expected failure: see journal/spark-filters-replaced-column.md. */
+  @Test
+  void knownIssueSparkEliminatesFilterOnColumnWithAnotherType() {
+    createViewWithReplacedColumn("eliminated");
+    long rowCount = spark.sql("SELECT id FROM eliminated WHERE amount = 1.25").count();
     assertThatThrownBy(() -> assertThat(rowCount).isOne()).isInstanceOf(AssertionError.class);
   }
 
