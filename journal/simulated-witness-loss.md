@@ -25,3 +25,26 @@ All are from 1d6e8a4.
 A model that wrote none of this found it stricter on safety, and less strict on progress. One start was assisted although only
 one server was lost; the operator now never acts before a second loss. What remains: in every seed, a start is assisted if it
 waits for two lost machines, or for a lost peer after any two servers were lost, whether or not those were its witnesses.
+
+A second model, which wrote neither commit, reviewed b8619e3. It only adds a condition, so every start that it assists was
+assisted by 13a98f8 too. The limits above are stated correctly. Its count of two losses includes those that were repaired long ago.
+
+## Seeds of 4aace6d that the operator did not recognize
+
+A temporary log of each witness's state showed that all three are the documented outage, in which the product must wait. The
+guess that the new mode had caused all of them was wrong: it was off in the first two.
+
+| Seed | State | Mistake of the simulated operator |
+|---|---|---|
+| 7308489 | A sole master restarts. Of its four witnesses, one machine is lost, and one has a successor. | It took the two that answer for a pair of masters, which confirms alone. |
+| 7315855 | A tablet server restarts in the same state, and the masters have removed the replaced witness. | It expected both IDs in the message, which omits a removed one. |
+| 7319087 | An active server is cut off for most of 21 s, and three of its five witnesses are lost meanwhile. | It assisted only starts, although the verdict asks for a restart with `--lost-witnesses`. |
+
+In the first two, a position needs two of four witnesses, so only the two that are gone may have known of a rollback.
+
+**Change.** The operator now recognizes the first two states. It restarts an active server only in a seed that has skipped the
+replacement of a witness, after 30 s, and if the server reports `missing_witnesses` and names none that can return. No check, limit,
+fault or seed has changed. The three seeds pass with one assistance each, and all final checks.
+
+**Tests.** In `RegressionTest`, which fail without the change: `SoleMasterWithALostAndAReplacedWitnessOfFourNeedsTheOperator`,
+`StartWithALostAndABannedWitnessOfFourNeedsTheOperator` and `RunningServerThatLosesThreeWitnessesOfFiveNeedsTheOperator`.

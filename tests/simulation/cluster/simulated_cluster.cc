@@ -14,6 +14,7 @@ namespace nyala::simulation {
 namespace {
 
 constexpr Duration kSupervisionInterval = 50ms;
+constexpr Duration kOperatorDelay = 30s;
 // Above what overlapping `clock_jump` faults cause, and below the error of `boot_with_wrong_clock`.
 constexpr Duration kMaxTimestampLead = 2h;
 
@@ -73,6 +74,35 @@ bool IsInRetainedQuarantine(const SimulatedServer& server, const std::string& pa
                    server.recovered_ids.contains(ServerId(directory.server_id()))) &&
                   absl::StrContains(path, directory.name());
          });
+}
+
+struct NamedServers {
+  std::vector<ServerId> lost_ids;  // Of lost machines.
+  bool has_intact_server = false;  // One whose machine is not lost, and runs no successor.
+  bool has_master = false;
+};
+
+// Classifies the server IDs in `message`.
+NamedServers FindNamedServers(const std::string& message,
+                              const std::vector<SimulatedServer*>& servers) {
+  NamedServers named;
+  for (const SimulatedServer* server : servers) {
+    for (const ServerId id : server->server_ids) {
+      if (!absl::StrContains(message, absl::StrFormat("%016x", id.value()))) continue;
+      named.has_master |= server->is_master;
+      if (server->is_lost) {
+        named.lost_ids.push_back(id);
+      } else if (server->GetHost() == nullptr || server->GetHost()->GetServerId() == id) {
+        named.has_intact_server = true;
+      }
+    }
+  }
+  return named;
+}
+
+void RestartWithLostWitnesses(SimulatedServer& server, std::vector<ServerId> lost_ids) {
+  server.lost_witness_ids = std::move(lost_ids);
+  server.node.Crash(CrashKind::kKill);
 }
 
 }  // namespace
@@ -339,7 +369,6 @@ absl::Status SimulatedCluster::StartProcess(SimulatedServer& server, size_t loca
 // gone, the operator of docs/witnesses.md names that machine in --lost-witnesses. The same goes for
 // a start that has lost two witnesses, and for any after ExpectLostWitnessQuorum().
 void SimulatedCluster::AssistBlockedStart(SimulatedServer& server) {
-  constexpr Duration kOperatorDelay = 30s;
   const replication::Host* host = server.GetHost();
   if (host == nullptr || host->IsActive()) return server.blocked_start_time.reset();
   if (!server.blocked_start_time) server.blocked_start_time = context_.now();
@@ -353,28 +382,37 @@ void SimulatedCluster::AssistBlockedStart(SimulatedServer& server) {
   if (std::ranges::count_if(servers_, has_lost_id) < 2) return;
   const bool awaits_peers = absl::StartsWith(inactivity, "too few witnesses vouch");
   if (!awaits_peers && !absl::StartsWith(inactivity, "waiting for more of its witnesses")) return;
-  std::vector<ServerId> lost_ids;
-  int silent_count = 0;
-  bool has_replaced_witness = false;
-  bool has_same_role = false;  // Otherwise the two that answer are a pair, which confirms alone.
-  for (const SimulatedServer* other : servers_) {
-    for (const ServerId id : other->server_ids) {
-      if (!absl::StrContains(inactivity, absl::StrFormat("%016x", id.value()))) continue;
-      ++silent_count;
-      if (other->is_lost) lost_ids.push_back(id);
-      has_replaced_witness |= other->GetHost() != nullptr && other->GetHost()->GetServerId() != id;
-      has_same_role |= other->is_master == server.is_master;
-    }
-  }
-  const bool lacks_two_of_four = server.node.metrics().GetMetric("witnesses").value() == 4 &&
-                                 silent_count == 2 && lost_ids.size() == 1 &&
-                                 has_replaced_witness && has_same_role;
+  NamedServers named = FindNamedServers(inactivity, servers_);
+  // Otherwise the two that answer may be a pair, which confirms alone.
+  const bool lacks_pair = !server.is_master || named.has_master || masters_.size() == 1;
+  // Another silent witness has a successor. It is not named once the masters have removed it.
+  Metrics& metrics = server.node.metrics();
+  const bool lacks_two_of_four = metrics.GetMetric("witnesses").value() == 4 &&
+                                 metrics.GetMetric("silent_witnesses").value() >= 2 &&
+                                 named.lost_ids.size() == 1 && !named.has_intact_server &&
+                                 lacks_pair;
   const size_t min_lost_count =
       lacks_two_of_four || awaits_peers || may_lack_witness_quorum_ ? 1 : 2;
-  if (lost_ids.size() < min_lost_count) return;
+  if (named.lost_ids.size() < min_lost_count) return;
   context_.CountEvent("assisted_starts");
-  server.lost_witness_ids = std::move(lost_ids);
-  server.node.Crash(CrashKind::kKill);
+  RestartWithLostWitnesses(server, std::move(named.lost_ids));
+}
+
+// After ExpectLostWitnessQuorum(), the operator also follows the finding `missing_witnesses` of a
+// server that is active, if none of the witnesses that it names can return.
+void SimulatedCluster::AssistActiveServer(SimulatedServer& server) {
+  replication::Host* host = server.GetHost();
+  if (!may_lack_witness_quorum_ || host == nullptr || !host->IsActive() ||
+      server.node.metrics().GetMetric("silent_witnesses").value() < 2) {
+    return server.witness_silence_time.reset();
+  }
+  if (!server.witness_silence_time) server.witness_silence_time = context_.now();
+  if (context_.now() - *server.witness_silence_time < kOperatorDelay) return;
+  server.witness_silence_time.reset();
+  NamedServers named = FindNamedServers(host->GetServerInfo().missing_witnesses(), servers_);
+  if (named.lost_ids.empty() || named.has_intact_server) return;
+  context_.CountEvent("assisted_active_servers");
+  RestartWithLostWitnesses(server, std::move(named.lost_ids));
 }
 
 void SimulatedCluster::SuperviseProcesses() {
@@ -387,6 +425,7 @@ void SimulatedCluster::SuperviseProcesses() {
         CheckDurability(*server);
       }
       AssistBlockedStart(*server);
+      AssistActiveServer(*server);
       continue;
     }
     if (!node.termination_reason().ok() && !server->may_see_disk_error) {

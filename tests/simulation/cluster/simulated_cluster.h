@@ -43,6 +43,8 @@ struct SimulatedServer {
   std::set<ServerId> recovered_ids;            // Those that a forced recovery has named.
   std::optional<Duration> blocked_start_time;  // See AssistBlockedStart().
   std::vector<ServerId> lost_witness_ids;      // For the next start only.
+
+  std::optional<Duration> witness_silence_time;  // See AssistActiveServer().
 };
 
 // Restarts the processes that end, and reports those that end or lose data without a cause. Checks
@@ -106,6 +108,7 @@ class SimulatedCluster {
   absl::Status StartProcess(SimulatedServer& server, size_t location_index);
   void SuperviseProcesses();
   void AssistBlockedStart(SimulatedServer& server);
+  void AssistActiveServer(SimulatedServer& server);
   void CheckDataIsIntact(SimulatedServer& server);
   void CheckDurability(SimulatedServer& server);
 

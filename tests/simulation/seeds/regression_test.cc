@@ -24,6 +24,21 @@ struct TestCluster {
     server.node.disk().Wipe();
   }
 
+  void LoseTabletServer(size_t index) {
+    SimulatedServer& server = *cluster.tservers().at(index);
+    server.is_lost = true;
+    ++server.restart_block_count;
+    server.node.Crash(CrashKind::kKill);
+  }
+
+  // The operator acts after 30 s.
+  void ExpectAssistedStart(const SimulatedServer& server) {
+    ASSERT_EQ(context.RunFor(25s), absl::OkStatus());
+    EXPECT_FALSE(server.GetHost()->IsActive());
+    ASSERT_EQ(context.RunFor(15s), absl::OkStatus());
+    EXPECT_TRUE(server.GetHost()->IsActive()) << server.GetHost()->DescribeInactivity();
+  }
+
   absl::Status WaitUntilFullyReplicated() {
     return context.PollUntilOk([this] { return cluster.CheckFullyReplicated(); }, 100ms, 3min);
   }
@@ -125,17 +140,64 @@ TEST(RegressionTest, StartWithALostAndAReplacedWitnessOfFourNeedsTheOperator) {
   SimulatedServer& server = *test.cluster.tservers().at(1);
   ASSERT_EQ(server.node.metrics().GetMetric("witnesses").value(), 4);
 
-  SimulatedServer& lost_server = *test.cluster.tservers().at(3);
-  lost_server.is_lost = true;
-  ++lost_server.restart_block_count;
-  lost_server.node.Crash(CrashKind::kKill);
+  test.LoseTabletServer(3);
   test.WipeTabletServer(0);
   server.node.Crash(CrashKind::kKill);
+  test.ExpectAssistedStart(server);
+}
 
-  ASSERT_EQ(test.context.RunFor(25s), absl::OkStatus());
-  EXPECT_FALSE(server.GetHost()->IsActive());
+TEST(RegressionTest, SoleMasterWithALostAndAReplacedWitnessOfFourNeedsTheOperator) {
+  Scenario scenario = MakeScenario();
+  scenario.master_count = 1;
+  TestCluster test(/*seed=*/1, scenario);
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  SimulatedServer& server = *test.cluster.masters().front();
+  ASSERT_EQ(server.node.metrics().GetMetric("witnesses").value(), 4);
+
+  test.LoseTabletServer(3);
+  test.WipeTabletServer(0);
+  server.node.Crash(CrashKind::kKill);
+  test.ExpectAssistedStart(server);
+}
+
+// The starting server does not name a witness that the masters have removed.
+TEST(RegressionTest, StartWithALostAndABannedWitnessOfFourNeedsTheOperator) {
+  Scenario scenario = MakeScenario();
+  scenario.tserver_count = 5;
+  scenario.location_count = 3;
+  TestCluster test(/*seed=*/1, scenario);
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  SimulatedServer& server = *test.cluster.tservers().at(3);
+  ASSERT_EQ(server.node.metrics().GetMetric("witnesses").value(), 4);
+
+  ++server.restart_block_count;
+  server.node.Crash(CrashKind::kKill);
+  test.WipeTabletServer(0);
+  ASSERT_EQ(test.context.RunFor(10s), absl::OkStatus());
+  test.LoseTabletServer(1);
+  --server.restart_block_count;
+  ASSERT_EQ(test.context.RunFor(2s), absl::OkStatus());
+  ASSERT_EQ(server.GetHost()->DescribeInactivity().find("tserver0"), std::string::npos);
+  test.ExpectAssistedStart(server);
+}
+
+TEST(RegressionTest, RunningServerThatLosesThreeWitnessesOfFiveNeedsTheOperator) {
+  Scenario scenario = MakeScenario();
+  scenario.tserver_count = 6;
+  TestCluster test(/*seed=*/1, scenario);
+  ASSERT_EQ(test.workloads.InitializeCluster(), absl::OkStatus());
   ASSERT_EQ(test.context.RunFor(15s), absl::OkStatus());
+  SimulatedServer& server = *test.cluster.tservers().back();
+  for (size_t index = 0; index < 3; ++index) test.LoseTabletServer(index);
+
+  ASSERT_EQ(test.context.RunFor(1min), absl::OkStatus());
+  EXPECT_NE(server.GetHost()->GetServerInfo().missing_witnesses(), "");
+  test.cluster.ExpectLostWitnessQuorum();
+  ASSERT_EQ(test.context.RunFor(1min), absl::OkStatus());
   EXPECT_TRUE(server.GetHost()->IsActive()) << server.GetHost()->DescribeInactivity();
+  EXPECT_EQ(server.GetHost()->GetServerInfo().missing_witnesses(), "");
 }
 
 TEST(RegressionTest, RestartsDoNotGrowTheLogBeyondItsLimit) {
