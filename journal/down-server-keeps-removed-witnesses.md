@@ -13,6 +13,11 @@ but the next failure of another tablet server stops writes. `nyala cluster check
 - `nyala master remove` cannot refuse exactly the harmful removal. Only a server's own log names its witnesses.
 - Refusing whenever a tablet server is down would block the removal of a dead machine that ran both roles.
 - An exact refusal needs each server's witnesses in the catalog. That is a new format, and is the next thing to try.
+- Refusing only the removal of a master that runs avoids the dead machine, but not a dead tablet server: one of three cannot be
+  drained, so it would block every such removal. The way around the refusal is to stop the master first, which causes this outage.
+- Both witnesses of the server's role intersect every quorum that confirms a boot, so they could complete the change. But two
+  witnesses would then hold a position instead of three. If one of them is rolled back with the server and the other is down,
+  the remaining four accept the old disk. That is a weaker quorum.
 
 **Workarounds,** both run with real processes: keep the removed masters running until the server is back, or restart it
 with `--lost-witnesses`.

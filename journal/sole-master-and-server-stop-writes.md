@@ -12,5 +12,6 @@
 - A smaller quorum can lose writes. The survivors cannot distinguish two crashes from a partition in halves, in which
   the other half could confirm the boot of a restored disk.
 - Shrinking to two witnesses after 3 s only moves the outage: a start then needs both, and two crashes within 3 s remain.
+- No command precedes these crashes, so nothing can wait or refuse instead, as the removal of a master could.
 
 **Test.** `tests/known_bugs/scripts/catalog/sole_master_and_server_stop_writes.py`, an expected failure.
