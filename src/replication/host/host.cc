@@ -375,6 +375,7 @@ class AssembledHost final : public Host {
        .have_voters_checked = [this] { return activation_.HaveRemainingVotersChecked(); }}};
   Activation activation_{
       environment_,
+      log_,
       server_state_,
       transport_,
       liveness_,

@@ -16,11 +16,13 @@ constexpr Duration kQueryInterval = 1s;
 
 }  // namespace
 
-Activation::Activation(HostEnvironment& environment, ServerState& server_state,
-                       const PeerTransport& transport, Liveness& liveness,
-                       const PositionPublisher& publisher, const WitnessRecruiter& recruiter,
-                       VoterLister list_voters, IndexGetter get_configuration_index)
+Activation::Activation(HostEnvironment& environment, const SharedLog& log,
+                       ServerState& server_state, const PeerTransport& transport,
+                       Liveness& liveness, const PositionPublisher& publisher,
+                       const WitnessRecruiter& recruiter, VoterLister list_voters,
+                       IndexGetter get_configuration_index)
     : environment_(environment),
+      log_(log),
       server_state_(server_state),
       transport_(transport),
       liveness_(liveness),
@@ -136,6 +138,7 @@ absl::btree_set<ServerId> Activation::ListAwaitedVoters() const {
 }
 
 std::string Activation::DescribeMissingWitnesses() const {
+  if (log_.GetPosition() == 0) return "";
   const std::string witnesses = publisher_.DescribeMissingQuorum();
   const bool has_warned = warning_time_ == MonotonicTime::max();
   return witnesses.empty() && has_warned && AwaitsVoters()
@@ -144,6 +147,14 @@ std::string Activation::DescribeMissingWitnesses() const {
 }
 
 std::string Activation::DescribeInactivity() const {
+  // No witness is called before this boot's first sync.
+  if (log_.GetPosition() == 0) {
+    const std::string& directory = environment_.options.data_directory;
+    return environment_.space->is_full()
+               ? "the disk of " + directory +
+                     " is full, so the log cannot be written. Free space on it"
+               : "waiting for the first sync of the log in " + directory;
+  }
   if (!server_state_.witness_configuration().members().empty() && !publisher_.HasConfirmation()) {
     return publisher_.DescribeMissingConfirmation();
   }

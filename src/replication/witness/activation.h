@@ -21,7 +21,7 @@ class Activation {
   // On a master, returns the index of the catalog's latest configuration, or 0 without a replica.
   using IndexGetter = absl::AnyInvocable<LogIndex() const>;
 
-  Activation(HostEnvironment& environment, ServerState& server_state,
+  Activation(HostEnvironment& environment, const SharedLog& log, ServerState& server_state,
              const PeerTransport& transport, Liveness& liveness, const PositionPublisher& publisher,
              const WitnessRecruiter& recruiter, VoterLister list_voters,
              IndexGetter get_configuration_index);
@@ -51,6 +51,7 @@ class Activation {
   void QueryMasterConfiguration();
 
   HostEnvironment& environment_;
+  const SharedLog& log_;
   ServerState& server_state_;
   const PeerTransport& transport_;
   Liveness& liveness_;

@@ -1,10 +1,16 @@
 // Tablet servers on small or failing disks.
+#include <gmock/gmock.h>
+
 #include "schema/schema_alteration.h"
 #include "tserver/tablet.h"
 #include "unit/tserver/tserver_fixture.h"
 
 namespace nyala::tserver {
 namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
 
 class DiskSpaceTest : public TserverFixture {
  protected:
@@ -37,6 +43,14 @@ class DiskSpaceTest : public TserverFixture {
     history_retention_ms_ = retention / 1ms;
     schema_ = schema::SchemaAlteration().ApplyTo(*schema_).value();
     ASSERT_FALSE(WaitForResult(StartAlteration(schema_)).has_error());
+  }
+
+  // Returns after the 5 s at which a start first reports missing witnesses.
+  void RestartWithBlockedLog(int server) {
+    nodes_[server]->Crash(simulation::CrashKind::kKill);
+    nodes_[server]->Start();
+    world_.RunFor(10s);
+    EXPECT_FALSE(GetHost(server).IsActive());
   }
 
   simulation::SeededRandom random_{1};
@@ -98,6 +112,30 @@ TEST_F(DiskSpaceTest, ServerStartsWithoutAReserveAndResumesOnceThereIsSpace) {
   nodes_[server]->disk().SetFull(false);
   world_.RunFor(10s);
   ExpectEqualChecksums(2);
+}
+
+TEST_F(DiskSpaceTest, StartWithoutSpaceNamesTheFullDiskInsteadOfTheWitnesses) {
+  StartCluster();
+  ASSERT_TRUE(UpsertRow(1, "first"));
+  nodes_[0]->disk().SetFull(true);
+  RestartWithBlockedLog(0);
+  EXPECT_THAT(GetHost(0).DescribeInactivity(),
+              AllOf(HasSubstr("the disk of /data is full"), Not(HasSubstr("witness"))));
+  EXPECT_EQ(GetHost(0).GetServerInfo().missing_witnesses(), "");
+  nodes_[0]->disk().SetFull(false);
+  world_.RunFor(2s);
+  EXPECT_TRUE(GetHost(0).IsActive());
+}
+
+TEST_F(DiskSpaceTest, StartOnAHangingDiskNamesTheLogInsteadOfTheWitnesses) {
+  StartCluster();
+  ASSERT_TRUE(UpsertRow(1, "first"));
+  nodes_[1]->Crash(simulation::CrashKind::kKill);
+  nodes_[0]->SetDiskHanging(true);
+  RestartWithBlockedLog(0);
+  EXPECT_THAT(GetHost(0).DescribeInactivity(),
+              AllOf(HasSubstr("first sync of the log in /data"), Not(HasSubstr("witness"))));
+  EXPECT_EQ(GetHost(0).GetServerInfo().missing_witnesses(), "");
 }
 
 TEST_F(DiskSpaceTest, IsolatedReplicaKeepsTheHistoryOfARetentionThatItMissed) {
