@@ -35,9 +35,7 @@ class Directory : public std::enable_shared_from_this<Directory> {
   Scheduler& scheduler() const { return runtime_.scheduler; }
   const std::string& path() const { return path_; }
 
-  std::string GetFilePath(uint64_t file_id) const {
-    return absl::StrFormat("%s/%016x%s", path_, file_id, kFileSuffix);
-  }
+  std::string GetFilePath(uint64_t file_id) const { return GetExtentFilePath(path_, file_id); }
 
   absl::StatusOr<std::shared_ptr<File>> OpenForReading(uint64_t file_id, CacheMode mode) {
     {
@@ -438,6 +436,10 @@ class PackedExtentStore final : public ExtentStore {
 };
 
 }  // namespace
+
+std::string GetExtentFilePath(const std::string& directory, uint64_t file_id) {
+  return absl::StrFormat("%s/%016x%s", directory, file_id, kFileSuffix);
+}
 
 absl::StatusOr<std::unique_ptr<ExtentStore>> ExtentStore::Open(const Runtime& runtime,
                                                                std::string directory) {

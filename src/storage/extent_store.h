@@ -22,6 +22,8 @@ struct ExtentLocation {
   uint64_t checksum = 0;  // ComputeChecksum() of the whole extent, taken when it was written.
 };
 
+std::string GetExtentFilePath(const std::string& directory, uint64_t file_id);
+
 // Thread-safe. A file is removed, in the background, once no Extent in it is referenced.
 class Extent {
  public:

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "storage/extent_store.h"
 
 namespace nyala::replication {
 namespace {
@@ -73,7 +74,32 @@ size_t MergeLog(SalvagedLog earlier, SalvageMode mode, SalvagedLog& log) {
   return restored_count;
 }
 
+// Moves them from `log` to the result.
+SalvagedLog ExtractReplicasWithMissingExtents(FileSystem& file_system,
+                                              const std::string& state_directory,
+                                              SalvagedLog& log) {
+  SalvagedLog extracted;
+  extracted.replay.server() = log.replay.server();
+  std::map<TabletId, RecoveredReplica>& replicas = log.replay.replicas();
+  for (auto next = replicas.begin(); next != replicas.end();) {
+    const auto current = next++;
+    if (HasMissingExtent(file_system, state_directory, *current->second.checkpoint)) {
+      extracted.replay.replicas().insert(replicas.extract(current));
+    }
+  }
+  return extracted;
+}
+
 }  // namespace
+
+bool HasMissingExtent(FileSystem& file_system, const std::string& state_directory,
+                      const proto::Checkpoint& checkpoint) {
+  return std::ranges::any_of(checkpoint.extents(), [&](const proto::Checkpoint::Extent& extent) {
+    const std::string path =
+        storage::GetExtentFilePath(state_directory + "/extents", extent.file_id());
+    return absl::IsNotFound(file_system.OpenFile(path, OpenMode::kReadOnly).status());
+  });
+}
 
 absl::StatusOr<std::vector<std::string>> ListDamagedLogs(FileSystem& file_system,
                                                          const std::string& state_directory) {
@@ -91,13 +117,23 @@ absl::StatusOr<size_t> MergeDamagedLogs(FileSystem& file_system, const std::stri
                                         SalvageMode mode, SalvagedLog& log) {
   NYALA_ASSIGN_OR_RETURN(const auto paths, ListDamagedLogs(file_system, state_directory));
   size_t restored_count = 0;
+  // Another log, or an unreadable block, may have later checkpoints of these replicas.
+  std::vector<SalvagedLog> deferred_logs;
   for (const std::string& path : paths) {
     absl::StatusOr<SalvagedLog> earlier = SalvageReplicas(file_system, path, mode);
     if (earlier.ok()) {
+      if (mode == SalvageMode::kProvenEntries) {
+        deferred_logs.push_back(
+            ExtractReplicasWithMissingExtents(file_system, state_directory, *earlier));
+      }
       restored_count += MergeLog(*std::move(earlier), mode, log);
     } else {
       ++log.files.unreadable_block_count;  // At least.
     }
+  }
+  if (log.files.unreadable_block_count > 0) return restored_count;
+  for (SalvagedLog& deferred : deferred_logs) {
+    restored_count += MergeLog(std::move(deferred), mode, log);
   }
   return restored_count;
 }

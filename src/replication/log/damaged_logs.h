@@ -15,12 +15,16 @@ inline constexpr const char* kDamagedLogPrefix = "damaged-log-";
 
 // All functions block. `state_directory` is the parent of the logs' directories.
 
+bool HasMissingExtent(FileSystem& file_system, const std::string& state_directory,
+                      const proto::Checkpoint& checkpoint);
+
 // Returns their paths.
 absl::StatusOr<std::vector<std::string>> ListDamagedLogs(FileSystem& file_system,
                                                          const std::string& state_directory);
 
 // Merges the damaged logs into `log`, and adds their unreadable blocks to its count. Returns the
-// number of replicas that got more entries. kProvenEntries changes only damaged replicas.
+// number of replicas that got more entries. kProvenEntries changes only damaged replicas, and uses
+// a checkpoint with a missing extent only if no block is unreadable.
 absl::StatusOr<size_t> MergeDamagedLogs(FileSystem& file_system, const std::string& state_directory,
                                         SalvageMode mode, SalvagedLog& log);
 

@@ -102,8 +102,11 @@ absl::StatusOr<std::string> ReplaceLog(const HostEnvironment& environment,
 
 absl::StatusOr<SalvagedLog> SalvageCurrentLog(const HostEnvironment& environment,
                                               const std::string& state_directory) {
-  return SalvageReplicas(environment.runtime.file_system, JoinPath(state_directory, kLogName),
-                         SalvageMode::kProvenEntries);
+  FileSystem& file_system = environment.runtime.file_system;
+  return SalvageReplicas(file_system, JoinPath(state_directory, kLogName),
+                         SalvageMode::kProvenEntries, [&](const proto::Checkpoint& checkpoint) {
+                           return HasMissingExtent(file_system, state_directory, checkpoint);
+                         });
 }
 
 }  // namespace

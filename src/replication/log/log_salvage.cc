@@ -85,6 +85,15 @@ class GapTolerantReplay {
     return log_.replay.AddRecord(location, record);
   }
 
+  void DiscardCheckpointsBeforeLastGap(const CheckpointPredicate& should_discard) {
+    for (auto& [tablet_id, replica] : replicas_) {
+      if (replica.checkpoint && replica.checkpoint_location.offset < contiguous_offset_ &&
+          should_discard(*replica.checkpoint)) {
+        replica.checkpoint.reset();
+      }
+    }
+  }
+
   SalvagedLog Finish(const wal::SalvageResult& files) && {
     for (auto& [tablet_id, state] : voting_states_) {
       const RecoveredReplica& replica = replicas_[tablet_id];
@@ -275,13 +284,17 @@ class GapTolerantReplay {
 }  // namespace
 
 absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
-                                            const std::string& log_directory, SalvageMode mode) {
+                                            const std::string& log_directory, SalvageMode mode,
+                                            const CheckpointPredicate& has_missing_extent) {
   GapTolerantReplay replay(mode);
   NYALA_ASSIGN_OR_RETURN(const wal::SalvageResult files,
                          wal::SalvageLog(file_system, log_directory,
                                          std::bind_front(&GapTolerantReplay::AddRecord, &replay),
                                          {.includes_torn_batch = mode == SalvageMode::kAllEntries,
                                           .on_gap = [&] { replay.AddGap(); }}));
+  if (has_missing_extent && files.unreadable_block_count > 0) {
+    replay.DiscardCheckpointsBeforeLastGap(has_missing_extent);
+  }
   return std::move(replay).Finish(files);
 }
 

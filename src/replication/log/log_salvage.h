@@ -1,6 +1,7 @@
 // Reads the replicas of a log that may be damaged, and finds out which of them have lost records.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -30,8 +31,12 @@ struct SalvagedLog {
   bool is_damage_known = false;
 };
 
-// Blocks.
-absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
-                                            const std::string& log_directory, SalvageMode mode);
+using CheckpointPredicate = std::function<bool(const proto::Checkpoint&)>;
+
+// If a block is unreadable, a checkpoint before a gap counts as lost if `has_missing_extent` holds:
+// the block may have a later one, which has released that extent. Blocks.
+absl::StatusOr<SalvagedLog> SalvageReplicas(
+    FileSystem& file_system, const std::string& log_directory, SalvageMode mode,
+    const CheckpointPredicate& has_missing_extent = nullptr);
 
 }  // namespace nyala::replication

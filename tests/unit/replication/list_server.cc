@@ -19,6 +19,7 @@ void ListStateMachine::Apply(const CommittedCommand& command) {
   // What follows this marker is left out of the list, as a tablet's rows are left out of its state.
   commands_.emplace_back(payload.substr(0, payload.find("<extent only>")));
   unflushed_bytes_ += payload;
+  if (payload == kCompactCommand) extents_->clear();
 }
 
 void ListStateMachine::CreateSnapshot(SnapshotCallback on_done) {

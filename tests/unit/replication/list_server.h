@@ -10,6 +10,9 @@
 
 namespace nyala::replication {
 
+// The next snapshot has none of the earlier extents.
+inline constexpr std::string_view kCompactCommand = "<compact>";
+
 // A snapshot stores the whole list in its state, and the commands since the previous snapshot in
 // one more extent, so that tests exercise both.
 class ListStateMachine final : public StateMachine {

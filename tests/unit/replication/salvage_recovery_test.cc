@@ -131,6 +131,36 @@ class SalvageRecoveryTest : public testing::Test {
     cluster_.world().RunFor(2s);
   }
 
+  // The second checkpoint deletes the extent of the first. One command follows it.
+  void StoreCompactedCheckpoints() {
+    ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer::CopyFrom(kCompactCommand)).ok());
+    commands_.emplace_back(kCompactCommand);
+    AppendCommands(1);
+    StoreCheckpoints();
+    AppendCommands(1);
+  }
+
+  // Only the checkpoints repeat the first command.
+  void RestartWithUnreadableLastCheckpoints() {
+    for (size_t server = 0; server < 3; ++server) cluster_.GetNode(server).Crash(CrashKind::kKill);
+    for (size_t server = 0; server < 3; ++server) {
+      FailReads(server, "01.wal", ReadFirstLog(server).rfind(commands_[0]), commands_[0].size());
+      cluster_.GetNode(server).Start();
+    }
+    cluster_.world().RunFor(10s);
+    ASSERT_EQ(cluster_.GetCounter("log_rebuilds_total"), 3);
+  }
+
+  void CheckRecoveryAfterReadErrors(bool expects_corruption) {
+    EndReadErrors();
+    cluster_.world().RunFor(30s);
+    ASSERT_TRUE(WaitForConvergence(cluster_));
+    for (size_t server = 0; server < 3; ++server) {
+      EXPECT_EQ(GetReplica(cluster_, server).is_corrupt(), expects_corruption) << server;
+      EXPECT_TRUE(cluster_.FindList(server, kTablet)->commands() == commands_) << server;
+    }
+  }
+
   ListCluster cluster_{6};
   std::vector<ServerId> server_ids_;
   std::vector<std::string> commands_;
@@ -152,6 +182,48 @@ TEST_F(SalvageRecoveryTest, LogBlocksThatBecomeReadableAreRestored) {
   EndReadErrors();
   ASSERT_TRUE(WaitForConvergence(cluster_));
   EXPECT_TRUE(cluster_.FindList(0, kTablet)->commands() == commands_);
+}
+
+TEST_F(SalvageRecoveryTest, UnreadableCheckpointIsNotReplacedByOneWithDeletedExtents) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  RestartWithUnreadableLastCheckpoints();
+  CheckRecoveryAfterReadErrors(/*expects_corruption=*/false);
+}
+
+TEST_F(SalvageRecoveryTest, EarlierDamagedLogRestoresNoCheckpointWithDeletedExtents) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  AppendCommands(1);
+  const std::vector<std::string> logs = {ReadFirstLog(0), ReadFirstLog(1), ReadFirstLog(2)};
+  StoreCompactedCheckpoints();
+  RestartWithUnreadableLastCheckpoints();
+  for (size_t server = 0; server < 3; ++server) {
+    simulation::SimulatedNode& node = cluster_.GetNode(server);
+    node.Crash(CrashKind::kKill);
+    DiskImage image = node.disk().SaveImage();
+    image.directories.insert("/data/current/damaged-log-0");
+    image.files["/data/current/damaged-log-0/000000000001.wal"] = logs[server];
+    node.disk().RestoreImage(image);
+    node.Start();
+  }
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(cluster_.GetCounter("corrupt_replicas_total"), 0);
+  CheckRecoveryAfterReadErrors(/*expects_corruption=*/false);
+}
+
+TEST_F(SalvageRecoveryTest, LastCheckpointIsRestoredAlthoughItsExtentIsMissing) {
+  AppendCommands(1);
+  StoreCheckpoints();
+  StoreCompactedCheckpoints();
+  for (size_t server = 0; server < 3; ++server) {
+    const storage::Extent& extent = *cluster_.FindList(server, kTablet)->extents().at(0);
+    const std::string path = cluster_.GetHost(server).GetExtentStore().GetFilePath(extent);
+    ASSERT_TRUE(cluster_.GetNode(server).disk().Remove(path).ok());
+  }
+  RestartWithUnreadableLastCheckpoints();
+  CheckRecoveryAfterReadErrors(/*expects_corruption=*/true);
 }
 
 TEST_F(SalvageRecoveryTest, ReplicasWhoseExtentsBecomeReadableAreCopySourcesAgain) {
