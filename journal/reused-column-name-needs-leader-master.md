@@ -1,9 +1,13 @@
-# After a column's name is reused, an idle client's tokens need the leader master (open)
+# After a column's name is reused, an idle client's tokens needed the leader master
 
 Found by a model that reviewed the client's fixes and wrote none of the code, with `reused_column_name_needs_leader_master`.
 
 **Cause.** The tablet servers get the table's description before the alteration has its timestamp. A scan at a timestamp cannot
-be checked against it, and asks only the leader master for a newer one.
+be checked against it, and asked only the leader master for a newer one.
 
-**Not attempted.** A follower master has that timestamp; without any master, no server has. The script in `tests/known_bugs` is the
-expected failure.
+**Fix.** It also asks the other masters, as for an outdated schema. That costs nothing while a leader answers within 200 ms.
+
+**Test.** `MasterOutageTest.ScanAtATimestampLearnsOfAReusedColumnNameFromAFollowerMaster` fails without it.
+
+**Open.** Without any master, no server has that timestamp. Sending it would add a stage to each alteration, which was not
+attempted. The script in `tests/known_bugs` kills all masters, and is the expected failure.

@@ -323,14 +323,14 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       return Finish(AddTableName(*plan_.table, absl::InvalidArgumentError(status.message())));
     }
     // The master's clock has yet to follow a tablet server's.
-    RetryRound(status);
+    RetryRound(status, &ScanPlanner::RefreshDescription);
   }
 
-  void RetryRound(const absl::Status& cause) {
+  void RetryRound(const absl::Status& cause, void (ScanPlanner::*fetch_description)()) {
     query_.clock_refusal = cause;
     context_.scheduler().RecordFailure(fence_retry_);
-    context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this()] {
-      if (const auto self = weak.lock()) self->RefreshDescription();
+    context_.scheduler().ScheduleRetry(fence_retry_, [weak = weak_from_this(), fetch_description] {
+      if (const auto self = weak.lock()) ((*self).*fetch_description)();
     });
   }
 
@@ -340,7 +340,9 @@ class ScanPlanner : public std::enable_shared_from_this<ScanPlanner> {
       const Timestamp current_timestamp = std::min<Timestamp>(
           context_.observed_timestamp(), context_.runtime().clock.GetWallTimeNanos());
       const absl::Status status = ValidateSnapshot(query_, plan_, current_timestamp);
-      if (absl::IsUnavailable(status)) return RetryRound(status);
+      // Any master may have the timestamp of a name that is pending in this description.
+      if (absl::IsUnavailable(status))
+        return RetryRound(status, &ScanPlanner::AwaitNewerDescription);
       if (!status.ok()) {
         return is_refreshed_ ? Finish(AddTableName(*plan_.table, status)) : RefreshDescription();
       }

@@ -1,5 +1,6 @@
 // Clients whose cached description is outdated, or unconfirmed, while the masters have no leader.
 #include "gtest/gtest-spi.h"
+#include "schema/pending_timestamp.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -90,6 +91,26 @@ TEST_P(MasterOutageTest, ScansWithoutPagesTakeTheSchemaFromATablet) {
   ASSERT_THAT(scan, IsOk());
   EXPECT_EQ((*scan)->GetColumns().size(), 3);
   EXPECT_THAT(client().OpenScan({.limit = 0, .timeout = 10s}), IsOk());
+}
+
+// The tablet servers' description lacks the timestamp at which the name has passed.
+TEST_F(MasterOutageTest, ScanAtATimestampLearnsOfAReusedColumnNameFromAFollowerMaster) {
+  TestClient& reader = OpenOtherClient();
+  const schema::SchemaAlteration columns{.drop_columns = {"amount"},
+                                         .add_columns = {MakeColumn("amount")}};
+  ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  world().RunFor(1s);
+  GetNode("master0").Crash(CrashKind::kKill);
+  GetNode("master1").Crash(CrashKind::kKill);
+  GetNode("master2").Pause();
+  const WriteResult write = reader.Write(Operation::kUpsert, {{1, 5}, {2, 6}}, 3s);
+  ASSERT_THAT(write, IsOk());
+  ASSERT_EQ(reader.table().GetDescription()->former_column_names.at(0).end_timestamp,
+            schema::kPendingTimestamp);
+  GetNode("master2").Resume();
+  const auto rows = reader.ScanSorted({.timestamp = write.timestamp, .timeout = 3s});
+  ASSERT_THAT(rows, IsOk());
+  EXPECT_EQ(*rows, (Pairs{{1, 5}, {2, 6}}));
 }
 
 TEST_P(MasterOutageTest, ScanFollowsALookupThatFoundANewRange) {

@@ -1,4 +1,4 @@
-"""Without a leader master, an idle client cannot count or split a scan after a column was replaced.
+"""Without any master, an idle client cannot count or split a scan after a column was replaced.
 
 Trigger: one alteration drops the column "value" and adds it again. It returns, and all masters are
 killed. A client that was idle then reads a scan's tokens.
