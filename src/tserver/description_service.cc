@@ -53,6 +53,8 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   for (const std::string& address : reporter.ListReachableMasters()) {
     response.add_master_addresses(address);
   }
+  const std::vector<uint64_t>& bounds = context.tablets.unknown_tablet_id_bounds();
+  response.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
   std::set<ServerId> member_ids;
   for (const TabletId tablet_id : host.ListTablets()) {

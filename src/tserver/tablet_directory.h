@@ -51,6 +51,9 @@ class TabletDirectory {
   void RestoreOmittedTablets(const absl::btree_set<TabletId>& tablet_ids);
   // This server's tablets that are unknown to the catalog.
   absl::btree_set<TabletId> ListOmittedTablets() const;
+  const std::vector<uint64_t>& unknown_tablet_id_bounds() const {
+    return unknown_tablet_id_bounds_;
+  }
 
   // Whether a recovery of the catalog has left the tablet out. No client could find a row that such
   // a tablet stored. It is not sealed, because a later recovery may include it.

@@ -114,17 +114,13 @@ class Catalog {
   // Of the lost servers whose last replica was replaced, and whose record is gone.
   const absl::btree_set<std::string>& removed_addresses() const { return removed_addresses_; }
   const std::vector<uint64_t>& retired_master_ids() const { return retired_master_ids_; }
-  // See CatalogSnapshot for these three.
+  // See CatalogSnapshot for these four.
   FeatureLevel feature_level() const { return feature_level_; }
   const std::vector<uint64_t>& unknown_tablet_id_bounds() const {
     return unknown_tablet_id_bounds_;
   }
   Timestamp recovery_timestamp() const { return recovery_timestamp_; }
-  // Exceeds the schema versions and column IDs of the alterations that a recovery has lost. Clients
-  // and omitted tablets may still have those. It is the recovery's time in seconds, or zero.
-  uint32_t GetFirstUnusedSchemaNumber() const {
-    return static_cast<uint32_t>(recovery_timestamp_ / 1'000'000'000);
-  }
+  uint32_t GetFirstUnusedSchemaNumber() const { return first_unused_schema_number_; }
   const DroppedNameList& dropped_names() const { return dropped_names_; }
   TabletId next_tablet_id() const { return TabletId(next_tablet_id_); }
 
@@ -186,6 +182,7 @@ class Catalog {
   std::vector<uint64_t> unknown_tablet_id_bounds_;
   std::vector<uint64_t> retired_master_ids_;
   Timestamp recovery_timestamp_ = 0;
+  uint32_t first_unused_schema_number_ = 0;
   std::deque<uint64_t> finished_request_ids_;  // Oldest first.
   absl::flat_hash_map<uint64_t, proto::RequestRecord> finished_requests_;
   DroppedNameList dropped_names_;

@@ -54,6 +54,7 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
   snapshot.set_format_version(kCatalogFormatVersion);
   snapshot.set_feature_level(feature_level_);
   snapshot.set_recovery_timestamp(recovery_timestamp_);
+  snapshot.set_first_unused_schema_number(first_unused_schema_number_);
   snapshot.set_next_table_id(next_table_id_);
   snapshot.set_next_tablet_id(next_tablet_id_);
   for (const auto& [server_id, record] : servers_) *snapshot.add_servers() = record;
@@ -120,6 +121,7 @@ absl::Status Catalog::RestoreSnapshot(std::string_view bytes) {
   restored.observer_ = observer_;
   restored.feature_level_ = snapshot.feature_level();
   restored.recovery_timestamp_ = snapshot.recovery_timestamp();
+  restored.first_unused_schema_number_ = snapshot.first_unused_schema_number();
   restored.next_table_id_ = snapshot.next_table_id();
   restored.next_tablet_id_ = snapshot.next_tablet_id();
   restored.unknown_tablet_id_bounds_.assign(snapshot.unknown_tablet_id_bounds().begin(),

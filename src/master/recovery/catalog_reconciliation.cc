@@ -1,6 +1,7 @@
 #include "master/recovery/catalog_reconciliation.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -50,9 +51,10 @@ std::set<std::string> ListDroppedColumns(const schema::Schema& schema,
 
 class Reconciler {
  public:
-  Reconciler(const Catalog& copy, const TabletInventory& inventory, Timestamp timestamp,
-             uint64_t first_unused_number)
+  Reconciler(const Catalog& copy, Timestamp copy_timestamp, const TabletInventory& inventory,
+             Timestamp timestamp, uint64_t first_unused_number)
       : copy_(copy),
+        copy_timestamp_(copy_timestamp),
         inventory_(inventory),
         timestamp_(timestamp),
         first_unused_number_(first_unused_number) {}
@@ -78,6 +80,7 @@ class Reconciler {
     snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
     snapshot.set_recovery_timestamp(timestamp_);
     ReserveTabletIds();
+    NYALA_RETURN_IF_ERROR(ReserveSchemaNumbers());
     UpdateServers();
     return std::move(result_);
   }
@@ -232,13 +235,13 @@ class Reconciler {
     info.set_table_id(table_id.value());
     if (is_name_lost) info.set_name(ChooseName(table_id));
     output.set_bucket_count(table.initial_bucket_count);
-    NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(state, output));
+    EvidenceMap evidence = CollectEvidence(table, state);
+    NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(state, evidence, info));
 
     schema::SchemaRef schema;  // Null if the table has no tablet.
     if (!info.schema().empty()) {
       NYALA_ASSIGN_OR_RETURN(schema, schema::Schema::Decode(info.schema()));
     }
-    EvidenceMap evidence = CollectEvidence(table, state);
     if (schema) RemoveDivergedRanges(info, *schema, state, evidence);
     RemoveEmptyReplacements(evidence);
     const RangeMap ranges = SelectRanges(evidence);
@@ -309,22 +312,66 @@ class Reconciler {
     return name;
   }
 
-  // Returns whether the replicas have a newer schema than `output`.
-  static absl::StatusOr<bool> AdoptSchema(const TableState& state,
-                                          proto::CatalogSnapshot::Table& output) {
-    proto::TableInfo& info = *output.mutable_info();
+  // Whether an earlier recovery, which the copy may precede, has left the tablet out.
+  bool WasOmitted(TabletId tablet_id) const {
+    const auto contains_tablet = [&](const std::vector<uint64_t>& bounds) {
+      return (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 != 0;
+    };
+    return copy_.tablets().Find(tablet_id) == nullptr &&
+           (contains_tablet(copy_.unknown_tablet_id_bounds()) ||
+            std::ranges::any_of(inventory_.unknown_tablet_id_bounds, contains_tablet));
+  }
+
+  bool MayHaveRowsOutsideOmittedRanges(EvidenceMap evidence) const {
+    std::erase_if(evidence, [&](const auto& entry) { return WasOmitted(entry.first); });
+    return std::ranges::any_of(SelectRanges(evidence), [](const auto& range) {
+      return std::ranges::any_of(range.second, [](const TabletEvidence* tablet) {
+        return tablet->has_rows || !tablet->has_majority;
+      });
+    });
+  }
+
+  // Returns the newest schema, unless only omitted tablets have it, and it drops a column that the
+  // other ranges may have been written with since. `known_schema` is the copy's, or null.
+  schema::SchemaRef SelectSchema(const schema::SchemaRef& known_schema, const TableState& state,
+                                 const EvidenceMap& evidence) const {
+    schema::SchemaRef served_schema = known_schema;
+    std::map<schema::SchemaVersion, schema::SchemaRef, std::greater<>> omitted_schemas;
+    for (const auto& [id, tablet] : state.tablets) {
+      if (tablet.schema == nullptr) return state.schema;
+      if (WasOmitted(id)) {
+        omitted_schemas[tablet.schema->version()] = tablet.schema;
+      } else if (served_schema == nullptr || tablet.schema->version() > served_schema->version()) {
+        served_schema = tablet.schema;
+      }
+    }
+    if (omitted_schemas.empty() || !MayHaveRowsOutsideOmittedRanges(evidence)) return state.schema;
+    for (const auto& [version, omitted_schema] : omitted_schemas) {
+      if (version > served_schema->version() &&
+          ListDroppedColumns(*served_schema, *omitted_schema).empty()) {
+        return omitted_schema;
+      }
+    }
+    return served_schema;
+  }
+
+  // Returns whether `info` has taken a newer schema from the replicas.
+  absl::StatusOr<bool> AdoptSchema(const TableState& state, const EvidenceMap& evidence,
+                                   proto::TableInfo& info) const {
     if (state.schema == nullptr) return false;
+    schema::SchemaRef known_schema;
     if (info.schema().empty()) {
       NYALA_RETURN_IF_ERROR(
           schema::PartitionSchema::Decode(*state.schema, state.description.partition_schema())
               .status());
       info.set_partition_schema(state.description.partition_schema());
     } else {
-      NYALA_ASSIGN_OR_RETURN(const auto known_schema, schema::Schema::Decode(info.schema()));
-      if (state.schema->version() <= known_schema->version()) return false;
+      NYALA_ASSIGN_OR_RETURN(known_schema, schema::Schema::Decode(info.schema()));
     }
-    info.set_schema(state.description.schema());
-    info.set_history_retention_ms(state.description.history_retention_ms());
+    const schema::SchemaRef schema = SelectSchema(known_schema, state, evidence);
+    if (known_schema != nullptr && schema->version() <= known_schema->version()) return false;
+    info.set_schema(schema->encoded());
+    info.set_history_retention_ms(state.history_retentions_ms.at(schema->version()));
     return true;
   }
 
@@ -476,6 +523,25 @@ class Reconciler {
         orphan_count, nonempty_orphan_count));
   }
 
+  // Schema versions and column IDs have 32 bits, so they continue from the time in seconds. After
+  // an earlier recovery they can be ahead of it. A lost alteration has added at most
+  // kMaxColumnCount to the known numbers, and the copy's age separates the recoveries from one
+  // copy.
+  absl::Status ReserveSchemaNumbers() {
+    uint64_t max_known_number = copy_.GetFirstUnusedSchemaNumber();
+    for (const proto::CatalogSnapshot::Table& table : result_.snapshot.tables()) {
+      NYALA_ASSIGN_OR_RETURN(const auto schema, schema::Schema::Decode(table.info().schema()));
+      max_known_number =
+          std::max<uint64_t>({max_known_number, schema->version(), schema->next_column_id()});
+    }
+    const uint64_t seconds = first_unused_number_ / 1'000'000;
+    const uint64_t copy_age =
+        seconds - std::min<uint64_t>(seconds, copy_timestamp_ / 1'000'000'000);
+    result_.snapshot.set_first_unused_schema_number(static_cast<uint32_t>(
+        std::max(seconds, max_known_number + schema::kMaxColumnCount + copy_age)));
+    return absl::OkStatus();
+  }
+
   // Ends the modes, and adds the members that joined after the copy, so that they can be named.
   void UpdateServers() {
     for (proto::ServerRecord& record : *result_.snapshot.mutable_servers()) {
@@ -497,6 +563,7 @@ class Reconciler {
   }
 
   const Catalog& copy_;
+  const Timestamp copy_timestamp_;
   const TabletInventory& inventory_;
   const Timestamp timestamp_;
   const uint64_t first_unused_number_;
@@ -511,6 +578,8 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
   const ServerId server_id(response.server_id());
   if (!server_ids.insert(server_id).second) return absl::OkStatus();  // It has two addresses.
   feature_level = std::max(feature_level, response.feature_level());
+  unknown_tablet_id_bounds.emplace(response.unknown_tablet_id_bounds().begin(),
+                                   response.unknown_tablet_id_bounds().end());
   for (const proto::ServerAddress& member : response.members()) {
     member_addresses.try_emplace(ServerId(member.server_id()), member.address());
   }
@@ -519,6 +588,7 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
     NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(table.schema()));
     schemas[{table.table_id(), schema->version()}] = schema;
     TableState& state = tables[TableId(table.table_id())];
+    state.history_retentions_ms.try_emplace(schema->version(), table.history_retention_ms());
     if (state.schema == nullptr || schema->version() < state.min_schema_version) {
       state.min_schema_version = schema->version();
     }
@@ -551,11 +621,11 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
   return absl::OkStatus();
 }
 
-absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
+absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy, Timestamp copy_timestamp,
                                                    const TabletInventory& inventory,
                                                    Timestamp timestamp,
                                                    uint64_t first_unused_number) {
-  return Reconciler(copy, inventory, timestamp, first_unused_number).Reconcile();
+  return Reconciler(copy, copy_timestamp, inventory, timestamp, first_unused_number).Reconcile();
 }
 
 }  // namespace nyala::master

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct TabletInventory {
     proto::DescribeTabletsResponse::Table description;
     schema::SchemaRef schema;
     schema::SchemaVersion min_schema_version = 0;  // Of all replicas.
+    std::map<schema::SchemaVersion, uint64_t> history_retentions_ms;
     std::map<TabletId, TabletState> tablets;
   };
 
@@ -35,6 +37,8 @@ struct TabletInventory {
   absl::btree_set<ServerId> replaced_server_ids;
   std::map<ServerId, std::string> member_addresses;
   FeatureLevel feature_level = 0;
+  // What the servers know of CatalogSnapshot.unknown_tablet_id_bounds, from any earlier recovery.
+  std::set<std::vector<uint64_t>> unknown_tablet_id_bounds;
 };
 
 struct ReconciledCatalog {
@@ -45,9 +49,10 @@ struct ReconciledCatalog {
 // Recovers the DDL that left a trace in the tablets: new tables (without their names), new schemas,
 // and added and dropped ranges. The result deletes only what was sealed or is dropped in the copy,
 // and assigns no ID that a lost catalog may have assigned. `copy` may include commands that never
-// committed. `timestamp` is the current one, and `first_unused_number` is above the IDs and table
-// versions of every earlier catalog.
-absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
+// committed, the last at `copy_timestamp`. `timestamp` is the current one, and
+// `first_unused_number`, the time in microseconds, is above the IDs and table versions of every
+// earlier catalog.
+absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy, Timestamp copy_timestamp,
                                                    const TabletInventory& inventory,
                                                    Timestamp timestamp,
                                                    uint64_t first_unused_number);

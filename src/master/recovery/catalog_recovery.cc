@@ -175,7 +175,8 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     first_unused_number_ =
         std::max<Timestamp>(timestamp, context_.runtime.clock.GetWallTimeNanos()) / 1000;
     NYALA_ASSIGN_OR_RETURN(ReconciledCatalog rebuilt,
-                           ReconcileCatalog(copy_, inventory_, timestamp, first_unused_number_));
+                           ReconcileCatalog(copy_, response_.copy().last_timestamp(), inventory_,
+                                            timestamp, first_unused_number_));
     for (std::string& finding : rebuilt.findings) response_.add_findings(std::move(finding));
     return request_.step() == Request::FOUND ? FoundGroup(rebuilt.snapshot) : absl::OkStatus();
   }

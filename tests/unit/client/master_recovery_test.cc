@@ -44,13 +44,15 @@ class MasterRecoveryTest : public SimulatedClusterFixture {
     return RecoverMasters();
   }
 
-  Findings RepeatRecovery() {
+  DiskImage QuarantineCatalog() {
     world().RunFor(2s);
     simulation::SimulatedDisk& disk = GetNode(master_addresses()[0]).disk();
     const std::string path = absl::StrCat("/data/discarded-", world().now() / 1s);
     EXPECT_THAT(disk.Rename("/data/current", path), IsOk());
-    return RecoverFromBackup(disk.SaveImage());
+    return disk.SaveImage();
   }
+
+  Findings RepeatRecovery() { return RecoverFromBackup(QuarantineCatalog()); }
 
   absl::StatusOr<Pairs> ScanByName(const std::string& name, ScanOptions options = {}) {
     TestClient& reader = AddClient();
@@ -310,16 +312,35 @@ class OmittedRangeTest : public MasterRecoveryTest {
     world().RunFor(5s);
   }
 
-  // Only the omitted range gets `alteration`. Returns that range's schema.
-  schema::SchemaRef OmitRangeDuringAlteration(const schema::SchemaAlteration& alteration) {
+  // Only the added range gets `alteration`, and the masters crash. Returns that range's schema.
+  schema::SchemaRef InterruptAlteration(const schema::SchemaAlteration& alteration) {
     const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
     for (const std::string& address : kept_addresses) GetNode(address).Crash(CrashKind::kKill);
     EXPECT_THAT(client().AlterTable({.columns = alteration}), Not(IsOk()));
     schema::SchemaRef schema = OpenOtherClient().table().GetDescription()->schema;
     CrashMasters();
     for (const std::string& address : kept_addresses) GetNode(address).Start();
+    return schema;
+  }
+
+  schema::SchemaRef OmitRangeDuringAlteration(const schema::SchemaAlteration& alteration) {
+    schema::SchemaRef schema = InterruptAlteration(alteration);
     OmitRange();
     return schema;
+  }
+
+  // Only the added range drops the column `amount`. Its server is down from then on.
+  void WriteColumnAfterLostDrop(const DiskImage& backup) {
+    const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
+    world().network().Partition(
+        {GetNode(kept_addresses[0]).name(), GetNode(kept_addresses[1]).name()});
+    ASSERT_THAT(client().AlterTable({.columns = {.drop_columns = {"amount"}}}), Not(IsOk()));
+    CrashMasters();
+    GetNode(omitted_address_).Crash(CrashKind::kKill);
+    world().RunFor(5min);  // The connections time out, with the requests that they hold.
+    world().network().Heal();
+    RecoverFromBackup(backup);
+    ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
   }
 
   schema::SchemaRef AlterColumns(const schema::SchemaAlteration& alteration) {
@@ -363,11 +384,112 @@ TEST_F(OmittedRangeTest, RangeThatDroppedAColumnReturnsOnceTheTableDropsIt) {
   EXPECT_EQ(ScanByName("events").value_or(Pairs()), MakePairs(190, 210));
 }
 
-TEST_F(OmittedRangeTest, KnownIssueReturningRangeDropsAColumnThatWasWrittenSince) {
-  OmitRangeDuringAlteration({.drop_columns = {"amount"}});
-  ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
+TEST_F(OmittedRangeTest, SecondRecoverySoonAfterManyAlterationsReusesNoNumber) {
+  RecoverFromBackup(backup_);
+  for (int index = 0; index < 200; ++index) {
+    const schema::SchemaAlteration columns{.add_columns = {MakeColumn(absl::StrCat("c", index))}};
+    ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  }
+  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
+  ASSERT_EQ(lost_schema->columns().back().name, "count");
+  const auto new_schema = AlterColumns({.add_columns = {MakeColumn("price")}});
+  EXPECT_GT(new_schema->version(), lost_schema->version());
+  EXPECT_GT(new_schema->columns().back().id, lost_schema->columns().back().id);
+}
+
+TEST_F(OmittedRangeTest, ReturningRangeBringsTheColumnThatItAdded) {
+  OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
   RepeatRecovery();
-  const size_t column_count = OpenOtherClient().table().GetDescription()->schema->columns().size();
+  EXPECT_TRUE(OpenOtherClient().table().GetDescription()->schema->FindColumnByName("count"));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+}
+
+TEST_F(OmittedRangeTest, FirstRecoveryCompletesAnUnfinishedDropOfAColumn) {
+  AlterColumns({.add_columns = {MakeColumn("count")}});
+  InterruptAlteration({.drop_columns = {"count"}});
+  RecoverFromBackup(backup_);
+  EXPECT_FALSE(OpenOtherClient().table().GetDescription()->schema->FindColumnByName("count"));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+}
+
+class LostColumnDropTest : public OmittedRangeTest {
+ protected:
+  void SetUp() override {
+    OmittedRangeTest::SetUp();
+    WriteColumnAfterLostDrop(backup_);
+  }
+
+  void RestartServersWithoutMasters() {
+    CrashMasters();
+    for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
+      if (GetNode(name).is_running()) GetNode(name).Crash(CrashKind::kKill);
+      GetNode(name).Start();
+    }
+  }
+
+  size_t CountColumns() {
+    return OpenOtherClient().table().GetDescription()->schema->column_count();
+  }
+
+  void ExpectColumnIsKept(const Findings& findings) {
+    ASSERT_THAT(findings, Contains(HasSubstr("has dropped column 'amount'")));
+    Pairs expected_rows = MakePairs(190, 200);
+    expected_rows.front().second = 7;
+    EXPECT_EQ(ScanByName("events").value(), expected_rows);
+  }
+};
+
+TEST_F(LostColumnDropTest, RangeStaysOutUntilTheTableDropsTheColumn) {
+  const DiskImage recovered_copy = QuarantineCatalog();
+  RestartServersWithoutMasters();
+  ExpectColumnIsKept(RecoverFromBackup(recovered_copy));
+  ExpectColumnIsKept(RepeatRecovery());
+  AlterColumns({.drop_columns = {"amount"}});
+  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 added and 0 dropped ranges")));
+}
+
+TEST_F(LostColumnDropTest, RangeServerRecordsTheOmissionForARecoveryFromTheSameCopy) {
+  GetNode(omitted_address_).Start();
+  world().RunFor(5s);
+  RestartServersWithoutMasters();
+  ExpectColumnIsKept(RecoverFromBackup(backup_));
+}
+
+TEST_F(LostColumnDropTest, OtherServersReportTheOmissionToARecoveryFromTheSameCopy) {
+  CrashMasters();
+  GetNode(omitted_address_).Start();
+  ExpectColumnIsKept(RecoverFromBackup(backup_));
+}
+
+TEST_F(LostColumnDropTest, ColumnIsKeptIfItsServersAreSilent) {
+  GetNode(omitted_address_).Start();
+  const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
+  for (const std::string& address : kept_addresses) GetNode(address).Crash(CrashKind::kKill);
+  const Findings findings = RepeatRecovery();
+  for (const std::string& address : kept_addresses) GetNode(address).Start();
+  world().RunFor(5s);
+  ExpectColumnIsKept(findings);
+}
+
+TEST_F(LostColumnDropTest, RangeReturnsToATableWithoutRows) {
+  GetNode(omitted_address_).Start();
+  ASSERT_THAT(OpenOtherClient().AlterTable({.drop_ranges = {MakeRange(100, 200)}}), IsOk());
+  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 added and 0 dropped ranges")));
+  EXPECT_EQ(CountColumns(), 1);
+}
+
+TEST_F(LostColumnDropTest, KnownIssueDropTakesEffectIfNothingRecordsTheOmission) {
+  RestartServersWithoutMasters();
+  RecoverFromBackup(backup_);
+  const size_t column_count = CountColumns();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(column_count, 2), "column_count");
+}
+
+TEST_F(OmittedRangeTest, KnownIssueSilentTabletOfAKnownRangeDropsAColumnThatWasWrittenSince) {
+  WriteColumnAfterLostDrop(BackUpMaster());
+  GetNode(omitted_address_).Start();
+  world().RunFor(10s);
+  const size_t column_count = OpenOtherClient().table().GetDescription()->schema->column_count();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(column_count, 2), "column_count");
 }
 

@@ -15,6 +15,7 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr Timestamp kRecoveryTimestamp = 1'800'000'000'000'000'000;
+constexpr Timestamp kCopyTimestamp = kRecoveryTimestamp - 1;
 
 struct ReportedTablet {
   uint64_t id = 0;
@@ -69,8 +70,9 @@ class CatalogReconciliationTest : public ::testing::Test {
       response.set_server_id(server_id);
       ASSERT_EQ(inventory.AddResponse(response), absl::OkStatus());
     }
-    const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
-                                             /*first_unused_number=*/1000);
+    const auto reconciled =
+        ReconcileCatalog(copy_.catalog, kCopyTimestamp, inventory, kRecoveryTimestamp,
+                         /*first_unused_number=*/1000);
     ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
               absl::OkStatus());
   }
@@ -154,8 +156,9 @@ TEST_F(CatalogReconciliationTest, TableWithASilentMajorityIsKeptThoughOneVoterLa
   TabletInventory inventory;
   inventory.server_ids = {ServerId(1)};
   inventory.silent_server_count = 2;
-  const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
-                                           /*first_unused_number=*/1000);
+  const auto reconciled =
+      ReconcileCatalog(copy_.catalog, kCopyTimestamp, inventory, kRecoveryTimestamp,
+                       /*first_unused_number=*/1000);
   ASSERT_EQ(reconciled.value().snapshot.tables_size(), 1);
   EXPECT_THAT(reconciled->snapshot.tables(0).tablet_ids(), ElementsAre(2, 3));
 }
