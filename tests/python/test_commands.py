@@ -115,6 +115,14 @@ def test_incomplete_date_format_is_refused(run_nyala, table, date_format):
     assert "a day, a month and a year" in run_nyala(*arguments, exit_code=2).stderr
 
 
+@pytest.mark.parametrize(
+    "date_format", ["%Y%m%d%H%M%S", "%d/%b/%Y:%X", "%c", "%Y-%m-%d%z", "%Y%m%d %p", "%Y%m%d.%f"]
+)
+def test_date_format_with_a_time_is_refused(run_nyala, table, date_format):
+    arguments = ["table", "import", table.name, __file__, "--date-format", date_format]
+    assert "has a time of day or a zone" in run_nyala(*arguments, exit_code=2).stderr
+
+
 def test_nested_values_are_valid_json(run_nyala):
     result = run_nyala("sql", "SELECT ['nan'::double] AS a, {'b': 'b'::blob} AS b", "--json")
     assert json.loads(result.stdout) == [{"a": ["nan"], "b": {"b": "Yg=="}}]

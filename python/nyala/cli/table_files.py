@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -55,7 +55,13 @@ def check_encoding(context: click.Context, parameter: click.Parameter, name: str
 
 def check_date_format(context: click.Context, parameter: click.Parameter, text: str | None) -> Any:
     sample = datetime(2027, 11, 23)
+    later_sample = sample.replace(hour=13, minute=14, second=15, microsecond=16, tzinfo=UTC)
     with suppress(ValueError, re.error):
+        if text is not None and later_sample.strftime(text) != sample.strftime(text):
+            raise click.BadParameter(
+                f"{text!r} has a time of day or a zone, but may describe only the date. A time "
+                "must follow it after a space or T, such as 08:30:15"
+            )
         if text is None or datetime.strptime(sample.strftime(text), text) == sample:
             return text
     raise click.BadParameter(f"{text!r} does not give a day, a month and a year, as %d/%m/%Y does")
