@@ -11,7 +11,11 @@ import pytest
 import nyala
 from nyala.cli.table_arguments import parse_conditions
 from nyala.durable_files import create_replacement
-from nyala.files.definitions import export_definition
+from nyala.files.definitions import (
+    create_table_from_definition,
+    export_definition,
+    override_definition,
+)
 from nyala.files.importing import create_table_for_files
 from nyala.files.parquet_source import DEFINITION_METADATA_KEY
 from nyala.files.source import ReadOptions
@@ -28,6 +32,19 @@ def test_overlapping_replacements_with_one_process_id_do_not_mix(tmp_path):
         print("first", file=first_file, flush=True)
         assert path.read_text() == "second"
     assert path.read_text() == "first\n" and list(tmp_path.iterdir()) == [path]
+
+
+def test_definition_of_earlier_release_keeps_large_float_default(client, table_name):
+    schema = pa.schema({"id": pa.int64(), "quota": pa.float32()})
+    definition = export_definition(client.create_table(table_name, schema, ["id"]).description)
+    definition["columns"][1]["default"] = "2147483600"  # 0.3.0 printed 2**31 so.
+    copy = create_table_from_definition(client, f"{table_name}_copy", definition)
+    assert copy.description.defaults == {"quota": 2**31}
+    override_definition(definition, {"quota": pa.float32()}, None)
+
+    definition["columns"][1]["type"] = "int64"
+    with pytest.raises(nyala.InvalidArgument, match="rounded to 2147483648"):
+        override_definition(definition, {"quota": pa.float32()}, None)
 
 
 def test_export_keeps_the_mode_and_a_link(run_nyala, client, table_name, tmp_path):

@@ -36,8 +36,9 @@ def parse_type(text: str) -> pa.DataType:
     raise InvalidArgument(f"{text!r} is not a type; the types are {TYPE_NAMES}")
 
 
-def parse_value(text: str, field: pa.Field) -> pa.Scalar:
-    values, errors = parse_column(pa.array([text]), field, Conventions())
+def parse_value(text: str, field: pa.Field, round_whole_numbers: bool = False) -> pa.Scalar:
+    conventions = Conventions(round_whole_numbers=round_whole_numbers)
+    values, errors = parse_column(pa.array([text]), field, conventions)
     if errors:
         raise InvalidArgument(errors[0])
     return values[0]
@@ -122,9 +123,10 @@ def import_columns(definition: dict[str, Any]) -> tuple[pa.Schema, dict[str, pa.
         pa.field(column["name"], parse_type(column["type"]), column["nullable"])
         for column in columns
     )
+    # Releases up to 0.3.0 printed the float32 2147483648 as 2147483600.
     return schema, {
-        column["name"]: parse_value(column["default"], schema.field(column["name"]))
-        for column in columns
+        field.name: parse_value(column["default"], field, round_whole_numbers=True)
+        for column, field in zip(columns, schema, strict=True)
         if column["default"] is not None
     }
 
@@ -146,6 +148,8 @@ def override_definition(
                 f"column {name!r} has a default or range bounds, which cannot change from or to "
                 "binary; create the table first, and import without --create"
             )
+        if column["default"] is not None and column["type"] != format_type(data_type):
+            parse_value(column["default"], pa.field(column_name, data_type))  # Refuses rounding.
         column["type"] = format_type(data_type)
     definition = definition | {"columns": list(columns.values())}
     if hash_buckets is None:
