@@ -92,6 +92,22 @@ def test_usual_decimal_separator_decides_a_column(tmp_path, delimiter, texts):
     assert read_floats(tmp_path / "a.csv", texts, delimiter) == ([1459, 2000, 1.5], [])
 
 
+@pytest.mark.parametrize("delimiter", ["\t", "|", ","])
+@pytest.mark.parametrize("column_types", [{}, {"quantity": pa.int64()}])
+def test_decimal_comma_of_another_column_makes_points_ambiguous(tmp_path, delimiter, column_types):
+    text = 'id;quantity;price\n1;1.000;"19,99"\n2;500;"5,25"\n'.replace(";", delimiter)
+
+    def read_quantities(text, column_types, **options):
+        rows, _ = read_file(tmp_path / "a.csv", text, column_types=column_types, **options)
+        return [row["quantity"] for row in rows]
+
+    with pytest.raises(nyala.InvalidArgument, match=r"'price' has decimal commas.*--decimal-sep"):
+        read_quantities(text, column_types)
+    assert read_quantities(text, column_types, decimal_separator=",") == [1000, 500]
+    assert read_quantities(text, column_types | {"price": pa.string()}) == [1, 500]
+    assert read_quantities(text.replace("500", "2.0"), column_types) == [1, 2]
+
+
 def test_doubles_that_sqlite_prints_are_stored(tmp_path):
     texts = ["1.3700000000000001065", "2.7400000000000002131"]
     long_texts = ["1.3700000000000001965", "1234567890123456789", "12345678901234567.0"]

@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -161,6 +162,11 @@ class Source(ABC):
     @abstractmethod
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         """Yields the parts of the text column that the file calls `name`."""
+
+    @cached_property
+    def decimal_comma_name(self) -> str | None:
+        """The name of a number column that shows the file to have decimal commas."""
+        return None
 
     def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
         """`read_texts()` for a column that the file may spell differently, or lack."""
@@ -332,7 +338,8 @@ class UnitChooser:
 
 
 class SeparatorChecker:
-    """Keeps an import from reading 2.500 as 2500 in one file, and by default as 2.5 in another."""
+    """Keeps an import from reading 2.500 by default as 2.5, if another column of its file, or its
+    column in another file, has decimal commas."""
 
     def __init__(self, sources: Sequence[Source]) -> None:
         self._sources = sources
@@ -340,11 +347,17 @@ class SeparatorChecker:
         self._lock = threading.Lock()
 
     def check_undecided_column(self, source: Source, name: str) -> None:
-        if len(self._sources) < 2 or not any(
+        comma_name = source.decimal_comma_name
+        if (comma_name is None and len(self._sources) < 2) or not any(
             match_texts(texts, r"[^\w.,]*[1-9]\d{0,2}\.\d{3}[^\w.,]*").true_count
             for texts in source.read_texts(name)
         ):
             return
+        if comma_name is not None:
+            raise AmbiguousText(
+                f"the points may mark decimals or thousands, since column {comma_name!r} has "
+                "decimal commas; pass --decimal-separator"
+            )
         with self._lock:
             if name not in self._comma_paths_by_name:
                 self._comma_paths_by_name[name] = self._find_decimal_comma(name)
@@ -356,7 +369,7 @@ class SeparatorChecker:
 
     def _find_decimal_comma(self, name: str) -> Path | None:
         for source in self._sources:
-            if _choose_pattern(source.read_matching_texts(name), FORMATTED_NUMBER_PATTERNS) == ",":
+            if has_decimal_commas(source.read_matching_texts(name)):
                 return source.path
         return None
 
@@ -368,6 +381,10 @@ def _choose_pattern(parts: Iterator[pa.Array], patterns: dict[str, str]) -> str 
         if len(set(counts.values())) > 1:
             return max(counts, key=lambda key: counts[key])
     return None
+
+
+def has_decimal_commas(parts: Iterator[pa.Array]) -> bool:
+    return _choose_pattern(parts, FORMATTED_NUMBER_PATTERNS) == ","
 
 
 def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -> str | None:
