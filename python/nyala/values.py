@@ -119,7 +119,7 @@ def _unwrap_scalar(value: Any) -> Any:
         value = pa.scalar(value, from_pandas=module == "pandas")
     if not isinstance(value, pa.Scalar):
         raise TypeError
-    if isinstance(value, pa.ExtensionScalar) and value.is_valid:
+    if isinstance(value, pa.ExtensionScalar) and value.is_valid and value.type != pa.uuid():
         if not isinstance(value.value.as_py(), str | bytes):
             raise TypeError  # The storage is a code, such as the number of a period.
         value = value.value

@@ -19,6 +19,7 @@ import pyarrow as pa
 import pytest
 
 import nyala
+from nyala.data_frames import list_arrow_rows
 from support.tables import SIMPLE_SCHEMA, list_rows
 
 BERLIN = ZoneInfo("Europe/Berlin")
@@ -268,6 +269,18 @@ def test_object_column_is_stored_like_dicts(
         results.append(list_rows(table))
     assert results[0] == results[1]
     assert len(table.get_many(frame)) == len(values)
+
+
+@pytest.mark.parametrize("convert_rows", [pa.table, list_arrow_rows])
+def test_arrow_uuid_is_stored_only_as_binary(client, table_name, convert_rows):
+    value = uuid.UUID(int=5)  # Its bytes are valid UTF-8.
+    schema = pa.schema({"id": pa.int64(), "text": pa.string(), "data": pa.binary()})
+    table = client.create_table(table_name, schema, ["id"])
+    values = pa.array([value.bytes], pa.uuid())
+    table.upsert(convert_rows(pa.table({"id": [1], "data": values})))
+    with pytest.raises((nyala.InvalidArgument, nyala.RowErrors), match="'text'"):
+        table.upsert(convert_rows(pa.table({"id": [1], "text": values})))
+    assert list_rows(table) == [{"id": 1, "text": None, "data": value.bytes}]
 
 
 @pytest.mark.parametrize("names", [["value"], ["id", "value"]])

@@ -152,10 +152,12 @@ std::string_view GetExtensionName(const ArrowSchema& schema) {
   return {};
 }
 
+constexpr std::string_view kUuidExtensionName = "arrow.uuid";
+
 // Storage of a fixed width may hold a code for the value, such as a period's number.
 absl::Status CheckExtension(const ArrowSchema& schema, const ArrowType& storage_type) {
   const std::string_view name = GetExtensionName(schema);
-  if (name.empty() || name == "arrow.uuid" || storage_type.layout != Layout::kFixed) {
+  if (name.empty() || name == kUuidExtensionName || storage_type.layout != Layout::kFixed) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(
@@ -233,6 +235,7 @@ absl::StatusOr<ArrowField> ArrowField::Parse(const ArrowSchema& schema) {
   NYALA_ASSIGN_OR_RETURN(field.type, ArrowType::Parse(values->format));
   NYALA_RETURN_IF_ERROR(CheckExtension(schema, field.type));
   NYALA_RETURN_IF_ERROR(CheckExtension(*values, field.type));
+  field.is_uuid = GetExtensionName(*values) == kUuidExtensionName;
   return field;
 }
 

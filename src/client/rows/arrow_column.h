@@ -49,6 +49,7 @@ struct ArrowField {
 
   ArrowType type;
   std::vector<ArrowEncoding> encodings;  // The outermost first.
+  bool is_uuid = false;
 };
 
 // Borrows the buffers of an array.

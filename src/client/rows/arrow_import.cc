@@ -125,6 +125,10 @@ class ArrowRowSource : public client::RowSource {
   absl::Status CheckColumnType(size_t source_index, const Column& column) const override {
     const ArrowType& type = fields_[source_index].type;
     if (type.layout == ArrowType::Layout::kNull) return absl::OkStatus();
+    if (fields_[source_index].is_uuid && column.type.kind == TypeKind::kString) {
+      return schema::MakeColumnError(
+          column, "its type is string, but the rows have UUIDs; convert them to text first");
+    }
     const bool is_convertible = IsConvertible(type.kind, column.type.kind);
     if (is_convertible &&
         (type.kind != client::SourceValue::Kind::kInstant || !has_arrow_schema_ ||
