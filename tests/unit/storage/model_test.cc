@@ -12,8 +12,8 @@
 namespace nyala::storage {
 namespace {
 
-StorageOptions GenerateOptions(SeededRandom& random) {
-  StorageOptions options;
+StorageOptions GenerateOptions(SeededRandom& random, const SegmentOptions& segment_options) {
+  StorageOptions options{.segment = segment_options};
   options.memtable_budget_bytes = random.GenerateLogUniform(4 * kKiB, 1 * kMiB);
   options.max_memtable_version_count = random.GenerateLogUniform(8, 2048);
   options.cache_bytes = random.GenerateLogUniform(1 * kKiB, 64 * kMiB);
@@ -43,7 +43,8 @@ StorageOptions GenerateOptions(SeededRandom& random) {
 
 class ModelRun {
  public:
-  explicit ModelRun(uint64_t seed) : random_(seed), server_(GenerateOptions(random_), seed) {
+  explicit ModelRun(uint64_t seed, const SegmentOptions& segment_options = {})
+      : random_(seed), server_(GenerateOptions(random_, segment_options), seed) {
     for (size_t count = random_.GenerateInRange(1, 3); count > 0; --count) {
       server_.AddTablet(GenerateSchema(random_), random_.GenerateDuration(1ms, 20s));
     }
@@ -347,6 +348,16 @@ TEST(StorageModelTest, RandomOperationsMatchTheModel) {
         "storage_flush_failures_total", "storage_compaction_failures_total",
         "storage_scan_preparations_total", "storage_incomplete_scan_preparations_total"}) {
     EXPECT_GT(totals[name], 0) << name;
+  }
+}
+
+TEST(StorageModelTest, TruncatedIndexKeysChangeNoResult) {
+  const uint64_t first_seed = GetSetting("NYALA_FIRST_SEED", 1);
+  const uint64_t end_seed = first_seed + GetSetting("NYALA_SEED_COUNT", 24);
+  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    ModelRun(seed, {.max_index_key_bytes = static_cast<uint32_t>(1 + seed % 12)})
+        .RunOperations(400);
   }
 }
 
