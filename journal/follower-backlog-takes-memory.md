@@ -23,4 +23,20 @@ follower, as for a full disk, was not tried: equal servers reach their budget ro
 
 **Cost.** The memtables can reach 150% of their budget. A scan of such a follower waits for a flush.
 
-**Remaining.** A replica that is elected applies its deferred backlog at once.
+## An elected follower
+
+It applied its deferred backlog at once. On real servers, one with a limit of 256 MiB and 1.4 GB of compressible rows to apply
+peaked at 1,044 MiB.
+
+**Fix.** A new leader defers the commands of earlier terms while the memtables exceed twice their configured budget. The same case
+peaks at 229 and 238 MiB. `IsolationTest.NewLeaderAppliesCompressedBacklogWithinTwiceItsMemoryBudget`.
+
+**Cost.** The tablet is unavailable until the flushes have taken the backlog: the first write ended after 2.4 and 2.6 s instead of 1.9 s.
+
+**Rejected on paper.** With the followers' threshold, a failover under load would often wait for a flush. The first version
+used twice the *current* budget, which `MemoryLimiter` cuts to a fifth. That is below what the memtables routinely hold, so it had
+the same fault.
+
+**Remaining.** On a full disk no flush may end, and a leader hands over only after it has applied its no-op. It therefore still applies
+everything, since elections and reads must work there. `IsolationTest.NewLeaderWithABacklogAndAFullDiskHandsOver` checks the
+handover, and is an expected failure for the memory.

@@ -124,6 +124,8 @@ class HostDelegate {
 
   // While true, the host slows down the leaders that replicate to this server.
   virtual bool IsOverMemoryLimit() const { return false; }
+  // While true, even a new leader does not apply its backlog. Implies IsOverMemoryLimit().
+  virtual bool IsOverHardMemoryLimit() const { return false; }
 
   // About the size of the extents that snapshots of all state machines would add.
   virtual uint64_t GetUnflushedBytes() const { return 0; }

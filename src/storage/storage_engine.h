@@ -44,7 +44,11 @@ class StorageEngine {
   // behind the bulk writes that are being delayed.
   virtual bool IsOverMemoryReserve() const = 0;
 
-  // `callback` runs, on any thread, whenever those two may have become false. Set before the first
+  // Ignores SetBudgetPercent(), so that only a backlog of compressed commands or a very large
+  // write makes it true.
+  virtual bool IsOverTwiceMemoryBudget() const = 0;
+
+  // `callback` runs, on any thread, whenever those may have become false. Set before the first
   // store is opened.
   virtual void SetMemoryReleaseCallback(std::function<void()> callback) = 0;
 

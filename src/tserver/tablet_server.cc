@@ -117,6 +117,9 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   }
 
   bool IsOverMemoryLimit() const override { return context_.storage->IsOverMemoryReserve(); }
+  bool IsOverHardMemoryLimit() const override {
+    return context_.storage->IsOverTwiceMemoryBudget();
+  }
   uint64_t GetUnflushedBytes() const override { return context_.storage->GetMemtableBytes(); }
 
   // A write with a timestamp that this server issues from now on is above its floor.

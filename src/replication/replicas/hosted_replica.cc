@@ -152,9 +152,13 @@ void HostedReplica::PrefetchForApply(int depth) const {
 // Flow control counts compressed bytes, and its window depends on the sender's memory limit. One
 // window can therefore expand to many times this server's limit.
 bool HostedReplica::IsApplyDeferred() const {
-  return HasUnappliedEntries() && !is_apply_paused_ && !group_.is_leader() &&
-         group_.log().GetEntry(group_.applied_index() + 1).type == raft::EntryType::kCommand &&
-         environment_.delegate->IsOverMemoryLimit();
+  if (!HasUnappliedEntries() || is_apply_paused_) return false;
+  const raft::Entry& next = group_.log().GetEntry(group_.applied_index() + 1);
+  if (next.type != raft::EntryType::kCommand) return false;
+  if (!group_.is_leader()) return environment_.delegate->IsOverMemoryLimit();
+  // The tablet is unavailable while its new leader waits, and on a full disk no flush may end.
+  return next.term != group_.term() && environment_.delegate->IsOverHardMemoryLimit() &&
+         !environment_.space->is_full();
 }
 
 void HostedReplica::ApplyCommittedEntries() {

@@ -314,9 +314,9 @@ void ReplicaSet::ApplyCommandsInParallel() {
   for (const TabletId tablet_id : scheduled_tablet_ids_) {
     HostedReplica* replica = FindReplica(tablet_id);
     const uint64_t byte_count = replica != nullptr ? replica->EstimateStagingBytes() : 0;
-    // Staging cannot stop at the memory limit, so a follower's backlog is left to Process().
-    if (byte_count == 0 || (!replica->group().is_leader() &&
-                            total_bytes + byte_count > 2 * options.peer_window_bytes)) {
+    // Staging cannot stop at the memory limit, so a backlog is left to Process().
+    if (byte_count == 0 ||
+        (!replica->IsReadyLeader() && total_bytes + byte_count > 2 * options.peer_window_bytes)) {
       continue;
     }
     replicas.push_back(replica);

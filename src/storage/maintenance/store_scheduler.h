@@ -35,6 +35,9 @@ class StoreScheduler final : public StorageEngine {
   bool IsOverMemoryReserve() const override {
     return GetMemtableBytes() > memtable_budget_bytes_ + memtable_budget_bytes_ / 4;
   }
+  bool IsOverTwiceMemoryBudget() const override {
+    return GetMemtableBytes() > 2 * options().memtable_budget_bytes;
+  }
   void SetMemoryReleaseCallback(std::function<void()> callback) override {
     resources_->on_memory_released = std::move(callback);
   }

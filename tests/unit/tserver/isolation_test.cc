@@ -8,6 +8,8 @@ namespace {
 class IsolationTest : public TserverFixture {
  protected:
   static constexpr TabletId kOtherTabletId{3};
+  static constexpr const char* kExtentDirectory = "/data/current/extents";
+  static constexpr const char* kMovedDirectory = "/data/moved";
 
   IsolationTest() { options_.host.disk_stall_timeout = 1min; }
 
@@ -41,6 +43,22 @@ class IsolationTest : public TserverFixture {
       const std::string row = EncodeRow(Operation::kUpsert, id, id, std::string(100 * kKiB, 'x'));
       ASSERT_FALSE(WriteRows(row).has_error());
     }
+  }
+
+  // Transfers the leadership to `follower`, whose flushes fail, so that it has logged 80 rows but
+  // applied only some. The next server stays down.
+  void ElectWithBacklog(int follower) {
+    const int leader = WaitForLeader();
+    nodes_[follower]->Crash(simulation::CrashKind::kKill);
+    WriteCompressibleRows(80);
+    nodes_[follower]->Start();
+    ASSERT_TRUE(world_.RunUntil([&] { return GetMetric(follower, "rows_applied_total") > 0; }));
+    ASSERT_TRUE(nodes_[follower]->disk().Rename(kExtentDirectory, kMovedDirectory).ok());
+    nodes_[(follower + 1) % kServerCount]->Crash(simulation::CrashKind::kKill);
+    ASSERT_FALSE(WriteRows(EncodeRow(Operation::kIncrement, 1, 1)).has_error());
+    GetHost(leader).HandOverLeaderships([] {});
+    world_.RunFor(500ms);
+    ASSERT_FALSE(GetHost(leader).FindReplica(kTabletId)->IsReadyLeader());
   }
 };
 
@@ -103,6 +121,33 @@ TEST_F(IsolationTest, FollowerAppliesCompressedBacklogWithinItsMemoryBudget) {
   world_.RunFor(2s);
   EXPECT_EQ(GetMetric(follower, "copies_installed_total"), 0);
   ExpectEqualChecksums(80);
+}
+
+TEST_F(IsolationTest, NewLeaderAppliesCompressedBacklogWithinTwiceItsMemoryBudget) {
+  StartCluster();
+  const int server = (WaitForLeader() + 1) % kServerCount;
+  ASSERT_NO_FATAL_FAILURE(ElectWithBacklog(server));
+  EXPECT_GT(GetMetric(server, "rows_applied_total"), 20);
+  EXPECT_LT(GetMetric(server, "rows_applied_total"), 40);
+  ASSERT_TRUE(nodes_[server]->disk().Rename(kMovedDirectory, kExtentDirectory).ok());
+  nodes_[(server + 1) % kServerCount]->Start();
+  world_.RunFor(5s);
+  EXPECT_EQ(WaitForLeader(), server);
+  ExpectEqualChecksums(80);
+}
+
+// Its last check is an expected failure: it is skipped while the README's known issue shows.
+TEST_F(IsolationTest, NewLeaderWithABacklogAndAFullDiskHandsOver) {
+  StartCluster();
+  const int server = (WaitForLeader() + 1) % kServerCount;
+  ASSERT_NO_FATAL_FAILURE(ElectWithBacklog(server));
+  nodes_[(server + 1) % kServerCount]->Start();
+  world_.RunFor(10s);
+  ASSERT_EQ(GetMetric(server, "disk_is_full"), 1);
+  ASSERT_NE(WaitForLeader(), server);
+  ASSERT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
+  const int64_t row_count = GetMetric(server, "rows_applied_total");
+  if (row_count >= 40) GTEST_SKIP() << "the memtables hold " << row_count << " rows";
 }
 
 TEST_F(IsolationTest, LeaderLogsNoWriteWhileItsMajorityWaitsForACopy) {
