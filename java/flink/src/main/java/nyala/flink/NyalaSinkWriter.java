@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import nyala.client.Client;
+import nyala.client.NyalaException;
 import nyala.client.Operation;
 import nyala.client.RowError;
 import nyala.client.Table;
@@ -93,6 +94,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   public void flush(boolean endOfInput) {
     checkTimerFailure();
     if (!endOfInput && !retractions.isEmpty()) {
+      detectAddedColumns();
       checkBarrierCannotSplitUpdate();
       if (!sink.inputProperties.hasCheckpoints()) {
         checkDeleteLosesNoData(
@@ -155,12 +157,9 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     if (sink.inputProperties.hasCheckpoints()) {
       checkBarrierCannotSplitUpdate(); // Fails independently of the timing of the checkpoints.
     }
-    Object[] retractionValues = extractRetractionValues(values);
-    retractions.addRetraction(retractionValues);
-    if (kind == RowKind.DELETE && !mayDeleteLoseData()) {
-      retractions.releaseRetraction(retractionValues);
-    }
+    retractions.addRetraction(extractRetractionValues(values));
     if (retractions.getRetractionCount() > maxRetractionCount) {
+      detectAddedColumns();
       checkDeleteLosesNoData(
           "more than " + maxRetractionCount + " retractions wait for a checkpoint",
           "enlarge the heap, or take checkpoints more often");
@@ -199,10 +198,34 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     return omitsColumns || hasVersionColumn;
   }
 
+  /**
+   * The client learns of an alteration from a tablet's reply, and that to a delete is too late. So
+   * this reads one of the retracted rows first, which needs no other server than its delete does.
+   */
+  private void detectAddedColumns() {
+    if (!mayDeleteLoseData()) {
+      var unused = retractions.streamKeys().anyMatch(this::tryGetRow);
+    }
+    omitsColumns = !columns.containsAll(table.getColumnNames());
+  }
+
+  /** Returns false for an invalid {@code key}, which its delete reports as a rejected row. */
+  private boolean tryGetRow(Object[] key) {
+    try {
+      var unused = table.getRow(key);
+      return true;
+    } catch (NyalaException error) {
+      if (error.getCode() != NyalaException.Code.INVALID_ARGUMENT) {
+        throw error;
+      }
+      return false;
+    }
+  }
+
   private void sendBufferedRows() {
     isTimerPending = false;
     if (!retractions.isEmpty()) {
-      omitsColumns = !columns.containsAll(table.getColumnNames());
+      detectAddedColumns();
       if (!mayDeleteLoseData()) {
         retractions.releaseAllRetractions();
       }

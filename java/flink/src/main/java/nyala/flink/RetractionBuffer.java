@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Delays the retractions of a changelog, and drops one if a new row of its key follows.
@@ -69,12 +70,10 @@ final class RetractionBuffer {
     return isEmpty() ? 0 : currentTick - retractionsByKey.values().iterator().next().tick();
   }
 
-  /** Deletes the row with the key of {@code values}, if its retraction is waiting. */
-  void releaseRetraction(Object[] values) {
-    Retraction retraction = retractionsByKey.remove(extractKey(values));
-    if (retraction != null) {
-      deleteRow.accept(retraction.values());
-    }
+  /** Returns the values of the key columns of each waiting retraction. */
+  Stream<Object[]> streamKeys() {
+    return retractionsByKey.values().stream()
+        .map(each -> Arrays.stream(keyIndexes).mapToObj(index -> each.values()[index]).toArray());
   }
 
   void releaseAllRetractions() {

@@ -407,6 +407,61 @@ class NyalaSinkTest {
     return StreamExecutionEnvironment.getExecutionEnvironment().setParallelism(1);
   }
 
+  /** The sink sends no request between the alteration and the update, whose records are apart. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE", "UPDATE_BEFORE"})
+  void updateKeepsColumnThatWasAddedToRunningJob(RowKind retractionKind) throws Exception {
+    String name = "added_" + retractionKind;
+    final Table table = createTable(name, "");
+    String masters = CLUSTER.getMasters();
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(masters), name)
+            .setMaxBufferDelay(Duration.ofMillis(1))
+            .addColumn("id", change -> Math.abs(change));
+    sink.rowKindGetter = change -> change < 0 ? retractionKind : RowKind.INSERT;
+    var job = createSerialJob();
+    job.fromData(-1L, 1L)
+        .map(
+            change -> {
+              Thread.sleep(1000);
+              if (change < 0) {
+                try (Client otherClient = Client.connect(masters)) {
+                  CLUSTER.runScript("nyala table alter " + name + " --add-column note:string");
+                  otherClient
+                      .openTable(name)
+                      .writeRow(Operation.UPSERT, List.of("id", "note"), 1, "kept");
+                }
+              }
+              return change;
+            })
+        .disableChaining()
+        .sinkTo(sink);
+    job.execute();
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("note", "kept");
+  }
+
+  @Test
+  void timerReleasesDeletesBesideAnInvalidKey() throws Exception {
+    Table table = createTable("invalid_key", "");
+    table.writeRow(Operation.INSERT, List.of("id"), 1);
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "invalid_key")
+            .setSkipsRejectedRows(true)
+            .addColumn("id", index -> index == 0 ? null : index == 1 ? "text" : 1);
+    sink.rowKindGetter = index -> RowKind.DELETE;
+    var job = createSerialJob();
+    var source =
+        new DataGeneratorSource<>(
+            index -> index, Long.MAX_VALUE, RateLimiterStrategy.perSecond(20), Types.LONG);
+    job.fromSource(source, WatermarkStrategy.noWatermarks(), "indexes").sinkTo(sink);
+    JobClient jobClient = job.executeAsync();
+    while (table.getRow(1).isPresent()) {
+      assertThat(jobClient.getJobStatus().get().isTerminalState()).isFalse();
+      Thread.sleep(50);
+    }
+    jobClient.cancel().get();
+  }
+
   /** A join emits all retractions of an update before the first new row. */
   @Test
   void retractionIsNotReleasedByLaterRetractions() throws Exception {
