@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "replication/proto_conversion.h"
 #include "replication/quarantine.h"
 
 namespace nyala::master {
@@ -51,6 +52,14 @@ bool AddCandidate(const std::map<ServerId, std::map<TabletId, Replica>>& answers
   return true;
 }
 
+void CopyOutcome(const proto::RecoverReplicasResponse::TabletResult& outcome,
+                 proto::RecoverTabletsResponse::Tablet& result) {
+  result.set_refusal(outcome.refusal());
+  result.set_last_timestamp(outcome.last_timestamp());
+  result.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
+  result.set_is_corrupt(!outcome.is_joined() && (result.is_corrupt() || outcome.is_corrupt()));
+}
+
 }  // namespace
 
 void TabletRecovery::HandleRecoverTablets(proto::RecoverTabletsRequest request,
@@ -91,7 +100,9 @@ absl::Status TabletRecovery::ResolveAddresses(Recovery& recovery) const {
       if (server.IsLive() || server_id == successor_id) continue;
       has_lost_server = true;
       recovery.lost_ids.insert(server_id);
+      *recovery.named_servers.Add() = replication::MakeServerAddress(server_id, address);
     }
+    if (!has_lost_server) recovery.named_servers.Add()->set_address(address);
     if (context_.catalog.removed_addresses().contains(address)) continue;
     if (!is_known) return MakeUnknownAddressError(address);
     if (!has_lost_server) {
@@ -111,6 +122,7 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     proto::RecoverTabletsResponse::Tablet& result = recovery->results[tablet_id];
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
+    recovery->configuration_indexes[tablet_id] = tablet->configuration.index;
     ServerIds member_ids;
     size_t successor_count = 0;
     for (const Member& member : tablet->configuration.members) {
@@ -395,6 +407,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
 
   recovery->open_call_count = requests.size();
   for (auto& [survivor_id, request] : requests) {
+    *request.mutable_named_servers() = recovery->named_servers;
     request.set_catalog_index(recovery->commit_index);
     request.set_boot_id(recovery->boot_ids[survivor_id].value());
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
@@ -417,10 +430,10 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
             const auto& outcome = reply->message.results(index);
             const auto result = recovery->results.find(TabletId(outcome.tablet_id()));
             if (result == recovery->results.end()) continue;
-            result->second.set_refusal(outcome.refusal());
-            result->second.set_last_timestamp(outcome.last_timestamp());
-            result->second.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
-            if (outcome.is_joined()) result->second.set_is_corrupt(false);
+            CopyOutcome(outcome, result->second);
+            if (!outcome.refusal().empty()) continue;
+            ++recovery->recovered_count;
+            recovery->configuration_indexes[result->first] = UINT64_MAX;
           }
           if (--recovery->open_call_count == 0) SendBans(recovery);
         }));
@@ -434,6 +447,7 @@ void TabletRecovery::SendBans(const RecoveryRef& recovery) {
   for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
     request.add_lost_server_ids(lost_id.value());
   }
+  *request.mutable_named_servers() = recovery->named_servers;
   std::vector<proto::ServerAddress> recipients = context_.ListMasters();
   for (const auto& [server_id, server] : context_.view.servers()) {
     if (server.state != ServerState::kLost && server.state != ServerState::kDead) {
@@ -445,10 +459,33 @@ void TabletRecovery::SendBans(const RecoveryRef& recovery) {
     context_.command_client.Call<proto::RecoverReplicasResponse>(
         {server.address(), context_.host.GetClusterId(), ServerId(server.server_id()), kBanTimeout},
         proto::METHOD_RECOVER_REPLICAS, request,
-        guard_.Wrap([this, recovery](const auto& /*reply*/) {
+        guard_.Wrap([this, recovery, address = server.address()](const auto& reply) {
+          for (int index = 0; reply.ok() && index < reply->message.rebuilt_tablets_size();
+               ++index) {
+            AddEarlierResult(*recovery, address, reply->message.rebuilt_tablets(index));
+          }
           if (--recovery->open_call_count == 0) Respond(*recovery);
         }));
   }
+}
+
+// The request that rebuilt the tablet may have timed out. A tablet that has lost its majority again
+// since then keeps its refusal.
+void TabletRecovery::AddEarlierResult(
+    Recovery& recovery, const std::string& survivor_address,
+    const proto::RecoverReplicasResponse::TabletResult& outcome) const {
+  const TabletId tablet_id(outcome.tablet_id());
+  const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
+  if (tablet == nullptr) return;
+  const auto [entry, is_new] = recovery.results.try_emplace(tablet_id);
+  LogIndex& configuration_index = recovery.configuration_indexes[tablet_id];
+  if (!is_new && outcome.configuration_index() <= configuration_index) return;
+  configuration_index = outcome.configuration_index();
+  proto::RecoverTabletsResponse::Tablet& result = entry->second;
+  result.set_tablet_id(tablet_id.value());
+  result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
+  result.set_survivor_address(survivor_address);
+  CopyOutcome(outcome, result);
 }
 
 void TabletRecovery::Respond(Recovery& recovery) const {
@@ -460,7 +497,7 @@ void TabletRecovery::Respond(Recovery& recovery) const {
   }
   if (!recovery.request.is_dry_run()) {
     context_.runtime.metrics.GetMetric("master_recovered_tablets_total")
-        .Add(static_cast<int64_t>(recovered_count));
+        .Add(static_cast<int64_t>(recovery.recovered_count));
     context_.runtime.logger.LogWarning(
         "An operator declared %d servers lost. %d of %d tablets without a majority were rebuilt "
         "from one replica, and may lack acknowledged writes",

@@ -25,7 +25,11 @@ class TabletRecovery {
     proto::RecoverTabletsRequest request;
     rpc::ServerCallPtr call;
     absl::btree_set<ServerId> lost_ids;  // Including those that were declared earlier.
+    google::protobuf::RepeatedPtrField<proto::ServerAddress> named_servers;
     std::map<TabletId, proto::RecoverTabletsResponse::Tablet> results;
+    // An earlier request's result replaces one of `results` only if its group's index is higher.
+    std::map<TabletId, LogIndex> configuration_indexes;
+    size_t recovered_count = 0;  // Without the results of earlier requests.
     std::map<ServerId, std::map<TabletId, proto::ReplicaStatus>> surveyed_replicas;
     // The most recent one on each server that has replaced a lost member at its address.
     std::map<ServerId, std::map<TabletId, proto::QuarantinedReplica>> quarantined_replicas;
@@ -50,6 +54,8 @@ class TabletRecovery {
   void SendBans(const RecoveryRef& recovery);
   void Respond(Recovery& recovery) const;
 
+  void AddEarlierResult(Recovery& recovery, const std::string& survivor_address,
+                        const proto::RecoverReplicasResponse::TabletResult& outcome) const;
   void PrepareServer(const RecoveryRef& recovery, ServerId server_id,
                      proto::RecoverReplicasRequest request);
   void SurveyServer(const RecoveryRef& recovery, ServerId server_id);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "absl/time/time.h"
 #include "base/check.h"
 #include "proto/replication.pb.h"
 #include "replication/host/recovery_preparer.h"
@@ -25,12 +26,18 @@ struct ForcedCommit {
   Timestamp commit_timestamp = 0;
 };
 
+struct RebuiltTablet {
+  TabletResult result;
+  google::protobuf::RepeatedPtrField<proto::ServerAddress> named_servers;
+};
+
 // What the calls of one server share.
 struct RecoveryServiceState {
   std::shared_ptr<RecoveryPreparer> preparer;
   storage::ExtentStore& extent_store;
   std::weak_ptr<SurvivorJoiner> joiner;  // Owned by its running step, since it owns calls.
   std::map<TabletId, ForcedCommit> forced_commits;  // Until the group is founded.
+  std::map<TabletId, RebuiltTablet> rebuilt_tablets;
 };
 
 struct RecoveryCall {
@@ -173,6 +180,35 @@ void FoundGroupAfterJoin(ReplicaSet& replicas, const StoredCheckpoint& checkpoin
   on_done(status.ok() ? absl::StatusOr<bool>(false) : status);
 }
 
+void RecordRebuiltTablet(ReplicaSet& replicas, RecoveryCall& recovery, const TabletResult& result) {
+  const TabletId tablet_id(result.tablet_id());
+  recovery.state->forced_commits.erase(tablet_id);
+  recovery.state->rebuilt_tablets[tablet_id] = {result, recovery.request.named_servers()};
+  replicas.dependencies().environment.runtime.logger.LogWarning(
+      "Tablet %d was rebuilt from this server's replica; writes after %s may be lost",
+      tablet_id.value(),
+      absl::FormatTime(absl::FromUnixNanos(static_cast<int64_t>(result.last_timestamp())),
+                       absl::UTCTimeZone()));
+}
+
+// Forgets a result once its addresses are named only for the loss of later servers.
+void ReportRebuiltTablets(RecoveryCall& recovery) {
+  std::erase_if(recovery.state->rebuilt_tablets, [&](const auto& entry) {
+    bool has_later_server = false;
+    for (const proto::ServerAddress& named : recovery.request.named_servers()) {
+      for (const proto::ServerAddress& earlier : entry.second.named_servers) {
+        if (named.address() != earlier.address()) continue;
+        if (named.server_id() == 0 || named.server_id() == earlier.server_id()) {
+          *recovery.response.add_rebuilt_tablets() = entry.second.result;
+          return false;
+        }
+        has_later_server = true;
+      }
+    }
+    return has_later_server;
+  });
+}
+
 void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
                     const std::shared_ptr<RecoveryCall>& recovery, TabletResult& result) {
   raft::Group& group = replica.GetGroupForInput();
@@ -191,14 +227,16 @@ void RecoverReplica(ReplicaSet& replicas, HostedReplica& replica,
   // A deposed leader's uncommitted entries can be later than writes that its successor
   // acknowledged.
   result.set_last_timestamp(commit.commit_timestamp);
+  result.set_is_corrupt(replica.is_corrupt());
+  result.set_configuration_index(index + kRecoveryGap);
   group.ForceCommit();
   replica.Process();
   ++recovery->pending_count;
-  const auto on_done = [&replicas, &result, recovery,
-                        tablet_id](const absl::StatusOr<bool>& is_joined) {
-    if (is_joined.ok()) recovery->state->forced_commits.erase(tablet_id);
+  const auto on_done = [&replicas, &result, recovery](const absl::StatusOr<bool>& is_joined) {
     result.set_refusal(std::string(is_joined.status().message()));
     result.set_is_joined(is_joined.value_or(false));
+    if (result.is_joined()) result.set_is_corrupt(false);
+    if (is_joined.ok()) RecordRebuiltTablet(replicas, *recovery, result);
     FinishStep(replicas, recovery);
   };
   const auto found_group = [&replicas, recovery, commit, on_done](const StoredCheckpoint* stored) {
@@ -359,7 +397,10 @@ void RecoverReplicas(ReplicaSet& replicas, QuarantineStore& quarantine,
     replicas.dependencies().history_checker.DeclareServerLost(ServerId(server_id));
   }
   replicas.dependencies().publisher.UpdateWitnessedOffset();
-  if (request.tablet_ids().empty()) BanLostServers(replicas, request);
+  if (request.tablet_ids().empty()) {
+    BanLostServers(replicas, request);
+    ReportRebuiltTablets(*recovery);
+  }
   FetchSalvagedEntries(replicas.dependencies().environment,
                        {request.entry_sources().begin(), request.entry_sources().end()},
                        MakeEntryRequest(replicas, request),

@@ -18,13 +18,16 @@ class SurvivorChoiceTest : public SimulatedClusterFixture {
     return LocateId(0).voter_addresses;
   }
 
-  TabletRecoveryResult RecoverTablet(const Addresses& lost_addresses) {
+  std::vector<TabletRecoveryResult> RecoverTablets(const Addresses& lost_addresses) {
     return client()
         .Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
           client().core().RecoverTablets(lost_addresses, /*is_dry_run=*/false, 60s, on_done);
         })
-        .value()
-        .at(0);
+        .value();
+  }
+
+  TabletRecoveryResult RecoverTablet(const Addresses& lost_addresses) {
+    return RecoverTablets(lost_addresses).at(0);
   }
 
   // Starts killed servers with quarantined data.
@@ -60,6 +63,74 @@ TEST_F(SurvivorChoiceTest, RepetitionOfAFailedRecoveryTakesAMoreRecentReplica) {
   world().RunFor(5s);
   EXPECT_EQ(RecoverTablet(addresses).refusal, "");
   EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 20));
+}
+
+// Two of the tablet's servers are lost, with its last write.
+class RecoveryReportTest : public SurvivorChoiceTest {
+ protected:
+  void SetUp() override {
+    SurvivorChoiceTest::SetUp();
+    lost_addresses_ = CreateTablet({});
+    ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(0, 10)), IsOk());
+    world().RunFor(3s);
+    survivor_address_ = lost_addresses_.back();
+    lost_addresses_.pop_back();
+    GetNode(survivor_address_).Crash(CrashKind::kKill);
+    lost_timestamp_ = client().Write(Operation::kInsert, MakePairs(10, 20)).timestamp;
+    for (const std::string& address : lost_addresses_) GetNode(address).Crash(CrashKind::kKill);
+    GetNode(survivor_address_).Start();
+    world().RunFor(5s);
+  }
+
+  // The survivor rebuilds the tablet after the timeouts of the master's call and of the client's.
+  std::vector<TabletRecoveryResult> RecoverWithStalledDisk() {
+    GetNode(survivor_address_).SetDiskHanging(true);
+    Pending<absl::StatusOr<std::vector<TabletRecoveryResult>>> recovery;
+    client().core().RecoverTablets(lost_addresses_, false, 60s, recovery.MakeCallback());
+    world().RunFor(7s);
+    GetNode(survivor_address_).SetDiskHanging(false);
+    return recovery.Await(world()).value();
+  }
+
+  void ExpectLossIsReported(const std::vector<TabletRecoveryResult>& results) {
+    ASSERT_EQ(results.size(), 1);
+    EXPECT_EQ(results[0].refusal, "");
+    EXPECT_EQ(results[0].table_name, "events");
+    EXPECT_EQ(results[0].survivor_address, survivor_address_);
+    EXPECT_GT(results[0].last_timestamp, 0);
+    EXPECT_LT(results[0].last_timestamp, lost_timestamp_);
+  }
+
+  Addresses lost_addresses_;
+  std::string survivor_address_;
+  Timestamp lost_timestamp_ = 0;
+};
+
+TEST_F(RecoveryReportTest, SlowRecoveryReportsTheLostWrites) {
+  ExpectLossIsReported(RecoverWithStalledDisk());
+  EXPECT_EQ(client().ScanSorted().value(), MakePairs(0, 10));
+}
+
+TEST_F(RecoveryReportTest, RepetitionReportsTheLostWritesAfterTheRepairAndARestartOfTheMasters) {
+  RecoverWithStalledDisk();
+  world().RunFor(1min);
+  CrashMasters();
+  for (const std::string& address : master_addresses()) GetNode(address).Start();
+  ExpectLossIsReported(RecoverTablets(lost_addresses_));
+}
+
+TEST_F(RecoveryReportTest, EarlierResultDoesNotReplaceTheRefusalOfASecondLoss) {
+  ExpectLossIsReported(RecoverTablets(lost_addresses_));
+  world().RunFor(1min);
+  Addresses later_addresses = LocateId(0).voter_addresses;
+  std::erase(later_addresses, survivor_address_);
+  for (const std::string& address : later_addresses) GetNode(address).Crash(CrashKind::kKill);
+  world().RunFor(5s);
+  // Only the first loss has rebuilt a tablet.
+  EXPECT_THAT(RecoverTablets({later_addresses[0]}), testing::IsEmpty());
+  lost_addresses_.push_back(later_addresses[1]);
+  GetNode(survivor_address_).SetDiskHanging(true);
+  EXPECT_NE(RecoverTablet(lost_addresses_).refusal, "");
 }
 
 TEST_F(SurvivorChoiceTest, AlterationWaitsForATabletThatARepeatedRecoveryRebuilds) {

@@ -57,7 +57,11 @@ TEST(RecoveryTest, TabletsStayUnavailableUntilRecoveredAndOldMembersAreFenced) {
   EXPECT_TRUE(cluster.PollUntil([&] { return cluster.HasHealthyTablets(40); }, 10s));
   // The masters have removed the records of both servers by now.
   cluster.world.RunFor(5s);
-  EXPECT_EQ(RecoverTablets(cluster, 2).value().tablets_size(), 0);
+  EXPECT_EQ(RecoverTablets(cluster, 2, /*is_dry_run=*/true).value().tablets_size(), 0);
+  // A repetition rebuilds nothing, and reports the same.
+  EXPECT_EQ(RecoverTablets(cluster, 2).value().SerializeAsString(), response.SerializeAsString());
+  EXPECT_EQ(cluster.SumMetric("forced_recoveries_total"), unavailable_count);
+  EXPECT_EQ(cluster.SumMetric("master_recovered_tablets_total"), unavailable_count);
 
   cluster.WaitForLeaderMaster().node.Crash(CrashKind::kPowerLoss);
   cluster.tservers[0].node.Start();
