@@ -325,8 +325,9 @@ TabletStore::JoinTask SegmentedStore::PrepareJoin(std::vector<StoreSnapshot> sna
       .keeps_history_tombstones = KeepsHistoryTombstones(),
       .shares_defaults = scheduler_.options().get_feature_level() >= kFencingFeatureLevel};
   return [snapshots = std::move(snapshots), settings, schema = snapshot_schema_,
+          segment_options = scheduler_.options().GetSegmentOptions(),
           resources = scheduler_.resources(), &extent_store = scheduler_.extent_store()] {
-    return JoinSnapshots(snapshots, settings, *resources, extent_store);
+    return JoinSnapshots(snapshots, settings, segment_options, *resources, extent_store);
   };
 }
 

@@ -96,12 +96,12 @@ absl::Status AssignRanges(std::vector<JoinInput>& inputs) {
 
 class JoinWriter {
  public:
-  JoinWriter(SharedResources& resources, ExtentStore& extent_store)
+  JoinWriter(const SegmentOptions& options, SharedResources& resources, ExtentStore& extent_store)
       : resources_(resources),
         live_file_(extent_store),
         history_file_(extent_store),
-        live_writer_(resources.options.segment, live_file_, resources.caches),
-        history_writer_(resources.options.segment, history_file_, resources.caches) {}
+        live_writer_(options, live_file_, resources.caches),
+        history_writer_(options, history_file_, resources.caches) {}
 
   absl::Status MergeSegments(std::span<const SegmentRef> segments,
                              const SegmentMerger::Settings& settings) {
@@ -145,6 +145,7 @@ class JoinWriter {
 
 absl::StatusOr<StoreSnapshot> JoinSnapshots(const std::vector<StoreSnapshot>& snapshots,
                                             SegmentMerger::Settings settings,
+                                            const SegmentOptions& segment_options,
                                             SharedResources& resources, ExtentStore& extent_store) {
   std::vector<JoinInput> inputs;
   for (const StoreSnapshot& snapshot : snapshots) {
@@ -158,7 +159,7 @@ absl::StatusOr<StoreSnapshot> JoinSnapshots(const std::vector<StoreSnapshot>& sn
   NYALA_RETURN_IF_ERROR(AssignRanges(inputs));
   settings.history_floor = inputs[0].state.history_floor;
 
-  JoinWriter writer(resources, extent_store);
+  JoinWriter writer(segment_options, resources, extent_store);
   std::vector<SegmentRef> live_segments;
   std::vector<const VersionFilter*> live_filters;
   // The versions that the first input has of an assigned key are the newest.

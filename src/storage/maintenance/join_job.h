@@ -12,6 +12,7 @@ namespace nyala::storage {
 // See TabletStore::PrepareJoin(). Sets the history floor and the filters of `settings`. Blocks.
 absl::StatusOr<StoreSnapshot> JoinSnapshots(const std::vector<StoreSnapshot>& snapshots,
                                             SegmentMerger::Settings settings,
+                                            const SegmentOptions& segment_options,
                                             SharedResources& resources, ExtentStore& extent_store);
 
 }  // namespace nyala::storage

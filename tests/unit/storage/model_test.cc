@@ -382,6 +382,8 @@ TEST(StorageModelTest, JoinedReplicasMatchTheModel) {
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     if (ModelRun(seed).JoinDamagedReplicas()) ++joined_count;
+    ModelRun(seed, {.max_index_key_bytes = static_cast<uint32_t>(1 + seed % 12)})
+        .JoinDamagedReplicas();
   }
   RecordProperty("joined_count", static_cast<int>(joined_count));
   EXPECT_GE(joined_count, seed_count / 4);
