@@ -6,7 +6,21 @@
 intact replica returned, it neither caught up nor restored them within 45 s, so the damaged rows stayed unreadable. No file is
 deleted. Without the restart, the tablet recovers.
 
-**Cause,** from the code only. The intact replica needs a copy, which a corrupt leader refuses. It cannot serve one either,
-because its applied index is below the others' `minimum_index`.
+If only one is damaged and the other is down, the tablet commits nothing: the damaged replica has the longest log and is elected, but
+its no-op needs the lagging one. Two [simulator seeds](outdated-checkpoint-after-read-errors.md) ended so. That probably also explains a real
+run without a leader for 100 s, whose damage had passed `cluster check --checksum`. That check compares rows, which may be cached:
+in the simulator it passed right after a flipped bit, which the scrub found within 5 s.
 
-**Open.** No fix was attempted, and no test shows it yet.
+**Cause.** A start forgets the entries up to the checkpoint. The intact replica then needs a copy, which a corrupt leader refuses. It
+cannot serve one either, because its applied index is below the others' `minimum_index`.
+
+**Open.** These designs were rejected on paper. None was built.
+
+| Design | Reason |
+|---|---|
+| The corrupt leader serves its damaged copy | It would replace the only intact rows. |
+| The lagging replica [joins](damaged-survivors-are-deleted.md) that copy with its own state | The join refuses the tests' case: the oldest segment may have dropped a tombstone that the lagging replica lacks. It also fails once a compaction has put a newer row into the damaged block. |
+| A start keeps the applied entries that are still in the log | This would fix the case with a restart. But damage is found only later, so every start of every replica would change, with its memory and the release of its log. That was too risky for a fault that needs two failed replicas and a lagging third. |
+
+**Tests,** expected to fail: `DamagedSurvivorTest.KnownIssueLaggingIntactReplicaRestoresNoDamagedOne` and
+`KnownIssueMajorityOfADamagedAndALaggingReplicaCommitsNothing`.

@@ -17,4 +17,20 @@ that the refusals end.
 
 **Cost.** Each survivor with a bad sector or a missing file can delay the recovery by 30 s.
 
-**Limit.** The time is kept per replica, as for quarantined ones. Once it has passed, any read error of that replica counts as damage.
+## A second transient error
+
+**Found by** a model that read this fix.
+
+**Symptom.** A read error of 5 s refused the recovery. A minute later, another one counted as damage at once, with the same loss.
+
+**Cause.** Nothing cancelled the 30 s when the error ended.
+
+**Fix.** The replica repeats the failed read every second of those 30, in the same cache mode, and a success cancels them.
+
+**Tests.** `DamagedSurvivorTest.JoinOutlastsTwoTransientReadErrors*`.
+
+**Cost.** A disk on which every copy meets some error, of which none lasts, keeps refusing the recovery. Stopping that server and naming it ends that.
+
+**Still open.** The time is kept per replica. After one error has lasted 30 s, any other error of that replica counts as damage at once
+(`KnownIssueTransientReadErrorBesideAPersistentOneDefeatsAJoin`). A time per block was rejected on paper: a copy ends at its first
+error, so each bad sector would cost another 30 s, and a missing file that much per chunk.

@@ -52,10 +52,14 @@ absl::Status ReadExtent(const CopiedExtent& copied, uint64_t offset, std::span<c
   return absl::OkStatus();
 }
 
-// Reads [offset, offset + size) of the concatenation of `extents`. Sets `last_tablet_id` before
-// each read.
+struct ReadFailure {
+  TabletId tablet_id;
+  FailedRead read;
+};
+
+// Reads [offset, offset + size) of the concatenation of `extents`. Sets `failure` if a read fails.
 absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extents, uint64_t offset,
-                                         uint64_t size, TabletId& last_tablet_id) {
+                                         uint64_t size, ReadFailure& failure) {
   std::string bytes(size, '\0');
   std::span<char> unread(bytes);
   for (const CopiedExtent& copied : extents) {
@@ -63,8 +67,12 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extent
     const uint64_t skipped = std::min(offset, extent->location().size);
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
-    last_tablet_id = copied.tablet_id;
-    if (count > 0) NYALA_RETURN_IF_ERROR(ReadExtent(copied, skipped, unread.first(count)));
+    if (count == 0) continue;
+    if (absl::Status status = ReadExtent(copied, skipped, unread.first(count)); !status.ok()) {
+      failure = {copied.tablet_id,
+                 {extent, skipped, count, storage::GetSinglePassCacheMode(*extent)}};
+      return status;
+    }
     unread = unread.subspan(count);
   }
   if (!unread.empty()) return absl::OutOfRangeError("the range ends after the copy's last extent");
@@ -182,31 +190,31 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   runtime.executor.ScheduleTimer(
       start_time,
       [this, &runtime, request, extents = found->second.extents, call = std::move(call)]() mutable {
-        const auto last_tablet_id = std::make_shared<TabletId>();
-        auto read_chunk = [request, last_tablet_id, extents = std::move(extents),
+        const auto failure = std::make_shared<ReadFailure>();
+        auto read_chunk = [request, failure, extents = std::move(extents),
                            &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
-          NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes, ReadExtents(extents, request.offset(),
-                                                                 request.size(), *last_tablet_id));
+          NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes,
+                                 ReadExtents(extents, request.offset(), request.size(), *failure));
           return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
         };
-        ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
-                        [this, last_tablet_id,
-                         call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
-                          if (absl::IsDataLoss(response.status())) {
-                            ReportReadError(*last_tablet_id, response.status());
-                          }
-                          if (!response.ok()) return call->RespondWithError(response.status());
-                          call->SendResponse(*std::move(response), /*is_last=*/true);
-                        });
+        ComputeOnWorker(
+            runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
+            [this, failure, call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+              if (absl::IsDataLoss(response.status())) {
+                ReportReadError(failure->tablet_id, failure->read, response.status());
+              }
+              if (!response.ok()) return call->RespondWithError(response.status());
+              call->SendResponse(*std::move(response), /*is_last=*/true);
+            });
       });
 }
 
 // The learner may have no other source, and gets a damaged copy only from a corrupt replica.
-void CopySource::ReportReadError(TabletId tablet_id, const absl::Status& cause) {
+void CopySource::ReportReadError(TabletId tablet_id, FailedRead read, const absl::Status& cause) {
   HostedReplica* replica = replicas_.FindReplica(tablet_id);
   if (replica == nullptr) return;
   if (FindAddedLearner(*replica) != nullptr) replica->ReportCorruption(cause);
-  replica->RecordReadError();
+  replica->RecordReadError(std::move(read));
 }
 
 void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call) {

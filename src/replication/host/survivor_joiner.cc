@@ -1,7 +1,6 @@
 #include "replication/host/survivor_joiner.h"
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 #include "absl/strings/str_format.h"
@@ -21,23 +20,24 @@ bool IsPrefix(const proto::Checkpoint& other, const SurvivorJoiner::Request& req
          (other.index_term() == local.index_term() || other.index() <= request.commit_index);
 }
 
-// Sets `has_read_error`, since a join gives DataLoss for read errors and checksum mismatches alike.
+// Sets `failed_read`, since a join gives DataLoss for read errors and checksum mismatches alike. A
+// join reads on one thread.
 class MonitoredExtent final : public storage::Extent {
  public:
-  MonitoredExtent(storage::ExtentRef extent, std::shared_ptr<std::atomic<bool>> has_read_error)
-      : extent_(std::move(extent)), has_read_error_(std::move(has_read_error)) {}
+  MonitoredExtent(storage::ExtentRef extent, std::shared_ptr<FailedRead> failed_read)
+      : extent_(std::move(extent)), failed_read_(std::move(failed_read)) {}
 
   const storage::ExtentLocation& location() const override { return extent_->location(); }
 
   absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const override {
     absl::Status status = extent_->Read(offset, target, mode);
-    if (absl::IsDataLoss(status)) *has_read_error_ = true;
+    if (absl::IsDataLoss(status)) *failed_read_ = {extent_, offset, target.size(), mode};
     return status;
   }
 
  private:
   const storage::ExtentRef extent_;
-  const std::shared_ptr<std::atomic<bool>> has_read_error_;
+  const std::shared_ptr<FailedRead> failed_read_;
 };
 
 struct RetainedCopy {
@@ -111,22 +111,22 @@ void SurvivorJoiner::JoinSnapshots() {
     const auto& [record, extents] = copy.checkpoints[0];
     if (IsPrefix(record, join.request)) snapshots.push_back({record.state(), extents});
   }
-  const auto has_read_error = std::make_shared<std::atomic<bool>>(false);
+  const auto failed_read = std::make_shared<FailedRead>();
   for (Snapshot& snapshot : snapshots) {
     for (storage::ExtentRef& extent : snapshot.extents) {
-      extent = std::make_shared<MonitoredExtent>(extent, has_read_error);
+      extent = std::make_shared<MonitoredExtent>(extent, failed_read);
     }
   }
   const auto on_done = [self = shared_from_this(), tablet_id = replica->GetTabletId(),
-                        has_read_error](absl::StatusOr<Snapshot> joined) {
+                        failed_read](absl::StatusOr<Snapshot> joined) {
     if (!absl::IsDataLoss(joined.status())) {
       return self->FinishJoin(std::move(joined), /*is_joined=*/true);
     }
     HostedReplica* local = self->replicas_.FindReplica(tablet_id);
-    if (local == nullptr || !*has_read_error || local->HasPersistentReadError()) {
+    if (local == nullptr || failed_read->extent == nullptr || local->HasPersistentReadError()) {
       return self->RetainCopies(joined.status());
     }
-    local->RecordReadError();
+    local->RecordReadError(*failed_read);
     self->FinishJoin(absl::UnavailableError(
         "the join had a read error that may be transient; repeat the command"));
   };

@@ -9,6 +9,7 @@
 #include "replication/proto_conversion.h"
 #include "replication/replicas/replica_set.h"
 #include "runtime/read_retry.h"
+#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 constexpr uint64_t kOverheadBytesPerEntry = 1 * kKiB;
 // In units of `peer_window_bytes`, which is at most 1/64 of the memory limit.
 constexpr uint64_t kMaxPausedWindowCount = 8;
+constexpr Duration kReadRetryInterval = 1s;
 
 absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
 
@@ -380,8 +382,32 @@ void HostedReplica::ReportCorruption(const absl::Status& cause) {
   replicas_.callbacks().on_replica_corrupt(*this);
 }
 
-void HostedReplica::RecordReadError() {
-  read_error_deadline_ = std::min(read_error_deadline_, environment_.GetTime() + kReadErrorTimeout);
+void HostedReplica::RecordReadError(FailedRead read) {
+  if (!has_failed_read() || read_error_deadline_ != MonotonicTime::max()) return;
+  read_error_deadline_ = environment_.GetTime() + kReadErrorTimeout;
+  ScheduleReadRetry(std::move(read));
+}
+
+// An error that passes cancels its deadline, so that a later one gets the whole timeout.
+void HostedReplica::ScheduleReadRetry(FailedRead read) {
+  const auto on_read = [&replicas = replicas_, tablet_id = tablet_id_,
+                        deadline = read_error_deadline_, read](const absl::Status& status) {
+    HostedReplica* replica = replicas.FindReplica(tablet_id);
+    if (replica == nullptr || replica->read_error_deadline_ != deadline) return;
+    if (status.ok()) {
+      replica->read_error_deadline_ = MonotonicTime::max();
+    } else if (replica->GetTime() < deadline) {
+      replica->ScheduleReadRetry(read);
+    }
+  };
+  const auto retry_read = [read = std::move(read)] {
+    std::string bytes(read.size, '\0');
+    return read.extent->Read(read.offset, bytes, read.mode);
+  };
+  environment_.runtime.executor.ScheduleTimer(
+      GetTime() + kReadRetryInterval, [&runtime = environment_.runtime, retry_read, on_read] {
+        ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, retry_read, on_read);
+      });
 }
 
 bool HostedReplica::HasPersistentReadError() const {

@@ -27,6 +27,13 @@ struct RecoveryState {
   uint64_t rewrite_bytes = 0;  // What moving start_offset forward cost last time.
 };
 
+struct FailedRead {
+  storage::ExtentRef extent;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  CacheMode mode = CacheMode::kRandom;
+};
+
 class HostedReplica final : public Replica, private raft::Environment {
  public:
   HostedReplica(ReplicaSet& replicas, TabletId tablet_id, LogIndex added_index,
@@ -68,8 +75,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   // Whether it is corrupt because of a read, and not of a command that it does not know.
   bool has_failed_read() const { return is_corrupt_ && has_failed_read_; }
   // A copy or a join could not read an extent. A checksum mismatch is no such error.
-  void RecordReadError();
-  // Whether the first such error since the replica became corrupt is kReadErrorTimeout old.
+  void RecordReadError(FailedRead read);
+  // Whether such a read has kept failing for kReadErrorTimeout since the replica became corrupt.
   bool HasPersistentReadError() const;
   void ClearCorruption();
 
@@ -146,6 +153,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool AdmitDuringApplyPause(const raft::ReplicaId& sender, Term term,
                              const raft::Message& message);
   void EndApplyPause();
+  void ScheduleReadRetry(FailedRead read);
   bool IsApplyDeferred() const;
   void ApplyCommittedEntries();
   void RecordAppliedEntry(const raft::Entry& entry);

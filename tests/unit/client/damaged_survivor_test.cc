@@ -1,4 +1,6 @@
-// Forced recoveries in which every survivor has a damaged extent.
+// Tablets whose most recent replicas all have a damaged extent, and their forced recoveries.
+#include <gtest/gtest-spi.h>
+
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -13,14 +15,18 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
  protected:
   DamagedSurvivorTest() : SimulatedClusterFixture(/*tserver_count=*/8) {}
 
-  // Flushes `rows_` into one extent on each server of a tablet, and kills a majority of them.
-  void LoseMajority(uint32_t replication_factor) {
+  // Flushes `rows_` into one extent on each server of a tablet.
+  void CreateFlushedTablet(uint32_t replication_factor) {
     TableDefinition definition = DefineHashTable(0);
     definition.hash_columns.clear();
     definition.replication_factor = replication_factor;
     for (int64_t id = 0; id < kRowCount; ++id) rows_.emplace_back(id, id * id % 251);
     CreateTable(definition, rows_);
     world().RunFor(3s);
+  }
+
+  void LoseMajority(uint32_t replication_factor) {
+    CreateFlushedTablet(replication_factor);
     for (const std::string& address : LocateId(0).voter_addresses) {
       (survivors_.size() < replication_factor / 2 ? survivors_ : lost_servers_).push_back(address);
     }
@@ -81,20 +87,45 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     EXPECT_FALSE(client().ScanSorted().ok());
   }
 
-  // Both survivors have long been corrupt when one of them gets a read error for 5 s.
-  void CheckJoinAfterTransientReadError(size_t survivor_index) {
+  // Both survivors have long been corrupt when one of them gets a read error for 5 s, once a
+  // minute.
+  void CheckJoinAfterTransientReadError(size_t survivor_index, int error_count = 1) {
     constexpr uint64_t kDamagedOffsets[] = {50'000, 150'000};
     LoseMajority(/*replication_factor=*/5);
     DamageExtent(survivors_[0], kDamagedOffsets[0]);
     DamageExtent(survivors_[1], kDamagedOffsets[1]);
-    world().RunFor(60s);
     const std::string& address = survivors_[survivor_index];
-    MakeByteUnreadable(address, kDamagedOffsets[1 - survivor_index]);
-    ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
-                testing::HasSubstr("repeat the command"));
-    GetNode(address).disk().SetReadFault(nullptr);
+    for (; error_count > 0; --error_count) {
+      world().RunFor(60s);
+      MakeByteUnreadable(address, kDamagedOffsets[1 - survivor_index]);
+      ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
+                  testing::HasSubstr("repeat the command"));
+      GetNode(address).disk().SetReadFault(nullptr);
+    }
     ASSERT_EQ(RecoverTablet().refusal, "");
     EXPECT_TRUE(client().ScanSorted().value() == rows_);
+  }
+
+  // Only the first voter is intact, and misses a flushed write. It returns after the others have
+  // restarted, which makes them forget the entries of that write.
+  Addresses DamageAllButALaggingReplica() {
+    CreateFlushedTablet(/*replication_factor=*/3);
+    Addresses voters = LocateId(0).voter_addresses;
+    const std::string paths[] = {GetExtentPath(voters[1]), GetExtentPath(voters[2])};
+    GetNode(voters[0]).Crash(CrashKind::kKill);
+    Pairs new_rows;
+    for (int64_t id = kRowCount; id < 2 * kRowCount; ++id) new_rows.emplace_back(id, 1);
+    for (const size_t index : {1, 2})
+      GetNode(voters[index]).disk().FlipBit(paths[index - 1], 400'000);
+    EXPECT_THAT(client().Write(Operation::kUpsert, new_rows), IsOk());
+    std::ranges::copy(new_rows, std::back_inserter(rows_));
+    world().RunFor(3s);
+    for (const size_t index : {1, 2}) GetNode(voters[index]).Crash(CrashKind::kKill);
+    for (const size_t index : {1, 2}) GetNode(voters[index]).Start();
+    world().RunFor(5s);
+    GetNode(voters[0]).Start();
+    world().RunFor(5s);
+    return voters;
   }
 
   Pairs rows_;
@@ -139,6 +170,14 @@ TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheSecondSurvivor) 
   CheckJoinAfterTransientReadError(/*survivor_index=*/1);
 }
 
+TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheFirstSurvivor) {
+  CheckJoinAfterTransientReadError(/*survivor_index=*/0, /*error_count=*/2);
+}
+
+TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheSecondSurvivor) {
+  CheckJoinAfterTransientReadError(/*survivor_index=*/1, /*error_count=*/2);
+}
+
 TEST_F(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) {
   LoseMajority(/*replication_factor=*/5);
   for (const std::string& address : survivors_) MakeByteUnreadable(address, 50'000);
@@ -181,6 +220,44 @@ TEST_F(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
   EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
   EXPECT_TRUE(ReadRetainedFiles() ==
               std::vector{files[result.survivor_address == survivors_[0] ? 1 : 0]});
+}
+
+// An expected failure: see journal/lagging-intact-replica-restores-nothing.md.
+TEST_F(DamagedSurvivorTest, KnownIssueLaggingIntactReplicaRestoresNoDamagedOne) {
+  DamageAllButALaggingReplica();
+  world().RunFor(60s);
+  ASSERT_EQ(client().GetAmount(2 * kRowCount - 1), 1);
+  const absl::StatusOr<Pairs> rows = client().ScanSorted();
+  ASSERT_TRUE(rows.ok() ? *rows == rows_ : absl::IsDataLoss(rows.status())) << rows.status();
+  const bool is_readable = rows.ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// An expected failure with the same cause.
+TEST_F(DamagedSurvivorTest, KnownIssueMajorityOfADamagedAndALaggingReplicaCommitsNothing) {
+  const Addresses voters = DamageAllButALaggingReplica();
+  GetNode(voters[2]).Crash(CrashKind::kKill);
+  const bool is_written = client().Write(Operation::kUpsert, {{2 * kRowCount, 7}}).status.ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
+  GetNode(voters[2]).Start();
+  EXPECT_THAT(client().Write(Operation::kUpsert, {{2 * kRowCount, 8}}), IsOk());
+}
+
+// An expected failure: see journal/transient-read-error-defeats-join.md.
+TEST_F(DamagedSurvivorTest, KnownIssueTransientReadErrorBesideAPersistentOneDefeatsAJoin) {
+  LoseMajority(/*replication_factor=*/5);
+  DamageExtent(survivors_[0], 50'000);
+  MakeByteUnreadable(survivors_[1], 150'000);
+  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
+              testing::HasSubstr("repeat the command"));
+  world().RunFor(60s);
+  GetNode(survivors_[1])
+      .disk()
+      .SetReadFault([](const std::string& path, uint64_t /*offset*/, uint64_t /*size*/) {
+        return path.ends_with(".extents");
+      });
+  const bool is_refused = !RecoverTablet(/*max_attempt_count=*/1).refusal.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 }  // namespace
