@@ -10,7 +10,15 @@ import pyarrow.parquet as pq
 import pytest
 
 import nyala
-from nyala.backup import Archive, Shard, create_backup, plan_backup, restore_backup, verify_backup
+from nyala.backup import (
+    Archive,
+    Shard,
+    create_backup,
+    creating,
+    plan_backup,
+    restore_backup,
+    verify_backup,
+)
 from nyala.backup.reading import TableReader
 from nyala.executables import find_executable
 from support.s3_mock import SECRET_KEY, run_s3_mock
@@ -322,32 +330,63 @@ def test_stalled_restore_cannot_rename_the_published_table(client, archive, tabl
     assert list_rows(client.open_table(f"{table.name}_None")) == list_rows(table)
 
 
+def restart_cluster(cluster, copy_directory, change_directory):
+    processes = cluster.list_processes()
+    for process in processes:
+        cluster.kill(process.name)
+    for process in processes:
+        change_directory(process.data_directory, copy_directory / process.name)
+    for process in processes:
+        process.spawn(find_executable("nyalad"), cluster.masters)
+
+
+def restore_directory(current, copy):
+    shutil.rmtree(current)
+    copy.rename(current)
+
+
 def test_backup_after_the_cluster_lost_writes_has_the_present_rows(
     start_cluster, archive, tmp_path
 ):
     cluster = start_cluster(master_count=1, tserver_count=3)
-    processes = cluster.list_processes()
-
-    def restart_cluster(change_directory):
-        for process in processes:
-            cluster.kill(process.name)
-        for process in processes:
-            change_directory(process.data_directory, tmp_path / process.name)
-        for process in processes:
-            process.spawn(find_executable("nyalad"), cluster.masters)
-
     with cluster.connect() as client:
         table = create_filled_table(client, "rows")
-        restart_cluster(shutil.copytree)
+        restart_cluster(cluster, tmp_path, shutil.copytree)
         table.update([{"id": 1, "count": -1}])
         base = back_up_table(client, archive, table)
-    restart_cluster(lambda current, copy: (shutil.rmtree(current), copy.rename(current)))
+    restart_cluster(cluster, tmp_path, restore_directory)
     with cluster.connect() as client:
         table = client.open_table("rows")
         assert table.scan(timestamp=base.timestamp).count_rows() == 100  # Moves the clocks past it.
         parts = back_up_table(client, archive, table).tables["rows"].parts
         assert sum(part.is_full for part in parts.values()) == 1
         assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
+@pytest.mark.parametrize("is_incremental", [False, True])
+def test_tablet_that_loses_writes_while_it_is_read_is_written_again(
+    start_cluster, archive, tmp_path, monkeypatch, is_incremental
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    write_file = creating._write_file
+
+    def write_file_after_rollback(*arguments):
+        monkeypatch.setattr(creating, "_write_file", write_file)
+        restart_cluster(cluster, tmp_path, restore_directory)
+        return write_file(*arguments)
+
+    with cluster.connect() as client:
+        table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=1)
+        table.insert([{"id": 1}])
+        if is_incremental:
+            back_up_table(client, archive, table)
+        restart_cluster(cluster, tmp_path, shutil.copytree)
+        table.insert([{"id": 2}])
+        monkeypatch.setattr(creating, "_write_file", write_file_after_rollback)
+        with pytest.raises(nyala.Unavailable, match="changed while it was read"):
+            back_up_table(client, archive, table)
+        create_backup(client, archive)
+        assert [row["id"] for row in list_rows(restore_table(client, archive, table))] == [1]
 
 
 @pytest.mark.parametrize("column_name", [".source", "_is_deleted", "2"])

@@ -108,23 +108,33 @@ def _write_part(
             part.deletions.is_full = True
         return part
 
-    assert plan.checksum_token is not None
-    row_count, row_checksum = _compute_checksum(client, plan.checksum_token)
-    if base is not None and plan.change_token is not None:
+    def write_changes() -> Part | None:
+        if base is None or plan.change_token is None:
+            return None
         try:
             part = write_files(plan.change_token)
             # After a forced recovery or a cold restore, the tablet may have other rows at the
             # base's snapshot than the base has. This comes last, to cover one during the scan.
             base_checksum = _compute_checksum(client, base.checksum_token)
-            if base_checksum == (base.part.row_count, base.part.row_checksum):
-                part.row_count, part.row_checksum = row_count, row_checksum
-                return part
         except Unavailable:
             raise
         except Error:
-            pass  # The base's snapshot has expired, or one of its columns was dropped.
-    part = write_files(plan.scan_token)
-    part.row_checksum, part.is_full = row_checksum, True
+            return None  # The base's snapshot has expired, or one of its columns was dropped.
+        return part if base_checksum == (base.part.row_count, base.part.row_checksum) else None
+
+    assert plan.checksum_token is not None
+    row_count, row_checksum = _compute_checksum(client, plan.checksum_token)
+    if (part := write_changes()) is not None:
+        part.row_count = row_count
+    else:
+        part = write_files(plan.scan_token)
+        part.is_full = True
+    if _compute_checksum(client, plan.checksum_token) != (row_count, row_checksum):
+        raise Unavailable(
+            f"the snapshot of tablet {tablet_id} changed while it was read, as it does if a forced "
+            "recovery loses writes; repeat the command to continue the backup"
+        )
+    part.row_checksum = row_checksum
     return part
 
 
