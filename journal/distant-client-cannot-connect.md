@@ -11,7 +11,7 @@ response lowers the value. Servers use the same class.
 **Rejected.** Doubling the timeout after each silence would also delay the detection of a dead server nearby.
 Probing during a TLS handshake doubled the handshakes of a busy server, so that handshake is continued instead, as before.
 
-**Limit.** In the simulator, servers form a cluster at a round trip of 600 ms, but elect no leader at 800 ms.
+**Limit.** In the simulator, servers formed a cluster at a round trip of 600 ms, but [elected no leader at 800 ms](distant-servers-elect-no-leader.md).
 
 **Tests.** `DistantLinkTest`, `RpcSilenceTest.PauseOfTheServerIsNotDistance`.
 **Cost.** One more connection to a silent server every 10 s. A distant client's first call takes about five round trips more.

@@ -12,6 +12,7 @@ constexpr size_t kTargetFrameBytes = 1 * kMiB;
 constexpr Duration kMinDialDelay = 2ms;
 constexpr Duration kMaxDialDelay = 500ms;
 constexpr Duration kUnusedTimeout = 5s;
+constexpr int kRoundTripsPerHandshake = 4;
 constexpr double kMinBusyPercent = 15;
 
 // Precedes the body of every frame. A heartbeat is a frame of Channel::kRaft without messages.
@@ -94,6 +95,19 @@ void PeerConnection::Dial() {
   SendHello(transport_.server_state_, *connection_, server_id_);
 }
 
+Duration PeerConnection::GetHandshakeAllowance() const {
+  const std::string& address = transport_.server_state_.GetAddress(server_id_);
+  // A congestion can inflate the measurement, which must not delay redials for long.
+  return kRoundTripsPerHandshake * std::min(transport_.round_trip_prober_.GetRoundTripTime(address),
+                                            environment_.options.max_suspicion_timeout);
+}
+
+// A dial that has not connected starts no probe, which would double a busy peer's TLS handshakes.
+void PeerConnection::ProbeRoundTrip() {
+  if (!connection_->HasConnected()) return;
+  transport_.round_trip_prober_.StartProbe(transport_.server_state_.GetAddress(server_id_));
+}
+
 void PeerConnection::SetConnection(std::unique_ptr<rpc::FrameConnection> connection) {
   dial_timer_.Cancel();
   session_.reset();
@@ -125,7 +139,8 @@ void PeerConnection::Disconnect(bool is_refused) {
 }
 
 void PeerConnection::RedialIfOpenedBefore(MonotonicTime time) {
-  if (connection_ == nullptr || connection_time_ >= time) return;
+  if (connection_ == nullptr || connection_time_ + GetHandshakeAllowance() >= time) return;
+  if (!session_) ProbeRoundTrip();
   dial_delay_ = {};
   Disconnect(false);
 }
@@ -148,9 +163,9 @@ void PeerConnection::AcceptConnection(std::unique_ptr<rpc::FrameConnection> conn
     return;
   }
   // When both servers dial at once, the connection from the lower ID survives.
-  if (connection_ != nullptr && !session_ && !is_new_address && state.server_id() < server_id_ &&
-      connection_time_ > recent_time) {
-    return;
+  if (connection_ != nullptr && !session_ && !is_new_address && state.server_id() < server_id_) {
+    if (connection_time_ + GetHandshakeAllowance() > recent_time) return;
+    ProbeRoundTrip();
   }
   SetConnection(std::move(connection));
   SendHello(state, *connection_, server_id_);
@@ -205,7 +220,13 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   ReceivedFrame frame = DecodeFrame(header, now);
   frame.boot_id = boot_id_;
   peer_frame_interval_ = frame.frame_interval;
-  if (frame.round_trip_time) session_->first_unechoed_time.reset();
+  if (frame.round_trip_time) {
+    session_->first_unechoed_time.reset();
+    if (!std::exchange(session_->has_round_trip_time, true)) {
+      transport_.round_trip_prober_.RecordLatency(transport_.server_state_.GetAddress(server_id_),
+                                                  *frame.round_trip_time);
+    }
+  }
   frame.unechoed_duration = now - session_->first_unechoed_time.value_or(now);
   callbacks.on_frame_received(server_id_, frame);
   if (!session_) return;

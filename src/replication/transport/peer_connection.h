@@ -43,7 +43,7 @@ class PeerConnection {
   // Closes the connection and dials again soon. If `is_refused`, calls `on_connection_refused`.
   void Disconnect(bool is_refused);
 
-  // Replaces the connection at once if it was opened before `time`.
+  // Replaces the connection at once if it was opened before `time`, less GetHandshakeAllowance().
   void RedialIfOpenedBefore(MonotonicTime time);
 
   bool has_session() const { return session_.has_value(); }
@@ -110,9 +110,14 @@ class PeerConnection {
     // The least `send time - arrival time` of the frames received since the last one was sent.
     std::optional<Duration> echo_offset;
     std::optional<MonotonicTime> first_unechoed_time;  // Of the frames sent since the last echo.
+    bool has_round_trip_time = false;
   };
 
   void Dial();
+  // The time that a dial needs because of the distance. Zero until a probe has succeeded.
+  Duration GetHandshakeAllowance() const;
+  // Called before an unanswered dial is abandoned.
+  void ProbeRoundTrip();
   void SetConnection(std::unique_ptr<rpc::FrameConnection> connection);
   void BeginSession(const proto::PeerHello& hello);
   void OnHello(const SharedBuffer& body);

@@ -15,6 +15,7 @@
 #include "replication/log/shared_log.h"
 #include "replication/transport/peer_connection.h"
 #include "replication/transport/transport_events.h"
+#include "rpc/round_trip_prober.h"
 
 namespace nyala::replication {
 
@@ -112,6 +113,7 @@ class PeerTransport {
   absl::btree_set<ServerId> urgent_server_ids_;  // The servers with queued messages of a failover.
   absl::btree_set<ServerId> unflushed_control_ids_;  // Those with queued control messages.
   FramePacer frame_pacer_;
+  rpc::RoundTripProber round_trip_prober_{environment_.runtime};
   Metric& sent_frame_counter_ = environment_.runtime.metrics.GetMetric("peer_frames_sent_total");
   Timer flush_timer_;
   std::optional<Round> round_;  // Set while its frames wait for its sync.

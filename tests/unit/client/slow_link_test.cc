@@ -34,7 +34,7 @@ class DistantLinkTest : public SimulatedClusterFixture,
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Delays, DistantLinkTest, testing::Values(125ms, 300ms));
+INSTANTIATE_TEST_SUITE_P(Delays, DistantLinkTest, testing::Values(125ms, 300ms, 400ms, 600ms));
 
 TEST_P(DistantLinkTest, DistantClientWritesAndReads) {
   CreateTable(DefineHashTable());
@@ -57,7 +57,7 @@ TEST_P(DistantLinkTest, DistantServersFormACluster) {
 }
 
 using VeryDistantLinkTest = DistantLinkTest;
-INSTANTIATE_TEST_SUITE_P(Delays, VeryDistantLinkTest, testing::Values(400ms));
+INSTANTIATE_TEST_SUITE_P(Delays, VeryDistantLinkTest, testing::Values(1s));
 
 // An expected failure: it is skipped while the README's known issue shows.
 TEST_P(VeryDistantLinkTest, DistantServersFormACluster) {

@@ -1,0 +1,22 @@
+# Servers with a round trip of 800 ms elected no leader
+
+**Found by** the model that fixed [a distant client's connections](distant-client-cannot-connect.md), in the simulator. Real servers
+behind a delaying tunnel showed it from 1 s, and with TLS from 800 ms.
+
+**Causes.** A dial needs two round trips, or three with TLS, and was replaced after 1.5 s. Also, of two dials that cross, that of the lower
+ID survived only if it was under 100 ms old. Otherwise each server closed its own dial for the other's, and both connections ended.
+
+**Fix.** A server that abandons a dial which has connected measures the round trip with `RoundTripProber`. Four round trips, of at most 1.5 s
+each, are added to both times. The first round trip of each session lowers the measurement.
+
+**Tests.** `DistantLinkTest` at 800 ms and 1.2 s. The latter also fails with only the first of the two changes. After a restart of
+all six real servers, a write, a scan and a creation succeeded at 600 ms to 1.2 s with TLS, and at 1.2 s without. The first write took 9 to 17 s.
+
+**Failed attempt.** Probing only after a dial had timed out passed in the simulator and over plain TCP. With TLS, the real masters
+still had no leader at 800 ms and 1 s. A handshake is continued by the next dial, so dials crossed without ever timing out; they now probe too.
+
+**Cost.** One more connection every 10 s to a peer that accepts connections but does not answer, such as a paused one. A distant peer is
+redialed later after a partition.
+
+**Remaining.** A round trip above 1.5 s exceeds the longest suspicion timeout and the first dial. Real servers elected no leader at 1.8 s,
+and in the simulator a creation times out at 2 s (`VeryDistantLinkTest`, an expected failure).
