@@ -22,3 +22,7 @@ data. It was not attempted.
 targets. It now names the disk space if the server of a voter whose copy fails has no room for the tablet
 (`FailedCopyTest.BlockedRepairNamesTheDiskSpaceOnlyIfTheCopyDoesNotFit`). `storage/in_place_copy_never_fits` remains
 the expected failure for the lag itself.
+
+**A second reading.** A replica with lost extents already is such a durable state, so the stale files could be deleted with little code.
+That was rejected on paper. No proof of a healthy majority lasts for the length of a copy, and after the loss of both other replicas
+those files are the only input of `nyala cluster recover`. A lag is the smaller harm.

@@ -21,3 +21,13 @@ it lasts until space is freed.
 
 A second reading found no safe fix either. A drop that deleted a majority of the replicas instead of sealing them would
 free the space, but a replica is deleted only on the proof of a seal, which also orders the drop after the tablet's last write.
+
+## A later attempt
+
+The third option was then built: a fence ignored trailing configuration entries. The script's scan still timed out, so it was not kept.
+A tablet whose leader has died must commit its new leader's no-op before a scan. Until then the dead server can return, win with the
+full follower's vote, and commit a write below the scan's timestamp.
+
+The full follower could keep its rows and store only the leader's log end, like a replica with
+[lost log records](log-repair.md#wider-damage-summaries). Its acknowledgement would then commit entries that one server holds, and it would
+refuse its vote to the returning server. That weakens the quorum, so it was rejected on paper.

@@ -37,3 +37,7 @@ reserving for a merge that lacks up to half of its output, instead of a quarter,
 start measures every tablet that has several segments. A rollback to 0.3.0 finds empty sketches, and so merges a tablet
 when its rows double. A tablet whose remaining rows exceed the free space still cannot be merged
 (`storage/large_tablet_keeps_disk_full`).
+
+**That case, read again.** No small change frees it. The planner already falls back to the longest suffix of segments whose output fits.
+But the overwritten rows are in the oldest and largest segment, whose file is freed only as a whole. Freeing it in steps needs
+segments of bounded size, or holes in files that a durable checkpoint still names. Either changes what a crash recovers from, so neither was built.
