@@ -31,6 +31,7 @@ struct Candidate {
   uint64_t last_term = 0;
   LogIndex last_index = 0;
   bool is_corrupt = false;
+  bool may_corruption_pass = false;
   bool is_quarantined = false;
 };
 
@@ -46,6 +47,7 @@ bool AddCandidate(const std::map<ServerId, std::map<TabletId, Replica>>& answers
       candidate.is_quarantined = true;
     } else {
       candidate.is_corrupt = found->second.is_corrupt();
+      candidate.may_corruption_pass = found->second.may_corruption_pass();
     }
     candidates.push_back(candidate);
   }
@@ -321,9 +323,15 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
     return best.server_id;
   }
   // The new group would delete that replica, with the only copy of its last entries.
+  const std::string address = context_.GetTabletServerAddress(best.server_id).address();
+  if (best.may_corruption_pass) {
+    return absl::UnavailableError(
+        absl::StrFormat("its most recent replica, on %s, had a failed read that may be transient; "
+                        "repeat the command",
+                        address));
+  }
   return absl::FailedPreconditionError(absl::StrFormat(
-      "its most recent replica, on %s, is corrupt; stop that server and name it as lost",
-      context_.GetTabletServerAddress(best.server_id).address()));
+      "its most recent replica, on %s, is corrupt; stop that server and name it as lost", address));
 }
 
 // A joint configuration takes effect before it commits, and so before the catalog has it.

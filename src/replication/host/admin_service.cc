@@ -16,6 +16,7 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   status.set_has_pending_change(active.HasPendingChange() ||
                                 active.index != group.applied_configuration().index);
   status.set_is_corrupt(replica.is_corrupt());
+  status.set_may_corruption_pass(replica.has_failed_read() && !replica.is_damage_confirmed());
   status.set_applied_index(group.applied_index());
   status.set_last_index(group.log().last_index());
   status.set_last_term(group.log().last_term().value());

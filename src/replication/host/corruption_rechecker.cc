@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "replication/host/extent_verification.h"
+#include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
@@ -13,12 +14,19 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kMinDelay = 2s;
 constexpr Duration kMaxDelay = 10min;
 
-// Returns the index of an extent that fails, or nullopt. Blocks.
-std::optional<size_t> FindDamagedExtent(const std::vector<storage::ExtentRef>& extents,
-                                        size_t first_index) {
+struct ExtentFailure {
+  size_t extent_index = 0;
+  bool is_read_error = false;
+};
+
+// Blocks.
+std::optional<ExtentFailure> FindDamagedExtent(const std::vector<storage::ExtentRef>& extents,
+                                               size_t first_index) {
   for (size_t count = 0; count < extents.size(); ++count) {
     const size_t index = (first_index + count) % extents.size();
-    if (!VerifyExtent(*extents[index]).ok()) return index;
+    ExtentVerifier verifier(*extents[index]);
+    if (!verifier.ReadNextBytes(UINT64_MAX).ok())
+      return ExtentFailure{index, verifier.has_read_error()};
   }
   return std::nullopt;
 }
@@ -31,7 +39,9 @@ CorruptionRechecker::CorruptionRechecker(ReplicaSet& replicas)
       timer_(environment_.runtime.executor) {}
 
 void CorruptionRechecker::AddTablet(TabletId tablet_id) {
-  PostponeCheck(checks_[tablet_id]);
+  Check& check = checks_[tablet_id];
+  check.corruption_time = environment_.GetTime();
+  PostponeCheck(check);
   if (is_verifying_ || timer_.is_pending()) return;
   timer_.Start(environment_.GetTime() + kPollInterval, [this] { StartNextCheck(); });
 }
@@ -63,13 +73,17 @@ void CorruptionRechecker::VerifyExtents(TabletId tablet_id,
     return FindDamagedExtent(extents, first_index);
   };
   ComputeOnWorker(environment_.runtime.scheduler, SchedulingGroup::kRepair, std::move(find_damage),
-                  [this, tablet_id](std::optional<size_t> damaged_index) {
+                  [this, tablet_id](std::optional<ExtentFailure> failure) {
                     is_verifying_ = false;
                     Check& check = checks_.at(tablet_id);
                     HostedReplica* replica = replicas_.FindReplica(tablet_id);
-                    if (damaged_index) {
-                      check.first_extent_index = *damaged_index;
+                    if (failure) {
+                      check.first_extent_index = failure->extent_index;
                       PostponeCheck(check);
+                      const bool is_confirmed =
+                          !failure->is_read_error ||
+                          environment_.GetTime() - check.corruption_time >= kReadErrorTimeout;
+                      if (replica != nullptr && is_confirmed) replica->ConfirmDamage();
                     } else if (replica != nullptr && replica->has_failed_read()) {
                       // The scrub verifies the extents that flushes have added meanwhile.
                       replica->ClearCorruption();

@@ -374,6 +374,7 @@ void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckp
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (std::exchange(is_corrupt_, true)) return;
   has_failed_read_ = absl::IsDataLoss(cause);
+  is_damage_confirmed_ = false;
   read_error_deadline_ = MonotonicTime::max();
   CountEvent("corrupt_replicas_total");
   environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",

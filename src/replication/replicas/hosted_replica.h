@@ -74,6 +74,9 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_corrupt() const { return is_corrupt_; }
   // Whether it is corrupt because of a read, and not of a command that it does not know.
   bool has_failed_read() const { return is_corrupt_ && has_failed_read_; }
+  // Whether a recheck has found a checksum mismatch, or a read error after kReadErrorTimeout.
+  bool is_damage_confirmed() const { return is_damage_confirmed_; }
+  void ConfirmDamage() { is_damage_confirmed_ = true; }
   // A copy or a join could not read an extent. A checksum mismatch is no such error.
   void RecordReadError(FailedRead read);
   // Whether such a read has kept failing for kReadErrorTimeout since the replica became corrupt.
@@ -205,6 +208,7 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;
   bool has_failed_read_ = false;
+  bool is_damage_confirmed_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.

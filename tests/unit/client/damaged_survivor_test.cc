@@ -106,6 +106,21 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     EXPECT_TRUE(client().ScanSorted().value() == rows_);
   }
 
+  // Leaves two survivors, of which only the first has the last write.
+  void LoseMajorityWithALaggingSurvivor() {
+    CreateFlushedTablet(/*replication_factor=*/5);
+    const Addresses voters = LocateId(0).voter_addresses;
+    survivors_ = {voters[0], voters[1]};
+    lost_servers_ = {voters[2], voters[3], voters[4]};
+    GetNode(survivors_[1]).Crash(CrashKind::kKill);
+    ASSERT_THAT(client().Write(Operation::kUpsert, {rows_.emplace_back(kRowCount, 7)}), IsOk());
+    world().RunFor(1s);
+    for (const std::string& address : lost_servers_) GetNode(address).Crash(CrashKind::kKill);
+    world().RunFor(5s);
+    GetNode(survivors_[1]).Start();
+    world().RunFor(5s);
+  }
+
   // Only the first voter is intact, and misses a flushed write. It returns after the others have
   // restarted, which makes them forget the entries of that write.
   Addresses DamageAllButALaggingReplica() {
@@ -220,6 +235,29 @@ TEST_F(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
   EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
   EXPECT_TRUE(ReadRetainedFiles() ==
               std::vector{files[result.survivor_address == survivors_[0] ? 1 : 0]});
+}
+
+TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsNotCalledCorruptForATransientReadError) {
+  LoseMajorityWithALaggingSurvivor();
+  MakeByteUnreadable(survivors_[0], 50'000);
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/25).refusal,
+              testing::HasSubstr("may be transient; repeat the command"));
+  GetNode(survivors_[0]).disk().SetReadFault(nullptr);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAPersistentReadError) {
+  LoseMajorityWithALaggingSurvivor();
+  MakeByteUnreadable(survivors_[0], 50'000);
+  EXPECT_THAT(RecoverTablet().refusal, testing::HasSubstr("is corrupt; stop that server"));
+}
+
+TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAChecksumMismatch) {
+  LoseMajorityWithALaggingSurvivor();
+  DamageExtent(survivors_[0], 50'000);
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
+              testing::HasSubstr("is corrupt; stop that server"));
 }
 
 // An expected failure: see journal/lagging-intact-replica-restores-nothing.md.
