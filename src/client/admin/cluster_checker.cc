@@ -55,7 +55,7 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
 
   struct SurveyCall {
     const proto::ServerAddress* server = nullptr;
-    proto::ServerStatus* facts = nullptr;   // Null for a master that the leader has not polled.
+    proto::ServerStatus* facts = nullptr;
     TabletServerStatus* tserver = nullptr;  // Null for a master.
     bool may_retry = false;
   };
@@ -85,7 +85,10 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
       const auto facts = std::find_if(statuses.begin(), statuses.end(), [&](const auto& status) {
         return status.server().server_id() == master.server_id();
       });
-      queue_.push_back({&master, facts == statuses.end() ? nullptr : &*facts});
+      // A leader that has just started has not polled every master yet.
+      proto::ServerStatus* status = facts == statuses.end() ? statuses.Add() : &*facts;
+      *status->mutable_server() = master;
+      queue_.push_back({&master, status});
     }
     // Where calls are queued, the survey lasts long enough to meet a live server's brief stall.
     const bool is_paced = std::cmp_greater(cluster_.tservers_size(), kMaxSurveyCallCount);
@@ -155,7 +158,8 @@ class ClusterChecker : public std::enable_shared_from_this<ClusterChecker> {
           const bool is_retried = !reply.ok() && std::exchange(call.may_retry, false);
           if (reply.ok()) {
             self->survey_.AddReplicas(server_id, reply->message);
-            if (call.facts != nullptr) UpdateFacts(reply->message, *call.facts);
+            UpdateFacts(reply->message, *call.facts);
+            if (call.tserver == nullptr) call.facts->set_is_live(reply->message.is_active());
           } else if (is_retried) {
             self->queue_.push_back(call);
           }

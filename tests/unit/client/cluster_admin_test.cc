@@ -41,6 +41,22 @@ TEST_F(ClusterInitTest, SilentMasterMayBelongToACluster) {
 
 using ClusterCheckTest = SimulatedClusterFixture;
 
+TEST_F(ClusterCheckTest, ReportsFullMastersRightAfterTheirRestart) {
+  for (int round = 0; round < 5; ++round) {
+    CrashMasters();
+    for (const std::string& address : master_addresses()) {
+      simulation::SimulatedNode& node = GetNode(address);
+      if (address != master_addresses()[0]) {
+        node.disk().SetCapacity(node.disk().GetUsedBytes() + 1 * kMiB);
+      }
+      node.Start();
+    }
+    const Duration end_time = world().now() + 3s;
+    while (world().now() < end_time) ASSERT_FALSE(client().CheckCluster().is_healthy);
+    EXPECT_THAT(client().CheckCluster().problems, testing::Contains(HasSubstr("is full")).Times(2));
+  }
+}
+
 TEST_F(ClusterCheckTest, PassesUnderWriteLoad) {
   CreateTable(DefineHashTable(60), MakePairs(0, 500));
   TestClient& writer = OpenOtherClient();
