@@ -22,3 +22,7 @@ another type, such as `INT` for `int64`, can no longer be filtered; it never cou
 **Open.** Spark replaces `amount = 1.25` on an `INT` by false, and removes the scan before it calls the connector. Only
 the analysis sees that filter. A check there would ask a master for every step that builds a `DataFrame`, and would fail
 queries of cached data, so it was not built. `knownIssueSparkEliminatesFilterOnColumnWithAnotherType` shows it.
+
+**Review.** A model that tested this fix and wrote none of the code found that it refused correct filters on a temporary
+view's `VARCHAR` or `CHAR` column. Spark replaces those types by `STRING` only in the result's schema; the check now does
+the same. Test: `columnWithDeclaredLengthIsFiltered`.

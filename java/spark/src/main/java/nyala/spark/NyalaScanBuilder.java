@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import nyala.client.Aggregate;
 import nyala.client.Condition;
 import nyala.client.ScanOptions;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.SupportsPushDownAggregates;
@@ -105,7 +106,9 @@ final class NyalaScanBuilder
         .flatMap(filter -> Stream.of(filter.v2references()))
         .forEach(path -> operandNames.add(path[0]));
     List<StructField> operands =
-        Stream.of(rowType.fields()).filter(field -> operandNames.contains(field.name())).toList();
+        Stream.of(CharVarcharUtils.replaceCharVarcharWithStringInSchema(rowType).fields())
+            .filter(field -> operandNames.contains(field.name()))
+            .toList();
     String description =
         "PushedAggregation: %s, PushedLimit: %s, PushedFilters: %s"
             .formatted(isAggregated, pushedLimit, pushedFilters);

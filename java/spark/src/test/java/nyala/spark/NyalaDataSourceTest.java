@@ -654,6 +654,16 @@ class NyalaDataSourceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"VARCHAR(20)", "CHAR(3)"})
+  void columnWithDeclaredLengthIsFiltered(String type) {
+    spark.sql(
+        "CREATE OR REPLACE TEMPORARY VIEW sized (id BIGINT, `a.text` %s)".formatted(type)
+            + formatSource("stored"));
+    assertThat(spark.sql("SELECT id FROM sized WHERE `a.text` = '500'").count()).isOne();
+    assertThat(spark.sql("SELECT count(`a.text`) FROM sized").first().getLong(0)).isEqualTo(3);
+  }
+
   /** The view has an INT column amount, and the table a DOUBLE one with the value 1.25. */
   private Table createViewWithReplacedColumn(String name) {
     Table table = createView(name, "--column amount:int32");
