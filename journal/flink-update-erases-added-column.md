@@ -21,3 +21,7 @@ depend on the masters.
 
 **Limit.** If a column is added, and a retracted row's value is written, between that get and the arrival of the deletes,
 the value is erased. Closing that window needs a delete that is conditional on the schema version.
+
+**Review.** A model that tested this fix and wrote none of the code found that a job could not be cancelled while the
+get's tablet was unavailable: 57 s instead of 0.05 s, since a native get ignores interrupts. It now runs on a thread of its
+own. Test: `jobWithRetractionsIsCancelledWhileItsTabletIsUnavailable`.

@@ -3,6 +3,8 @@ package nyala.flink;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import nyala.client.Client;
 import nyala.client.NyalaException;
@@ -16,6 +18,7 @@ import org.apache.flink.api.connector.sink2.WriterInitContext;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.types.RowKind;
+import org.apache.flink.util.FlinkRuntimeException;
 import org.apache.flink.util.function.SerializableFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -209,16 +212,27 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     omitsColumns = !columns.containsAll(table.getColumnNames());
   }
 
-  /** Returns false for an invalid {@code key}, which its delete reports as a rejected row. */
+  /**
+   * Returns false for an invalid {@code key}, which its delete reports as a rejected row. A get
+   * ignores the interrupt that cancels a task, so it has its own thread, which {@link #close} ends.
+   */
   private boolean tryGetRow(Object[] key) {
+    var result = new FutureTask<>(() -> table.getRow(key));
+    Thread thread = new Thread(result, "nyala-sink-get");
+    thread.setDaemon(true);
+    thread.start();
     try {
-      var unused = table.getRow(key);
+      var unused = result.get();
       return true;
-    } catch (NyalaException error) {
-      if (error.getCode() != NyalaException.Code.INVALID_ARGUMENT) {
-        throw error;
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      throw new FlinkRuntimeException("the wait for a retracted row was interrupted", error);
+    } catch (ExecutionException error) {
+      if (error.getCause() instanceof NyalaException cause
+          && cause.getCode() == NyalaException.Code.INVALID_ARGUMENT) {
+        return false;
       }
-      return false;
+      throw new FlinkRuntimeException(error.getCause());
     }
   }
 

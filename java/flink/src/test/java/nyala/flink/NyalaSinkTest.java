@@ -42,6 +42,7 @@ import org.apache.flink.configuration.PipelineOptionsInternal;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.client.JobCancellationException;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
 import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
@@ -441,6 +442,33 @@ class NyalaSinkTest {
   }
 
   @Test
+  void jobWithRetractionsIsCancelledWhileItsTabletIsUnavailable() throws Exception {
+    Table table = createTable("cancelled", "");
+    table.writeRow(Operation.INSERT, List.of("id"), 1);
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(
+                new ClientOptions(CLUSTER.getMasters(), null, Duration.ofMinutes(5)), "cancelled")
+            .addColumn("id", index -> 1);
+    sink.rowKindGetter = index -> RowKind.DELETE;
+    JobClient jobClient = runUntilRowIsDeleted(sink, table);
+    String script = "for index in 0 1 2; do nyala local %s tserver-$index --dir cluster; done";
+    CLUSTER.runScript(script.formatted("pause"));
+    try {
+      Thread.sleep(1000);
+      var result = jobClient.getJobExecutionResult();
+      jobClient.cancel().get();
+      assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS))
+          .hasRootCauseInstanceOf(JobCancellationException.class);
+    } finally {
+      CLUSTER.runScript(script.formatted("resume"));
+      // The other tests need three live servers.
+      CLUSTER.runScript(
+          "until nyala table create resumed --column id:int64 --primary-key id --hash-buckets 2;"
+              + " do (( ++attempt_count < 100 )); sleep 0.2; done");
+    }
+  }
+
+  @Test
   void timerReleasesDeletesBesideAnInvalidKey() throws Exception {
     Table table = createTable("invalid_key", "");
     table.writeRow(Operation.INSERT, List.of("id"), 1);
@@ -449,6 +477,12 @@ class NyalaSinkTest {
             .setSkipsRejectedRows(true)
             .addColumn("id", index -> index == 0 ? null : index == 1 ? "text" : 1);
     sink.rowKindGetter = index -> RowKind.DELETE;
+    runUntilRowIsDeleted(sink, table).cancel().get();
+  }
+
+  /** Feeds {@code sink} rising indexes, and returns once {@code table} lacks the row 1. */
+  private static JobClient runUntilRowIsDeleted(NyalaSink<Long> sink, Table table)
+      throws Exception {
     var job = createSerialJob();
     var source =
         new DataGeneratorSource<>(
@@ -459,7 +493,7 @@ class NyalaSinkTest {
       assertThat(jobClient.getJobStatus().get().isTerminalState()).isFalse();
       Thread.sleep(50);
     }
-    jobClient.cancel().get();
+    return jobClient;
   }
 
   /** A join emits all retractions of an update before the first new row. */
