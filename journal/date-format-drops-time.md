@@ -15,3 +15,7 @@
 **Test.** `test_date_format_with_a_time_is_refused` in `tests/python/test_commands.py`.
 
 **Cost.** Such a format is also refused if every time is midnight. Literal zeros, as in `%Y%m%d000000`, still work.
+
+**Review.** A model that tested this fix and wrote none of the code found that `%Y-%m-%d %H:%M:%S` was refused too,
+although 0.3.0 read such files correctly, by its fallback to ISO dates. A time in the usual spelling is now removed from the
+end of the format. Test: `test_date_format_may_end_with_a_usual_time`.

@@ -17,3 +17,7 @@ columns do not count, because `1,2` may be a list, and an export with such a col
 
 **Cost.** The first block is parsed once more if a column is undecided. **Limit.** Commas that appear only after 4 MiB,
 or in the strings of JSON or Parquet, do not count; `1.000` then has its documented reading, 1.
+
+**Review.** A model that tested this fix and wrote none of the code found that `1.234.567` or `1.299,00` in an integer
+column did not count, so `12.000` beside it was still 12. Every number column counts now. Test:
+`test_integer_column_makes_points_ambiguous`.

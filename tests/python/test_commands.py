@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from datetime import date
+from datetime import date, datetime
 
 import pyarrow as pa
 import pytest
@@ -121,6 +121,18 @@ def test_incomplete_date_format_is_refused(run_nyala, table, date_format):
 def test_date_format_with_a_time_is_refused(run_nyala, table, date_format):
     arguments = ["table", "import", table.name, __file__, "--date-format", date_format]
     assert "has a time of day or a zone" in run_nyala(*arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("date_format", ["%Y-%m-%d %H:%M:%S", "%m/%d/%YT%I:%M:%S.%f %p"])
+def test_date_format_may_end_with_a_usual_time(
+    run_nyala, client, table_name, tmp_path, date_format
+):
+    moment = datetime(2027, 1, 2, 20, 30, 15)
+    schema = pa.schema({"id": pa.int64(), "moment": pa.timestamp("us")})
+    table = client.create_table(table_name, schema, ["id"])
+    (tmp_path / "a.csv").write_text(f"id,moment\n1,{moment.strftime(date_format)}\n")
+    run_nyala("table", "import", table_name, tmp_path / "a.csv", "--date-format", date_format)
+    assert table.get({"id": 1})["moment"] == moment
 
 
 def test_nested_values_are_valid_json(run_nyala):

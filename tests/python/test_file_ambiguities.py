@@ -108,6 +108,13 @@ def test_decimal_comma_of_another_column_makes_points_ambiguous(tmp_path, delimi
     assert read_quantities(text.replace("500", "2.0"), column_types) == [1, 2]
 
 
+@pytest.mark.parametrize("budget", ["1.234.567", "1.299,00"])
+def test_integer_column_makes_points_ambiguous(tmp_path, budget):
+    text = f"id\tbudget\tpopulation\n1\t{budget}\t12.000\n"
+    with pytest.raises(nyala.InvalidArgument, match=r"'budget'.*--decimal-separator"):
+        read_file(tmp_path / "a.csv", text, column_types={"budget": pa.int64()})
+
+
 def test_doubles_that_sqlite_prints_are_stored(tmp_path):
     texts = ["1.3700000000000001065", "2.7400000000000002131"]
     long_texts = ["1.3700000000000001965", "1234567890123456789", "12345678901234567.0"]

@@ -39,6 +39,8 @@ from nyala.type_names import format_type
 from nyala.writing import Operation
 
 MAX_PRINTED_REJECTION_COUNT = 100
+# The import separates such a time from its date, and reads it without a format.
+USUAL_TIME_FORMAT = re.compile(r"[ T]%[HI]:%M(:%S([.,]%f)?)?( ?%p)?( ?(%z|%Z|Z))?$")
 
 format_option = click.option(
     "--format", "file_format", type=click.Choice(FORMATS), help="Default: from the file's name."
@@ -54,6 +56,7 @@ def check_encoding(context: click.Context, parameter: click.Parameter, name: str
 
 
 def check_date_format(context: click.Context, parameter: click.Parameter, text: str | None) -> Any:
+    text = text and USUAL_TIME_FORMAT.sub("", text)
     sample = datetime(2027, 11, 23)
     later_sample = sample.replace(hour=13, minute=14, second=15, microsecond=16, tzinfo=UTC)
     with suppress(ValueError, re.error):

@@ -64,7 +64,7 @@ class CsvSource(Source):
         self._header = self._find_header(primary_key)
         self._names = [name for name in self._header.names if name]
         self.may_group_with_point = self._header.delimiter == ";"
-        self._fractional_names: list[str] = []  # Of the columns that are read as such numbers.
+        self._number_names: list[str] = []  # Of the columns that are read as numbers.
         self.check_unique_names(self._names)
         self._prepare_block(self._header.text.encode())
 
@@ -73,10 +73,12 @@ class CsvSource(Source):
 
     def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         fields = self.match_columns(self._names, schema)
-        self._fractional_names = [
+        self._number_names = [
             name
             for name, field in fields.items()
-            if pa.types.is_floating(field.type) or pa.types.is_decimal(field.type)
+            if pa.types.is_integer(field.type)
+            or pa.types.is_floating(field.type)
+            or pa.types.is_decimal(field.type)
         ]
         # Only a row of text columns can consist of nothing but empty strings.
         needs_visible_text = any(
@@ -125,11 +127,11 @@ class CsvSource(Source):
     def decimal_comma_name(self) -> str | None:
         """Reads only the first block."""
         block = next(self._read_data_blocks(), None)
-        if block is None or not self._fractional_names:
+        if block is None or not self._number_names:
             return None
         batch = self._parse_block(*block)[0].batch
         return next(
-            (name for name in self._fractional_names if has_decimal_commas(iter([batch[name]]))),
+            (name for name in self._number_names if has_decimal_commas(iter([batch[name]]))),
             None,
         )
 
