@@ -21,3 +21,5 @@ or in the strings of JSON or Parquet, do not count; `1.000` then has its documen
 **Review.** A model that tested this fix and wrote none of the code found that `1.234.567` or `1.299,00` in an integer
 column did not count, so `12.000` beside it was still 12. Every number column counts now. Test:
 `test_integer_column_makes_points_ambiguous`.
+It also found that `--create` takes a text column of `1,2` and `3,4` for floats, so such an export is refused, and neither
+separator imports it correctly. The message now also names `--column NAME:string`.

@@ -101,7 +101,7 @@ def test_decimal_comma_of_another_column_makes_points_ambiguous(tmp_path, delimi
         rows, _ = read_file(tmp_path / "a.csv", text, column_types=column_types, **options)
         return [row["quantity"] for row in rows]
 
-    with pytest.raises(nyala.InvalidArgument, match=r"'price' has decimal commas.*--decimal-sep"):
+    with pytest.raises(nyala.InvalidArgument, match=r"--decimal-sep.*--column price:string"):
         read_quantities(text, column_types)
     assert read_quantities(text, column_types, decimal_separator=",") == [1000, 500]
     assert read_quantities(text, column_types | {"price": pa.string()}) == [1, 500]

@@ -356,7 +356,8 @@ class SeparatorChecker:
         if comma_name is not None:
             raise AmbiguousText(
                 f"the points may mark decimals or thousands, since column {comma_name!r} has "
-                "decimal commas; pass --decimal-separator"
+                "decimal commas; pass --decimal-separator, or, if that column is text, "
+                f"--create --column {comma_name}:string"
             )
         with self._lock:
             if name not in self._comma_paths_by_name:
