@@ -363,6 +363,10 @@ def test_backup_after_the_cluster_lost_writes_has_the_present_rows(
         assert list_rows(restore_table(client, archive, table)) == list_rows(table)
 
 
+def open_expired_token(token):
+    raise nyala.SnapshotExpired("the timestamp is older than the history retention")
+
+
 @pytest.mark.parametrize("is_incremental", [False, True])
 def test_tablet_that_loses_writes_while_it_is_read_is_written_again(
     start_cluster, archive, tmp_path, monkeypatch, is_incremental
@@ -387,6 +391,47 @@ def test_tablet_that_loses_writes_while_it_is_read_is_written_again(
             back_up_table(client, archive, table)
         create_backup(client, archive)
         assert [row["id"] for row in list_rows(restore_table(client, archive, table))] == [1]
+
+
+def test_lost_rows_are_detected_if_the_snapshot_expires_after_the_scan(
+    client, archive, table, monkeypatch
+):
+    write_file = creating._write_file
+
+    def write_incomplete_file(scan, *arguments):
+        monkeypatch.setattr(client, "open_scan_token", open_expired_token)
+        return write_file(table.scan(limit=1), *arguments)
+
+    monkeypatch.setattr(creating, "_write_file", write_incomplete_file)
+    plan_backup(client, archive, [table.name])
+    with pytest.raises(nyala.Unavailable, match="changed while it was read"):
+        create_backup(client, archive, Shard(0, 4))
+
+
+@pytest.mark.parametrize("event", ["column_drop", "range_drop", "expiration"])
+def test_tablet_is_kept_if_its_snapshot_becomes_unreadable_after_the_scan(
+    client, archive, table_name, monkeypatch, event
+):
+    table = client.create_table(
+        table_name, SIMPLE_SCHEMA, ["id"], hash_buckets=1, range_columns=["id"], ranges=[(0, 9)]
+    )
+    table.insert([{"id": 1, "count": 2}])
+    expected_rows = list_rows(table)
+    write_file = creating._write_file
+
+    def write_file_before_event(*arguments):
+        part = write_file(*arguments)
+        if event == "column_drop":
+            table.alter(drop_columns=["count"])
+        elif event == "range_drop":
+            table.alter(drop_ranges=[(0, 9)])
+        else:
+            monkeypatch.setattr(client, "open_scan_token", open_expired_token)
+        return part
+
+    monkeypatch.setattr(creating, "_write_file", write_file_before_event)
+    back_up_table(client, archive, table)
+    assert list_rows(restore_table(client, archive, table)) == expected_rows
 
 
 @pytest.mark.parametrize("column_name", [".source", "_is_deleted", "2"])

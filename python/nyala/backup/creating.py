@@ -129,7 +129,13 @@ def _write_part(
     else:
         part = write_files(plan.scan_token)
         part.is_full = True
-    if _compute_checksum(client, plan.checksum_token) != (row_count, row_checksum):
+    try:
+        is_unchanged = _compute_checksum(client, plan.checksum_token) == (row_count, row_checksum)
+    except Unavailable:
+        raise
+    except Error:  # The snapshot has expired, or its column or range was dropped, after the scan.
+        is_unchanged = part.row_count == row_count
+    if not is_unchanged:
         raise Unavailable(
             f"the snapshot of tablet {tablet_id} changed while it was read, as it does if a forced "
             "recovery loses writes; repeat the command to continue the backup"
