@@ -18,3 +18,6 @@ known number, plus the most columns that one alteration can add, plus the copy's
 
 **Limit.** If the copy precedes a recovery, and no alteration has finished since that one, its number is unknown. Only the
 seconds since then separate the two, so a lost alteration that added more columns than that can still share IDs.
+
+**Later.** This formula caused two bugs, and has changed: see `later-recovery-reserves-lower-schema-number.md` and
+`copy-without-timestamp-overflows-schema-numbers.md`.

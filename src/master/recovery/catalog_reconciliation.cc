@@ -523,11 +523,13 @@ class Reconciler {
         orphan_count, nonempty_orphan_count));
   }
 
-  // Schema versions and column IDs have 32 bits, so they continue from the time in seconds. After
-  // an earlier recovery they can be ahead of it. A lost alteration has added at most
-  // kMaxColumnCount to the known numbers, and the copy's age separates the recoveries from one
-  // copy.
+  // Schema versions and column IDs have 32 bits, so they continue from the time in seconds. The
+  // reservation is ahead of the time only if a known number is, because a later recovery from an
+  // older copy would reserve a lower one. Then a lost alteration has added at most kMaxColumnCount
+  // to the known numbers, and the copy's age separates the recoveries from one copy.
   absl::Status ReserveSchemaNumbers() {
+    // Prevents an overflow: a copy without a timestamp has the age of the epoch.
+    constexpr uint64_t kCopyAgeModulus = 1'000'000;
     uint64_t max_known_number = copy_.GetFirstUnusedSchemaNumber();
     for (const proto::CatalogSnapshot::Table& table : result_.snapshot.tables()) {
       NYALA_ASSIGN_OR_RETURN(const auto schema, schema::Schema::Decode(table.info().schema()));
@@ -536,9 +538,10 @@ class Reconciler {
     }
     const uint64_t seconds = first_unused_number_ / 1'000'000;
     const uint64_t copy_age =
-        seconds - std::min<uint64_t>(seconds, copy_timestamp_ / 1'000'000'000);
+        (seconds - std::min<uint64_t>(seconds, copy_timestamp_ / 1'000'000'000)) % kCopyAgeModulus;
     result_.snapshot.set_first_unused_schema_number(static_cast<uint32_t>(
-        std::max(seconds, max_known_number + schema::kMaxColumnCount + copy_age)));
+        max_known_number < seconds ? seconds
+                                   : max_known_number + schema::kMaxColumnCount + copy_age));
     return absl::OkStatus();
   }
 

@@ -397,6 +397,30 @@ TEST_F(OmittedRangeTest, SecondRecoverySoonAfterManyAlterationsReusesNoNumber) {
   EXPECT_GT(new_schema->columns().back().id, lost_schema->columns().back().id);
 }
 
+TEST_F(OmittedRangeTest, RecoveryFromTheBackupAfterARepetitionReservesHigherNumbers) {
+  RecoverFromBackup(backup_);
+  RepeatRecovery();
+  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
+  ASSERT_EQ(lost_schema->columns().back().name, "count");
+  const auto new_schema = AlterColumns({.add_columns = {MakeColumn("price")}});
+  EXPECT_GT(new_schema->version(), lost_schema->version());
+  EXPECT_GT(new_schema->columns().back().id, lost_schema->columns().back().id);
+  RepeatRecovery();
+  EXPECT_EQ(ScanByName("events").value_or(Pairs()), MakePairs(190, 210));
+}
+
+TEST_F(OmittedRangeTest, KnownIssueRecoverySoonAfterAnotherReusesIdsOfManyLostColumns) {
+  RecoverFromBackup(backup_);
+  schema::SchemaAlteration alteration;
+  for (int index = 0; index < 500; ++index) {
+    alteration.add_columns.push_back(MakeColumn(absl::StrCat("c", index)));
+  }
+  const auto lost_schema = OmitRangeDuringAlteration(alteration);
+  ASSERT_EQ(lost_schema->columns().back().name, "c499");
+  const auto new_id = AlterColumns({.add_columns = {MakeColumn("price")}})->columns().back().id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(new_id, lost_schema->columns().back().id), "new_id");
+}
+
 TEST_F(OmittedRangeTest, ReturningRangeBringsTheColumnThatItAdded) {
   OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
   RepeatRecovery();

@@ -152,6 +152,20 @@ TEST_F(CatalogReconciliationTest, CopyFromBeforeDropsWereRecordedMayLackARangeIn
 }
 
 // Server 1 may have been drained to a silent server that the copy does not know.
+TEST_F(CatalogReconciliationTest, CopyWithoutATimestampDoesNotOverflowTheSchemaNumbers) {
+  TabletInventory inventory;
+  inventory.silent_server_count = 3;
+  // The time does not advance, so each recovery after the first reserves numbers ahead of it.
+  for (int index = 0; index < 10; ++index) {
+    const auto reconciled = ReconcileCatalog(copy_.catalog, /*copy_timestamp=*/0, inventory,
+                                             kRecoveryTimestamp, kRecoveryTimestamp / 1000);
+    ASSERT_GT(reconciled.value().snapshot.first_unused_schema_number(),
+              copy_.catalog.GetFirstUnusedSchemaNumber());
+    ASSERT_EQ(copy_.catalog.RestoreSnapshot(reconciled->snapshot.SerializeAsString()),
+              absl::OkStatus());
+  }
+}
+
 TEST_F(CatalogReconciliationTest, TableWithASilentMajorityIsKeptThoughOneVoterLacksIt) {
   TabletInventory inventory;
   inventory.server_ids = {ServerId(1)};
