@@ -55,9 +55,27 @@ absl::Status FileScanner::SaveChanges(const LogDirectory& directory, uint64_t se
   const std::string_view contents(buffer_.get(), file_bytes_);
   absl::Status status = directory.ReplaceFile(sequence, contents);
   if (!absl::IsResourceExhausted(status)) return status;
-  NYALA_RETURN_IF_ERROR(file_->Write(
-      changed_begin_, {{contents.substr(changed_begin_, changed_end_ - changed_begin_)}}));
+  NYALA_RETURN_IF_ERROR(file_->Sync());
+  for (const auto& [position, bytes] : ListChangesMissingOnDevice()) {
+    NYALA_RETURN_IF_ERROR(file_->Write(position, {{bytes}}));
+  }
   return file_->Sync();
+}
+
+// The page cache can hold what a failed sync has not written, so this reads the device.
+std::map<uint64_t, std::string_view> FileScanner::ListChangesMissingOnDevice() {
+  std::map<uint64_t, std::string_view> changes;
+  file_->SetCacheMode(CacheMode::kBypass);
+  for (uint64_t position = changed_begin_; position < changed_end_;) {
+    const uint64_t size =
+        std::min(changed_end_ - position, kDeviceBlockBytes - position % kDeviceBlockBytes);
+    const std::string_view bytes(buffer_.get() + position, size);
+    std::string stored(size, '\0');
+    if (!file_->Read(position, stored).ok() || stored != bytes) changes[position] = bytes;
+    position += size;
+  }
+  file_->SetCacheMode(CacheMode::kSequential);
+  return changes;
 }
 
 absl::Status FileScanner::ReadWindow(uint64_t position, std::span<char> target) {

@@ -1,6 +1,7 @@
 // Reads one log file through a buffer that grows to the largest range requested.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -44,7 +45,8 @@ class FileScanner {
   absl::Status OverwriteRange(uint64_t position, std::string_view bytes);
 
   // Replaces the file by that copy, durably, since a power loss could destroy the sectors of an
-  // overwrite. Only a full disk makes it write in place. No call but a read may follow.
+  // overwrite. Only a full disk makes it write in place, and only the blocks that differ on the
+  // device. No call but a read may follow.
   absl::Status SaveChanges(const LogDirectory& directory, uint64_t sequence);
 
   // The first valid batch header or sync marker in about `range_bytes` from `position` on. Without
@@ -55,6 +57,8 @@ class FileScanner {
 
  private:
   absl::Status ReadWindow(uint64_t position, std::span<char> target);
+  // By position, with one entry per block.
+  std::map<uint64_t, std::string_view> ListChangesMissingOnDevice();
 
   Mode mode_ = Mode::kStrict;
   std::unique_ptr<File> file_;

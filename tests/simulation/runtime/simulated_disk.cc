@@ -49,6 +49,7 @@ class SimulatedDisk::OpenedFile final : public File {
                                                 " bytes at offset ", offset, " of ", bytes.size()));
     }
     bytes.copy(target.data(), target.size(), offset);
+    if (cache_mode_ == CacheMode::kBypass) inode_->contents.RevertStaleSectors(offset, target);
     disk_.on_transfer_(target.size());
     return absl::OkStatus();
   }

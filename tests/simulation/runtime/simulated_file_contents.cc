@@ -4,6 +4,15 @@
 
 namespace nyala::simulation {
 
+void SimulatedFileContents::RevertStaleSectors(uint64_t offset, std::span<char> target) const {
+  for (const auto& [sector, version] : stale_sectors_) {
+    const uint64_t sector_offset = sector * kSectorBytes;
+    const uint64_t begin = std::max(offset, sector_offset);
+    const uint64_t end = std::min(offset + target.size(), sector_offset + version.size());
+    if (begin < end) version.copy(&target[begin - offset], end - begin, begin - sector_offset);
+  }
+}
+
 void SimulatedFileContents::Write(uint64_t offset, std::string_view data) {
   if (data.empty()) return;
   undo_records_.push_back(

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,9 @@ class SimulatedFileContents {
 
   // What a read returns.
   const std::string& bytes() const { return bytes_; }
+
+  // Makes `target`, which holds the bytes at `offset`, what a direct read returns after a Sync().
+  void RevertStaleSectors(uint64_t offset, std::span<char> target) const;
 
   void Write(uint64_t offset, std::string_view data);
   void Sync();

@@ -46,6 +46,47 @@ TEST(WalSectorDamageTest, GarbledSectorInProgressLosesNoSyncedRecord) {
   }
 }
 
+TEST(WalSectorDamageTest, GarbledSectorInAStartOnAFullDiskLosesNoSyncedRecord) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CheckedLog checked(seed, 64 * kKiB);
+    ASSERT_EQ(checked.Open(), absl::OkStatus());
+    AppendBatches(checked, 3, 300);
+    checked.node().disk().SetGarbledSectorBytes(kDeviceBlockBytes);
+    checked.node().disk().SetFull(true);
+    for (uint64_t operation = 1; operation <= 12; ++operation) {
+      checked.Crash(CrashKind::kPowerLoss);
+      checked.node().Start();
+      checked.node().CrashBeforeFileOperation(operation, CrashKind::kPowerLoss);
+      const absl::Status status = OpenWithRepair(checked);
+      ASSERT_TRUE(status.ok() || !checked.node().is_running()) << status;
+      checked.node().disk().RunBeforeOperation(0, nullptr);
+    }
+    checked.Crash(CrashKind::kPowerLoss);
+    ASSERT_EQ(OpenWithRepair(checked), absl::OkStatus());
+  }
+}
+
+TEST(WalSectorDamageTest, StartOnAFullDiskMakesTheBatchOfAFailedSyncDurable) {
+  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CheckedLog checked(seed, 64 * kKiB);
+    ASSERT_EQ(checked.Open(), absl::OkStatus());
+    AppendBatches(checked, 3, 300);
+    checked.world().RunFor(1s);
+    checked.node().disk().SetSyncFailing(true);
+    const RecordLocation location = checked.AppendRecord(10'000);
+    ASSERT_FALSE(checked.SyncAndWait());
+    checked.node().disk().SetSyncFailing(false);
+    checked.node().disk().SetFull(true);
+    for (const CrashKind kind : {CrashKind::kKill, CrashKind::kPowerLoss}) {
+      checked.Crash(kind);
+      ASSERT_EQ(checked.Open(), absl::OkStatus());
+      EXPECT_GT(checked.log().GetSyncedOffset(), location.offset);
+    }
+  }
+}
+
 TEST(WalSectorDamageTest, RecycledFileWithAnUnreadableHeaderIsNotTakenForTheEnd) {
   CheckedLog checked(1, 64 * kKiB);
   ASSERT_EQ(checked.Open(), absl::OkStatus());
