@@ -26,6 +26,7 @@ direction. Of seeds 1 to 120 with `--faults passing_read_errors,kill,power_loss,
 
 **Cost.** Such a replica does not vote until it is copied or restored. Before, it voted as a corrupt one. If the block stays
 unreadable and the tablet has no other replica, the tablet has no leader, where it used to accept writes and fail most reads.
+Nor has it one [while a second server is down](absent-replica-does-not-vote.md).
 
 **Seed 7311077** of 4aace6d has the same cause: two replicas of a tablet got such a checkpoint, and the third had lost entries. A
 second model diagnosed it independently. With only this fix applied to 4aace6d, its log is equal up to the read errors, and it passes.

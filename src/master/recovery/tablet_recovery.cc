@@ -183,12 +183,17 @@ void TabletRecovery::PrepareServer(const RecoveryRef& recovery, ServerId server_
 void TabletRecovery::SurveyServer(const RecoveryRef& recovery, ServerId server_id) {
   proto::GetServerStatusRequest request;
   request.set_include_replicas(true);
+  const ServerView* server = context_.view.FindServer(server_id);
+  const BootId boot_id = server != nullptr ? server->boot_id : BootId();
   context_.CallTabletServer<proto::GetServerStatusResponse>(
       server_id, proto::METHOD_GET_SERVER_STATUS, request,
-      guard_.Wrap([this, recovery, server_id](const auto& reply) {
+      guard_.Wrap([this, recovery, server_id, boot_id](const auto& reply) {
         // A survivor may be inactive until its witnesses are declared lost.
         if (reply.ok()) {
-          if (reply->message.has_damaged_log()) recovery->entry_source_ids.insert(server_id);
+          if (reply->message.has_damaged_log()) {
+            recovery->entry_source_ids.insert(server_id);
+            recovery->damaged_log_boot_ids[server_id] = boot_id;
+          }
           auto& replicas = recovery->surveyed_replicas[server_id];
           for (const proto::ReplicaStatus& status : reply->message.replicas()) {
             const TabletId tablet_id(status.tablet_id());
@@ -296,6 +301,7 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
         absl::StrFormat("its survivor %s does not answer; start it, or name it as lost",
                         context_.GetTabletServerAddress(previous_id).address()));
   }
+  std::string damaged_log_address;
   for (const Member& member : tablet->configuration.members) {
     const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
     const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
@@ -310,6 +316,22 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
       return absl::UnavailableError(
           absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
     }
+    const auto surveyed_boot = recovery.damaged_log_boot_ids.find(server_id);
+    if (surveyed_boot == recovery.damaged_log_boot_ids.end()) continue;
+    damaged_log_address = address;
+    // That start may have restored a more recent replica than the survey has.
+    if (const ServerView* server = context_.view.FindServer(server_id);
+        server != nullptr && server->boot_id != surveyed_boot->second) {
+      return absl::UnavailableError(
+          absl::StrFormat("%s has restarted; repeat the command", address));
+    }
+  }
+  if (candidates.empty() && !damaged_log_address.empty()) {
+    return absl::UnavailableError(
+        absl::StrFormat("its replica may be in the damaged log of %s; restart that server once its "
+                        "disk gives no read errors, and repeat the command. Only if the damage is "
+                        "permanent, drop its range or its table",
+                        damaged_log_address));
   }
   if (candidates.empty()) {
     return absl::DataLossError("no intact replica survives; drop its range or its table");

@@ -44,12 +44,16 @@ void DamageCleaner::CheckReplicas() {
 }
 
 bool DamageCleaner::HasDamagedReplicaWithoutLeader() const {
-  return unreferenced_files_ != nullptr &&
+  return (!is_started_ || unreferenced_files_ != nullptr) &&
          std::ranges::any_of(
              replicas_.dependencies().server_state.damaged_replicas(), [&](const auto& entry) {
                const HostedReplica* replica = replicas_.FindReplica(entry.first);
                return replica == nullptr || !replica->GetLeaderId() || replica->is_corrupt();
              });
+}
+
+bool DamageCleaner::ShouldRestart(size_t unreadable_block_count) const {
+  return unreadable_block_count < unreadable_block_count_ && HasDamagedReplicaWithoutLeader();
 }
 
 void DamageCleaner::ScheduleReadRetry() {
@@ -71,10 +75,7 @@ void DamageCleaner::RetryReads() {
                    : SIZE_MAX;
       },
       [this](size_t unreadable_block_count) {
-        if (unreadable_block_count >= unreadable_block_count_ ||
-            !HasDamagedReplicaWithoutLeader()) {
-          return ScheduleReadRetry();
-        }
+        if (!ShouldRestart(unreadable_block_count)) return ScheduleReadRetry();
         environment_.runtime.logger.LogWarning(
             "Restarting, since only %d of %d blocks of the damaged log are still unreadable",
             unreadable_block_count, unreadable_block_count_);

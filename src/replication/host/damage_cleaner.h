@@ -19,13 +19,17 @@ class DamageCleaner {
   // A replica that has lost its checkpoint may have been replaced, and then never returns.
   void OnClusterHealthy();
 
+  // Whether a restart may restore a replica, if the damaged logs now have `unreadable_block_count`.
+  bool ShouldRestart(size_t unreadable_block_count) const;
+  // Reads the damaged logs, and restarts the server if ShouldRestart().
+  void RetryReads();
+
  private:
   bool HasRecovered(TabletId tablet_id, LogIndex added_index) const;
   void CheckReplicas();
   void RemoveFiles();
   bool HasDamagedReplicaWithoutLeader() const;
   void ScheduleReadRetry();
-  void RetryReads();
 
   ReplicaSet& replicas_;
   HostEnvironment& environment_;

@@ -389,9 +389,10 @@ class AssembledHost final : public Host {
   ReplicaSet replicas_{{environment_, log_, server_state_, transport_, liveness_, history_checker_,
                         witness_service_, publisher_},
                        MakeReplicaCallbacks()};
-  QuarantineStore quarantine_{environment_, *data_.extent_store, data_.quarantined_names};
   LogSummarizer summarizer_{replicas_};
   DamageCleaner damage_cleaner_{replicas_, *data_.extent_store, data_.unreadable_block_count};
+  QuarantineStore quarantine_{environment_, *data_.extent_store, damage_cleaner_,
+                              data_.quarantined_names};
   CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;

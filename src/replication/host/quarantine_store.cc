@@ -101,9 +101,11 @@ proto::QuarantinedReplica SummarizeReplica(const RecoveredReplica& replica) {
 }  // namespace
 
 QuarantineStore::QuarantineStore(HostEnvironment& environment, storage::ExtentStore& extent_store,
+                                 DamageCleaner& damage_cleaner,
                                  const std::vector<std::string>& directory_names)
     : environment_(environment),
       extent_store_(extent_store),
+      damage_cleaner_(damage_cleaner),
       unloaded_count_(directory_names.size()) {
   for (const std::string& name : directory_names) directories_.emplace_back().set_name(name);
 }
@@ -258,8 +260,8 @@ void QuarantineStore::ReadSalvagedEntries(proto::ReadSalvagedEntriesRequest requ
       unreadable_counts[GetPath(directory.name())] = count;
     }
   }
-  // The flag tells whether the damaged logs outside of quarantine had read errors.
-  using Result = absl::StatusOr<std::pair<proto::ReadSalvagedEntriesResponse, bool>>;
+  // With the number of unreadable blocks in the damaged logs outside of quarantine.
+  using Result = absl::StatusOr<std::pair<proto::ReadSalvagedEntriesResponse, size_t>>;
   ComputeOnWorker(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
       [&runtime = environment_.runtime, state_directory = GetStateDirectory(environment_.options),
@@ -274,11 +276,17 @@ void QuarantineStore::ReadSalvagedEntries(proto::ReadSalvagedEntriesRequest requ
           NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, unreadable_count));
           CollectRequestedEntries(request, log, pools);
         }
-        return std::pair(EncodeSalvagedEntries(pools), damaged.files.unreadable_block_count > 0);
+        return std::pair(EncodeSalvagedEntries(pools), damaged.files.unreadable_block_count);
       },
       [this, call = std::move(call)](const Result& result) {
         if (!result.ok()) return call->RespondWithError(result.status());
-        if (result->second && !RecordReadError(first_damaged_log_error_time_)) {
+        // The masters have chosen without the checkpoints that only a restart restores.
+        if (damage_cleaner_.ShouldRestart(result->second)) {
+          damage_cleaner_.RetryReads();
+          return call->RespondWithError(
+              absl::UnavailableError("the server restarts to restore its damaged log"));
+        }
+        if (result->second > 0 && !RecordReadError(first_damaged_log_error_time_)) {
           return call->RespondWithError(absl::UnavailableError("a damaged log gives read errors"));
         }
         call->Respond(result->first);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/host/damage_cleaner.h"
 #include "replication/host_environment.h"
 #include "replication/log/log_salvage.h"
 #include "replication/quarantine.h"
@@ -25,7 +26,7 @@ struct ImportedDirectory {
 class QuarantineStore final : public Quarantine {
  public:
   QuarantineStore(HostEnvironment& environment, storage::ExtentStore& extent_store,
-                  const std::vector<std::string>& directory_names);
+                  DamageCleaner& damage_cleaner, const std::vector<std::string>& directory_names);
 
   // Starts to read the directories, and serves InspectQuarantine and ReadSalvagedEntries.
   void Start();
@@ -84,6 +85,7 @@ class QuarantineStore final : public Quarantine {
 
   HostEnvironment& environment_;
   storage::ExtentStore& extent_store_;
+  DamageCleaner& damage_cleaner_;
   std::vector<proto::QuarantinedDirectory> directories_;
   std::map<TabletId, std::map<std::string, StoredReplica>> replicas_;  // Then by directory name.
   std::vector<Inspection> inspections_;

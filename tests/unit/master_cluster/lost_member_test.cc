@@ -1,4 +1,5 @@
 // Losses of tablet servers during and after a change of a tablet's members.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "unit/master/model/table_requests.h"
@@ -8,6 +9,7 @@ namespace nyala::master {
 namespace {
 
 using simulation::CrashKind;
+using testing::HasSubstr;
 
 constexpr TabletId kTabletId{2};
 
@@ -16,7 +18,9 @@ class LostMemberTest : public ::testing::Test {
   // The only tablet is on the servers 0 to 2, and server 3 has no replica.
   LostMemberTest() {
     cluster_.InitializeCluster();
+    creation_start_offset_ = GetLogOffset();
     EXPECT_TRUE(cluster_.CreateTable(MakeCreateRequest("a", 1)).ok());
+    creation_end_offset_ = GetLogOffset();
     cluster_.AddTabletServer();
     cluster_.world.RunFor(5s);
   }
@@ -45,7 +49,31 @@ class LostMemberTest : public ::testing::Test {
         .refusal();
   }
 
+  // Kills the servers 0 and 1. Server 2 cannot read the log records from the tablet's creation.
+  void RestartWithUnreadableReplica() {
+    simulation::SimulatedNode& node = cluster_.tservers[2].node;
+    for (const int index : {0, 1, 2}) cluster_.tservers[index].node.Crash(CrashKind::kKill);
+    node.disk().SetReadFault(
+        [&node, this](const std::string& path, uint64_t offset, uint64_t size) {
+          // A rebuilt log has the path of the old one.
+          const bool is_rebuilt = path.starts_with("/data/current/log/") &&
+                                  node.metrics().GetMetric("log_rebuilds_total").value() > 0;
+          return !is_rebuilt && path.ends_with("01.wal") && offset < creation_end_offset_ &&
+                 creation_start_offset_ < offset + size;
+        });
+    node.Start();
+    cluster_.world.RunFor(1s);
+    ASSERT_EQ(node.metrics().GetMetric("log_rebuilds_total").value(), 1);
+    ASSERT_EQ(cluster_.tservers[2].GetHost().FindReplica(kTabletId), nullptr);
+  }
+
+  uint64_t GetLogOffset() {
+    return cluster_.tservers[2].GetHost().GetBootHistory().positions(0).offset();
+  }
+
   TestCluster cluster_{3};
+  uint64_t creation_start_offset_ = 0;
+  uint64_t creation_end_offset_ = 0;
 };
 
 TEST_F(LostMemberTest, TabletOfWhichOnlyALearnerRemainsCanBeDropped) {
@@ -67,6 +95,40 @@ TEST_F(LostMemberTest, TabletWhoseRemainingVoterLacksItsReplicaCanBeDropped) {
   cluster_.world.RunFor(5s);
   cluster_.tservers[2].GetHost().DeleteDroppedReplica(kTabletId);
   EXPECT_EQ(RecoverTablet({0, 1}), "no intact replica survives; drop its range or its table");
+  EXPECT_EQ(cluster_.DropTable("a"), absl::OkStatus());
+}
+
+TEST_F(LostMemberTest, AbsentReplicaOfADamagedLogIsNotReportedAsLost) {
+  ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
+  EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("may be in the damaged log"));
+  cluster_.tservers[2].node.disk().SetReadFault(nullptr);
+  cluster_.world.RunFor(30s);
+  EXPECT_EQ(RecoverTablet({0, 1}), "");
+}
+
+TEST_F(LostMemberTest, SurveyFromBeforeTheRestorationOfAReplicaIsNotUsed) {
+  cluster_.tservers[1].GetHost().RejoinAsNewServer("test");
+  ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
+  simulation::SimulatedNode& quarantined_node = cluster_.tservers[1].node;
+  quarantined_node.Start();
+  cluster_.world.RunFor(15s);
+
+  // Server 2 answers the survey and restarts, while the master waits for server 1.
+  cluster_.world.events().ScheduleAfter(4900ms, [&] { quarantined_node.Pause(); });
+  cluster_.world.events().ScheduleAfter(5200ms, [&] {
+    simulation::SimulatedNode& node = cluster_.tservers[2].node;
+    node.Crash(CrashKind::kKill);
+    node.disk().SetReadFault(nullptr);
+    node.Start();
+  });
+  cluster_.world.events().ScheduleAfter(6500ms, [&] { quarantined_node.Resume(); });
+  EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("has restarted"));
+  EXPECT_EQ(RecoverTablet({0, 1}), "");
+}
+
+TEST_F(LostMemberTest, TabletWhoseOnlyReplicaStaysUnreadableCanBeDropped) {
+  ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
+  EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("drop its range or its table"));
   EXPECT_EQ(cluster_.DropTable("a"), absl::OkStatus());
 }
 
