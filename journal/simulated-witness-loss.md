@@ -48,3 +48,7 @@ fault or seed has changed. The three seeds pass with one assistance each, and al
 
 **Tests.** In `RegressionTest`, which fail without the change: `SoleMasterWithALostAndAReplacedWitnessOfFourNeedsTheOperator`,
 `StartWithALostAndABannedWitnessOfFourNeedsTheOperator` and `RunningServerThatLosesThreeWitnessesOfFiveNeedsTheOperator`.
+
+**Review.** A model that wrote none of this found it as strict on safety, with two gaps on progress. A tablet server whose two
+answering witnesses are a pair of tablet servers was assisted too; it no longer is, and the three seeds still pass. The other gap
+remains: the assistance of an active server trusts its `missing_witnesses`, so it would hide a false report in such a seed.

@@ -80,6 +80,7 @@ struct NamedServers {
   std::vector<ServerId> lost_ids;  // Of lost machines.
   bool has_intact_server = false;  // One whose machine is not lost, and runs no successor.
   bool has_master = false;
+  bool has_tserver = false;
 };
 
 // Classifies the server IDs in `message`.
@@ -90,6 +91,7 @@ NamedServers FindNamedServers(const std::string& message,
     for (const ServerId id : server->server_ids) {
       if (!absl::StrContains(message, absl::StrFormat("%016x", id.value()))) continue;
       named.has_master |= server->is_master;
+      named.has_tserver |= !server->is_master;
       if (server->is_lost) {
         named.lost_ids.push_back(id);
       } else if (server->GetHost() == nullptr || server->GetHost()->GetServerId() == id) {
@@ -384,7 +386,8 @@ void SimulatedCluster::AssistBlockedStart(SimulatedServer& server) {
   if (!awaits_peers && !absl::StartsWith(inactivity, "waiting for more of its witnesses")) return;
   NamedServers named = FindNamedServers(inactivity, servers_);
   // Otherwise the two that answer may be a pair, which confirms alone.
-  const bool lacks_pair = !server.is_master || named.has_master || masters_.size() == 1;
+  const bool lacks_pair =
+      server.is_master ? named.has_master || masters_.size() == 1 : named.has_tserver;
   // Another silent witness has a successor. It is not named once the masters have removed it.
   Metrics& metrics = server.node.metrics();
   const bool lacks_two_of_four = metrics.GetMetric("witnesses").value() == 4 &&
