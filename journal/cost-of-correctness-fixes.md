@@ -1,7 +1,7 @@
 # The cost of the correctness fixes
 
 Release 0.3.0 (`a47d63b`) and 0.4.0 (at `3c800e4`) ran alternately, three times each, on one virtual machine with 32 AMD EPYC
-cores. Later commits were not measured. Each run was:
+cores. The last two sections have later commits. Each run was:
 
 ```
 make package
@@ -14,7 +14,7 @@ run silent-loss recovery_timeout=30
 
 ## Every run
 
-All 24 runs passed. [performance.md](../docs/performance.md#release-040-beside-030) has the medians. The latency of `small-writes`
+All 24 runs passed. The latency of `small-writes`
 was not recorded: the script printed `latency.all.small_write`, but that workload uses writers, which report `latency.all.write`.
 
 | Runs 1; 2; 3 | 0.3.0 | 0.4.0 |
@@ -82,3 +82,26 @@ By the medians, small writes take 9% longer and 7% more CPU, and scans are uncha
 longer, and its gets during the fault three times as long. The host's contention confounds these: the one run of 0.4.0 on an
 uncontended host was the fastest of all six, except for gets during the fault. The two contended runs suggest that 0.4.0 suffers more from
 a shortage of CPU than 0.3.0.
+
+## At the release
+
+The same again, with `a47d63b` and `abf8e37`. All 24 runs passed, and `silent-loss` carried 407,000 to 409,000 rows/s in each.
+[performance.md](../docs/performance.md#release-040-beside-030) has the medians.
+
+| Runs 1; 2; 3 | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Wait of the virtual CPUs for the host, in s | 0.9; 0.9; 1.2 | 2.0; 19.7; 2.3 |
+| `small-writes`: p50 / p99, in ms | 1.18 / 2.34; 1.20 / 2.34; 1.23 / 2.43 | 1.09 / 2.21; 1.34 / 2.78; 1.18 / 2.43 |
+| Its server CPU, in s | 12.0; 12.2; 12.4 | 11.7; 13.4; 12.2 |
+| `point-reads`: p50 / p99, in ms | 0.32 / 0.91; 0.32 / 0.91; 0.32 / 0.86 | 0.36 / 1.04; 0.39 / 1.22; 0.34 / 1.09 |
+| `scan-flushed`: million rows/s | 985; 1,013; 1,010 | 1,003; 925; 967 |
+| `silent-loss`: server CPU, in s | 130; 113; 120 | 119; 125; 137 |
+| Its write outage, in s | 0.174; 0.079; 0.089 | 0.065; 0.086; 0.077 |
+| Its repair, in s | 4.2; 2.7; 3.2 | 2.2; 2.7; 4.3 |
+| Its write p50 before the fault, in ms | 7.5; 7.5; 9.2 | 8.6; 10.1; 8.6 |
+| Its get p50 before the fault, in ms | 0.98; 0.98; 1.17 | 1.55; 1.73; 1.41 |
+| The same during the fault | 2.0; 2.0; 2.3 | 4.5; 6.6; 5.6 |
+
+Only gets differ by more than the ranges: 12% at a low load, 58% beside heavy writes, and 2.8 times while a replica is missing. So the
+slower small writes and repair of the previous section were probably the host's contention. The first measurement showed no cost for gets
+at a low load; which later fix added it is unknown.
