@@ -7,7 +7,7 @@ behind a delaying tunnel showed it from 1 s, and with TLS from 800 ms.
 ID survived only if it was under 100 ms old. Otherwise each server closed its own dial for the other's, and both connections ended.
 
 **Fix.** A server that abandons a dial which has connected measures the round trip with `RoundTripProber`. Four round trips, of at most 1.5 s
-each, are added to both times. The first round trip of each session lowers the measurement.
+each, are added to both times. A session's [shortest round trip](stale-round-trip-delays-redial.md) lowers the measurement.
 
 **Tests.** `DistantLinkTest` at 800 ms and 1.2 s. The latter also fails with only the first of the two changes. After a restart of
 all six real servers, a write, a scan and a creation succeeded at 600 ms to 1.2 s with TLS, and at 1.2 s without. The first write took 9 to 17 s.

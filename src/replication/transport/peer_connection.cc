@@ -222,7 +222,8 @@ void PeerConnection::OnFrame(const SharedBuffer& body) {
   peer_frame_interval_ = frame.frame_interval;
   if (frame.round_trip_time) {
     session_->first_unechoed_time.reset();
-    if (!std::exchange(session_->has_round_trip_time, true)) {
+    if (*frame.round_trip_time < session_->min_round_trip_time) {
+      session_->min_round_trip_time = *frame.round_trip_time;
       transport_.round_trip_prober_.RecordLatency(transport_.server_state_.GetAddress(server_id_),
                                                   *frame.round_trip_time);
     }

@@ -110,7 +110,7 @@ class PeerConnection {
     // The least `send time - arrival time` of the frames received since the last one was sent.
     std::optional<Duration> echo_offset;
     std::optional<MonotonicTime> first_unechoed_time;  // Of the frames sent since the last echo.
-    bool has_round_trip_time = false;
+    Duration min_round_trip_time = Duration::max();
   };
 
   void Dial();

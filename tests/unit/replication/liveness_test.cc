@@ -1,6 +1,7 @@
 // Failure detection between simulated hosts. All durations are simulated time.
 #include <gtest/gtest.h>
 
+#include "rpc/frame_connection.h"
 #include "unit/replication/list_cluster.h"
 #include "unit/replication/scenario_steps.h"
 #include "unit/timing_dependent_check.h"
@@ -146,6 +147,36 @@ TEST(LivenessTest, RoundTripOf30MillisecondsWithJitterCausesNoSuspicion) {
   EXPECT_TRUE(WaitForNewLeaders(cluster, 600ms));
   EXPECT_LE(cluster.GetCounter("elections_started_total") - election_count,
             cluster.tablet_ids().size());
+}
+
+TEST(LivenessTest, PastPeriodOfLongRoundTripsDoesNotDelayRedials) {
+  ListCluster cluster(3);
+  cluster.CreateTablets(1);
+  simulation::SimulatedNetwork& network = cluster.world().network();
+  simulation::SimulatedNode& node = cluster.GetNode(2);
+  const simulation::NetworkOptions original_options = network.options();
+  network.options().min_latency = network.options().max_latency = 600ms;
+  network.ResetConnections(node.name());
+  cluster.world().RunFor(30s);
+  network.options() = original_options;
+  cluster.world().RunFor(10s);
+
+  // The next process of server 2 accepts connections and never answers.
+  int dial_count = 0;
+  const auto accept_stream = [&](std::unique_ptr<Stream> stream) {
+    node.Own(rpc::FrameConnection::Create(node.runtime(), std::move(stream)))
+        .SetCallbacks({.on_frame =
+                           [&](rpc::FrameType type, const SharedBuffer&) {
+                             if (type == rpc::FrameType::kPeerHello) ++dial_count;
+                           },
+                       .on_closed = [](const absl::Status&) {}});
+  };
+  node.Crash(simulation::CrashKind::kKill);
+  node.SetProgram(
+      [&] { node.Own(node.runtime().network.Listen("server2:7000", accept_stream).value()); });
+  node.Start();
+  cluster.world().RunFor(30s);
+  EXPECT_GE(dial_count, 2 * 15) << "each of the two peers must redial at least every 2 s";
 }
 
 // Retries and the second rank's pre-vote come before the first rank's election can end.
