@@ -124,7 +124,7 @@ class HostDelegate {
 
   // While true, the host slows down the leaders that replicate to this server.
   virtual bool IsOverMemoryLimit() const { return false; }
-  // While true, even a new leader does not apply its backlog. Implies IsOverMemoryLimit().
+  // While true, even a new leader defers its compressed backlog. Implies IsOverMemoryLimit().
   virtual bool IsOverHardMemoryLimit() const { return false; }
 
   // About the size of the extents that snapshots of all state machines would add.

@@ -159,8 +159,9 @@ bool HostedReplica::IsApplyDeferred() const {
   if (next.type != raft::EntryType::kCommand) return false;
   if (!group_.is_leader()) return environment_.delegate->IsOverMemoryLimit();
   // The tablet is unavailable while its new leader waits, and on a full disk no flush may end.
-  return next.term != group_.term() && environment_.delegate->IsOverHardMemoryLimit() &&
-         !environment_.space->is_full();
+  // Flow control bounds the size of uncompressed commands.
+  return next.is_compressed && next.term != group_.term() &&
+         environment_.delegate->IsOverHardMemoryLimit() && !environment_.space->is_full();
 }
 
 void HostedReplica::ApplyCommittedEntries() {

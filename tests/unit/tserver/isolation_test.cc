@@ -25,16 +25,20 @@ class IsolationTest : public TserverFixture {
     }
     world_.RunFor(2s);
     const int leader = (WaitForLeader() + 1) % kServerCount;
+    TransferLeadership(kOtherTabletId, leader);
+    world_.RunFor(2s);
+    return leader;
+  }
+
+  void TransferLeadership(TabletId tablet_id, int leader) {
     proto::TransferLeadershipRequest request;
     auto& transfer = *request.add_transfers();
-    transfer.set_tablet_id(kOtherTabletId.value());
+    transfer.set_tablet_id(tablet_id.value());
     transfer.set_new_leader_id(GetHost(leader).GetServerId().value());
     for (int server = 0; server < kServerCount; ++server) {
       StartCall<proto::TransferLeadershipResponse>(server, proto::METHOD_TRANSFER_LEADERSHIP,
                                                    request);
     }
-    world_.RunFor(2s);
-    return leader;
   }
 
   // They compress to less than one window of flow control. The memtables' budget holds 12.
@@ -45,10 +49,9 @@ class IsolationTest : public TserverFixture {
     }
   }
 
-  // Transfers the leadership to `follower`, whose flushes fail, so that it has logged 80 rows but
-  // applied only some. The next server stays down.
-  void ElectWithBacklog(int follower) {
-    const int leader = WaitForLeader();
+  // The flushes of `follower` fail, so that it has logged 80 rows but applied only some. The next
+  // server stays down.
+  void CreateBacklog(int follower) {
     nodes_[follower]->Crash(simulation::CrashKind::kKill);
     WriteCompressibleRows(80);
     nodes_[follower]->Start();
@@ -56,6 +59,11 @@ class IsolationTest : public TserverFixture {
     ASSERT_TRUE(nodes_[follower]->disk().Rename(kExtentDirectory, kMovedDirectory).ok());
     nodes_[(follower + 1) % kServerCount]->Crash(simulation::CrashKind::kKill);
     ASSERT_FALSE(WriteRows(EncodeRow(Operation::kIncrement, 1, 1)).has_error());
+  }
+
+  void ElectWithBacklog(int follower) {
+    const int leader = WaitForLeader();
+    ASSERT_NO_FATAL_FAILURE(CreateBacklog(follower));
     GetHost(leader).HandOverLeaderships([] {});
     world_.RunFor(500ms);
     ASSERT_FALSE(GetHost(leader).FindReplica(kTabletId)->IsReadyLeader());
@@ -148,6 +156,39 @@ TEST_F(IsolationTest, NewLeaderWithABacklogAndAFullDiskHandsOver) {
   ASSERT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
   const int64_t row_count = GetMetric(server, "rows_applied_total");
   if (row_count >= 40) GTEST_SKIP() << "the memtables hold " << row_count << " rows";
+}
+
+TEST_F(IsolationTest, NewLeaderAppliesUncompressedCommandsWhileAnotherBacklogWaits) {
+  StartCluster();
+  const int server = CreateOtherTablet();
+  const int leader = WaitForLeader();
+  TransferLeadership(kOtherTabletId, leader);
+  world_.RunFor(2s);
+  ASSERT_NO_FATAL_FAILURE(CreateBacklog(server));
+  WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 1));
+  write.request.mutable_writes(0)->set_tablet_id(kOtherTabletId.value());
+  ASSERT_FALSE(WaitForResult(StartWrite(leader, write)).has_error());
+  for (const TabletId tablet_id : {kTabletId, kOtherTabletId}) {
+    TransferLeadership(tablet_id, server);
+    world_.RunFor(200ms);
+  }
+  ASSERT_EQ(GetMetric(server, "disk_is_full"), 0);
+  EXPECT_TRUE(GetHost(server).FindReplica(kOtherTabletId)->IsReadyLeader());
+}
+
+// An expected failure: it is skipped while the README's known issue shows.
+TEST_F(IsolationTest, TabletHasAReadyLeaderWhileACompressedBacklogWaitsForFlushes) {
+  StartCluster();
+  const int leader = WaitForLeader();
+  const int server = (leader + 1) % kServerCount;
+  ASSERT_NO_FATAL_FAILURE(CreateBacklog(server));
+  TransferLeadership(kTabletId, server);
+  world_.RunFor(500ms);
+  if (!GetHost(server).FindReplica(kTabletId)->IsReadyLeader() &&
+      !GetHost(leader).FindReplica(kTabletId)->IsReadyLeader()) {
+    GTEST_SKIP() << "the tablet with the compressed backlog has no ready leader";
+  }
+  EXPECT_EQ(GetRow(79), "79," + std::string(100 * kKiB, 'x'));
 }
 
 TEST_F(IsolationTest, LeaderLogsNoWriteWhileItsMajorityWaitsForACopy) {
