@@ -1,6 +1,6 @@
 # A start on a full disk overwrote a synced batch
 
-**Found by** the simulator, in seed 7402985, one of 10,000 fresh seeds.
+**Found by** the simulator, in seed 7402985, in a run of fresh seeds.
 
 **Symptom.** A server with a full disk lost power twice, the second time during its start. It then found a synced batch
 damaged, and quarantined its replicas. Had the first power loss also taken the copy of the sync marker, the batch would have
