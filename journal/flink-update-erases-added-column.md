@@ -25,3 +25,6 @@ the value is erased. Closing that window needs a delete that is conditional on t
 **Review.** A model that tested this fix and wrote none of the code found that a job could not be cancelled while the
 get's tablet was unavailable: 57 s instead of 0.05 s, since a native get ignores interrupts. It now runs on a thread of its
 own. Test: `jobWithRetractionsIsCancelledWhileItsTabletIsUnavailable`.
+
+**Expected failure.** `knownIssueBufferedDeleteErasesAddedColumn` shows the limit. It uses the release of retractions above the heap
+limit, whose deletes stay in the writer for up to `sink.max-buffer-delay` after the get.

@@ -21,3 +21,4 @@ refusal is final at once.
 **Not changed.** With lasting damage, the only advice still discards that survivor's last entries. Joining it with the intact one could keep them,
 but a failed join would leave a damaged tablet, where the advice gives an intact one. This is the forced form of
 [a known issue](lagging-intact-replica-restores-nothing.md).
+`DamagedSurvivorTest.KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne` is its expected failure.

@@ -17,3 +17,5 @@ its first table, as do three other tests that restart a server of a new cluster 
 timeouts and assertions are the same. `docs/witnesses.md` describes the interval.
 
 **Cost.** About a second in each of the four tests.
+
+**Expected failure.** `MasterWitnessTest.KnownIssueStartJustAfterInitializationWaitsForBothWitnesses`.

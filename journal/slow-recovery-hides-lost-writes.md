@@ -24,3 +24,5 @@ bug. It now expects the same list, and no further recovery in the metrics.
 **Cost.** A repetition lists the rebuilt tablets again. The new Protobuf fields are ignored by 0.3.0.
 
 **Limit.** A survivor that has restarted since, or does not answer within 2 s, reports nothing. Its log has the time.
+
+`RecoveryReportTest.KnownIssueRepetitionOmitsTheTabletsOfARestartedSurvivor` is the expected failure for it.

@@ -23,3 +23,6 @@ column did not count, so `12.000` beside it was still 12. Every number column co
 `test_integer_column_makes_points_ambiguous`.
 It also found that `--create` takes a text column of `1,2` and `3,4` for floats, so such an export is refused, and neither
 separator imports it correctly. The message now also names `--column NAME:string`.
+
+**Still open.** The limit above, and commas in a column that `--ignore-unknown-columns` leaves out:
+`test_known_issue_unexamined_decimal_comma_makes_points_ambiguous`.

@@ -408,6 +408,33 @@ def test_lost_rows_are_detected_if_the_snapshot_expires_after_the_scan(
         create_backup(client, archive, Shard(0, 4))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the row counts are compared")
+def test_known_issue_lost_update_is_detected_if_the_snapshot_expires_after_the_scan(
+    start_cluster, archive, tmp_path, monkeypatch
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    write_file = creating._write_file
+
+    def write_file_after_rollback(*arguments):
+        restart_cluster(cluster, tmp_path, restore_directory)
+        part = write_file(*arguments)
+        monkeypatch.setattr(client, "open_scan_token", open_expired_token)
+        return part
+
+    with cluster.connect() as client:
+        table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=1)
+        table.insert([{"id": 1, "count": 1}])
+        restart_cluster(cluster, tmp_path, shutil.copytree)
+        table.update([{"id": 1, "count": 2}])
+        monkeypatch.setattr(creating, "_write_file", write_file_after_rollback)
+        message = ""
+        try:
+            back_up_table(client, archive, table)
+        except nyala.Unavailable as error:
+            message = str(error)
+        assert "changed while it was read" in message
+
+
 @pytest.mark.parametrize("event", ["column_drop", "range_drop", "expiration"])
 def test_tablet_is_kept_if_its_snapshot_becomes_unreadable_after_the_scan(
     client, archive, table_name, monkeypatch, event

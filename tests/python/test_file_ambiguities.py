@@ -115,6 +115,30 @@ def test_integer_column_makes_points_ambiguous(tmp_path, budget):
         read_file(tmp_path / "a.csv", text, column_types={"budget": pa.int64()})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the first CSV block counts")
+@pytest.mark.parametrize("location", ["later_block", "json", "parquet", "ignored_column"])
+def test_known_issue_unexamined_decimal_comma_makes_points_ambiguous(
+    tmp_path, monkeypatch, location
+):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 64)
+    prices = ["5"] * (20 if location == "later_block" else 0) + ["19,99"]
+    rows = [{"id": id, "quantity": "12.000", "price": price} for id, price in enumerate(prices)]
+    path = tmp_path / {"json": "a.jsonl", "parquet": "a.parquet"}.get(location, "a.tsv")
+    if location == "json":
+        path.write_text(json.dumps(rows[0]))
+    elif location == "parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path)
+    else:
+        pd.DataFrame(rows).to_csv(path, sep="\t", index=False)
+    is_ignored = location == "ignored_column"
+    fields = [("id", pa.int64()), ("quantity", pa.int64()), ("price", pa.float64())]
+    schema = pa.schema(fields[:2] if is_ignored else fields)
+    source = open_source(path, ReadOptions(ignore_unknown_columns=is_ignored), ["id"])
+    with contextlib.suppress(nyala.InvalidArgument):  # A refusal is correct too.
+        chunks = source.read_chunks(schema, {})
+        assert 12 not in [value for each in chunks for value in each.batch["quantity"].to_pylist()]
+
+
 def test_doubles_that_sqlite_prints_are_stored(tmp_path):
     texts = ["1.3700000000000001065", "2.7400000000000002131"]
     long_texts = ["1.3700000000000001965", "1234567890123456789", "12345678901234567.0"]

@@ -260,6 +260,21 @@ TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAChecksumMismatc
               testing::HasSubstr("is corrupt; stop that server"));
 }
 
+// An expected failure: see journal/read-error-condemns-survivor.md.
+TEST_F(DamagedSurvivorTest, KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne) {
+  LoseMajorityWithALaggingSurvivor();
+  DamageExtent(survivors_[0], 50'000);
+  if (!RecoverTablet(/*max_attempt_count=*/6).refusal.empty()) {
+    GetNode(survivors_[0]).Crash(CrashKind::kKill);  // As the refusal advises.
+    world().RunFor(5s);
+    lost_servers_.push_back(survivors_[0]);
+    ASSERT_EQ(RecoverTablet().refusal, "");
+  }
+  ASSERT_EQ(client().GetAmount(kRowCount - 1), rows_[kRowCount - 1].second);
+  const bool has_last_write = client().GetAmount(kRowCount) == 7;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_write), "has_last_write");
+}
+
 // An expected failure: see journal/lagging-intact-replica-restores-nothing.md.
 TEST_F(DamagedSurvivorTest, KnownIssueLaggingIntactReplicaRestoresNoDamagedOne) {
   DamageAllButALaggingReplica();

@@ -1,4 +1,5 @@
 // The replica from which a forced recovery rebuilds a tablet.
+#include "gtest/gtest-spi.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -117,6 +118,17 @@ TEST_F(RecoveryReportTest, RepetitionReportsTheLostWritesAfterTheRepairAndAResta
   CrashMasters();
   for (const std::string& address : master_addresses()) GetNode(address).Start();
   ExpectLossIsReported(RecoverTablets(lost_addresses_));
+}
+
+// An expected failure: see journal/slow-recovery-hides-lost-writes.md.
+TEST_F(RecoveryReportTest, KnownIssueRepetitionOmitsTheTabletsOfARestartedSurvivor) {
+  ExpectLossIsReported(RecoverTablets(lost_addresses_));
+  world().RunFor(1min);
+  GetNode(survivor_address_).Crash(CrashKind::kKill);
+  GetNode(survivor_address_).Start();
+  world().RunFor(10s);
+  const bool is_reported = !RecoverTablets(lost_addresses_).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
 }
 
 TEST_F(RecoveryReportTest, EarlierResultDoesNotReplaceTheRefusalOfASecondLoss) {

@@ -1,4 +1,5 @@
 // Masters as witnesses.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/master/model/table_requests.h"
@@ -77,6 +78,26 @@ TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
   const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
   EXPECT_FALSE(cluster.world.RunUntil(is_active, 10s));
   cluster.masters[1].node.Start();
+  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
+}
+
+// An expected failure: see journal/restart-before-witnesses-are-chosen.md.
+TEST(MasterWitnessTest, KnownIssueStartJustAfterInitializationWaitsForBothWitnesses) {
+  TestCluster cluster(0);
+  cluster.InitializeCluster();
+  TestServer& restarted_master = cluster.masters[1];
+  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
+  cluster.world.RunFor(1s);
+  ASSERT_TRUE(is_active());
+  // The first heartbeats of the tablet servers miss this master.
+  restarted_master.node.Crash(CrashKind::kKill);
+  for (int count = 0; count < 3; ++count) cluster.AddTabletServer();
+  cluster.world.RunFor(100ms);
+  cluster.masters[2].node.Crash(CrashKind::kKill);
+  restarted_master.node.Start();
+  const bool has_started = cluster.world.RunUntil(is_active, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+  cluster.masters[2].node.Start();
   EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
 }
 

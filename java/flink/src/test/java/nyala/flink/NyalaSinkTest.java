@@ -441,6 +441,36 @@ class NyalaSinkTest {
     assertThat(table.getRow(1).orElseThrow()).containsEntry("note", "kept");
   }
 
+  /** An expected failure: see journal/flink-update-erases-added-column.md. */
+  @Test
+  void knownIssueBufferedDeleteErasesAddedColumn() throws Exception {
+    final Table table = createTable("added_late", "");
+    String masters = CLUSTER.getMasters();
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(masters), "added_late")
+            .setMaxBufferDelay(Duration.ofHours(1))
+            .addColumn("id", change -> Math.abs(change));
+    sink.rowKindGetter = change -> change < 0 ? RowKind.UPDATE_BEFORE : RowKind.UPDATE_AFTER;
+    sink.heapBytesPerRetraction = Integer.MAX_VALUE; // Two retractions exceed the limit.
+    var job = createSerialJob();
+    job.fromData(-1L, -2L, 1L)
+        .map(
+            change -> {
+              if (change > 0) { // The chained sink has done its get, and buffers the delete.
+                try (Client otherClient = Client.connect(masters)) {
+                  CLUSTER.runScript("nyala table alter added_late --add-column note:string");
+                  otherClient
+                      .openTable("added_late")
+                      .writeRow(Operation.UPSERT, List.of("id", "note"), 1, "kept");
+                }
+              }
+              return change;
+            })
+        .sinkTo(sink);
+    job.execute();
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("note", null); // Must be "kept".
+  }
+
   @Test
   void jobWithRetractionsIsCancelledWhileItsTabletIsUnavailable() throws Exception {
     Table table = createTable("cancelled", "");

@@ -140,6 +140,24 @@ class JdbcDriverTest {
     assertThrows(AssertionError.class, () -> assertThat(instants).containsExactly(noon, noon));
   }
 
+  /** An expected failure: the driver must refuse a number that the parameter's type cannot hold. */
+  @Test
+  void knownIssueIntegerParameterTruncatesOtherNumbers() throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("SELECT CAST(? AS INTEGER)")) {
+      statement.setDouble(1, 2.5);
+      assertThat(readFirstValue(statement)).isEqualTo("2");
+      statement.setLong(1, (1L << 32) + 7);
+      assertThat(readFirstValue(statement)).isEqualTo("7");
+    }
+  }
+
+  private static String readFirstValue(PreparedStatement statement) throws SQLException {
+    try (ResultSet rows = statement.executeQuery()) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    }
+  }
+
   @Test
   void metadataListsTablesColumnsAndKeys() throws SQLException {
     DatabaseMetaData metadata = connection.getMetaData();
