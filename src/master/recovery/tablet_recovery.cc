@@ -194,6 +194,7 @@ void TabletRecovery::SurveyServer(const RecoveryRef& recovery, ServerId server_i
             recovery->entry_source_ids.insert(server_id);
             recovery->damaged_log_boot_ids[server_id] = boot_id;
           }
+          if (reply->message.has_unreadable_log()) recovery->unreadable_log_ids.insert(server_id);
           auto& replicas = recovery->surveyed_replicas[server_id];
           for (const proto::ReplicaStatus& status : reply->message.replicas()) {
             const TabletId tablet_id(status.tablet_id());
@@ -302,6 +303,7 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
                         context_.GetTabletServerAddress(previous_id).address()));
   }
   std::string damaged_log_address;
+  std::string unreadable_replica_address;
   for (const Member& member : tablet->configuration.members) {
     const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
     const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
@@ -315,6 +317,10 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
     } else if (!AddCandidate(recovery.surveyed_replicas, server_id, tablet_id, candidates)) {
       return absl::UnavailableError(
           absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
+    }
+    if (!is_lost && recovery.unreadable_log_ids.contains(server_id) &&
+        !recovery.surveyed_replicas.at(server_id).contains(tablet_id)) {
+      unreadable_replica_address = address;
     }
     const auto surveyed_boot = recovery.damaged_log_boot_ids.find(server_id);
     if (surveyed_boot == recovery.damaged_log_boot_ids.end()) continue;
@@ -335,6 +341,13 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
   }
   if (candidates.empty()) {
     return absl::DataLossError("no intact replica survives; drop its range or its table");
+  }
+  // It may be the most recent one, and the new group would delete its files.
+  if (!unreadable_replica_address.empty()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("its replica may be in the unreadable log of %s; restart that server once "
+                        "its disk gives no read errors, or stop it and name it as lost",
+                        unreadable_replica_address));
   }
   const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
     return std::tuple(each.last_term, each.last_index, !each.is_corrupt,

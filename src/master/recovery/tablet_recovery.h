@@ -35,6 +35,7 @@ class TabletRecovery {
     std::map<ServerId, std::map<TabletId, proto::QuarantinedReplica>> quarantined_replicas;
     absl::btree_set<ServerId> entry_source_ids;  // Those that may have quarantined or damaged logs.
     std::map<ServerId, BootId> damaged_log_boot_ids;  // From before the survey of each such server.
+    absl::btree_set<ServerId> unreadable_log_ids;     // Those whose damaged log had read errors.
     // These servers run no recovery, and refuse those that were committed before
     // `revocation_index`.
     absl::btree_set<ServerId> revoked_ids;

@@ -31,8 +31,8 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   return status;
 }
 
-void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerStatusRequest& request,
-                     rpc::ServerCallPtr call) {
+void GetServerStatus(Host& host, ReplicaSet& replicas, size_t unreadable_block_count,
+                     const proto::GetServerStatusRequest& request, rpc::ServerCallPtr call) {
   const ServerState& state = replicas.dependencies().server_state;
   proto::GetServerStatusResponse response;
   response.set_server_id(state.server_id().value());
@@ -45,6 +45,7 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, const proto::GetServerSta
   response.set_has_restarted(state.GetBootHistory().positions_size() > 1);
   response.set_has_quarantined_data(host.HasQuarantinedData());
   response.set_has_damaged_log(!replicas.dependencies().server_state.damaged_replicas().empty());
+  response.set_has_unreadable_log(response.has_damaged_log() && unreadable_block_count > 0);
   *response.mutable_info() = host.GetServerInfo();
   if (request.include_replicas()) {
     for (const auto& [tablet_id, replica] : replicas.replicas()) {
@@ -113,11 +114,12 @@ void RenewIdentity(Host& host, ReplicaSet& replicas, const proto::RenewIdentityR
 
 }  // namespace
 
-void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender) {
+void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
+                          size_t unreadable_block_count) {
   rpc::RpcServer& server = replicas.dependencies().environment.rpc_server;
   server.RegisterMethod<proto::GetServerStatusRequest>(
-      proto::METHOD_GET_SERVER_STATUS,
-      std::bind_front(&GetServerStatus, std::ref(host), std::ref(replicas)));
+      proto::METHOD_GET_SERVER_STATUS, std::bind_front(&GetServerStatus, std::ref(host),
+                                                       std::ref(replicas), unreadable_block_count));
   server.RegisterMethod<proto::ReplaceReplicaRequest>(
       proto::METHOD_REPLACE_REPLICA, std::bind_front(&ReplaceReplicas, std::ref(replicas)));
   server.RegisterMethod<proto::TransferLeadershipRequest>(

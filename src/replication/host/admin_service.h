@@ -7,6 +7,8 @@
 
 namespace nyala::replication {
 
-void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender);
+// `unreadable_block_count` is that of the logs at the start.
+void RegisterAdminService(Host& host, ReplicaSet& replicas, const CatchUpSender& catch_up_sender,
+                          size_t unreadable_block_count);
 
 }  // namespace nyala::replication

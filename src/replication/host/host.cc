@@ -59,7 +59,7 @@ class AssembledHost final : public Host {
     }
 
     environment_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
-    RegisterAdminService(*this, replicas_, catch_up_sender_);
+    RegisterAdminService(*this, replicas_, catch_up_sender_, data_.unreadable_block_count);
     RegisterRecoveryService(replicas_, quarantine_, *data_.extent_store);
     quarantine_.Start();
     copy_source_.emplace(replicas_);

@@ -126,6 +126,17 @@ TEST_F(LostMemberTest, SurveyFromBeforeTheRestorationOfAReplicaIsNotUsed) {
   EXPECT_EQ(RecoverTablet({0, 1}), "");
 }
 
+TEST_F(LostMemberTest, OlderCandidateDoesNotReplaceAnUnreadableReplicaOfAnUnnamedServer) {
+  cluster_.tservers[1].GetHost().RejoinAsNewServer("test");
+  ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
+  cluster_.tservers[1].node.Start();
+  cluster_.world.RunFor(15s);
+  for (int attempt = 0; attempt < 10; ++attempt) ASSERT_NE(RecoverTablet({0, 1}), "");
+  EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("may be in the unreadable log"));
+  cluster_.tservers[2].node.Crash(CrashKind::kKill);
+  EXPECT_EQ(RecoverTablet({0, 1, 2}), "");
+}
+
 TEST_F(LostMemberTest, TabletWhoseOnlyReplicaStaysUnreadableCanBeDropped) {
   ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
   EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("drop its range or its table"));
