@@ -11,3 +11,8 @@ first and a year from 1800 to 2099. An existing date column reads what it did.
 
 **Tests.** `test_version_number_stays_text` in `tests/python/test_file_values.py`. **Cost.** `2024.1.3` needs
 `--column NAME:date`.
+
+**A wrong lead.** `1.1` and `1.10` were suspected to become one key. They do not, in CSV, JSON Lines or a partition directory,
+because a key is never inferred as a float: `test_version_numbers_in_a_key_stay_distinct` in
+`tests/python/test_file_ambiguities.py`. In another column both are the number 1.1, which the manual now says. Keeping a column as
+text if it spells one number in two ways was rejected, since typed prices have `1.5` beside `1.50`.

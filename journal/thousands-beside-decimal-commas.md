@@ -24,5 +24,20 @@ column did not count, so `12.000` beside it was still 12. Every number column co
 It also found that `--create` takes a text column of `1,2` and `3,4` for floats, so such an export is refused, and neither
 separator imports it correctly. The message now also names `--column NAME:string`.
 
-**Still open.** The limit above, and commas in a column that `--ignore-unknown-columns` leaves out:
-`test_known_issue_unexamined_decimal_comma_makes_points_ambiguous`.
+**Limit removed.** 12 was still stored if the commas came after 4 MiB, were in JSON or Parquet strings, in an ignored
+column, or in another column of another file. The two searches, of the first block and of the same column in other files, are now
+one: of all number columns of all files, at most once per import, and only if an undecided column has a value such as `12.000`. An
+ignored column has no type, so it counts if all of its texts are numbers. Counting every ignored column was rejected, since
+`192.168.100.200` and a list that starts with `1,2` would refuse ordinary files.
+
+**Tests.** `test_decimal_comma_anywhere_makes_points_ambiguous` replaces the expected failure, and
+`test_column_without_decimal_commas_leaves_points_decimal` shows what still loads.
+
+**Cost.** An ignored column of nothing but `1,2` and `3,4` now makes such a file need `--decimal-separator`. Without that option,
+files with a column of prices such as `1.459` are read once more. Reading and converting, on 3 threads of a busy machine, in
+alternating runs:
+
+| File | Before | After |
+|---|---|---|
+| CSV, 2 million rows, 68 MB | 1.1, 1.0, 1.6 s | 1.2, 1.4, 2.7 s |
+| JSON Lines with the prices as strings, 300,000 rows, 19 MB | 7.4, 8.1, 7.6 s | 12.3, 13.1, 13.5 s |

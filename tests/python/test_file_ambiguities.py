@@ -15,7 +15,7 @@ import pytest
 
 import nyala
 from nyala.cli.table_arguments import parse_conditions
-from nyala.files.importing import infer_schema, open_source
+from nyala.files.importing import infer_schema, open_source, open_sources
 from nyala.files.source import ReadOptions
 from support.tables import list_rows
 
@@ -115,28 +115,86 @@ def test_integer_column_makes_points_ambiguous(tmp_path, budget):
         read_file(tmp_path / "a.csv", text, column_types={"budget": pa.int64()})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the first CSV block counts")
-@pytest.mark.parametrize("location", ["later_block", "json", "parquet", "ignored_column"])
-def test_known_issue_unexamined_decimal_comma_makes_points_ambiguous(
-    tmp_path, monkeypatch, location
+def write_prices(path, prices):
+    frame = pd.DataFrame({"id": range(len(prices)), "quantity": "12.000", "price": prices})
+    if path.suffix == ".jsonl":
+        frame.to_json(path, orient="records", lines=True)
+    elif path.suffix == ".parquet":
+        frame.to_parquet(path, row_group_size=4)
+    else:
+        frame.to_csv(path, sep="\t", index=False)
+    return path
+
+
+def read_first_quantity(paths, price_type, **options):
+    """If `price_type` is None, the table has no column `price`."""
+    types = {"id": pa.int64(), "quantity": pa.int64()}
+    schema = pa.schema(types if price_type is None else types | {"price": price_type})
+    sources = open_sources(paths, ReadOptions(ignore_unknown_columns=True, **options), ["id"])
+    return next(sources[0].read_chunks(schema, {})).batch["quantity"][0].as_py()
+
+
+@pytest.mark.parametrize("suffix", ["tsv", "jsonl", "parquet"])
+@pytest.mark.parametrize("price_type", [pa.float64(), None])
+@pytest.mark.parametrize("location", ["first_block", "later_block", "other_file"])
+def test_decimal_comma_anywhere_makes_points_ambiguous(
+    tmp_path, monkeypatch, suffix, price_type, location
 ):
     monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 64)
     prices = ["5"] * (20 if location == "later_block" else 0) + ["19,99"]
-    rows = [{"id": id, "quantity": "12.000", "price": price} for id, price in enumerate(prices)]
-    path = tmp_path / {"json": "a.jsonl", "parquet": "a.parquet"}.get(location, "a.tsv")
-    if location == "json":
-        path.write_text(json.dumps(rows[0]))
-    elif location == "parquet":
-        pq.write_table(pa.Table.from_pylist(rows), path)
-    else:
-        pd.DataFrame(rows).to_csv(path, sep="\t", index=False)
-    is_ignored = location == "ignored_column"
-    fields = [("id", pa.int64()), ("quantity", pa.int64()), ("price", pa.float64())]
-    schema = pa.schema(fields[:2] if is_ignored else fields)
-    source = open_source(path, ReadOptions(ignore_unknown_columns=is_ignored), ["id"])
-    with contextlib.suppress(nyala.InvalidArgument):  # A refusal is correct too.
-        chunks = source.read_chunks(schema, {})
-        assert 12 not in [value for each in chunks for value in each.batch["quantity"].to_pylist()]
+    paths = [write_prices(tmp_path / f"b.{suffix}", prices)]
+    if location == "other_file":
+        paths.insert(0, write_prices(tmp_path / f"a.{suffix}", ["5"]))
+    with pytest.raises(nyala.InvalidArgument, match=r"'quantity'.*'price'.*--decimal-separator"):
+        read_first_quantity(paths, price_type)
+    assert read_first_quantity(paths, price_type, decimal_separator=",") == 12000
+
+
+@pytest.mark.parametrize("suffix", ["tsv", "jsonl", "parquet"])
+@pytest.mark.parametrize(
+    ("price_type", "prices"),
+    [
+        (pa.float64(), ["1,299.50"]),
+        (pa.string(), ["19,99"]),
+        (None, ["192.168.100.200"]),
+        (None, ["1,2"] * 20 + ["1,2,3"]),
+    ],
+)
+def test_column_without_decimal_commas_leaves_points_decimal(
+    tmp_path, monkeypatch, suffix, price_type, prices
+):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 64)
+    assert read_first_quantity([write_prices(tmp_path / f"a.{suffix}", prices)], price_type) == 12
+
+
+@pytest.mark.parametrize(
+    "stored_type", [pa.large_string(), pa.string_view(), pa.dictionary(pa.int32(), pa.string())]
+)
+@pytest.mark.parametrize("price_type", [pa.float64(), None])
+def test_decimal_comma_counts_in_every_parquet_string_type(tmp_path, stored_type, price_type):
+    texts = {"quantity": "12.000", "price": "19,99"}
+    columns = {name: pa.array([text], stored_type) for name, text in texts.items()}
+    pq.write_table(pa.table({"id": [1], **columns}), tmp_path / "a.parquet")
+    with pytest.raises(nyala.InvalidArgument, match=r"'price'.*--decimal-separator"):
+        read_first_quantity([tmp_path / "a.parquet"], price_type)
+
+
+def test_parquet_string_views_are_parsed(run_nyala, client, table_name, tmp_path):
+    texts = {"id": "12", "day": "13.01.2027", "name": "Ann"}
+    columns = {name: pa.array([text], pa.string_view()) for name, text in texts.items()}
+    pq.write_table(pa.table(columns), tmp_path / "a.parquet")
+    schema = pa.schema({"id": pa.int64(), "day": pa.date32(), "name": pa.string()})
+    table = client.create_table(table_name, schema, ["id"])
+    run_nyala("table", "import", table_name, tmp_path / "a.parquet")
+    assert list_rows(table) == [{"id": 12, "day": date(2027, 1, 13), "name": "Ann"}]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("a.csv", "id\n1.1\n1.10\n2\n"), ("a.jsonl", '{"id":1.1}\n{"id":1.10}\n{"id":2}\n')],
+)
+def test_version_numbers_in_a_key_stay_distinct(tmp_path, name, text):
+    assert read_file(tmp_path / name, text) == ([{"id": "1.1"}, {"id": "1.10"}, {"id": "2"}], [])
 
 
 def test_doubles_that_sqlite_prints_are_stored(tmp_path):

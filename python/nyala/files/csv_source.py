@@ -7,7 +7,6 @@ unless the file quotes every cell.
 import codecs
 import itertools
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -39,7 +38,6 @@ from nyala.files.source import (
     Source,
     combine_batches,
     find_matching_name,
-    has_decimal_commas,
     list_true_indexes,
     map_in_parallel,
 )
@@ -64,7 +62,6 @@ class CsvSource(Source):
         self._header = self._find_header(primary_key)
         self._names = [name for name in self._header.names if name]
         self.may_group_with_point = self._header.delimiter == ";"
-        self._number_names: list[str] = []  # Of the columns that are read as numbers.
         self.check_unique_names(self._names)
         self._prepare_block(self._header.text.encode())
 
@@ -73,13 +70,6 @@ class CsvSource(Source):
 
     def read_stored_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         fields = self.match_columns(self._names, schema)
-        self._number_names = [
-            name
-            for name, field in fields.items()
-            if pa.types.is_integer(field.type)
-            or pa.types.is_floating(field.type)
-            or pa.types.is_decimal(field.type)
-        ]
         # Only a row of text columns can consist of nothing but empty strings.
         needs_visible_text = any(
             not field.nullable and field.type not in TEXT_TYPES for field in fields.values()
@@ -123,17 +113,16 @@ class CsvSource(Source):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         return (texts for texts, _ in self._map_chunks(lambda chunk: chunk.batch[name]))
 
-    @cached_property
-    def decimal_comma_name(self) -> str | None:
-        """Reads only the first block."""
-        block = next(self._read_data_blocks(), None)
-        if block is None or not self._number_names:
-            return None
-        batch = self._parse_block(*block)[0].batch
-        return next(
-            (name for name in self._number_names if has_decimal_commas(iter([batch[name]]))),
-            None,
-        )
+    def read_text_columns(
+        self, is_selected: Callable[[str], bool]
+    ) -> Iterator[dict[str, pa.Array]]:
+        """Includes the total rows, since a sum such as 1.234.567 may alone show the separator."""
+
+        def select_columns(block: tuple[bytes, float]) -> dict[str, pa.Array]:
+            batch = self._parse_block(*block)[0].batch
+            return {name: batch[name] for name in filter(is_selected, batch.schema.names)}
+
+        return map_in_parallel(select_columns, self._read_data_blocks())
 
     def _find_header(self, primary_key: Sequence[str]) -> Header:
         data, _ = next(self.read_blocks(_find_header_search_end), (b"", 0))

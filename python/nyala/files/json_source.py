@@ -6,7 +6,7 @@ import json
 import re
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -104,6 +104,17 @@ class JsonSource(Source):
             keys = {name} & all_keys or [key for key in all_keys if find_matching_name(key, [name])]
             values = (row.get(key) for row in rows for key in keys)
             yield pa.array([value for value in values if type(value) is str], pa.string())
+
+    def read_text_columns(
+        self, is_selected: Callable[[str], bool]
+    ) -> Iterator[dict[str, pa.Array]]:
+        for lines in self._read_lines():
+            texts_by_key: dict[str, list[str]] = {}
+            for row in self._parse_lines(lines)[0].values():
+                for key, value in row.items():
+                    if type(value) is str:
+                        texts_by_key.setdefault(key, []).append(value)
+            yield {key: pa.array(texts_by_key[key]) for key in filter(is_selected, texts_by_key)}
 
     def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
         return self.read_texts(name)

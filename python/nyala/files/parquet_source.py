@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.errors import InvalidArgument
-from nyala.files.formatting import is_binary_type
+from nyala.files.formatting import is_binary_type, is_text_type
 from nyala.files.parquet_batches import open_parquet_file, read_batches
 from nyala.files.parquet_encodings import (
     INTEGER_ENCODINGS,
@@ -109,6 +109,17 @@ class ParquetSource(Source):
         for readings in self._read_columns([name]):
             yield self._convert_column(name, readings, pa.string())[0]
 
+    def read_text_columns(
+        self, is_selected: Callable[[str], bool]
+    ) -> Iterator[dict[str, pa.Array]]:
+        names = [
+            field.name
+            for field in self._schema
+            if is_selected(field.name) and _has_strings(field.type)
+        ]
+        for chunk, _ in self._read_columns(names) if names else ():
+            yield {name: convert_stored_values(chunk.batch[name], pa.string()) for name in names}
+
     def _get_encoding(self, name: str) -> Encoding:
         """A nested column is PLAIN, whatever its leaves are."""
         if name in self._index_ranges:
@@ -192,3 +203,7 @@ class ParquetSource(Source):
             for name, values in self._index_ranges.items():
                 batch = batch.append_column(name, pa.array(values[start:end], pa.int64()))
             yield Chunk(batch, range(start + 1, end + 1), end / self._row_count), int96_batches
+
+
+def _has_strings(data_type: pa.DataType) -> bool:
+    return is_text_type(data_type.value_type if pa.types.is_dictionary(data_type) else data_type)

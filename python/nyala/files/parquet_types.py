@@ -51,8 +51,8 @@ def convert_stored_values(values: pa.Array, column_type: pa.DataType) -> pa.Arra
         return convert_stored_values(values.dictionary_decode(), column_type)
     if column_type == pa.binary():  # Text in Parquet is not Base64.
         return values if values.type == pa.binary() else values.cast(pa.large_binary())
-    if is_text_type(values.type):
-        return values
+    if is_text_type(values.type):  # pyarrow's string functions have no kernel for string_view.
+        return values.cast(pa.large_string()) if values.type == pa.string_view() else values
     lossless_type = select_column_type(values.type)
     is_text = pa.string() in (lossless_type, column_type)
     return format_as_text(values) if is_text else values.cast(lossless_type)

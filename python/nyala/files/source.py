@@ -8,7 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,7 +25,7 @@ from nyala.files.spellings import (
     Conventions,
 )
 from nyala.files.text_columns import match_texts, parse_column
-from nyala.files.type_inference import list_possible_types
+from nyala.files.type_inference import NUMBER_TYPES, list_possible_types
 
 CHUNK_BYTES = 4 << 20
 MAX_ROW_BYTES = 128 << 20
@@ -34,6 +34,7 @@ MAX_THREAD_COUNT = 8
 CONCLUSIVE_VALUE_COUNT = 1000
 # How many values such as 1,234 one value with the file's usual decimal separator can decide.
 MAX_AMBIGUOUS_VALUE_RATIO = 10
+NUMBER_TYPE_TESTS = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
 COMPRESSIONS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 # The primary key of a table that was created from files without one.
@@ -101,12 +102,14 @@ class Source(ABC):
         self.partition_names: list[str] = []  # The columns that `read_chunks` adds from the path.
         self.file_id: int | None = None  # Default: from `compute_file_id`.
         self.unit_chooser = UnitChooser([self])
-        self.separator_checker = SeparatorChecker([])
+        self.separator_checker = SeparatorChecker([self])
+        self._target_schema = pa.schema([])  # The argument of the last `read_chunks()`.
         self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
         self._pattern_lock = threading.Lock()
 
     def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         """Yields rows whose columns have names of `schema`, and types that convert to its types."""
+        self._target_schema = schema
         texts = self._get_partition_texts()
         conventions = Conventions(date_format=self.options.date_format)
         partition_values = {}
@@ -163,9 +166,40 @@ class Source(ABC):
     def read_texts(self, name: str) -> Iterator[pa.Array]:
         """Yields the parts of the text column that the file calls `name`."""
 
-    @cached_property
-    def decimal_comma_name(self) -> str | None:
-        """The name of a number column that shows the file to have decimal commas."""
+    @abstractmethod
+    def read_text_columns(
+        self, is_selected: Callable[[str], bool]
+    ) -> Iterator[dict[str, pa.Array]]:
+        """Yields, for each part of the file, the texts of the columns with selected names."""
+
+    def find_decimal_comma_column(self, schema: pa.Schema) -> str | None:
+        """Returns the name of a number column that has decimal commas anywhere in the file.
+
+        A column that `schema` lacks is a number column if all of its texts are numbers.
+        """
+        stored_names = self.list_stored_names()
+
+        @cache
+        def find_target_type(name: str) -> pa.DataType | None:
+            match = find_matching_name(name, schema.names)
+            is_ignored = match is None or (match != name and match in stored_names)
+            return None if is_ignored else schema.field(match).type
+
+        def may_have_numbers(name: str) -> bool:
+            data_type = find_target_type(name)
+            return data_type is None or any(test(data_type) for test in NUMBER_TYPE_TESTS)
+
+        decided_names = set()
+        parts = self.read_text_columns(may_have_numbers)
+        for separators in map_in_parallel(_find_decimal_separators, parts):
+            for name, separator in separators.items():
+                if name in decided_names:
+                    continue
+                decided_names.add(name)
+                if separator == "," and (
+                    find_target_type(name) is not None or _has_only_numbers(self.read_texts(name))
+                ):
+                    return name
         return None
 
     def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
@@ -287,7 +321,7 @@ class Source(ABC):
         def choose_separator(parts: Iterator[pa.Array]) -> str | None:
             separator = _choose_decimal_separator(parts, "," if self.may_group_with_point else ".")
             if separator is None:
-                self.separator_checker.check_undecided_column(self, name)
+                self.separator_checker.check_undecided_column(self, name, self._target_schema)
             return separator
 
         def choose_pattern(patterns: dict[str, str]) -> str | None:
@@ -338,40 +372,47 @@ class UnitChooser:
 
 
 class SeparatorChecker:
-    """Keeps an import from reading 2.500 by default as 2.5, if another column of its file, or its
-    column in another file, has decimal commas."""
+    """Keeps an import from reading 2.500 by default as 2.5, if a number column in any of its files
+    has decimal commas."""
 
     def __init__(self, sources: Sequence[Source]) -> None:
         self._sources = sources
-        self._comma_paths_by_name: dict[str, Path | None] = {}
+        self._has_searched = False
+        self._comma_column: tuple[Source, str] | None = None
         self._lock = threading.Lock()
 
-    def check_undecided_column(self, source: Source, name: str) -> None:
-        comma_name = source.decimal_comma_name
-        if (comma_name is None and len(self._sources) < 2) or not any(
+    def check_undecided_column(self, source: Source, name: str, schema: pa.Schema) -> None:
+        if not any(
             match_texts(texts, r"[^\w.,]*[1-9]\d{0,2}\.\d{3}[^\w.,]*").true_count
             for texts in source.read_texts(name)
         ):
             return
-        if comma_name is not None:
-            raise AmbiguousText(
-                f"the points may mark decimals or thousands, since column {comma_name!r} has "
-                "decimal commas; pass --decimal-separator, or, if that column is text, "
-                f"--create --column {comma_name}:string"
-            )
         with self._lock:
-            if name not in self._comma_paths_by_name:
-                self._comma_paths_by_name[name] = self._find_decimal_comma(name)
-        if path := self._comma_paths_by_name[name]:
+            if not self._has_searched:
+                self._comma_column = self._find_decimal_comma(source, schema)
+                self._has_searched = True
+        if self._comma_column is None:
+            return
+        comma_source, comma_name = self._comma_column
+        if comma_source is not source:
             raise AmbiguousText(
-                f"the points in {source.path} may mark decimals or thousands, since {path} has "
-                "decimal commas; pass --decimal-separator, or import the files separately"
+                f"the points in {source.path} may mark decimals or thousands, since column "
+                f"{comma_name!r} of {comma_source.path} has decimal commas; pass "
+                "--decimal-separator, or import the files separately"
             )
+        advice = f", or, if that column is text, --create --column {comma_name}:string"
+        raise AmbiguousText(
+            f"the points may mark decimals or thousands, since column {comma_name!r} has "
+            "decimal commas; pass --decimal-separator"
+            f"{advice if find_matching_name(comma_name, schema.names) else ''}"
+        )
 
-    def _find_decimal_comma(self, name: str) -> Path | None:
-        for source in self._sources:
-            if has_decimal_commas(source.read_matching_texts(name)):
-                return source.path
+    def _find_decimal_comma(
+        self, first_source: Source, schema: pa.Schema
+    ) -> tuple[Source, str] | None:
+        for source in dict.fromkeys([first_source, *self._sources]):
+            if (name := source.find_decimal_comma_column(schema)) is not None:
+                return source, name
         return None
 
 
@@ -384,8 +425,19 @@ def _choose_pattern(parts: Iterator[pa.Array], patterns: dict[str, str]) -> str 
     return None
 
 
-def has_decimal_commas(parts: Iterator[pa.Array]) -> bool:
-    return _choose_pattern(parts, FORMATTED_NUMBER_PATTERNS) == ","
+def _find_decimal_separators(texts_by_name: dict[str, pa.Array]) -> dict[str, str]:
+    """Returns the decimal separator of each column whose texts show it."""
+    separators = {}
+    for name, texts in texts_by_name.items():
+        texts = texts.filter(pc.match_substring_regex(texts, "[.,]"))
+        if len(texts) and (separator := _choose_pattern(iter([texts]), FORMATTED_NUMBER_PATTERNS)):
+            separators[name] = separator
+    return separators
+
+
+def _has_only_numbers(parts: Iterator[pa.Array]) -> bool:
+    findings = (list_possible_types(texts, Conventions(decimal_separator=",")) for texts in parts)
+    return all(finding is None or finding.types & NUMBER_TYPES for finding in findings)
 
 
 def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -> str | None:
