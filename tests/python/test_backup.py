@@ -517,6 +517,34 @@ def test_range_that_is_replaced_during_the_planning_is_backed_up(
     assert list_rows(restore_table(client, archive, table)) == list_rows(table)
 
 
+@pytest.mark.parametrize(
+    "alteration",
+    [
+        {"rename_columns": {"name": "label"}},
+        {"rename_columns": {"name": "count", "count": "name"}},
+        {"drop_columns": ["name"]},
+        {"drop_columns": ["name"], "add_columns": [pa.field("name", pa.int8())]},
+    ],
+    ids=["rename", "exchange", "drop", "replacement"],
+)
+def test_columns_that_are_altered_during_the_planning_are_backed_up(
+    client, archive, table, monkeypatch, alteration
+):
+    create_tokens = nyala.Scan._create_tokens_by_tablet_id
+
+    def create_tokens_and_alter_table(scan):
+        monkeypatch.undo()
+        tokens = create_tokens(scan)
+        table.alter(**alteration)
+        return tokens
+
+    monkeypatch.setattr(nyala.Scan, "_create_tokens_by_tablet_id", create_tokens_and_alter_table)
+    first_schema = table.schema
+    back_up_table(client, archive, table)
+    assert table.schema != first_schema
+    assert list_rows(restore_table(client, archive, table)) == list_rows(table)
+
+
 def test_range_that_is_dropped_during_the_planning_is_reported(
     client, archive, table, run_nyala, monkeypatch
 ):

@@ -11,6 +11,7 @@ from nyala.backup.reading import TableReader
 from nyala.backup.records import Backup, TableBackup, TabletPlan
 from nyala.backup.restoring import RESTORE_TABLE_PATTERN
 from nyala.client import Client
+from nyala.description import TableDescription
 from nyala.dropped_ranges import is_dropped_range_error
 from nyala.errors import Error, InvalidArgument, NotFound, Unavailable
 from nyala.expressions import Aggregate, AggregateFunction, Expression, Kind, Query
@@ -55,7 +56,7 @@ def plan_backup(
         try:
             return _plan_new_backup(client, archive, names, full, accepts_plain_run)
         except Error as error:
-            if isinstance(error, ReplacedRangeError):
+            if isinstance(error, ReplacedRangeError) or _is_reused_name_error(error):
                 continue
             # A table was dropped or renamed after it was listed.
             if table_names or not (
@@ -64,6 +65,11 @@ def plan_backup(
                 raise
     names = list(table_names) or _list_user_tables(client)
     return _plan_new_backup(client, archive, names, full, accepts_plain_run)
+
+
+def _is_reused_name_error(error: Error) -> bool:
+    """A column or table got another's name after the snapshot. There is no status code for it."""
+    return "has passed to another" in str(error)
 
 
 def _list_user_tables(client: Client) -> list[str]:
@@ -138,7 +144,22 @@ def _find_base(archive: Archive, cluster_id: str) -> Backup | None:
 
 
 def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBackup:
-    description = table.refresh()
+    """Repeats the planning until the definition and all tokens are of one version of `table`."""
+    while True:
+        description = table.refresh()
+        try:
+            result = _plan_table_version(table, description, timestamp, base)
+        except InvalidArgument:
+            if table.description is description:
+                raise
+        else:
+            if table.description is description:
+                return result
+
+
+def _plan_table_version(
+    table: Table, description: TableDescription, timestamp: int, base: Backup | None
+) -> TableBackup:
     result = TableBackup(
         table_id=description.table_id,
         definition=export_definition(description),
@@ -184,7 +205,7 @@ def _plan_table(table: Table, timestamp: int, base: Backup | None) -> TableBacku
         )
         for tablet_id, token in scan_tokens.items()
     }
-    return result if table.description is description else _plan_table(table, timestamp, base)
+    return result
 
 
 def _create_checksum_query(schema: pa.Schema) -> Query:
