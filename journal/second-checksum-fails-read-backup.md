@@ -14,6 +14,4 @@ after the scan failed the command, and a range that was dropped then was left ou
 
 **Limit.** If a forced recovery during the scan coincides with such an event, only a changed row count of a full file shows it.
 An incremental file has just passed the checksum of its base, which misses the loss of later writes.
-
-`test_known_issue_lost_update_is_detected_if_the_snapshot_expires_after_the_scan` is the expected failure for it. It loses the
-write by a rollback of all disks, and injects the expiration.
+That was [fixed later](backup-mixes-rows-across-recovery.md).

@@ -2,6 +2,7 @@
 
 #include "base/coding.h"
 #include "blocking.h"
+#include "row_hashes.h"
 
 namespace nyala::python {
 namespace {
@@ -62,6 +63,13 @@ nb::capsule ExportBatch(const ColumnBatch& batch) {
   nb::capsule capsule = CreateCapsule<ArrowArray>(kArrayCapsuleName);
   ExportArrowArray(batch, GetStruct<ArrowArray>(capsule, kArrayCapsuleName));
   return capsule;
+}
+
+uint64_t SumBatchRowHashes(nb::handle batch) {
+  const auto capsules = nb::cast<nb::tuple>(batch.attr("__arrow_c_array__")());
+  const auto* schema = GetStruct<ArrowSchema>(capsules[0], kSchemaCapsuleName);
+  const auto* array = GetStruct<ArrowArray>(capsules[1], kArrayCapsuleName);
+  return GetValueOrRaise(CallWithoutGil([&] { return SumRowHashes(*schema, *array); }));
 }
 
 nb::list ListSchemaMetadata(nb::handle schema) {

@@ -21,6 +21,9 @@ nb::capsule ExportColumns(std::span<const Column> columns);
 RowBatch ImportRows(nb::handle rows);
 nb::capsule ExportBatch(const ColumnBatch& batch);
 
+// Calls SumRowHashes(). `batch` has the method __arrow_c_array__.
+uint64_t SumBatchRowHashes(nb::handle batch);
+
 // Returns the metadata of `schema` as (key, value) tuples of bytes. Unlike pyarrow's dict, the list
 // keeps repeated keys.
 nb::list ListSchemaMetadata(nb::handle schema);

@@ -10,6 +10,7 @@ NB_MODULE(_native, module) {
   python::DefineTableClasses(module);
   python::DefineClientClass(module);
   module.def("list_schema_metadata", &python::ListSchemaMetadata);
+  module.def("sum_row_hashes", &python::SumBatchRowHashes);
   module.def("convert_schema", [](nanobind::handle schema) {
     return python::ExportColumns(python::ImportColumns(schema));
   });

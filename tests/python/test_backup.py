@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 from pathlib import Path
+from random import Random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -19,10 +20,17 @@ from nyala.backup import (
     restore_backup,
     verify_backup,
 )
+from nyala.backup.checksums import compute_stored_checksum
 from nyala.backup.reading import TableReader
 from nyala.executables import find_executable
 from support.s3_mock import SECRET_KEY, run_s3_mock
-from support.tables import SIMPLE_SCHEMA, list_rows
+from support.tables import (
+    SIMPLE_SCHEMA,
+    VALUES_BY_FIELD,
+    create_all_types_table,
+    generate_all_types_rows,
+    list_rows,
+)
 
 STORED_BACKUPS = Path(__file__).with_name("stored_backups")
 
@@ -408,46 +416,69 @@ def test_lost_rows_are_detected_if_the_snapshot_expires_after_the_scan(
         create_backup(client, archive, Shard(0, 4))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the row counts are compared")
-def test_known_issue_lost_update_is_detected_if_the_snapshot_expires_after_the_scan(
-    start_cluster, archive, tmp_path, monkeypatch
+@pytest.mark.parametrize("is_incremental", [False, True])
+@pytest.mark.parametrize("is_read_after_rollback", [False, True])
+def test_lost_update_is_detected_if_the_snapshot_expires_after_the_scan(
+    start_cluster, archive, tmp_path, monkeypatch, is_read_after_rollback, is_incremental
 ):
     cluster = start_cluster(master_count=1, tserver_count=3)
     write_file = creating._write_file
 
-    def write_file_after_rollback(*arguments):
+    def write_file_after_rollback(scan, *arguments):
+        if is_read_after_rollback:
+            scan.to_arrow()  # Discards the page that the scan fetched when it was opened.
         restart_cluster(cluster, tmp_path, restore_directory)
-        part = write_file(*arguments)
-        monkeypatch.setattr(client, "open_scan_token", open_expired_token)
+        part = write_file(scan, *arguments)
+        monkeypatch.setattr(client, "open_scan_token", open_unexpired_token)
         return part
 
+    def open_unexpired_token(token):
+        return (open_expired_token if token == plan.checksum_token else open_token)(token)
+
     with cluster.connect() as client:
+        open_token = client.open_scan_token
         table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=1)
         table.insert([{"id": 1, "count": 1}])
+        if is_incremental:
+            back_up_table(client, archive, table)
         restart_cluster(cluster, tmp_path, shutil.copytree)
         table.update([{"id": 1, "count": 2}])
         monkeypatch.setattr(creating, "_write_file", write_file_after_rollback)
-        message = ""
-        try:
-            back_up_table(client, archive, table)
-        except nyala.Unavailable as error:
-            message = str(error)
-        assert "changed while it was read" in message
+        (plan,) = plan_backup(client, archive).tables["rows"].planned_tablets.values()
+        if is_read_after_rollback:
+            with pytest.raises(nyala.Unavailable, match="changed while it was read"):
+                create_backup(client, archive)
+        else:
+            create_backup(client, archive)
+            assert [row["count"] for row in list_rows(restore_table(client, archive, table))] == [2]
 
 
+@pytest.mark.parametrize("is_incremental", [False, True])
+@pytest.mark.parametrize("version_column", [None, "name"])
 @pytest.mark.parametrize("event", ["column_drop", "range_drop", "expiration"])
 def test_tablet_is_kept_if_its_snapshot_becomes_unreadable_after_the_scan(
-    client, archive, table_name, monkeypatch, event
+    client, archive, table_name, monkeypatch, event, version_column, is_incremental
 ):
     table = client.create_table(
-        table_name, SIMPLE_SCHEMA, ["id"], hash_buckets=1, range_columns=["id"], ranges=[(0, 9)]
+        table_name,
+        SIMPLE_SCHEMA,
+        ["id"],
+        hash_buckets=1,
+        range_columns=["id"],
+        ranges=[(0, 9)],
+        version_column=version_column,
     )
-    table.insert([{"id": 1, "count": 2}])
+    table.insert([{"id": 1, "name": "a", "count": 2}])
+    if is_incremental:
+        back_up_table(client, archive, table)
+    table.insert([{"id": 2, "name": "a", "count": 3}])
     expected_rows = list_rows(table)
     write_file = creating._write_file
 
-    def write_file_before_event(*arguments):
-        part = write_file(*arguments)
+    def write_file_before_event(scan, *arguments):
+        part = write_file(scan, *arguments)
+        if "count" not in scan.schema.names:  # The scan of the deletes.
+            return part
         if event == "column_drop":
             table.alter(drop_columns=["count"])
         elif event == "range_drop":
@@ -459,6 +490,55 @@ def test_tablet_is_kept_if_its_snapshot_becomes_unreadable_after_the_scan(
     monkeypatch.setattr(creating, "_write_file", write_file_before_event)
     back_up_table(client, archive, table)
     assert list_rows(restore_table(client, archive, table)) == expected_rows
+
+
+def test_checksum_of_the_files_equals_that_of_the_servers(client, archive, table_name):
+    random = Random(1)
+    table, _ = create_all_types_table(client, table_name, random, row_count=3000)
+    back_up_table(client, archive, table)
+    added_fields = [
+        (field.with_name(f"{field.name}_{index}"), value)
+        for field, values in VALUES_BY_FIELD.items()
+        for index, value in enumerate([None, *values])
+    ]
+    table.alter(
+        add_columns=[field for field, _ in added_fields],
+        defaults={field.name: value for field, value in added_fields if value is not None},
+    )
+    table.upsert(generate_all_types_rows(random, 100))
+    table.delete([{"id": key} for key in range(50, 150)])
+    back_up_table(client, archive, table)
+    for number in (1, 2):
+        reader = TableReader.create_readers(archive, archive.read_manifest(number))[table_name]
+        assert [part.is_full for part in reader.table.parts.values()] == 4 * [number == 1]
+        for tablet_id, part in reader.table.parts.items():
+            assert compute_stored_checksum(reader, tablet_id) == (part.row_count, part.row_checksum)
+
+
+def test_changes_to_a_lost_base_are_refused_if_the_snapshot_becomes_unreadable(
+    start_cluster, archive, tmp_path, monkeypatch
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    write_file = creating._write_file
+
+    def write_file_and_drop_column(*arguments):
+        part = write_file(*arguments)
+        table.alter(drop_columns=["count"])
+        return part
+
+    with cluster.connect() as client:
+        table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], hash_buckets=1)
+        table.insert([{"id": 1, "count": 1}])
+        restart_cluster(cluster, tmp_path, shutil.copytree)
+        table.update([{"id": 1, "count": 2}])
+        base = back_up_table(client, archive, table)
+    restart_cluster(cluster, tmp_path, restore_directory)
+    with cluster.connect() as client:
+        table = client.open_table("rows")
+        assert table.scan(timestamp=base.timestamp).count_rows() == 1  # Moves the clocks past it.
+        monkeypatch.setattr(creating, "_write_file", write_file_and_drop_column)
+        with pytest.raises(nyala.Error, match="was dropped; pass --restart"):
+            back_up_table(client, archive, table)
 
 
 @pytest.mark.parametrize("column_name", [".source", "_is_deleted", "2"])

@@ -10,9 +10,16 @@ from typing import NamedTuple
 import pyarrow.parquet
 
 from nyala.backup.archive import Archive
+from nyala.backup.checksums import (
+    Checksum,
+    compute_stored_checksum,
+    fetch_checksum,
+    fetch_checksum_if_readable,
+)
 from nyala.backup.parts import DEFAULT_JOB_COUNT, Shard, map_tablets, select_tablets
 from nyala.backup.planning import RESTART_ADVICE, find_unfinished_plan
-from nyala.backup.records import Backup, Part, TableBackup, TabletPlan
+from nyala.backup.reading import TableReader
+from nyala.backup.records import Backup, Part, TableBackup
 from nyala.client import Client
 from nyala.dropped_ranges import is_dropped_range_error
 from nyala.errors import DEFAULT_TIMEOUT, Error, InvalidArgument, Unavailable
@@ -40,7 +47,8 @@ def create_backup(
     file_names = archive.list_files(backup.number)
     base_tablets = _read_base_tablets(archive, backup)
 
-    def get_part(table: TableBackup, tablet_id: int) -> Part:
+    def get_part(name: str, tablet_id: int) -> Part:
+        table = backup.tables[name]
         record_name = f"{tablet_id}.json"
         if record_name in file_names:
             with contextlib.suppress(Error):  # A damaged record is written again.
@@ -48,8 +56,8 @@ def create_backup(
                 if part is not None and part.plan_id == backup.plan_id:
                     return part
         try:
-            plan, base = table.planned_tablets[tablet_id], base_tablets.get(tablet_id)
-            part = _write_part(client, archive, backup.number, tablet_id, plan, base)
+            base = base_tablets.get(tablet_id)
+            part = _write_part(client, archive, backup, name, tablet_id, base)
         except Unavailable:
             raise
         except Error as error:
@@ -60,9 +68,9 @@ def create_backup(
         archive.write_record(backup.number, record_name, part)
         return part
 
-    for table in backup.tables.values():
+    for name, table in backup.tables.items():
         tablet_ids = select_tablets(table.planned_tablets, shard)
-        table.parts = map_tablets(functools.partial(get_part, table), tablet_ids, job_count)
+        table.parts = map_tablets(functools.partial(get_part, name), tablet_ids, job_count)
         table.planned_tablets = {}
     stored_plan = archive.find_intact_plan(backup.number)
     if stored_plan is None or stored_plan.plan_id != backup.plan_id:
@@ -94,60 +102,70 @@ def _read_base_tablets(archive: Archive, backup: Backup) -> dict[int, BaseTablet
 def _write_part(
     client: Client,
     archive: Archive,
-    number: int,
+    backup: Backup,
+    table_name: str,
     tablet_id: int,
-    plan: TabletPlan,
     base: BaseTablet | None,
 ) -> Part:
-    def write_files(row_token: bytes) -> Part:
-        part = _write_file(client.open_scan_token(row_token), archive, number, tablet_id)
-        if plan.deletion_token is not None:
-            # No checksum shows that the tablet still has the deletes of the base.
-            scan = client.open_scan_token(plan.deletion_token)
-            part.deletions = _write_file(scan, archive, number, tablet_id)
-            part.deletions.is_full = True
+    table = backup.tables[table_name]
+    plan = table.planned_tablets[tablet_id]
+
+    def write_file(token: bytes, is_full: bool) -> Part:
+        part = _write_file(client.open_scan_token(token), archive, backup.number, tablet_id)
+        part.is_full = is_full
         return part
+
+    def compute_restored_checksum(part: Part) -> Checksum:
+        tables = {table_name: table.model_copy(update={"parts": {tablet_id: part}})}
+        manifest = backup.model_copy(update={"tables": tables})
+        reader = TableReader(archive, manifest, table_name, archive.read_manifest)
+        return compute_stored_checksum(reader, tablet_id)
 
     def write_changes() -> Part | None:
         if base is None or plan.change_token is None:
             return None
         try:
-            part = write_files(plan.change_token)
-            # After a forced recovery or a cold restore, the tablet may have other rows at the
-            # base's snapshot than the base has. This comes last, to cover one during the scan.
-            base_checksum = _compute_checksum(client, base.checksum_token)
+            return write_file(plan.change_token, is_full=False)
         except Unavailable:
             raise
         except Error:
-            return None  # The base's snapshot has expired, or one of its columns was dropped.
-        return part if base_checksum == (base.part.row_count, base.part.row_checksum) else None
+            return None  # The base's snapshot has expired.
+
+    def write_rows() -> Part:
+        changes = write_changes()
+        # This check comes last, to cover a loss of writes during the scan.
+        if changes is not None and base is not None and _is_base_unchanged(client, base):
+            return changes
+        try:
+            return write_file(plan.scan_token, is_full=True)
+        except Unavailable:
+            raise
+        except Error:  # The snapshot is no longer readable.
+            if changes is None or compute_restored_checksum(changes) != checksum:
+                raise
+            return changes
 
     assert plan.checksum_token is not None
-    row_count, row_checksum = _compute_checksum(client, plan.checksum_token)
-    if (part := write_changes()) is not None:
-        part.row_count = row_count
-    else:
-        part = write_files(plan.scan_token)
-        part.is_full = True
-    try:
-        is_unchanged = _compute_checksum(client, plan.checksum_token) == (row_count, row_checksum)
-    except Unavailable:
-        raise
-    except Error:  # The snapshot has expired, or its column or range was dropped, after the scan.
-        is_unchanged = part.row_count == row_count
-    if not is_unchanged:
+    checksum = fetch_checksum(client, plan.checksum_token)
+    # No checksum covers the deletes. So all are stored, and before the rows: a later scan could
+    # follow a loss of writes that the rows' file does not show.
+    deletions = write_file(plan.deletion_token, is_full=True) if plan.deletion_token else None
+    part = write_rows()
+    last_checksum = fetch_checksum_if_readable(client, plan.checksum_token)
+    if (last_checksum or compute_restored_checksum(part)) != checksum:
         raise Unavailable(
             f"the snapshot of tablet {tablet_id} changed while it was read, as it does if a forced "
             "recovery loses writes; repeat the command to continue the backup"
         )
-    part.row_checksum = row_checksum
+    part.row_count, part.row_checksum = checksum
+    part.deletions = deletions
     return part
 
 
-def _compute_checksum(client: Client, token: bytes) -> tuple[int, int]:
-    """Returns the row count and the sum of the rows' hashes."""
-    counts, sums = client.open_scan_token(token).to_arrow().to_pydict().values()
-    return sum(counts), sum(int(each or 0) for each in sums) % 2**63
+def _is_base_unchanged(client: Client, base: BaseTablet) -> bool:
+    """After a forced recovery or a cold restore, the base's snapshot may have other rows."""
+    checksum = fetch_checksum_if_readable(client, base.checksum_token)
+    return checksum == (base.part.row_count, base.part.row_checksum)
 
 
 def _write_file(scan: Scan, archive: Archive, number: int, tablet_id: int) -> Part:
