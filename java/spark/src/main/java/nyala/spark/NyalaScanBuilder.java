@@ -39,9 +39,9 @@ final class NyalaScanBuilder
   private String pushedLimit = "none";
 
   NyalaScanBuilder(StructType rowType, CaseInsensitiveStringMap options) {
-    this.rowType = rowType;
+    this.rowType = CharVarcharUtils.replaceCharVarcharWithStringInSchema(rowType);
     this.options = options;
-    resultType = rowType;
+    resultType = this.rowType;
   }
 
   @Override
@@ -106,9 +106,7 @@ final class NyalaScanBuilder
         .flatMap(filter -> Stream.of(filter.v2references()))
         .forEach(path -> operandNames.add(path[0]));
     List<StructField> operands =
-        Stream.of(CharVarcharUtils.replaceCharVarcharWithStringInSchema(rowType).fields())
-            .filter(field -> operandNames.contains(field.name()))
-            .toList();
+        Stream.of(rowType.fields()).filter(field -> operandNames.contains(field.name())).toList();
     String description =
         "PushedAggregation: %s, PushedLimit: %s, PushedFilters: %s"
             .formatted(isAggregated, pushedLimit, pushedFilters);

@@ -662,6 +662,8 @@ class NyalaDataSourceTest {
             + formatSource("stored"));
     assertThat(spark.sql("SELECT id FROM sized WHERE `a.text` = '500'").count()).isOne();
     assertThat(spark.sql("SELECT count(`a.text`) FROM sized").first().getLong(0)).isEqualTo(3);
+    assertThat(spark.sql("SELECT max(`a.text`) FROM sized").first().getString(0))
+        .startsWith(spark.sql("SELECT max(`a.text`) FROM stored").first().getString(0));
   }
 
   /** The view has an INT column amount, and the table a DOUBLE one with the value 1.25. */
