@@ -109,7 +109,16 @@ class RowReader : public std::enable_shared_from_this<RowReader> {
     }
     pending_call_count_ = calls_.size();
     for (const std::shared_ptr<Call>& call : calls_) dispatcher_.Dispatch(call);
-    if (calls_.empty()) Finish(std::move(result_));
+    if (calls_.empty()) FinishWithoutTablets();
+  }
+
+  // No tablet has checked the schema, so only the lookup can show that it is outdated.
+  void FinishWithoutTablets() {
+    if (keys_.empty() || !table_.IsDescriptionOutdated()) return Finish(std::move(result_));
+    table_.AwaitNewerDescription([weak = weak_from_this()](const absl::Status& status) {
+      const auto self = weak.lock();
+      if (self) status.ok() || IsTransient(status) ? self->StartRound() : self->Finish(status);
+    });
   }
 
   void HandleRows(const Call& call, std::span<const std::optional<std::string_view>> values) {

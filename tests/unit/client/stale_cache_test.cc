@@ -215,6 +215,14 @@ TEST_P(StaleCacheTest, ScansAReplacedRangeAtALaterTimestamp) {
             (Pairs{{1, 5}}));
 }
 
+TEST_P(StaleCacheTest, GetOutsideAllRangesHasTheCurrentColumns) {
+  Alter({.columns = {.add_columns = {MakeColumn("extra")}}});
+  const absl::StatusOr<GetResult> result = stale().GetRows({999});
+  ASSERT_THAT(result, IsOk());
+  EXPECT_EQ(result->rows.at(0), std::nullopt);
+  EXPECT_EQ(result->table->schema->version(), client().table().GetDescription()->schema->version());
+}
+
 TEST_P(StaleCacheTest, DroppedTableIsNotFoundEvenIfItsNameIsReused) {
   ASSERT_THAT(client().DropTable(), IsOk());
   ASSERT_THAT(client().CreateTable(DefineRangeTable()), IsOk());
