@@ -1,7 +1,9 @@
 package nyala.client;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -16,13 +18,17 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 public final class Writer implements AutoCloseable {
   private static final int BATCH_BYTES = 2 << 20;
 
+  private record PendingWrite(WriteFuture future, Map<Long, Runnable> callbacksByRowIndex) {}
+
   private final Table table;
   private final Handle handle;
   private final Predicate<RowError> isTolerated;
-  private final Queue<WriteFuture> pendingWrites = new ArrayDeque<>();
+  private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ValueList bufferedValues = new ValueList();
   private Operation bufferedOperation;
   private List<String> bufferedColumns;
+  private Map<Long, Runnable> bufferedCallbacks = new HashMap<>();
+  private long bufferedRowCount;
 
   Writer(Table table, Handle handle, Predicate<RowError> isTolerated) {
     this.table = table;
@@ -34,7 +40,7 @@ public final class Writer implements AutoCloseable {
   public WriteFuture writeBatch(Operation operation, VectorSchemaRoot rows) {
     sendBufferedRows();
     WriteFuture write = table.startBatchWrite(handle, operation, rows);
-    pendingWrites.add(write);
+    pendingWrites.add(new PendingWrite(write, Map.of()));
     rows.clear();
     return write;
   }
@@ -51,11 +57,22 @@ public final class Writer implements AutoCloseable {
       bufferedColumns = List.copyOf(columns);
     }
     bufferedValues.addAll(values);
+    bufferedRowCount++;
+  }
+
+  /**
+   * Also runs {@code onRejected}, which must not use this writer, if the row is rejected. That
+   * happens in a later call, and at the latest in {@link #flush}.
+   */
+  public void writeRow(
+      Runnable onRejected, Operation operation, List<String> columns, Object... values) {
+    writeRow(operation, columns, values);
+    bufferedCallbacks.put(bufferedRowCount - 1, onRejected);
   }
 
   /** Starts to write the buffered rows, without waiting for them. */
   public void sendBufferedRows() {
-    while (!pendingWrites.isEmpty() && pendingWrites.element().isDone()) {
+    while (!pendingWrites.isEmpty() && pendingWrites.element().future().isDone()) {
       finishOldestWrite();
     }
     startBufferedWrite();
@@ -94,17 +111,22 @@ public final class Writer implements AutoCloseable {
 
   private void startBufferedWrite() {
     if (bufferedValues.getByteCount() > 0) {
-      pendingWrites.add(
-          table.startValueWrite(handle, bufferedOperation, bufferedColumns, bufferedValues));
+      WriteFuture write =
+          table.startValueWrite(handle, bufferedOperation, bufferedColumns, bufferedValues);
+      pendingWrites.add(new PendingWrite(write, bufferedCallbacks));
       bufferedValues.clear();
+      bufferedCallbacks = new HashMap<>();
+      bufferedRowCount = 0;
     }
   }
 
   private void finishOldestWrite() {
-    WriteFuture write = pendingWrites.element();
+    WriteFuture write = pendingWrites.element().future();
     try {
       write.get();
     } catch (RowErrorsException exception) {
+      Map<Long, Runnable> callbacks = pendingWrites.element().callbacksByRowIndex();
+      exception.getErrors().forEach(error -> callbacks.getOrDefault(error.index(), () -> {}).run());
       List<RowError> errors =
           exception.getErrors().stream()
               .filter(

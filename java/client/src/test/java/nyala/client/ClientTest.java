@@ -357,6 +357,22 @@ class ClientTest {
   }
 
   @Test
+  void writerRunsCallbacksOfRejectedRowsOnly() {
+    List<Integer> rejectedIds = new ArrayList<>();
+    try (Writer writer = client.createTable(definition).createWriter(error -> true)) {
+      for (int id : List.of(1, 2, 3, 4, 5, 6)) {
+        writer.writeRow(Operation.UPSERT, COLUMNS, -id, "invalid");
+        Object amount = id % 2 == 0 ? "invalid" : 1;
+        writer.writeRow(() -> rejectedIds.add(id), Operation.UPSERT, COLUMNS, id, amount);
+        if (id == 3) {
+          writer.sendBufferedRows();
+        }
+      }
+    }
+    assertThat(rejectedIds).containsExactly(2, 4, 6);
+  }
+
+  @Test
   void tokensAndChangesReadTheirSnapshots() throws IOException {
     Table table = client.createTable(definition.setVersionColumn("amount"));
     long timestamp = table.writeRow(Operation.UPSERT, COLUMNS, 1, 5);

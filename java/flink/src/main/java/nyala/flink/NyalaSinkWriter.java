@@ -28,6 +28,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(NyalaSinkWriter.class);
   // A retraction's timeout is counted in ticks, so that a pause of this task does not shorten it.
   private static final long TICK_MILLIS = 1000;
+  private static final int MAX_REPLACEMENT_COUNT = 20_000; // Bounds their memory.
 
   private final NyalaSink<T> sink;
   private final Client client;
@@ -96,6 +97,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
   @Override
   public void flush(boolean endOfInput) {
     checkTimerFailure();
+    restoreRetractions();
     if (!endOfInput && !retractions.isEmpty()) {
       detectAddedColumns();
       checkBarrierCannotSplitUpdate();
@@ -151,22 +153,45 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
    */
   private void writeChange(RowKind kind, Object[] values) {
     if (kind != RowKind.UPDATE_BEFORE && kind != RowKind.DELETE) {
-      if (!retractions.isEmpty()) {
-        retractions.resolveRetraction(extractRetractionValues(values));
-      }
-      writeRow(Operation.UPSERT, columns, values);
+      writeNewRow(values);
       return;
     }
     if (sink.inputProperties.hasCheckpoints()) {
       checkBarrierCannotSplitUpdate(); // Fails independently of the timing of the checkpoints.
     }
-    retractions.addRetraction(extractRetractionValues(values));
+    // An UPDATE_BEFORE is skipped together with its new row, but a DELETE is a change of its own.
+    boolean isRestorable = sink.skipsRejectedRows && kind == RowKind.DELETE;
+    retractions.addRetraction(extractRetractionValues(values), isRestorable);
     if (retractions.getRetractionCount() > maxRetractionCount) {
       detectAddedColumns();
       checkDeleteLosesNoData(
           "more than " + maxRetractionCount + " retractions wait for a checkpoint",
           "enlarge the heap, or take checkpoints more often");
       retractions.releaseAllRetractions();
+    }
+  }
+
+  private void writeNewRow(Object[] values) {
+    RetractionBuffer.Replacement replacement =
+        retractions.isEmpty() && retractions.getReplacementCount() == 0
+            ? null
+            : retractions.resolveRetraction(extractRetractionValues(values));
+    if (replacement == null) {
+      writeRow(Operation.UPSERT, columns, values);
+      return;
+    }
+    writer.writeRow(replacement::recordRejectedRow, Operation.UPSERT, columns, values);
+    sentCounter.inc();
+    if (retractions.getReplacementCount() >= MAX_REPLACEMENT_COUNT) {
+      restoreRetractions();
+    }
+  }
+
+  /** A skipped row must not cancel the delete that precedes it. */
+  private void restoreRetractions() {
+    if (retractions.getReplacementCount() > 0) {
+      writer.flush();
+      retractions.restoreRetractions();
     }
   }
 
@@ -238,6 +263,7 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
 
   private void sendBufferedRows() {
     isTimerPending = false;
+    restoreRetractions();
     if (!retractions.isEmpty()) {
       detectAddedColumns();
       if (!mayDeleteLoseData()) {

@@ -16,12 +16,27 @@ import java.util.stream.Stream;
  */
 final class RetractionBuffer {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Retraction(Object[] values, long tick) {}
+  private record Retraction(Object[] values, long tick, boolean isRestorable) {}
+
+  /** A dropped retraction, and the number of its key's new rows that have not been rejected. */
+  static final class Replacement {
+    private final Retraction retraction;
+    private long rowCount;
+
+    private Replacement(Retraction retraction) {
+      this.retraction = retraction;
+    }
+
+    void recordRejectedRow() {
+      rowCount--;
+    }
+  }
 
   private final int[] keyIndexes;
   private final int versionIndex;
   private final Consumer<Object[]> deleteRow;
   private final Map<List<Object>, Retraction> retractionsByKey = new LinkedHashMap<>();
+  private final Map<List<Object>, Replacement> replacementsByKey = new LinkedHashMap<>();
   private long currentTick;
 
   /** The indexes are of a row's values. {@code versionIndex} is -1 if they have no version. */
@@ -39,29 +54,64 @@ final class RetractionBuffer {
     return retractionsByKey.size();
   }
 
-  /** Keeps the highest retracted version of a key, because its delete covers the lower ones. */
-  void addRetraction(Object[] values) {
+  int getReplacementCount() {
+    return replacementsByKey.size();
+  }
+
+  /**
+   * Keeps the highest retracted version of a key, because its delete covers the lower ones. If
+   * {@code isRestorable}, only a new row that the table accepts drops the retraction permanently.
+   */
+  void addRetraction(Object[] values, boolean isRestorable) {
     if (versionIndex >= 0 && values[versionIndex] == null) {
       deleteRow.accept(values); // The table rejects it, so it must not replace a valid retraction.
       return;
     }
     retractionsByKey.merge(
         extractKey(values),
-        new Retraction(values, currentTick),
+        new Retraction(values, currentTick, isRestorable),
         (pending, added) ->
-            supersedesRetraction(values, pending)
-                ? new Retraction(values, pending.tick())
-                : pending);
+            new Retraction(
+                supersedesRetraction(values, pending) ? values : pending.values(),
+                pending.tick(),
+                isRestorable || pending.isRestorable()));
   }
 
   /**
    * Precedes the upsert of {@code values}. A lower version leaves the retraction pending: a
    * parallel join reorders the changes of a key, so the retracted version can still return.
+   *
+   * @return the replacement that must be told if the upsert is rejected, or null
    */
-  void resolveRetraction(Object[] values) {
-    retractionsByKey.computeIfPresent(
-        extractKey(values),
-        (key, pending) -> supersedesRetraction(values, pending) ? null : pending);
+  Replacement resolveRetraction(Object[] values) {
+    List<Object> key = extractKey(values);
+    Retraction pending = retractionsByKey.get(key);
+    if (pending != null && supersedesRetraction(values, pending)) {
+      retractionsByKey.remove(key);
+      if (pending.isRestorable()) {
+        replacementsByKey.merge(
+            key,
+            new Replacement(pending),
+            (earlier, added) ->
+                supersedesRetraction(pending.values(), earlier.retraction) ? added : earlier);
+      }
+    }
+    Replacement replacement = replacementsByKey.get(key);
+    if (replacement == null || !supersedesRetraction(values, replacement.retraction)) {
+      return null;
+    }
+    replacement.rowCount++;
+    return replacement;
+  }
+
+  /** Adds the retractions whose new rows were all rejected. Each upsert must have its result. */
+  void restoreRetractions() {
+    for (Replacement replacement : replacementsByKey.values()) {
+      if (replacement.rowCount == 0) {
+        addRetraction(replacement.retraction.values(), true);
+      }
+    }
+    replacementsByKey.clear();
   }
 
   /** Returns the number of calls for which the oldest retraction has waited, or 0 if none waits. */

@@ -321,7 +321,7 @@ class NyalaSinkTest {
     List<Object> deletedIds = new ArrayList<>();
     var buffer = new RetractionBuffer(new int[] {0}, 1, values -> deletedIds.add(values[0]));
     for (int id = 1; id <= 4; id++) {
-      buffer.addRetraction(new Object[] {id, 5L});
+      buffer.addRetraction(new Object[] {id, 5L}, false);
     }
     buffer.resolveRetraction(new Object[] {1, 6L});
     buffer.resolveRetraction(new Object[] {2, 4L});
@@ -341,17 +341,22 @@ class NyalaSinkTest {
     var job = StreamExecutionEnvironment.getExecutionEnvironment().setParallelism(1);
     StreamTableEnvironment environment =
         declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, revision INT", "");
+    createChangesView(job, environment, List.of(changes));
+    environment.executeSql("INSERT INTO sink SELECT * FROM changes WHERE f1 > 0").await();
+    return table;
+  }
+
+  private static void createChangesView(
+      StreamExecutionEnvironment job, StreamTableEnvironment environment, List<Row> changes) {
     environment.createTemporaryView(
         "changes",
         environment.fromChangelogStream(
-            job.fromData(List.of(changes), Types.ROW(Types.INT, Types.INT)),
+            job.fromData(changes, Types.ROW(Types.INT, Types.INT)),
             Schema.newBuilder()
                 .column("f0", "INT NOT NULL")
                 .column("f1", "INT")
                 .primaryKey("f0")
                 .build()));
-    environment.executeSql("INSERT INTO sink SELECT * FROM changes WHERE f1 > 0").await();
-    return table;
   }
 
   @Test
@@ -507,6 +512,20 @@ class NyalaSinkTest {
             .setSkipsRejectedRows(true)
             .addColumn("id", index -> index == 0 ? null : index == 1 ? "text" : 1);
     sink.rowKindGetter = index -> RowKind.DELETE;
+    runUntilRowIsDeleted(sink, table).cancel().get();
+  }
+
+  @Test
+  void timerReleasesDeleteBeforeSkippedRow() throws Exception {
+    Table table = createTable("skipped_row", "--column amount:int8");
+    table.writeRow(Operation.INSERT, List.of("id"), 1);
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(CLUSTER.getMasters()), "skipped_row")
+            .setSkipsRejectedRows(true)
+            .setMaxBufferDelay(Duration.ofMillis(500))
+            .addColumn("id", index -> 1)
+            .addColumn("amount", index -> 999);
+    sink.rowKindGetter = index -> index == 0 ? RowKind.DELETE : RowKind.INSERT;
     runUntilRowIsDeleted(sink, table).cancel().get();
   }
 
@@ -895,6 +914,38 @@ class NyalaSinkTest {
                     .executeSql("INSERT INTO sink VALUES 99")
                     .await())
         .hasStackTraceContaining("no range of the table holds");
+  }
+
+  /** The column rejects the amount 999. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--column note:string", "--version-column revision"})
+  void skippedRowDoesNotCancelDelete(String options) throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table =
+        createTable(name, "--column amount:int8 --column revision:int64 " + options);
+    List<Row> changes = new ArrayList<>();
+    int[][] amountsAfterDelete = {{999}, {999, 999}, {999, 2}, {2, 999}};
+    for (int id = 0; id < amountsAfterDelete.length; id++) {
+      changes.addAll(List.of(Row.of(id, 1), Row.ofKind(RowKind.DELETE, id, 1)));
+      for (int amount : amountsAfterDelete[id]) {
+        changes.add(Row.of(id, amount));
+      }
+    }
+    changes.add(Row.of(4, 1));
+    changes.add(Row.ofKind(RowKind.UPDATE_BEFORE, 4, 1));
+    changes.add(Row.ofKind(RowKind.UPDATE_AFTER, 4, 999));
+    var job = createSerialJob();
+    StreamTableEnvironment environment =
+        declareSink(
+            job,
+            name,
+            "id INT PRIMARY KEY NOT ENFORCED, amount INT, revision INT",
+            ", 'sink.skip-rejected-rows'='true', 'sink.max-buffer-delay'='1 h'");
+    createChangesView(job, environment, changes);
+    environment.executeSql("INSERT INTO sink SELECT *, 5 FROM changes WHERE f1 > 0").await();
+    assertThat(Stream.of(0, 1, 2, 3, 4))
+        .map(id -> table.getRow(id).map(row -> row.get("amount").toString()).orElse("deleted"))
+        .containsExactly("deleted", "deleted", "2", "2", "1");
   }
 
   @Test

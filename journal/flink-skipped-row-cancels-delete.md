@@ -1,0 +1,27 @@
+# A skipped row cancelled the delete before it
+
+**Found by.** A lead from a model that read the sink, reproduced by the model that fixed it.
+
+**Symptom.** With `sink.skip-rejected-rows`, a changelog deleted a row and then inserted its key with 999 for an `int8`
+column. The job succeeded, and the deleted row was still in the table.
+
+**Cause.** Since [retractions are held back](flink-filtered-update-deletes-row.md), a new row drops the retraction of its
+key before the table has accepted that row.
+
+**Fix.** Such a job keeps a dropped `DELETE`, and counts the new rows of its key. `Writer.writeRow` takes a callback that
+subtracts a rejected one. At the next timer or checkpoint, or at 20,000 such keys, the sink waits for its writes, and a
+delete whose count is zero is pending again.
+
+**Rejected.** Sending the delete first erases omitted columns whenever the new row is valid. Waiting for each new row
+costs a round trip per update.
+
+**Unchanged.** An `UPDATE_BEFORE` is skipped together with its rejected new row. Flink omits it for an unfiltered query, where
+the old row stays too, and deleting would erase the omitted columns because of one invalid value. The sink cannot tell
+that pair from a row that leaves a filter and returns, invalid, before its delete is sent; that old row also stays.
+
+**Tests.** `NyalaSinkTest.skippedRowDoesNotCancelDelete` and `timerReleasesDeleteBeforeSkippedRow`;
+`ClientTest.writerRunsCallbacksOfRejectedRowsOnly`.
+
+**Cost.** Only for jobs with that option: one wait for the writes in each `sink.max-buffer-delay` in which an insert
+follows a delete. 500,000 such pairs took 1.9 to 2.5 s with the option and 1.5 to 2.5 s without it, in four alternating runs on
+a busy machine.
