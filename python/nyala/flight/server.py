@@ -14,6 +14,7 @@ from pyarrow import flight
 
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
+from nyala.flight.jdbc_integers import JdbcDetector, restore_integer, widen_integers
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
 from nyala.flight.worker import bind_parameter_columns
@@ -35,6 +36,7 @@ SIGNED_TYPES = {
 class StatementHandle(pydantic.BaseModel):
     statement: str
     bound_statement: str | None = None
+    widened_parameter_indexes: frozenset[int] = frozenset()
 
     def to_bytes(self) -> bytes:
         return self.model_dump_json().encode()
@@ -113,7 +115,7 @@ class FlightSqlServer(flight.FlightServerBase):
     def __init__(self, client: Client, workers: WorkerPool, location: str) -> None:
         self._client = client
         self._workers = workers
-        super().__init__(location)
+        super().__init__(location, middleware={"jdbc": JdbcDetector()})
 
     @_translate_errors()
     def get_flight_info(self, context: Any, descriptor: Any) -> flight.FlightInfo:
@@ -153,6 +155,9 @@ class FlightSqlServer(flight.FlightServerBase):
                     f"expected one row of parameters, but got {row_count} or more"
                 )
             columns = batch.columns
+        for index, column in enumerate(columns):
+            if index in handle.widened_parameter_indexes:
+                columns[index] = restore_integer(index, column)
         handle.bound_statement = self._workers.call_function(
             bind_parameter_columns, handle.statement, columns, is_cancelled=context.is_cancelled
         )
@@ -179,9 +184,12 @@ class FlightSqlServer(flight.FlightServerBase):
         )
         result_schema = pa.schema(map(_decode_field, result_schema))
         parameter_schema = pa.schema(map(_convert_parameter_field, parameter_schema))
+        handle = StatementHandle(statement=request.query)
+        if context.get_middleware("jdbc") is not None:
+            parameter_schema, handle.widened_parameter_indexes = widen_integers(parameter_schema)
         result = create_message(
             "ActionCreatePreparedStatementResult",
-            prepared_statement_handle=StatementHandle(statement=request.query).to_bytes(),
+            prepared_statement_handle=handle.to_bytes(),
             dataset_schema=bytes(result_schema.serialize()),
             parameter_schema=bytes(parameter_schema.serialize()),
         )

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries {@code nyala serve} through Apache Arrow's driver. */
 class JdbcDriverTest {
@@ -140,21 +142,60 @@ class JdbcDriverTest {
     assertThrows(AssertionError.class, () -> assertThat(instants).containsExactly(noon, noon));
   }
 
-  /** An expected failure: the driver must refuse a number that the parameter's type cannot hold. */
-  @Test
-  void knownIssueIntegerParameterTruncatesOtherNumbers() throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement("SELECT CAST(? AS INTEGER)")) {
-      statement.setDouble(1, 2.5);
-      assertThat(readFirstValue(statement)).isEqualTo("2");
-      statement.setLong(1, (1L << 32) + 7);
-      assertThat(readFirstValue(statement)).isEqualTo("7");
+  @ParameterizedTest
+  @ValueSource(strings = {"int8", "int16", "int32"})
+  void narrowIntegerColumnIsComparedWithExactNumber(String type) throws SQLException {
+    CLUSTER.runScript(
+        """
+        nyala table create %1$s_ids --primary-key id --column=id:%1$s
+        (echo id; seq 3) > ids.csv
+        nyala table import %1$s_ids ids.csv
+        """
+            .formatted(type));
+    try {
+      String query = "SELECT count(*) FROM %s_ids WHERE id ".formatted(type);
+      assertThat(runQuery(query + ">= ?", 2.5)).isEqualTo(1L);
+      assertThat(runQuery(query + "< ?", new BigDecimal("2.5"))).isEqualTo(2L);
+      assertThat(runQuery(query + "BETWEEN ? AND ?", 1.5f, 1L << 40)).isEqualTo(2L);
+      assertThat(runQuery(query + "IN (?, ?, ?)", 1, 2.5, (1L << 32) + 3)).isEqualTo(1L);
+      assertThat(runQuery(query + "IN (?, ?, ?)", (byte) 1, 2L, null)).isEqualTo(2L);
+      assertThat(runQuery(query + "< ?", Double.POSITIVE_INFINITY)).isEqualTo(3L);
+    } finally {
+      CLUSTER.runScript("nyala table drop --yes %s_ids".formatted(type));
     }
   }
 
-  private static String readFirstValue(PreparedStatement statement) throws SQLException {
-    try (ResultSet rows = statement.executeQuery()) {
+  @Test
+  void integerParameterKeepsItsTypeAndValue() throws SQLException {
+    assertThat(runQuery("SELECT coalesce(?, id) FROM (SELECT 1 AS id)", 7)).isEqualTo(7);
+    assertThat(runQuery("SELECT coalesce(?, id) FROM (SELECT 1 AS id)", 2.5)).isEqualTo(2.5);
+    assertThat(runQuery("SELECT CAST(? AS INTEGER)", Integer.MIN_VALUE))
+        .isEqualTo(Integer.MIN_VALUE);
+    long inexactAsDouble = (1L << 53) + 1;
+    assertThat(runQuery("SELECT CAST(? AS BIGINT)", inexactAsDouble)).isEqualTo(inexactAsDouble);
+    assertThatThrownBy(() -> runQuery("SELECT CAST(? AS INTEGER)", (1L << 32) + 7))
+        .hasMessageContaining("out of range");
+    assertThatThrownBy(
+            () -> runQuery("SELECT coalesce(?, id) FROM (SELECT 1 AS id)", inexactAsDouble))
+        .hasMessageContaining("CAST(? AS BIGINT)");
+  }
+
+  /** An expected failure: see journal/jdbc-truncates-integer-parameters.md. */
+  @Test
+  void knownIssueBigintParameterTruncatesFraction() throws SQLException {
+    // Must be 0.
+    assertThat(runQuery("SELECT count(*) FROM depots WHERE id = ?", 2.5)).isEqualTo(1L);
+  }
+
+  /** Returns the first value of the result. */
+  private Object runQuery(String query, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      ResultSet rows = statement.executeQuery();
       assertThat(rows.next()).isTrue();
-      return rows.getString(1);
+      return rows.getObject(1);
     }
   }
 
