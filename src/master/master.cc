@@ -200,6 +200,7 @@ class MasterServer final : public Master, public replication::HostDelegate {
     const MonotonicTime now = runtime_.clock.GetMonotonicTime();
     command_router_.UpdateReachability();
     view_.AdvanceTime(now - std::exchange(last_tick_time_, now));
+    if (!host_->GetClusterId()) view_.ResetRegistrationDuration();
     if (!is_activation_allowed_ && heartbeat_service_.HaveWitnessesAnswered()) {
       is_activation_allowed_ = true;
       host_->AllowActivation();

@@ -1,12 +1,15 @@
 """`nyala local` and `nyala cluster`."""
 
 import json
+import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import nyala
+from nyala.executables import find_executable
 from nyala.local import LocalCluster
 from nyala.local.ports import reserve_ports
 from support.tables import SIMPLE_SCHEMA
@@ -63,6 +66,21 @@ def test_join_adds_tservers_to_other_masters(start_cluster):
     joined_cluster = start_cluster(join=cluster.masters, tserver_count=2)
     assert [process.role for process in joined_cluster.list_processes()] == ["tserver"] * 2
     cluster.connect().create_table("spread", SIMPLE_SCHEMA, ["id"]).insert([{"id": 1}])
+
+
+def test_table_creation_waits_for_tservers_after_a_late_initialization(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=0)
+    (master,) = cluster.list_processes()
+    cluster.kill(master.name)
+    shutil.rmtree(master.data_directory)
+    master.spawn(find_executable("nyalad"), cluster.masters)
+    time.sleep(3)  # Exceeds the liveness timeout of 2 s.
+    with cluster.connect() as client:
+        start_time = time.monotonic()
+        client.initialize_cluster()
+        with pytest.raises(nyala.Error, match="only 0 live tablet servers"):
+            client.create_table("first", SIMPLE_SCHEMA, ["id"])
+        assert time.monotonic() - start_time > 1.5
 
 
 def test_failed_start_reports_the_cause_and_leaves_nothing(run_nyala, directory):

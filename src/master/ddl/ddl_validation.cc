@@ -317,7 +317,7 @@ absl::Status CheckServerCount(const ClusterView& view, const MasterOptions& opti
                               const proto::TableInfo& target) {
   const bool has_enough_servers = view.CountHostsAcceptingReplicas() >= target.replication_factor();
   if (view.HasUnknownServer() ||
-      (!has_enough_servers && view.running_time() < options.liveness_timeout)) {
+      (!has_enough_servers && view.GetRegistrationDuration() < options.liveness_timeout)) {
     return absl::UnavailableError("some tablet servers have not reported yet");
   }
   if (!has_enough_servers) {

@@ -117,6 +117,10 @@ class ClusterView final : public CatalogObserver {
 
   Duration running_time() const { return running_time_; }
 
+  // The running time in which tablet servers could register, which needs a cluster ID.
+  Duration GetRegistrationDuration() const { return running_time_ - registration_start_time_; }
+  void ResetRegistrationDuration() { registration_start_time_ = running_time_; }
+
   // Updates the servers' states. An `elapsed` time of many ticks counts as a pause.
   void AdvanceTime(Duration elapsed);
 
@@ -231,6 +235,7 @@ class ClusterView final : public CatalogObserver {
   const Catalog& catalog_;
   const MasterOptions& options_;
   Duration running_time_{};
+  Duration registration_start_time_{};
   std::map<ServerId, ServerView> servers_;
   absl::flat_hash_map<ServerId, ServerView*> server_index_;
   absl::flat_hash_map<std::string, ServerId> address_holders_;  // The last sender from each.
