@@ -12,6 +12,8 @@ namespace {
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr int kMaxFormerColumnNameCount = 2 * schema::kMaxColumnCount;
+// Retention counts by the wall clock, which an alteration's timestamp can exceed.
+constexpr uint64_t kRetentionMarginMs = 60'000;
 
 bool ContainsName(const Names& names, const std::string& name) {
   return std::find(names.begin(), names.end(), name) != names.end();
@@ -65,8 +67,9 @@ void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
   int expired_count = 0;
   for (proto::TableInfo::FormerColumnName& former : former_names) {
     former.set_end_timestamp(std::min<Timestamp>(former.end_timestamp(), timestamp));
+    const uint64_t age_ms = (timestamp - former.end_timestamp()) / 1'000'000;
     if (former_names.size() - expired_count > kMaxFormerColumnNameCount ||
-        (timestamp - former.end_timestamp()) / 1'000'000 > info.history_retention_ms()) {
+        age_ms - std::min(age_ms, kRetentionMarginMs) > info.history_retention_ms()) {
       info.set_min_scan_timestamp(std::max(info.min_scan_timestamp(), former.end_timestamp()));
       ++expired_count;
     }
