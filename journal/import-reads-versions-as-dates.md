@@ -10,7 +10,7 @@ Found by a model that tested imports and exports and wrote none of the code, wit
 first and a year from 1800 to 2099. An existing date column reads what it did.
 
 **Tests.** `test_version_number_stays_text` in `tests/python/test_file_values.py`. **Cost.** `2024.1.3` needs
-`--column NAME:date`.
+`--column NAME:date` or `--date-format`.
 
 **A wrong lead.** `1.1` and `1.10` were suspected to become one key. They do not, in CSV, JSON Lines or a partition directory,
 because a key is never inferred as a float: `test_version_numbers_in_a_key_stay_distinct` in

@@ -5,7 +5,7 @@ import hashlib
 import io
 import json
 import struct
-from datetime import date
+from datetime import UTC, date, datetime
 
 import numpy as np
 import pandas as pd
@@ -15,8 +15,9 @@ import pytest
 
 import nyala
 from nyala.cli.table_arguments import parse_conditions
-from nyala.files.importing import infer_schema, open_source, open_sources
+from nyala.files.importing import import_file, infer_schema, open_source, open_sources
 from nyala.files.source import ReadOptions
+from nyala.writing import Operation
 from support.tables import list_rows
 
 DITTO_MARK_ROWS = '1,Ann,Oslo\n2,Bob,"\n3,Cy,Rome\n4,Di,"\n'
@@ -435,3 +436,74 @@ def test_file_that_quotes_all_text_needs_no_quoting(tmp_path):
 @pytest.mark.parametrize("text", ['"id","v"\n1,"\n2,"\n', 'id,v\n1,"a\n2"\n'])
 def test_stray_quotes_that_form_an_ordinary_cell(tmp_path, text):
     test_no_row_is_lost_without_an_error(tmp_path, text, "id", 2)
+
+
+def read_dates(path, texts, **options):
+    frame = pd.DataFrame({"id": range(len(texts)), "v": texts})
+    is_csv = path.suffix == ".csv"
+    text = frame.to_csv(index=False) if is_csv else frame.to_json(orient="records", lines=True)
+    return [row["v"] for row in read_file(path, text, **options)[0]]
+
+
+def test_dotted_dates_with_the_month_first_need_the_format(tmp_path):
+    path, column_types = tmp_path / "a.csv", {"v": pa.date32()}
+    texts = ["01.02.2027", "01.13.2027"]
+    with pytest.raises(nyala.InvalidArgument, match=r"'v'.*--date-format.*%m\.%d\.%Y"):
+        read_dates(path, texts, column_types=column_types)
+    dates = read_dates(path, texts, column_types=column_types, date_format="%m.%d.%Y")
+    assert dates == [date(2027, 1, 2), date(2027, 1, 13)]
+    for day_first_texts in (texts[:1], [*texts, "13.01.2027", "14.01.2027"]):
+        assert read_dates(path, day_first_texts, column_types=column_types)[0] == date(2027, 2, 1)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.jsonl"])
+@pytest.mark.parametrize(
+    ("date_format", "text", "expected"),
+    [
+        ("%m.%d.%Y", "01.13.2027", date(2027, 1, 13)),
+        ("%m.%d.%Y", "1.13.2027 08:30", datetime(2027, 1, 13, 8, 30)),
+        ("%Y.%m.%d", "2027.1.13", date(2027, 1, 13)),
+        ("%d-%m-%Y", "31-12-4712", date(4712, 12, 31)),
+        ("%d.%m.%Y", "1.1.2100", date(2100, 1, 1)),
+        ("%d.%m.%Y", "6.1.7601", "6.1.7601"),
+        ("%d.%m.%Y", "2024.1.3", "2024.1.3"),
+        (None, "2027-01-13 08:00 -0500", datetime(2027, 1, 13, 13, tzinfo=UTC)),
+    ],
+)
+def test_new_column_follows_the_date_format(tmp_path, name, date_format, text, expected):
+    assert read_dates(tmp_path / name, [text], date_format=date_format) == [expected]
+
+
+def test_date_format_applies_to_partitions_and_irregular_json(tmp_path):
+    path = tmp_path / "day=1.13.2027" / "a.jsonl"
+    path.parent.mkdir()
+    rows, _ = read_file(path, '{"id":1,"v":"1.14.2027","tags":[]}', date_format="%m.%d.%Y")
+    assert rows == [{"id": 1, "v": date(2027, 1, 14), "tags": "[]", "day": date(2027, 1, 13)}]
+
+
+@pytest.mark.parametrize("should_create", [False, True])
+def test_late_refusal_reports_the_imported_rows(
+    run_nyala, client, table_name, tmp_path, should_create
+):
+    (tmp_path / "a.csv").write_text("id,v\n1,2027-01-13\n2,2027-01-14\n")
+    (tmp_path / "b.csv").write_text("id,v\n3,01/02/2027\n")
+    if not should_create:
+        client.create_table(table_name, pa.schema({"id": pa.int64(), "v": pa.date32()}), ["id"])
+    options = ["--create", "--primary-key", "id"] if should_create else []
+    message = run_nyala("table", "import", table_name, tmp_path, *options, exit_code=1).stderr
+    assert "--date-format" in message and "already stored 2 rows" in message
+    assert ("drop the table" if should_create else "--upsert") in message
+
+
+def test_refusal_of_a_later_block_follows_the_results_of_all_writes(
+    client, table_name, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 64)
+    path = tmp_path / "a.csv"
+    path.write_text("id,v\n" + "".join(f"{id},a\n" for id in range(50)) + '50,"a\n51,b"\n')
+    table = client.create_table(table_name, pa.schema({"id": pa.int64(), "v": pa.string()}), ["id"])
+    imported_count = 0
+    with pytest.raises(nyala.InvalidArgument, match="--quoting"):
+        for each in import_file(table, open_source(path, ReadOptions(), ["id"]), Operation.INSERT):
+            imported_count += each.imported_count
+    assert imported_count == table.scan().count_rows() > 35

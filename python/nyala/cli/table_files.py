@@ -1,7 +1,7 @@
 """`nyala table import` and `nyala table export`."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -31,7 +31,7 @@ from nyala.files.definitions import export_definition
 from nyala.files.exporting import export_scan
 from nyala.files.file_ids import assign_file_ids
 from nyala.files.formats import FORMATS, select_format
-from nyala.files.importing import create_table_for_files, import_file, open_sources
+from nyala.files.importing import READ_ERRORS, create_table_for_files, import_file, open_sources
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
@@ -194,7 +194,10 @@ def import_files(
     operation = Operation.UPSERT if upsert else Operation.INSERT
     imported_count = rejected_count = 0
     first_rejections: list[dict[str, Any]] = []
-    with _show_progress() as progress:
+    with (
+        _show_progress() as progress,
+        _report_partial_import(lambda: imported_count, should_create),
+    ):
 
         def print_message(text: str) -> None:
             progress.console.out(escape_control_characters(text), highlight=False)
@@ -330,6 +333,23 @@ def _open_target_table(client: Client, name: str, should_create: bool) -> Table 
     if should_create:
         raise AlreadyExists(f"table {name!r} exists; leave out --create to add rows to it")
     return table
+
+
+@contextmanager
+def _report_partial_import(
+    get_imported_count: Callable[[], int], is_new_table: bool
+) -> Iterator[None]:
+    """Adds the count of the stored rows to the error for a file that is refused after them."""
+    try:
+        yield
+    except READ_ERRORS as error:
+        if not (imported_count := get_imported_count()):
+            raise
+        advice = "drop the table before repeating it" if is_new_table else "repeat it with --upsert"
+        raise Error(
+            f"{error}; the import has already stored {format_row_count(imported_count)}, "
+            f"so {advice}"
+        ) from None
 
 
 @contextmanager

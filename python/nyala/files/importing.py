@@ -34,6 +34,8 @@ from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
 
+READ_ERRORS = (InvalidArgument, pa.ArrowException)
+
 
 class ChunkResult(NamedTuple):
     imported_count: int
@@ -193,17 +195,26 @@ def create_table_for_files(
 
 
 def import_file(table: Table, source: Source, operation: Operation) -> Iterator[ChunkResult]:
-    """Writes the file's rows in order, and yields the result of each chunk."""
+    """Writes the file's rows in order, and yields the result of each chunk.
+
+    If a later part of the file is refused, the results of all earlier chunks precede the error.
+    """
     description = table.description
     pending_chunks: deque[PendingChunk] = deque()
     writer = table.writer()
-    for chunk in source.read_chunks(description.schema, description.defaults):
-        future = writer.write(operation, chunk.batch) if chunk.positions else None
-        pending_chunks.append(
-            PendingChunk(future, chunk.positions, chunk.rejections, chunk.progress)
-        )
-        while pending_chunks and ((oldest := pending_chunks[0].future) is None or oldest.done()):
-            yield _wait_for_chunk(source, pending_chunks.popleft())
+    try:
+        for chunk in source.read_chunks(description.schema, description.defaults):
+            future = writer.write(operation, chunk.batch) if chunk.positions else None
+            pending_chunks.append(
+                PendingChunk(future, chunk.positions, chunk.rejections, chunk.progress)
+            )
+            while pending_chunks and (
+                (oldest := pending_chunks[0].future) is None or oldest.done()
+            ):
+                yield _wait_for_chunk(source, pending_chunks.popleft())
+    except READ_ERRORS:
+        yield from (_wait_for_chunk(source, each) for each in pending_chunks)
+        raise
     while pending_chunks:
         yield _wait_for_chunk(source, pending_chunks.popleft())
 

@@ -80,8 +80,10 @@ class JsonSource(Source):
         return map_in_parallel(convert_lines, self._read_lines())
 
     def list_stored_types(self) -> Iterator[dict[str, Any]]:
+        conventions = Conventions(date_format=self.options.date_format)
+
         def list_types(lines: Lines) -> dict[str, Any]:
-            if (types_by_name := _list_regular_types(lines.data)) is not None:
+            if (types_by_name := _list_regular_types(lines.data, conventions)) is not None:
                 return types_by_name
             rows_by_position, rejections = self._parse_lines(lines)
             rows = rows_by_position.values()
@@ -92,7 +94,10 @@ class JsonSource(Source):
                     "line, and a line ends with a line feed"
                 )
             names = dict.fromkeys(name for row in rows for name in row)
-            return {name: _list_json_types([row.get(name) for row in rows]) for name in names}
+            return {
+                name: _list_json_types([row.get(name) for row in rows], conventions)
+                for name in names
+            }
 
         return map_in_parallel(list_types, self._read_lines())
 
@@ -289,7 +294,7 @@ def _extract_number_texts(data: bytes, key: str, numbers: pa.Array) -> pa.Array 
     return texts if texts.is_valid().equals(numbers.is_valid()) else None
 
 
-def _list_regular_types(data: bytes) -> dict[str, Any] | None:
+def _list_regular_types(data: bytes, conventions: Conventions) -> dict[str, Any] | None:
     """The fast path of type inference, for blocks of flat objects."""
     try:
         first_row = dict(json.loads(data.partition(b"\n")[0]))
@@ -308,14 +313,14 @@ def _list_regular_types(data: bytes) -> dict[str, Any] | None:
             types_by_name[name] = None
         elif values.type == pa.string():
             types_by_name[name] = _restrict_quoted_types(
-                list_possible_types(values, Conventions()), values
+                list_possible_types(values, conventions), values
             )
         elif values.type in (pa.int64(), pa.bool_()):
-            types_by_name[name] = list_possible_types(values.cast(pa.string()), Conventions())
+            types_by_name[name] = list_possible_types(values.cast(pa.string()), conventions)
         elif values.type == pa.float64() and has_long_number:
             if (texts := _extract_number_texts(data, name, values)) is None:
                 return None
-            types_by_name[name] = list_possible_types(texts, Conventions())
+            types_by_name[name] = list_possible_types(texts, conventions)
         elif values.type == pa.float64() and pc.max(pc.abs(values)).as_py() < 1e15:
             types_by_name[name] = PossibleTypes(frozenset([pa.float64()]))
         else:
@@ -356,8 +361,8 @@ def _format_json(value: Any) -> str:
     return value if isinstance(value, NumberText) else json.dumps(value, ensure_ascii=False)
 
 
-def _list_json_types(values: list[Any]) -> PossibleTypes | None:
-    types = list_possible_types(pa.array(map(_format_value, values), pa.string()), Conventions())
+def _list_json_types(values: list[Any], conventions: Conventions) -> PossibleTypes | None:
+    types = list_possible_types(pa.array(map(_format_value, values), pa.string()), conventions)
     quoted_texts = pa.array([value for value in values if type(value) is str], pa.string())
     return _restrict_quoted_types(types, quoted_texts)
 

@@ -148,7 +148,8 @@ class Source(ABC):
         """Yields, for each part of the file, each column's type or `list_possible_types()`."""
         yield from self.list_stored_types()
         texts = self._get_partition_texts()
-        yield {name: list_possible_types(texts[name], Conventions()) for name in texts}
+        conventions = Conventions(date_format=self.options.date_format)
+        yield {name: list_possible_types(texts[name], conventions) for name in texts}
 
     @abstractmethod
     def list_stored_names(self) -> list[str]:

@@ -70,6 +70,10 @@ DATE_ORDER_PATTERNS = {
     "%d/%m/%Y": r"\d{1,2}[-/](?:0?[1-9]|1[0-2])[-/]\d{4}.*",
     "%m/%d/%Y": r"(?:0?[1-9]|1[0-2])[-/]\d{1,2}[-/]\d{4}.*",
 }
+DOTTED_DATE_ORDER_PATTERNS = {
+    order.replace("/", "."): pattern.replace("[-/]", r"\. ?")
+    for order, pattern in DATE_ORDER_PATTERNS.items()
+}
 
 
 class AmbiguousText(InvalidArgument):
@@ -202,7 +206,10 @@ def _parse_date(text: str, conventions: Conventions) -> date:
                 raise ValueError(f"it does not match {conventions.date_format}") from None
     if match := _match(YEAR_FIRST_DATE, text) or _match(r"(\d{4})(\d{2})(\d{2})", text):
         year, month, day = match.groups()
-    elif match := _match(DOTTED_DATE, text) or _match(DAY_MONTH_NAME_DATE, text):
+    elif match := _match(DOTTED_DATE, text):
+        day, month, year = match.groups()
+        _check_day_first(text, int(day), int(month), conventions)
+    elif match := _match(DAY_MONTH_NAME_DATE, text):
         day, month, year = match.groups()
     elif match := _match(MONTH_NAME_DAY_DATE, text):
         month, day, year = match.groups()
@@ -217,6 +224,16 @@ def _parse_date(text: str, conventions: Conventions) -> date:
     if not month.isdigit():
         month = str([name[:3] for name in MONTH_NAMES].index(month[:3].lower()) + 1)
     return date(int(year), int(month), int(day))
+
+
+def _check_day_first(text: str, day: int, month: int, conventions: Conventions) -> None:
+    """The month-first values of a dotted column may be typing errors, so they do not decide it."""
+    is_ambiguous = day != month and max(day, month) <= 12
+    if is_ambiguous and conventions.choose(DOTTED_DATE_ORDER_PATTERNS) == "%m.%d.%Y":
+        raise AmbiguousText(
+            f"{text!r} may have the month first, as other values of the column do; "
+            f"pass --date-format {' or '.join(DOTTED_DATE_ORDER_PATTERNS)}"
+        )
 
 
 def _is_month_first(text: str, first: int, second: int, conventions: Conventions) -> bool:

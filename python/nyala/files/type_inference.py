@@ -62,15 +62,19 @@ DATE = "(?:{})".format(
 )
 NANOSECOND_TIME = r".*:\d\d[.,]\d{6}0*[1-9].*"
 # The end of "2027-01-13 08:00-12:00" may be a time of day instead of a UTC offset.
-TIME_RANGE = r".*[ ,]\d{1,2}:\d\d ?-\d\d(?::?\d\d)?"
+TIME_RANGE = r".*[ ,]\d{1,2}:\d\d ?-\d\d(?::\d\d)?"
+# What follows the date in each temporal type.
+TIME_PATTERNS = {
+    pa.date32(): "",
+    pa.timestamp("us"): f"(?:{spellings.TIME_OF_DAY})?",
+    pa.timestamp("us", "UTC"): f"{spellings.TIME_OF_DAY}{spellings.ZONE}",
+}
 # In order of preference.
 TYPE_PATTERNS = {
     pa.bool_(): "true|false",
     pa.int64(): INTEGER,
     pa.float64(): FLOAT,
-    pa.date32(): DATE,
-    pa.timestamp("us"): f"{DATE}(?:{spellings.TIME_OF_DAY})?",
-    pa.timestamp("us", "UTC"): f"{DATE}{spellings.TIME_OF_DAY}{spellings.ZONE}",
+    **{data_type: DATE + pattern for data_type, pattern in TIME_PATTERNS.items()},
 }
 
 NUMBER_TYPES = frozenset([pa.int64(), pa.float64()])
@@ -128,7 +132,8 @@ def _select_types(
     types = {
         each
         for each in candidates
-        if each not in NUMBER_TYPES and _match_all(texts, TYPE_PATTERNS[each])
+        if each not in NUMBER_TYPES
+        and _match_all(texts, _create_type_pattern(each, conventions.date_format))
     }
     has_timestamps = any(map(pa.types.is_timestamp, types))
     if (
@@ -150,6 +155,27 @@ def _select_types(
     if pa.float64() in number_types and _fit_float64(texts, has_percentage):
         types.add(pa.float64())
     return frozenset(types)
+
+
+def _create_type_pattern(data_type: pa.DataType, date_format: str | None) -> str:
+    """A `date_format` of three separated numbers also admits the texts that match it.
+
+    A text such as 6.1.7601, with an unpadded day or month and a distant year, is still no date.
+    """
+    match = re.fullmatch(r"%([dmY])([-/.])%([dmY])\2%([dmY])", date_format or "")
+    if match is None or data_type not in TIME_PATTERNS:
+        return TYPE_PATTERNS[data_type]
+    padded_fields = {"d": PADDED_DAY, "m": PADDED_MONTH, "Y": r"\d{4}"}
+    unpadded_fields = {
+        "d": f"(?:[1-9]|{PADDED_DAY})",
+        "m": f"(?:[1-9]|{PADDED_MONTH})",
+        "Y": USUAL_YEAR,
+    }
+    patterns = (
+        re.escape(match[2]).join(fields[code] for code in match.group(1, 3, 4))
+        for fields in (padded_fields, unpadded_fields)
+    )
+    return f"(?:{DATE}|{'|'.join(patterns)}){TIME_PATTERNS[data_type]}"
 
 
 def _classify_standard_spelling(texts: pa.Array) -> set[pa.DataType] | None:
