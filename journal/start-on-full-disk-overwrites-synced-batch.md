@@ -22,5 +22,25 @@ A first guess was that the marker's copy had been mistaken for a later header. I
 `StartOnAFullDiskMakesTheBatchOfAFailedSyncDurable` fails if the comparison reads the page cache. For it, the simulated disk's
 direct reads now return what a failed sync has left on the device.
 
-**Cost.** Such a start reads one batch again. A file system without `O_DIRECT` answers from its cache, so there a batch whose sync has
-failed is not stored again while the disk is full, and a later power loss can damage it.
+**Cost.** Such a start reads one batch again.
+
+## Without direct I/O
+
+**Found by** the author of the fix above, a model, which listed it as a cost.
+
+**Symptom and cause.** A file system without `O_DIRECT` answered the comparison from its cache. A batch whose sync had failed was not
+stored again while the disk was full, so a later power loss could take it after the server had used it.
+
+**Fix.** The start evicts the file with `POSIX_FADV_DONTNEED` and compares it a second time. The pages of a failed sync are clean, so they
+are evicted, and the start has the batch in its own memory. On ext4 over a loop device whose writes failed, a buffered read gave
+the new bytes before that call and the old ones after it.
+
+| Rejected option | Reason |
+|---|---|
+| Rewrite the batch if `O_DIRECT` is refused | It brings back the first bug. |
+| Evict only if `O_DIRECT` is refused | A file system can accept the flag and still use its cache. |
+| Evict before the first comparison | A partial write to a block that the device cannot read would then fail. |
+
+**Test.** `WalSectorDamageTest.StartOnAFullDiskWithoutDirectIoMakesTheBatchOfAFailedSyncDurable`. The whole sequence was run only on the simulated disk.
+
+**Cost.** Such a start reads the batch once more, and syncs once more. A cache outside the kernel's page cache, as in a FUSE daemon, is not evicted.

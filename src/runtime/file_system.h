@@ -47,6 +47,9 @@ class File {
 
   // Not thread-safe.
   virtual void SetCacheMode(CacheMode mode) = 0;
+
+  // Removes the file's clean pages from the page cache, including those of a failed Sync().
+  virtual void EvictCachedPages() = 0;
 };
 
 enum class OpenMode { kReadOnly, kReadWrite, kCreateNew };

@@ -71,6 +71,7 @@ class ReserveFileSystem final : public FileSystem {
     }
     absl::StatusOr<uint64_t> GetSize() override { return file_->GetSize(); }
     void SetCacheMode(CacheMode mode) override { file_->SetCacheMode(mode); }
+    void EvictCachedPages() override { file_->EvictCachedPages(); }
 
    private:
     ReserveFileSystem& owner_;

@@ -56,6 +56,14 @@ absl::Status FileScanner::SaveChanges(const LogDirectory& directory, uint64_t se
   absl::Status status = directory.ReplaceFile(sequence, contents);
   if (!absl::IsResourceExhausted(status)) return status;
   NYALA_RETURN_IF_ERROR(file_->Sync());
+  NYALA_RETURN_IF_ERROR(WriteMissingChanges());
+  // A file system without direct I/O has answered from the page cache, possibly without an error.
+  // The eviction comes second, since a partial write to an unreadable block needs its cached page.
+  file_->EvictCachedPages();
+  return WriteMissingChanges();
+}
+
+absl::Status FileScanner::WriteMissingChanges() {
   for (const auto& [position, bytes] : ListChangesMissingOnDevice()) {
     NYALA_RETURN_IF_ERROR(file_->Write(position, {{bytes}}));
   }

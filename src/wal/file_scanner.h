@@ -57,6 +57,7 @@ class FileScanner {
 
  private:
   absl::Status ReadWindow(uint64_t position, std::span<char> target);
+  absl::Status WriteMissingChanges();  // In place, and durably.
   // By position, with one entry per block.
   std::map<uint64_t, std::string_view> ListChangesMissingOnDevice();
 

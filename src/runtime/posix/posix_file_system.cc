@@ -141,6 +141,8 @@ class PosixFile final : public File {
                   mode == CacheMode::kRandom ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
   }
 
+  void EvictCachedPages() override { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
  private:
   // A file system may accept O_DIRECT and refuse the transfer: overlayfs over one without direct
   // I/O, or a device whose blocks exceed kDeviceBlockBytes. The file then uses the page cache.

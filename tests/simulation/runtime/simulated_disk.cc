@@ -49,7 +49,9 @@ class SimulatedDisk::OpenedFile final : public File {
                                                 " bytes at offset ", offset, " of ", bytes.size()));
     }
     bytes.copy(target.data(), target.size(), offset);
-    if (cache_mode_ == CacheMode::kBypass) inode_->contents.RevertStaleSectors(offset, target);
+    if (cache_mode_ == CacheMode::kBypass && disk_.is_direct_io_supported_) {
+      inode_->contents.RevertStaleSectors(offset, target);
+    }
     disk_.on_transfer_(target.size());
     return absl::OkStatus();
   }
@@ -82,6 +84,10 @@ class SimulatedDisk::OpenedFile final : public File {
   }
 
   void SetCacheMode(CacheMode mode) override { cache_mode_ = mode; }
+
+  void EvictCachedPages() override {
+    if (disk_.is_attached_) inode_->contents.EvictCleanSectors();
+  }
 
   absl::Status Sync() override {
     NYALA_RETURN_IF_ERROR(disk_.BeginOperation());

@@ -55,6 +55,8 @@ class SimulatedDisk final : public FileSystem {
   uint64_t GetUsedBytes() const { return GetTreeBytes(*root_) + reserve_bytes_; }
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // Without direct I/O, a read in CacheMode::kBypass uses the page cache.
+  void SetDirectIoSupported(bool is_supported) { is_direct_io_supported_ = is_supported; }
   // Unless `byte_count` is zero, a power loss destroys a sector of that size in each file that has
   // unsynced writes.
   void SetGarbledSectorBytes(uint64_t byte_count) { garbled_sector_bytes_ = byte_count; }
@@ -127,6 +129,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t capacity_bytes_ = kDefaultCapacityBytes;
   uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;
+  bool is_direct_io_supported_ = true;
   uint64_t garbled_sector_bytes_ = 0;
   absl::Status read_status_;
   ReadFault is_read_failing_;

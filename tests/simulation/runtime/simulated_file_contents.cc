@@ -36,6 +36,17 @@ void SimulatedFileContents::FailSync(SeededRandom& random) {
   undo_records_.clear();
 }
 
+void SimulatedFileContents::EvictCleanSectors() {
+  std::erase_if(stale_sectors_, [&](const auto& entry) {
+    const uint64_t offset = entry.first * kSectorBytes;
+    const bool is_dirty = std::ranges::any_of(undo_records_, [&](const UndoRecord& record) {
+      return record.offset < offset + kSectorBytes && offset < record.offset + record.size;
+    });
+    if (!is_dirty) bytes_.replace(offset, entry.second.size(), entry.second);
+    return !is_dirty;
+  });
+}
+
 std::map<uint64_t, std::string> SimulatedFileContents::ChooseLostSectors(
     SeededRandom& random, uint64_t loss_percent) const {
   std::map<uint64_t, std::string> lost_sectors;

@@ -33,6 +33,9 @@ class SimulatedFileContents {
   // without writing them. Some of them never reach the device unless they are written again.
   void FailSync(SeededRandom& random);
 
+  // Makes reads return the device's version of each sector that has no unsynced write.
+  void EvictCleanSectors();
+
   // Reverts each unsynced sector, with a probability of `loss_percent`, to an earlier version.
   // Unless `garbled_bytes` is zero, one aligned range of that size with an unsynced write gets
   // random contents.

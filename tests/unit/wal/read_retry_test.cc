@@ -15,6 +15,7 @@ class MockFile : public File {
   MOCK_METHOD(absl::Status, Sync, (), (override));
   MOCK_METHOD(absl::StatusOr<uint64_t>, GetSize, (), (override));
   MOCK_METHOD(void, SetCacheMode, (CacheMode), (override));
+  MOCK_METHOD(void, EvictCachedPages, (), (override));
 };
 
 TEST(ReadRetryTest, OnlyAPersistentDeviceErrorIsDataLoss) {

@@ -67,10 +67,11 @@ TEST(WalSectorDamageTest, GarbledSectorInAStartOnAFullDiskLosesNoSyncedRecord) {
   }
 }
 
-TEST(WalSectorDamageTest, StartOnAFullDiskMakesTheBatchOfAFailedSyncDurable) {
-  for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+void CheckStartOnAFullDiskAfterAFailedSync(bool is_direct_io_supported) {
+  for (uint64_t seed = 0; seed < 20 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     CheckedLog checked(seed, 64 * kKiB);
+    checked.node().disk().SetDirectIoSupported(is_direct_io_supported);
     ASSERT_EQ(checked.Open(), absl::OkStatus());
     AppendBatches(checked, 3, 300);
     checked.world().RunFor(1s);
@@ -85,6 +86,14 @@ TEST(WalSectorDamageTest, StartOnAFullDiskMakesTheBatchOfAFailedSyncDurable) {
       EXPECT_GT(checked.log().GetSyncedOffset(), location.offset);
     }
   }
+}
+
+TEST(WalSectorDamageTest, StartOnAFullDiskMakesTheBatchOfAFailedSyncDurable) {
+  CheckStartOnAFullDiskAfterAFailedSync(/*is_direct_io_supported=*/true);
+}
+
+TEST(WalSectorDamageTest, StartOnAFullDiskWithoutDirectIoMakesTheBatchOfAFailedSyncDurable) {
+  CheckStartOnAFullDiskAfterAFailedSync(/*is_direct_io_supported=*/false);
 }
 
 TEST(WalSectorDamageTest, RecycledFileWithAnUnreadableHeaderIsNotTakenForTheEnd) {
