@@ -31,6 +31,25 @@ that the refusals end.
 
 **Cost.** A disk on which every copy meets some error, of which none lasts, keeps refusing the recovery. Stopping that server and naming it ends that.
 
-**Still open.** The time is kept per replica. After one error has lasted 30 s, any other error of that replica counts as damage at once
-(`KnownIssueTransientReadErrorBesideAPersistentOneDefeatsAJoin`). A time per block was rejected on paper: a copy ends at its first
-error, so each bad sector would cost another 30 s, and a missing file that much per chunk.
+## A transient error after a persistent one
+
+**Found by** the author of the second fix, a model, which left an expected failure.
+
+**Symptom.** A survivor gave `EIO` for 40 s, kept one bad block, and then failed all reads for 3 s during the repeated command. The
+tablet was rebuilt with unreadable rows, also on real processes with an `LD_PRELOAD` library.
+
+**Cause.** The 30 s were kept per replica, and nothing ended them once they had passed.
+
+**Fix.** The first read error starts a scan of all extents of the replica, which lists the unreadable blocks. Those are read again
+every second, and one success removes a block. After 30 s, a copy or a join may replace the remaining ones, and no others, by zeros. Any
+other error starts a new scan. The reads continue, at a thirtieth of the error's age and at least every 10 minutes, so that an outage that
+has ended does not excuse the next.
+
+**Rejected design.** A time per block that begins at the copy's error: a copy ends at its first error, so each bad sector would cost another 30 s.
+
+**Tests.** `DamagedSurvivorTest.JoinOutlastsAReadErrorBesideAPersistentOne*` and `JoinOutlastsAReadErrorAfterALongOne*`.
+`UnreadableBlocksOfASurvivorShareOneTimeout` guards against the rejected design.
+
+**Cost.** A corrupt replica whose copy or join has a read error is read once more, and its bad blocks repeatedly. An error in a downloaded
+copy never counts as damage, because each repetition downloads a new one. A first script put a bad block into every new file, and so was
+refused without end. The refusal now names the way out.

@@ -34,32 +34,10 @@ bool CanServeCopy(const HostedReplica& replica, const proto::BeginCopyRequest::T
          (learner != nullptr && learner->id.added_index == request.learner_added_index());
 }
 
-absl::Status ReadExtent(const CopiedExtent& copied, uint64_t offset, std::span<char> target) {
-  const storage::Extent& extent = *copied.extent;
-  const CacheMode mode = storage::GetSinglePassCacheMode(extent);
-  absl::Status status = extent.Read(offset, target, mode);
-  if (!absl::IsDataLoss(status) || !copied.skips_unreadable_blocks) return status;
-  while (!target.empty()) {
-    const uint64_t block_offset = (extent.location().offset + offset) % kDeviceBlockBytes;
-    const std::span block =
-        target.first(std::min<uint64_t>(target.size(), kDeviceBlockBytes - block_offset));
-    status = extent.Read(offset, block, mode);
-    if (!status.ok() && !absl::IsDataLoss(status)) return status;
-    if (!status.ok()) std::ranges::fill(block, 0);
-    offset += block.size();
-    target = target.subspan(block.size());
-  }
-  return absl::OkStatus();
-}
-
-struct ReadFailure {
-  TabletId tablet_id;
-  FailedRead read;
-};
-
-// Reads [offset, offset + size) of the concatenation of `extents`. Sets `failure` if a read fails.
+// Reads [offset, offset + size) of the concatenation of `extents`. Sets `failed_tablet_id` if a
+// read fails.
 absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extents, uint64_t offset,
-                                         uint64_t size, ReadFailure& failure) {
+                                         uint64_t size, TabletId& failed_tablet_id) {
   std::string bytes(size, '\0');
   std::span<char> unread(bytes);
   for (const CopiedExtent& copied : extents) {
@@ -68,9 +46,11 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extent
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
     if (count == 0) continue;
-    if (absl::Status status = ReadExtent(copied, skipped, unread.first(count)); !status.ok()) {
-      failure = {copied.tablet_id,
-                 {extent, skipped, count, storage::GetSinglePassCacheMode(*extent)}};
+    absl::Status status =
+        ReadDamagedExtent(*extent, skipped, unread.first(count),
+                          storage::GetSinglePassCacheMode(*extent), copied.damaged_ranges.get());
+    if (!status.ok()) {
+      failed_tablet_id = copied.tablet_id;
       return status;
     }
     unread = unread.subspan(count);
@@ -146,11 +126,11 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
     *copy.response.add_checkpoints() = checkpoint->record;
     const TabletId tablet_id(checkpoint->record.tablet_id());
     const HostedReplica* replica = replicas_.FindReplica(tablet_id);
-    const bool skips_unreadable_blocks = replica != nullptr && replica->HasPersistentReadError();
+    const auto damaged_ranges = replica != nullptr ? replica->GetDamagedRanges() : nullptr;
     for (const storage::ExtentRef& extent : checkpoint->extents) {
       if (!copy.held_extents.contains(
               {checkpoint->record.tablet_id(), extent->location().checksum})) {
-        copy.extents.push_back({extent, tablet_id, skips_unreadable_blocks});
+        copy.extents.push_back({extent, tablet_id, damaged_ranges});
       }
     }
   }
@@ -187,34 +167,34 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
   const Runtime& runtime = environment_.runtime;
-  runtime.executor.ScheduleTimer(
-      start_time,
-      [this, &runtime, request, extents = found->second.extents, call = std::move(call)]() mutable {
-        const auto failure = std::make_shared<ReadFailure>();
-        auto read_chunk = [request, failure, extents = std::move(extents),
-                           &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
-          NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes,
-                                 ReadExtents(extents, request.offset(), request.size(), *failure));
-          return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
-        };
-        ComputeOnWorker(
-            runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
-            [this, failure, call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
-              if (absl::IsDataLoss(response.status())) {
-                ReportReadError(failure->tablet_id, failure->read, response.status());
-              }
-              if (!response.ok()) return call->RespondWithError(response.status());
-              call->SendResponse(*std::move(response), /*is_last=*/true);
-            });
-      });
+  runtime.executor.ScheduleTimer(start_time, [this, &runtime, request,
+                                              extents = found->second.extents,
+                                              call = std::move(call)]() mutable {
+    const auto failed_tablet_id = std::make_shared<TabletId>();
+    auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
+                       &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
+      NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes, ReadExtents(extents, request.offset(),
+                                                             request.size(), *failed_tablet_id));
+      return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
+    };
+    ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
+                    [this, failed_tablet_id,
+                     call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+                      if (absl::IsDataLoss(response.status())) {
+                        ReportReadError(*failed_tablet_id, response.status());
+                      }
+                      if (!response.ok()) return call->RespondWithError(response.status());
+                      call->SendResponse(*std::move(response), /*is_last=*/true);
+                    });
+  });
 }
 
 // The learner may have no other source, and gets a damaged copy only from a corrupt replica.
-void CopySource::ReportReadError(TabletId tablet_id, FailedRead read, const absl::Status& cause) {
+void CopySource::ReportReadError(TabletId tablet_id, const absl::Status& cause) {
   HostedReplica* replica = replicas_.FindReplica(tablet_id);
   if (replica == nullptr) return;
   if (FindAddedLearner(*replica) != nullptr) replica->ReportCorruption(cause);
-  replica->RecordReadError(std::move(read));
+  replica->RecordReadError();
 }
 
 void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call) {

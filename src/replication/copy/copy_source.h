@@ -17,7 +17,7 @@ namespace nyala::replication {
 struct CopiedExtent {
   storage::ExtentRef extent;
   TabletId tablet_id;
-  bool skips_unreadable_blocks = false;  // Zeros replace them.
+  std::shared_ptr<const ExtentRangeMap> damaged_ranges;  // May be null.
 };
 
 class CopySource {
@@ -40,7 +40,7 @@ class CopySource {
   void OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoint);
   void RespondToBegin(Copy& copy);
   void FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCallPtr call);
-  void ReportReadError(TabletId tablet_id, FailedRead read, const absl::Status& cause);
+  void ReportReadError(TabletId tablet_id, const absl::Status& cause);
   void EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call);
   void ExtendExpiry(uint64_t copy_id, MonotonicTime active_until);
 

@@ -20,24 +20,30 @@ bool IsPrefix(const proto::Checkpoint& other, const SurvivorJoiner::Request& req
          (other.index_term() == local.index_term() || other.index() <= request.commit_index);
 }
 
-// Sets `failed_read`, since a join gives DataLoss for read errors and checksum mismatches alike. A
-// join reads on one thread.
+struct ReadErrorState {
+  std::shared_ptr<const ExtentRangeMap> damaged_ranges;  // Of the local replica. May be null.
+  bool has_other_error = false;
+};
+
+// Records the read errors that may be transient, since a join gives DataLoss for read errors and
+// checksum mismatches alike. A join reads on one thread.
 class MonitoredExtent final : public storage::Extent {
  public:
-  MonitoredExtent(storage::ExtentRef extent, std::shared_ptr<FailedRead> failed_read)
-      : extent_(std::move(extent)), failed_read_(std::move(failed_read)) {}
+  MonitoredExtent(storage::ExtentRef extent, std::shared_ptr<ReadErrorState> errors)
+      : extent_(std::move(extent)), errors_(std::move(errors)) {}
 
   const storage::ExtentLocation& location() const override { return extent_->location(); }
 
   absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const override {
-    absl::Status status = extent_->Read(offset, target, mode);
-    if (absl::IsDataLoss(status)) *failed_read_ = {extent_, offset, target.size(), mode};
+    absl::Status status =
+        ReadDamagedExtent(*extent_, offset, target, mode, errors_->damaged_ranges.get());
+    if (absl::IsDataLoss(status)) errors_->has_other_error = true;
     return status;
   }
 
  private:
   const storage::ExtentRef extent_;
-  const std::shared_ptr<FailedRead> failed_read_;
+  const std::shared_ptr<ReadErrorState> errors_;
 };
 
 struct RetainedCopy {
@@ -111,22 +117,20 @@ void SurvivorJoiner::JoinSnapshots() {
     const auto& [record, extents] = copy.checkpoints[0];
     if (IsPrefix(record, join.request)) snapshots.push_back({record.state(), extents});
   }
-  const auto failed_read = std::make_shared<FailedRead>();
+  const auto errors = std::make_shared<ReadErrorState>(ReadErrorState{replica->GetDamagedRanges()});
   for (Snapshot& snapshot : snapshots) {
     for (storage::ExtentRef& extent : snapshot.extents) {
-      extent = std::make_shared<MonitoredExtent>(extent, failed_read);
+      extent = std::make_shared<MonitoredExtent>(extent, errors);
     }
   }
   const auto on_done = [self = shared_from_this(), tablet_id = replica->GetTabletId(),
-                        failed_read](absl::StatusOr<Snapshot> joined) {
+                        errors](absl::StatusOr<Snapshot> joined) {
     if (!absl::IsDataLoss(joined.status())) {
       return self->FinishJoin(std::move(joined), /*is_joined=*/true);
     }
     HostedReplica* local = self->replicas_.FindReplica(tablet_id);
-    if (local == nullptr || failed_read->extent == nullptr || local->HasPersistentReadError()) {
-      return self->RetainCopies(joined.status());
-    }
-    local->RecordReadError(*failed_read);
+    if (local == nullptr || !errors->has_other_error) return self->RetainCopies(joined.status());
+    local->RecordReadError();
     self->FinishJoin(absl::UnavailableError(
         "the join had a read error that may be transient; repeat the command"));
   };

@@ -8,8 +8,6 @@
 #include "replication/command_compression.h"
 #include "replication/proto_conversion.h"
 #include "replication/replicas/replica_set.h"
-#include "runtime/read_retry.h"
-#include "runtime/scheduler.h"
 
 namespace nyala::replication {
 namespace {
@@ -18,7 +16,6 @@ namespace {
 constexpr uint64_t kOverheadBytesPerEntry = 1 * kKiB;
 // In units of `peer_window_bytes`, which is at most 1/64 of the memory limit.
 constexpr uint64_t kMaxPausedWindowCount = 8;
-constexpr Duration kReadRetryInterval = 1s;
 
 absl::Status MakeNotLeaderStatus() { return absl::UnavailableError("not the tablet's leader"); }
 
@@ -60,6 +57,7 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   is_corrupt_ = false;
+  read_error_tracker_.reset();
   environment_.hybrid_clock.RecordDurableTimestamp(group_.applied_timestamp());
   GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
   NYALA_ASSIGN_OR_RETURN(state_machine_,
@@ -376,7 +374,6 @@ void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (std::exchange(is_corrupt_, true)) return;
   has_failed_read_ = absl::IsDataLoss(cause);
   is_damage_confirmed_ = false;
-  read_error_deadline_ = MonotonicTime::max();
   CountEvent("corrupt_replicas_total");
   environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
                                        tablet_id_.value(), cause.ToString());
@@ -384,40 +381,21 @@ void HostedReplica::ReportCorruption(const absl::Status& cause) {
   replicas_.callbacks().on_replica_corrupt(*this);
 }
 
-void HostedReplica::RecordReadError(FailedRead read) {
-  if (!has_failed_read() || read_error_deadline_ != MonotonicTime::max()) return;
-  read_error_deadline_ = environment_.GetTime() + kReadErrorTimeout;
-  ScheduleReadRetry(std::move(read));
+void HostedReplica::RecordReadError() {
+  if (!has_failed_read()) return;
+  if (!read_error_tracker_) {
+    read_error_tracker_ = std::make_unique<ReadErrorTracker>(environment_.runtime);
+  }
+  read_error_tracker_->ScanExtents(recovery_.extents);
 }
 
-// An error that passes cancels its deadline, so that a later one gets the whole timeout.
-void HostedReplica::ScheduleReadRetry(FailedRead read) {
-  const auto on_read = [&replicas = replicas_, tablet_id = tablet_id_,
-                        deadline = read_error_deadline_, read](const absl::Status& status) {
-    HostedReplica* replica = replicas.FindReplica(tablet_id);
-    if (replica == nullptr || replica->read_error_deadline_ != deadline) return;
-    if (status.ok()) {
-      replica->read_error_deadline_ = MonotonicTime::max();
-    } else if (replica->GetTime() < deadline) {
-      replica->ScheduleReadRetry(read);
-    }
-  };
-  const auto retry_read = [read = std::move(read)] {
-    std::string bytes(read.size, '\0');
-    return read.extent->Read(read.offset, bytes, read.mode);
-  };
-  environment_.runtime.executor.ScheduleTimer(
-      GetTime() + kReadRetryInterval, [&runtime = environment_.runtime, retry_read, on_read] {
-        ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, retry_read, on_read);
-      });
-}
-
-bool HostedReplica::HasPersistentReadError() const {
-  return has_failed_read() && environment_.GetTime() >= read_error_deadline_;
+std::shared_ptr<const ExtentRangeMap> HostedReplica::GetDamagedRanges() const {
+  return read_error_tracker_ ? read_error_tracker_->GetDamagedRanges() : nullptr;
 }
 
 void HostedReplica::ClearCorruption() {
   is_corrupt_ = false;
+  read_error_tracker_.reset();
   EndApplyPause();
   CountEvent("cleared_corruptions_total");
   environment_.runtime.logger.LogWarning("Tablet %d is readable again, and passes its checksums",

@@ -8,6 +8,7 @@
 #include "absl/container/inlined_vector.h"
 #include "raft/group.h"
 #include "replication/replica.h"
+#include "replication/replicas/read_error_tracker.h"
 #include "replication/replicas/replica_dependencies.h"
 #include "replication/transport/message_coding.h"
 #include "storage/pod_buffer.h"
@@ -25,13 +26,6 @@ struct RecoveryState {
   wal::LogOffset first_command_offset = 0;
   LogIndex last_command_index = 0;
   uint64_t rewrite_bytes = 0;  // What moving start_offset forward cost last time.
-};
-
-struct FailedRead {
-  storage::ExtentRef extent;
-  uint64_t offset = 0;
-  uint64_t size = 0;
-  CacheMode mode = CacheMode::kRandom;
 };
 
 class HostedReplica final : public Replica, private raft::Environment {
@@ -78,9 +72,9 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_damage_confirmed() const { return is_damage_confirmed_; }
   void ConfirmDamage() { is_damage_confirmed_ = true; }
   // A copy or a join could not read an extent. A checksum mismatch is no such error.
-  void RecordReadError(FailedRead read);
-  // Whether such a read has kept failing for kReadErrorTimeout since the replica became corrupt.
-  bool HasPersistentReadError() const;
+  void RecordReadError();
+  // See ReadErrorTracker. Null unless such an error was recorded since the replica became corrupt.
+  std::shared_ptr<const ExtentRangeMap> GetDamagedRanges() const;
   void ClearCorruption();
 
   // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
@@ -156,7 +150,6 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool AdmitDuringApplyPause(const raft::ReplicaId& sender, Term term,
                              const raft::Message& message);
   void EndApplyPause();
-  void ScheduleReadRetry(FailedRead read);
   bool IsApplyDeferred() const;
   void ApplyCommittedEntries();
   void RecordAppliedEntry(const raft::Entry& entry);
@@ -211,8 +204,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_damage_confirmed_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
+  std::unique_ptr<ReadErrorTracker> read_error_tracker_;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
-  MonotonicTime read_error_deadline_ = MonotonicTime::max();
 };
 
 }  // namespace nyala::replication

@@ -72,10 +72,11 @@ std::vector<ExtentRange> FindUnreadableRanges(const ExtentRange& range) {
 
 absl::Status ReadDamagedExtent(const storage::Extent& extent, uint64_t offset,
                                std::span<char> target, CacheMode mode,
-                               const ExtentRangeMap& damaged_ranges) {
+                               const ExtentRangeMap* damaged_ranges) {
+  if (damaged_ranges == nullptr) return extent.Read(offset, target, mode);
   return ReadWithBlockFallback(extent, offset, target, mode,
                                [&](uint64_t block_offset, uint64_t /*size*/) {
-                                 return ContainsOffset(damaged_ranges, extent, block_offset);
+                                 return ContainsOffset(*damaged_ranges, extent, block_offset);
                                });
 }
 

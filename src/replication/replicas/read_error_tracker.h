@@ -21,10 +21,11 @@ struct ExtentRange {
 // Disjoint ranges, by their file ID and their offset within that file.
 using ExtentRangeMap = std::map<std::pair<uint64_t, uint64_t>, ExtentRange>;
 
-// Extent::Read(), except that an unreadable block in `damaged_ranges` is replaced by zeros.
+// Extent::Read(), except that zeros replace the unreadable blocks in `damaged_ranges`, which may be
+// null.
 absl::Status ReadDamagedExtent(const storage::Extent& extent, uint64_t offset,
                                std::span<char> target, CacheMode mode,
-                               const ExtentRangeMap& damaged_ranges);
+                               const ExtentRangeMap* damaged_ranges);
 
 // One scan finds all unreadable blocks, so that any number of them share one timeout. They are then
 // read repeatedly, and a block is forgotten at its first successful read.

@@ -53,6 +53,13 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
         });
   }
 
+  void MakeExtentsUnreadable(const std::string& address) {
+    GetNode(address).disk().SetReadFault(
+        [](const std::string& path, uint64_t /*offset*/, uint64_t /*size*/) {
+          return path.ends_with(".extents");
+        });
+  }
+
   // Repeats the command every second while it is refused.
   TabletRecoveryResult RecoverTablet(int max_attempt_count = 60) {
     while (true) {
@@ -87,9 +94,10 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     EXPECT_FALSE(client().ScanSorted().ok());
   }
 
-  // Both survivors have long been corrupt when one of them gets a read error for 5 s, once a
-  // minute.
-  void CheckJoinAfterTransientReadError(size_t survivor_index, int error_count = 1) {
+  // Both survivors have long been corrupt when one of them gets a read error for 5 s and
+  // `extra_duration`, at intervals of a minute.
+  void CheckJoinAfterTransientReadError(size_t survivor_index, int error_count = 1,
+                                        Duration extra_duration = 0s) {
     constexpr uint64_t kDamagedOffsets[] = {50'000, 150'000};
     LoseMajority(/*replication_factor=*/5);
     DamageExtent(survivors_[0], kDamagedOffsets[0]);
@@ -100,7 +108,25 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
       MakeByteUnreadable(address, kDamagedOffsets[1 - survivor_index]);
       ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
                   testing::HasSubstr("repeat the command"));
+      world().RunFor(extra_duration);
       GetNode(address).disk().SetReadFault(nullptr);
+    }
+    ASSERT_EQ(RecoverTablet().refusal, "");
+    EXPECT_TRUE(client().ScanSorted().value() == rows_);
+  }
+
+  // One survivor has an unreadable block for a minute, and then fails every read of an extent for
+  // 5 s. The other one has a checksum mismatch in other rows.
+  void CheckJoinAfterPersistentAndTransientReadErrors(size_t survivor_index) {
+    LoseMajority(/*replication_factor=*/5);
+    const std::string& address = survivors_[survivor_index];
+    DamageExtent(survivors_[1 - survivor_index], 50'000);
+    for (const Duration delay : {60s, 0s}) {
+      MakeExtentsUnreadable(address);
+      ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
+                  testing::HasSubstr("repeat the command"));
+      MakeByteUnreadable(address, 150'000);
+      world().RunFor(delay);
     }
     ASSERT_EQ(RecoverTablet().refusal, "");
     EXPECT_TRUE(client().ScanSorted().value() == rows_);
@@ -191,6 +217,37 @@ TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheFirstSurvivor
 
 TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheSecondSurvivor) {
   CheckJoinAfterTransientReadError(/*survivor_index=*/1, /*error_count=*/2);
+}
+
+TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorAfterALongOneOnTheFirstSurvivor) {
+  CheckJoinAfterTransientReadError(/*survivor_index=*/0, /*error_count=*/2, /*extra_duration=*/40s);
+}
+
+TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheFirstSurvivor) {
+  CheckJoinAfterPersistentAndTransientReadErrors(/*survivor_index=*/0);
+}
+
+TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorAfterALongOneOnTheSecondSurvivor) {
+  CheckJoinAfterTransientReadError(/*survivor_index=*/1, /*error_count=*/2, /*extra_duration=*/40s);
+}
+
+TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheSecondSurvivor) {
+  CheckJoinAfterPersistentAndTransientReadErrors(/*survivor_index=*/1);
+}
+
+TEST_F(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
+  LoseMajority(/*replication_factor=*/5);
+  for (const std::string& address : survivors_) {
+    GetNode(address).disk().SetReadFault(
+        [failing_path = GetExtentPath(address)](const std::string& path, uint64_t offset,
+                                                uint64_t size) {
+          constexpr uint64_t kStrideBytes = 20'000;
+          return path == failing_path && offset < 150'000 &&
+                 offset % kStrideBytes + size >= kStrideBytes;
+        });
+  }
+  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/70).refusal, "");
+  EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
 TEST_F(DamagedSurvivorTest, SurvivorWhosePersistentReadErrorOverlapsIsRetained) {
@@ -294,23 +351,6 @@ TEST_F(DamagedSurvivorTest, KnownIssueMajorityOfADamagedAndALaggingReplicaCommit
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written), "is_written");
   GetNode(voters[2]).Start();
   EXPECT_THAT(client().Write(Operation::kUpsert, {{2 * kRowCount, 8}}), IsOk());
-}
-
-// An expected failure: see journal/transient-read-error-defeats-join.md.
-TEST_F(DamagedSurvivorTest, KnownIssueTransientReadErrorBesideAPersistentOneDefeatsAJoin) {
-  LoseMajority(/*replication_factor=*/5);
-  DamageExtent(survivors_[0], 50'000);
-  MakeByteUnreadable(survivors_[1], 150'000);
-  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
-              testing::HasSubstr("repeat the command"));
-  world().RunFor(60s);
-  GetNode(survivors_[1])
-      .disk()
-      .SetReadFault([](const std::string& path, uint64_t /*offset*/, uint64_t /*size*/) {
-        return path.ends_with(".extents");
-      });
-  const bool is_refused = !RecoverTablet(/*max_attempt_count=*/1).refusal.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 }  // namespace
