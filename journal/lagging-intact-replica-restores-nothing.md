@@ -19,7 +19,7 @@ cannot serve one either, because its applied index is below the others' `minimum
 | Design | Reason |
 |---|---|
 | The corrupt leader serves its damaged copy | It would replace the only intact rows. |
-| The lagging replica [joins](damaged-survivors-are-deleted.md) that copy with its own state | The join refuses the tests' case: the oldest segment may have dropped a tombstone that the lagging replica lacks. It also fails once a compaction has put a newer row into the damaged block. |
+| The lagging replica [joins](damaged-survivors-are-deleted.md) that copy with its own state | The join then refused the tests' case, and [still refuses](read-error-condemns-survivor.md#lasting-damage) if the oldest segment may have dropped a tombstone that the lagging replica lacks. It also fails once a compaction has put a newer row into the damaged block. |
 | A start keeps the applied entries that are still in the log | This would fix the case with a restart. But damage is found only later, so every start of every replica would change, with its memory and the release of its log. That was too risky for a fault that needs two failed replicas and a lagging third. |
 
 **Tests,** expected to fail: `DamagedSurvivorTest.KnownIssueLaggingIntactReplicaRestoresNoDamagedOne` and

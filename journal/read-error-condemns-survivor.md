@@ -18,7 +18,28 @@ error 30 s after the first. Until then the refusal asks for a repetition. The te
 corruptions it waits for the next recheck, up to 10 minutes. `ReplicaStatus` has a new field; without it, as from release 0.3.0, the
 refusal is final at once.
 
-**Not changed.** With lasting damage, the only advice still discards that survivor's last entries. Joining it with the intact one could keep them,
-but a failed join would leave a damaged tablet, where the advice gives an intact one. This is the forced form of
-[a known issue](lagging-intact-replica-restores-nothing.md).
-`DamagedSurvivorTest.KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne` is its expected failure.
+## Lasting damage
+
+**Symptom.** With lasting damage, the only advice still discarded that survivor's last entries. The fix above left that as an expected failure.
+
+**Cause.** The masters asked for a [join](damaged-survivors-are-deleted.md) only if all candidates were damaged, because a failed join
+founds a damaged group, which would delete the intact replica.
+
+**Fix, in part.** They now also ask for it with an intact survivor, and mark that one in the request. A failed join then founds nothing,
+and gives the former advice. The choice can still pass to a lost server that returns, as after any refusal by a survivor.
+
+The join also refused an older replica unless a second live segment began at or before its end, since the oldest segment drops
+tombstones. That excludes a replica that stopped just after a flush. But a dropped tombstone leaves the deleted row in the history. So
+the older replica is now also used if the history floor is at or before its end, and no history row ends after it.
+
+**Tests.** `DamagedSurvivorTest.OlderIntactSurvivorRepairs*`, which replace two tests that expected the refusal for the same damage.
+`FailedJoinKeepsTheOlderIntactSurvivor`, `LostServerThatReturnsAfterAFailedJoinIsChosen` and
+`MostRecentSurvivorIsCalledCorruptForAPersistentReadError` check the remaining refusals. `StorageModelTest.JoinedReplicasMatchTheModel`
+passed 4,000 seeds. On real processes, the command that refused now keeps all 2,001 rows.
+
+**Cost.** The final refusal comes only after a copy of the other survivors, and 30 s later for a read error. Each repetition copies them
+again. The request has a new field, which is used only from feature level 3.
+
+**Still open.** A join repairs all rows or none, and cannot copy a quarantined replica. If a damaged block has a row that the older survivor lacks,
+the advice also discards the readable writes that only the damaged one has
+(`DamagedSurvivorTest.KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne`). Keeping them needs segments that record a lost range.

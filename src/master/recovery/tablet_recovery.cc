@@ -253,6 +253,11 @@ ServerIds TabletRecovery::ListDamagedSurvivors(const Recovery& recovery, TabletI
   return server_ids;
 }
 
+bool TabletRecovery::HasIntactReplica(const Recovery& recovery, TabletId tablet_id,
+                                      ServerId server_id) {
+  return !recovery.surveyed_replicas.at(server_id).at(tablet_id).is_corrupt();
+}
+
 // A previous survivor that has founded its group has the highest term, and so is chosen again.
 absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery,
                                                         TabletId tablet_id) const {
@@ -365,6 +370,13 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
                         "repeat the command",
                         address));
   }
+  // Its server joins it with the intact one, and refuses the recovery if any row stays damaged.
+  if (context_.catalog.feature_level() >= kFencingFeatureLevel &&
+      std::ranges::any_of(
+          ListDamagedSurvivors(recovery, tablet_id, best.server_id),
+          [&](ServerId server_id) { return HasIntactReplica(recovery, tablet_id, server_id); })) {
+    return best.server_id;
+  }
   return absl::FailedPreconditionError(absl::StrFormat(
       "its most recent replica, on %s, is corrupt; stop that server and name it as lost", address));
 }
@@ -441,6 +453,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
       auto& damaged = *requests[survivor_id].add_damaged_survivors();
       damaged.set_tablet_id(tablet_id.value());
       *damaged.mutable_server() = context_.GetTabletServerAddress(server_id);
+      damaged.set_is_intact(HasIntactReplica(*recovery, tablet_id, server_id));
     }
     if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
       *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());

@@ -73,6 +73,8 @@ class TabletRecovery {
   // The other surviving members, if the replica of `survivor_id` is corrupt.
   ServerIds ListDamagedSurvivors(const Recovery& recovery, TabletId tablet_id,
                                  ServerId survivor_id) const;
+  // `server_id` must be a result of ListDamagedSurvivors().
+  static bool HasIntactReplica(const Recovery& recovery, TabletId tablet_id, ServerId server_id);
 
   MasterContext& context_;
   const RepairPlanner& repair_planner_;

@@ -167,7 +167,9 @@ void FoundGroupAfterJoin(ReplicaSet& replicas, const StoredCheckpoint& checkpoin
                           std::move(snapshot), recovery->request);
       }};
   for (const auto& survivor : recovery->request.damaged_survivors()) {
-    if (survivor.tablet_id() == record.tablet_id()) request.survivors.push_back(survivor.server());
+    if (survivor.tablet_id() != record.tablet_id()) continue;
+    request.survivors.push_back(survivor.server());
+    request.has_intact_survivor |= survivor.is_intact();
   }
   if (!request.survivors.empty()) {
     RecoveryServiceState& state = *recovery->state;

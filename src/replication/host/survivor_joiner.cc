@@ -96,7 +96,7 @@ void SurvivorJoiner::DownloadNextSurvivor() {
                         &survivor](absl::StatusOr<DownloadedCopy> copy) {
     if (!copy.ok() || copy->checkpoints.size() != 1) {
       return self->FinishJoin(absl::UnavailableError(absl::StrFormat(
-          "cannot copy the damaged survivor on %s: %s; remove the cause and repeat the command. "
+          "cannot copy the survivor on %s: %s; remove the cause and repeat the command. "
           "Stopping that server and naming it as lost discards the rows that only it has",
           survivor.address(), copy.ok() ? "it refuses" : copy.status().message())));
     }
@@ -129,10 +129,21 @@ void SurvivorJoiner::JoinSnapshots() {
       return self->FinishJoin(std::move(joined), /*is_joined=*/true);
     }
     HostedReplica* local = self->replicas_.FindReplica(tablet_id);
-    if (local == nullptr || !errors->has_other_error) return self->RetainCopies(joined.status());
-    local->RecordReadError();
-    self->FinishJoin(absl::UnavailableError(
-        "the join had a read error that may be transient; repeat the command"));
+    if (local != nullptr && errors->has_other_error) {
+      local->RecordReadError();
+      return self->FinishJoin(
+          absl::UnavailableError("the join had a read error that may be transient; repeat the "
+                                 "command. If this lasts for minutes, stop that survivor and name "
+                                 "it as lost, which discards the rows that only it has"));
+    }
+    if (!self->joins_.front().request.has_intact_survivor) {
+      return self->RetainCopies(joined.status());
+    }
+    // A damaged group would delete the intact replica.
+    self->FinishJoin(absl::FailedPreconditionError(absl::StrFormat(
+        "its most recent replica, on %s, is corrupt; stop that server and name it as lost, which "
+        "discards the writes that only it has. The older replicas cannot repair it: %s",
+        self->environment_.options.advertised_address, joined.status().message())));
   };
   ComputeOnWorker(environment_.runtime.scheduler, SchedulingGroup::kRepair,
                   replica->GetStateMachine().PrepareJoin(snapshots), on_done);

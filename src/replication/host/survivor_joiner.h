@@ -22,6 +22,7 @@ class SurvivorJoiner : public std::enable_shared_from_this<SurvivorJoiner> {
     Snapshot snapshot;
     LogIndex commit_index = 0;  // From before the forced commit.
     std::vector<proto::ServerAddress> survivors;
+    bool has_intact_survivor = false;  // A join that lacks rows then fails.
     // Called with the joined snapshot, or with `snapshot` once the survivors' files are durable.
     absl::AnyInvocable<absl::Status(Snapshot)> found_group;
   };

@@ -69,8 +69,16 @@ absl::StatusOr<std::vector<VersionRange>> FindDamage(const SegmentSet& segments,
 // `timestamp` would outlive their deletes.
 bool HasTombstonesAfter(const DurableState& state, Timestamp timestamp) {
   const std::vector<SegmentRef>& live = state.segments.live;
-  return timestamp == state.last_timestamp ||
-         (live.size() > 1 && live[1]->summary.min_timestamp <= timestamp);
+  if (timestamp == state.last_timestamp ||
+      (live.size() > 1 && live[1]->summary.min_timestamp <= timestamp)) {
+    return true;
+  }
+  // The merge that drops a tombstone moves the deleted row to the history, unless it ended at or
+  // before the history floor.
+  return state.history_floor <= timestamp && timestamp < state.last_timestamp &&
+         std::ranges::all_of(state.segments.history, [&](const SegmentRef& segment) {
+           return segment->summary.max_timestamp <= timestamp;
+         });
 }
 
 // Assigns each damaged range of the first input to another one.

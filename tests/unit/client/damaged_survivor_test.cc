@@ -132,19 +132,37 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     EXPECT_TRUE(client().ScanSorted().value() == rows_);
   }
 
-  // Leaves two survivors, of which only the first has the last write.
-  void LoseMajorityWithALaggingSurvivor() {
+  // Leaves two survivors, of which only the first has the last write. With
+  // `has_damaged_new_rows`, more rows follow, and their extent is damaged on the first.
+  void LoseMajorityWithALaggingSurvivor(bool has_damaged_new_rows = false) {
     CreateFlushedTablet(/*replication_factor=*/5);
     const Addresses voters = LocateId(0).voter_addresses;
     survivors_ = {voters[0], voters[1]};
     lost_servers_ = {voters[2], voters[3], voters[4]};
     GetNode(survivors_[1]).Crash(CrashKind::kKill);
     ASSERT_THAT(client().Write(Operation::kUpsert, {rows_.emplace_back(kRowCount, 7)}), IsOk());
+    if (has_damaged_new_rows) {
+      Pairs new_rows;
+      for (const auto& [id, amount] : rows_) new_rows.emplace_back(kRowCount + 1 + id, amount);
+      ASSERT_THAT(client().Write(Operation::kUpsert, new_rows), IsOk());
+      world().RunFor(3s);
+      simulation::SimulatedDisk& disk = GetNode(survivors_[0]).disk();
+      const std::string directory = "/data/current/extents/";
+      disk.FlipBit(directory + disk.ListDirectory(directory)->back(), 400'000);
+    }
     world().RunFor(1s);
     for (const std::string& address : lost_servers_) GetNode(address).Crash(CrashKind::kKill);
     world().RunFor(5s);
     GetNode(survivors_[1]).Start();
     world().RunFor(5s);
+  }
+
+  // As the refusal for a corrupt survivor advises.
+  void RecoverWithoutTheFirstSurvivor() {
+    GetNode(survivors_[0]).Crash(CrashKind::kKill);
+    world().RunFor(5s);
+    lost_servers_.push_back(survivors_[0]);
+    ASSERT_EQ(RecoverTablet().refusal, "");
   }
 
   // Only the first voter is intact, and misses a flushed write. It returns after the others have
@@ -193,7 +211,7 @@ TEST_F(DamagedSurvivorTest, SurvivorsWithDifferentReadErrorsAreJoinedOnceThoseHa
   MakeByteUnreadable(survivors_[0], 50'000);
   MakeByteUnreadable(survivors_[1], 150'000);
   EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/10).refusal,
-              testing::HasSubstr("cannot copy the damaged survivor"));
+              testing::HasSubstr("cannot copy the survivor"));
   const TabletRecoveryResult result = RecoverTablet();
   ASSERT_EQ(result.refusal, "");
   EXPECT_FALSE(result.is_corrupt);
@@ -304,29 +322,58 @@ TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsNotCalledCorruptForATransientRea
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAPersistentReadError) {
+TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAPersistentReadError) {
   LoseMajorityWithALaggingSurvivor();
   MakeByteUnreadable(survivors_[0], 50'000);
-  EXPECT_THAT(RecoverTablet().refusal, testing::HasSubstr("is corrupt; stop that server"));
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAChecksumMismatch) {
+TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAChecksumMismatch) {
   LoseMajorityWithALaggingSurvivor();
   DamageExtent(survivors_[0], 50'000);
-  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/6);
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_FALSE(result.is_corrupt);
+  world().RunFor(20s);
+  EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAPersistentReadError) {
+  LoseMajorityWithALaggingSurvivor();
+  // No join repairs a segment's index, which ends its extent.
+  const std::string path = GetExtentPath(survivors_[0]);
+  MakeByteUnreadable(survivors_[0],
+                     GetNode(survivors_[0]).disk().SaveImage().files.at(path).size() - 1);
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/90).refusal,
               testing::HasSubstr("is corrupt; stop that server"));
+}
+
+TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheOlderIntactSurvivor) {
+  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
+  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
+              testing::HasSubstr("is corrupt; stop that server"));
+  EXPECT_TRUE(ReadRetainedFiles().empty());
+  RecoverWithoutTheFirstSurvivor();
+  rows_.resize(kRowCount);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_F(DamagedSurvivorTest, LostServerThatReturnsAfterAFailedJoinIsChosen) {
+  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
+  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
+              testing::HasSubstr("cannot repair it"));
+  GetNode(lost_servers_[0]).Start();
+  world().RunFor(10s);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_EQ(client().ScanSorted().value().size(), 2 * rows_.size());
 }
 
 // An expected failure: see journal/read-error-condemns-survivor.md.
 TEST_F(DamagedSurvivorTest, KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne) {
-  LoseMajorityWithALaggingSurvivor();
-  DamageExtent(survivors_[0], 50'000);
-  if (!RecoverTablet(/*max_attempt_count=*/6).refusal.empty()) {
-    GetNode(survivors_[0]).Crash(CrashKind::kKill);  // As the refusal advises.
-    world().RunFor(5s);
-    lost_servers_.push_back(survivors_[0]);
-    ASSERT_EQ(RecoverTablet().refusal, "");
-  }
+  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
+  if (!RecoverTablet(/*max_attempt_count=*/6).refusal.empty()) RecoverWithoutTheFirstSurvivor();
   ASSERT_EQ(client().GetAmount(kRowCount - 1), rows_[kRowCount - 1].second);
   const bool has_last_write = client().GetAmount(kRowCount) == 7;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_write), "has_last_write");
