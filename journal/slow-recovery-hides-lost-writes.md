@@ -26,3 +26,10 @@ bug. It now expects the same list, and no further recovery in the metrics.
 **Limit.** A survivor that has restarted since, or does not answer within 2 s, reports nothing. Its log has the time.
 
 `RecoveryReportTest.KnownIssueRepetitionOmitsTheTabletsOfARestartedSurvivor` is the expected failure for it.
+These fixes were rejected on paper, since each adds a stored format for a result that the survivor's log already has. None was built.
+
+| Design | Reason |
+|---|---|
+| The masters commit the results to the catalog | They learn a result only from a response, so a survivor that restarts before any has arrived is still omitted. Only then has the operator never seen it. |
+| The survivor adds them to its identity record | That record is logged again with every summary, and would keep an entry for each rebuilt tablet. |
+| The survivor keeps them in a file | The file is not atomic with the founding checkpoint, and a silent survivor is still omitted. |
