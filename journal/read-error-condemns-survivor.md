@@ -35,7 +35,8 @@ the older replica is now also used if the history floor is at or before its end,
 **Tests.** `DamagedSurvivorTest.OlderIntactSurvivorRepairs*`, which replace two tests that expected the refusal for the same damage.
 `FailedJoinKeepsTheOlderIntactSurvivor`, `LostServerThatReturnsAfterAFailedJoinIsChosen` and
 `MostRecentSurvivorIsCalledCorruptForAPersistentReadError` check the remaining refusals. `StorageModelTest.JoinedReplicasMatchTheModel`
-passed 4,000 seeds. On real processes, the command that refused now keeps all 2,001 rows.
+passed 4,000 seeds, but only 2 of 400 reach the new rule, so `JoinTest.*` checks each of its two conditions.
+On real processes, the command that refused now keeps all 2,001 rows.
 
 **Cost.** The final refusal comes only after a copy of the other survivors, and 30 s later for a read error. Each repetition copies them
 again. The request has a new field, which is used only from feature level 3.
