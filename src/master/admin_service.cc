@@ -13,6 +13,9 @@ uint32_t CountOmittedReplicas(const Catalog& catalog, const ServerView& server) 
   for (size_t index = 0; index + 1 < bounds.size(); index += 2) {
     replica_count += std::distance(server.inventory.lower_bound(TabletId(bounds[index])),
                                    server.inventory.lower_bound(TabletId(bounds[index + 1])));
+    replica_count += std::ranges::count_if(server.info.absent_tablet_ids(), [&](uint64_t id) {
+      return bounds[index] <= id && id < bounds[index + 1];
+    });
   }
   return replica_count;
 }

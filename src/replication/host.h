@@ -69,6 +69,8 @@ class Host {
 
   virtual Replica* FindReplica(TabletId tablet_id) = 0;
   virtual std::vector<TabletId> ListTablets() const = 0;  // Sorted.
+  // The tablets whose replicas were not deleted, but have their checkpoints only in a damaged log.
+  virtual std::vector<TabletId> ListAbsentTablets() const = 0;  // Sorted.
 
   // Creates one of a new tablet's first replicas from a snapshot without extents. Does nothing if
   // the replica exists, or was deleted during this boot. The host itself creates later replicas.

@@ -55,6 +55,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   }
   const std::vector<uint64_t>& bounds = context.tablets.unknown_tablet_id_bounds();
   response.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
+  for (const TabletId id : host.ListAbsentTablets()) response.add_absent_tablet_ids(id.value());
   std::set<std::pair<TableId, schema::SchemaVersion>> described_schemas;
   std::set<ServerId> member_ids;
   for (const TabletId tablet_id : host.ListTablets()) {

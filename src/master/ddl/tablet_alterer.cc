@@ -40,7 +40,10 @@ bool IsTabletLost(const Catalog& catalog, const ClusterView& view, TabletId tabl
     const bool has_replica = server->inventory.contains(tablet_id);
     // A repeated recovery rebuilds the tablet from this replica.
     if (has_replica && catalog.CountLostMembers(configuration) > 0) return false;
-    if (has_replica || !AreAllReplicasReported(catalog, view, tablet_id)) ++remaining_count;
+    if (has_replica || !AreAllReplicasReported(catalog, view, tablet_id) ||
+        std::ranges::binary_search(server->info.absent_tablet_ids(), tablet_id.value())) {
+      ++remaining_count;
+    }
   }
   return remaining_count < GetVoterMajority(configuration);
 }

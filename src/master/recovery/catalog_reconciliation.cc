@@ -80,6 +80,7 @@ class Reconciler {
     snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
     snapshot.set_recovery_timestamp(timestamp_);
     ReserveTabletIds();
+    ReportOmittedAbsentTablets();
     NYALA_RETURN_IF_ERROR(ReserveSchemaNumbers());
     UpdateServers();
     return std::move(result_);
@@ -202,12 +203,19 @@ class Reconciler {
     size_t present_count = 0;
     size_t missing_count = 0;
     size_t silent_count = 0;
-    size_t max_replica_count = reporter_ids.size() + inventory_.silent_server_count;
+    // A server with an absent replica counts as silent for that tablet.
+    const auto absent = inventory_.absent_replicas.find(tablet.id);
+    const ServerIds absent_ids =
+        absent == inventory_.absent_replicas.end() ? ServerIds() : absent->second;
+    size_t max_replica_count =
+        reporter_ids.size() + absent_ids.size() + inventory_.silent_server_count;
     for (const Member& member : tablet.configuration.members) {
       if (member.role == Role::kLearner) continue;
       ++voter_count;
       if (std::ranges::count(reporter_ids, member.id.server_id) != 0) {
         ++present_count;
+      } else if (std::ranges::count(absent_ids, member.id.server_id) != 0) {
+        ++silent_count;
       } else if (inventory_.server_ids.contains(member.id.server_id)) {
         ++missing_count;
       } else if (inventory_.replaced_server_ids.contains(member.id.server_id)) {
@@ -523,6 +531,18 @@ class Reconciler {
         orphan_count, nonempty_orphan_count));
   }
 
+  void ReportOmittedAbsentTablets() {
+    const auto omitted_count =
+        std::ranges::count_if(inventory_.absent_replicas, [&](const auto& entry) {
+          return tablets_.Find(entry.first) == nullptr && !IsDroppedInCopy(entry.first);
+        });
+    if (omitted_count == 0) return;
+    result_.findings.push_back(absl::StrFormat(
+        "%d tablets with replicas in damaged logs belong to no table; unless they were dropped, "
+        "restart their servers once their disks give no read errors, and repeat the recovery",
+        omitted_count));
+  }
+
   // Schema versions and column IDs have 32 bits, so they continue from the time in seconds. The
   // reservation is ahead of the time only if a known number is, because a later recovery from an
   // older copy would reserve a lower one. Then a lost alteration has added at most kMaxColumnCount
@@ -583,6 +603,9 @@ absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& 
   feature_level = std::max(feature_level, response.feature_level());
   unknown_tablet_id_bounds.emplace(response.unknown_tablet_id_bounds().begin(),
                                    response.unknown_tablet_id_bounds().end());
+  for (const uint64_t tablet_id : response.absent_tablet_ids()) {
+    absent_replicas[TabletId(tablet_id)].push_back(server_id);
+  }
   for (const proto::ServerAddress& member : response.members()) {
     member_addresses.try_emplace(ServerId(member.server_id()), member.address());
   }

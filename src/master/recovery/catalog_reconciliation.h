@@ -35,6 +35,8 @@ struct TabletInventory {
   size_t silent_server_count = 0;
   // Another server has answered at their address, and may have their replicas in quarantine.
   absl::btree_set<ServerId> replaced_server_ids;
+  // The servers whose replica of the tablet is absent, but may return from a damaged log.
+  std::map<TabletId, ServerIds> absent_replicas;
   std::map<ServerId, std::string> member_addresses;
   FeatureLevel feature_level = 0;
   // What the servers know of CatalogSnapshot.unknown_tablet_id_bounds, from any earlier recovery.

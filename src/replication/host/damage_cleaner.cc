@@ -83,6 +83,15 @@ void DamageCleaner::RetryReads() {
       });
 }
 
+std::vector<TabletId> DamageCleaner::ListAbsentTablets() const {
+  std::vector<TabletId> tablet_ids;
+  if (is_started_ && unreferenced_files_ == nullptr) return tablet_ids;
+  for (const auto& [tablet_id, state] : replicas_.dependencies().server_state.damaged_replicas()) {
+    if (replicas_.FindReplica(tablet_id) == nullptr) tablet_ids.push_back(tablet_id);
+  }
+  return tablet_ids;
+}
+
 void DamageCleaner::OnClusterHealthy() {
   const auto has_replica = [&](const auto& entry) { return replicas_.FindReplica(entry.first); };
   if (std::ranges::none_of(replicas_.dependencies().server_state.damaged_replicas(), has_replica)) {

@@ -16,6 +16,9 @@ class DamageCleaner {
   // Requires a confirmed boot: a log that has lost its end does not name the newest extent files.
   void Start();
 
+  // See Host. Empty once the removal of the damaged logs has begun.
+  std::vector<TabletId> ListAbsentTablets() const;
+
   // A replica that has lost its checkpoint may have been replaced, and then never returns.
   void OnClusterHealthy();
 

@@ -88,6 +88,7 @@ class AssembledHost final : public Host {
     proto::ServerInfo info = info_collector_.CollectInfo();
     info.set_has_quarantined_data(HasQuarantinedData());
     info.set_missing_witnesses(activation_.DescribeMissingWitnesses());
+    for (const TabletId id : ListAbsentTablets()) info.add_absent_tablet_ids(id.value());
     return info;
   }
 
@@ -118,6 +119,10 @@ class AssembledHost final : public Host {
     tablet_ids.reserve(replicas_.replicas().size());
     for (const auto& [tablet_id, replica] : replicas_.replicas()) tablet_ids.push_back(tablet_id);
     return tablet_ids;
+  }
+
+  std::vector<TabletId> ListAbsentTablets() const override {
+    return damage_cleaner_.ListAbsentTablets();
   }
 
   absl::Status CreateReplica(TabletId tablet_id, const proto::Configuration& configuration,

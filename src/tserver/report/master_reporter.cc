@@ -263,6 +263,12 @@ void MasterReporter::OnResponse(Link& link, const proto::HeartbeatResponse& resp
     omitted_tablets_.SetTabletIds(tablets_.ListOmittedTablets());
   }
   omitted_tablets_.StartPendingWrite();
+  // The cluster's health does not cover the tablets that a recovery of the catalog has omitted.
+  if (response.is_cluster_healthy() &&
+      std::ranges::none_of(host_.ListAbsentTablets(),
+                           [&](TabletId id) { return tablets_.IsUnknownToCatalog(id); })) {
+    host_.OnClusterHealthy();
+  }
   link.state = Link::State::kConfirmed;
   has_been_confirmed_ = true;
   link.reports.OnResponse(response);

@@ -6,7 +6,6 @@ namespace nyala::tserver {
 
 void QuarantineCleaner::OnClusterHealthy(const std::string& leader_address) {
   constexpr Duration kCheckInterval = 10s;
-  host_.OnClusterHealthy();
   replication::Quarantine& quarantine = host_.GetQuarantine();
   const auto& directories = quarantine.GetDirectories();
   const MonotonicTime now = runtime_.clock.GetMonotonicTime();

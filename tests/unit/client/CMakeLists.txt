@@ -1,1 +1,1 @@
-nyala_add_test(client nyala_client nyala_master nyala_tserver nyala_simulated_runtime)
+nyala_add_test(client nyala_client nyala_master nyala_tserver nyala_simulated_cluster)
