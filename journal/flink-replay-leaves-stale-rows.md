@@ -7,7 +7,8 @@ failed. The replay merged each row with its retraction and emitted neither, so t
 
 **Cause.** The sink writes rows before their checkpoint, and nothing undoes a write that the replay does not repeat.
 
-**Fix.** Partial. An updating query is refused with mini-batches; a compiled plan is not checked. Top-N and outer joins
+**Fix.** Partial. An updating query is refused with mini-batches; a compiled plan has
+[its own check](flink-compiled-plan-leaves-stale-row.md). Top-N and outer joins
 of two streams can still leave such a row, because their changelogs depend on arrival order. The first attempt refused
 only queries that can retract rows, and failed its test: the planner calls `getChangelogMode` before it decides on
 `UPDATE_BEFORE`, so a sink cannot tell a filtered aggregation from a plain one.

@@ -13,3 +13,10 @@ Found by models that tested SQL and the clients and wrote none of the code, with
 **Tests.** `tests/python/test_filter_equivalence.py`.
 
 **Cost.** The client evaluates Enum comparisons, and Polars' `is_in` with a list of another float or time type.
+
+## A difference within Polars
+
+With Polars 2.2.0, `~col("t").is_between(None, bound) & (col("i") > 0)` keeps the rows above `bound` in a `DataFrame`,
+and none in `to_polars()`. `DataFrame.lazy()` keeps none either, so pushdown is not the cause. For 1,200 filters with
+`is_between`, in three time zones and without one, `to_polars()` always equalled `DataFrame.lazy()`. Eager Polars differed
+from both for 64.

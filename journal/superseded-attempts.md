@@ -57,3 +57,10 @@ successor has told the tablet, it receives the same messages in both. That leave
 
 A version column orders all of these. `TaskAttemptTest.KnownIssueDelayedWriteOfFailedJobOverwritesLaterJob` shows the
 first, as an expected failure.
+
+## Concurrent Flink jobs with one ID
+
+A model that tested the clients suspected that two deployments with one fixed job ID drop each other's writes. Two
+processes wrote 1,000 rows each, with `sink.skip-rejected-rows`. Without restarts the earlier job failed with
+"is superseded" after 200 rows. With restarts, or with different IDs, all 2,000 rows arrived. The refusal fails the whole
+write, so it is never skipped and no checkpoint passes it.

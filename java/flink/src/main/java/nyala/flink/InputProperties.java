@@ -32,6 +32,14 @@ record InputProperties(boolean hasCheckpoints, boolean isBounded, boolean barrie
   // These store each record until a watermark, which can lie between the records of an update.
   private static final Set<String> WATERMARK_OPERATORS =
       Set.of("TemporalRowTimeJoinOperator", "WatermarkCompactingSinkMaterializer");
+  // These merge the changes of a key within a mini-batch.
+  private static final Set<String> MINI_BATCH_OPERATORS =
+      Set.of(
+          "KeyedMapBundleOperator",
+          "MiniBatchFullOuterJoinStreamOperator",
+          "MiniBatchInnerJoinStreamOperator",
+          "MiniBatchLeftOuterJoinStreamOperator",
+          "MiniBatchRightOuterJoinStreamOperator");
 
   static InputProperties inspectStream(DataStream<?> input) {
     CheckpointConfig checkpoints = input.getExecutionEnvironment().getCheckpointConfig();
@@ -47,22 +55,34 @@ record InputProperties(boolean hasCheckpoints, boolean isBounded, boolean barrie
             || transformations.stream().anyMatch(InputProperties::isBufferingOperator));
   }
 
+  static boolean hasMiniBatchOperator(DataStream<?> input) {
+    return input.getTransformation().getTransitivePredecessors().stream()
+        .map(InputProperties::getOperatorClassName)
+        .anyMatch(MINI_BATCH_OPERATORS::contains);
+  }
+
   private static boolean isUnboundedSource(Transformation<?> transformation) {
     return transformation instanceof WithBoundedness source
         && source.getBoundedness() != Boundedness.BOUNDED;
   }
 
   private static boolean isBufferingOperator(Transformation<?> transformation) {
+    String className = getOperatorClassName(transformation);
+    return WATERMARK_OPERATORS.contains(className) || ASYNC_OPERATOR_FACTORIES.contains(className);
+  }
+
+  /** Returns the simple name of the operator or else of its factory, or "" if there is neither. */
+  private static String getOperatorClassName(Transformation<?> transformation) {
     StreamOperatorFactory<?> factory;
     if (transformation instanceof OneInputTransformation<?, ?> operator) {
       factory = operator.getOperatorFactory();
     } else if (transformation instanceof TwoInputTransformation<?, ?, ?> operator) {
       factory = operator.getOperatorFactory();
     } else {
-      return false;
+      return "";
     }
     return factory instanceof SimpleOperatorFactory<?> simpleFactory
-        ? WATERMARK_OPERATORS.contains(simpleFactory.getOperator().getClass().getSimpleName())
-        : ASYNC_OPERATOR_FACTORIES.contains(factory.getClass().getSimpleName());
+        ? simpleFactory.getOperator().getClass().getSimpleName()
+        : factory.getClass().getSimpleName();
   }
 }

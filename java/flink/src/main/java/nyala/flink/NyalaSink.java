@@ -19,6 +19,9 @@ import org.apache.flink.util.function.SerializableFunction;
  * restarted job writes the later ones again. See docs/flink.md.
  */
 public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> {
+  static final String MINI_BATCH_ERROR_MESSAGE =
+      "an updating query needs table.exec.mini-batch.enabled=false for a Nyala sink, because"
+          + " a replay can merge a written row with its retraction, and never delete it";
   private static final long serialVersionUID = 1;
 
   final ClientOptions clientOptions;
@@ -34,6 +37,7 @@ public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> 
   Set<String> declaredPrimaryKey = Set.of();
   Duration maxBufferDelay = Duration.ofMillis(100);
   boolean skipsRejectedRows;
+  boolean refusesMiniBatchOperators;
 
   /** The table must exist when the job starts. */
   public NyalaSink(ClientOptions clientOptions, String tableName) {
@@ -70,6 +74,12 @@ public final class NyalaSink<T> implements Sink<T>, SupportsPreWriteTopology<T> 
   /** Adds no operator. Flink calls this with the final configuration, before it copies the sink. */
   @Override
   public DataStream<T> addPreWriteTopology(DataStream<T> input) {
+    if (refusesMiniBatchOperators && InputProperties.hasMiniBatchOperator(input)) {
+      throw new IllegalArgumentException(
+          MINI_BATCH_ERROR_MESSAGE
+              + "; set it both to compile and to execute a plan, or compile an insert-only query"
+              + " without a PRIMARY KEY");
+    }
     inputProperties = InputProperties.inspectStream(input);
     return input;
   }

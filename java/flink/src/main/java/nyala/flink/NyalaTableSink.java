@@ -59,12 +59,13 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
     if (jobConfiguration.get(ExecutionConfigOptions.TABLE_EXEC_MINIBATCH_ENABLED)
         && Boolean.FALSE.equals(isInsertOnly)) {
-      throw new ValidationException(
-          "an updating query needs table.exec.mini-batch.enabled=false for a Nyala sink, because"
-              + " a replay can merge a written row with its retraction, and never delete it");
+      throw new ValidationException(NyalaSink.MINI_BATCH_ERROR_MESSAGE);
     }
     NyalaSink<RowData> sink = NyalaTableFactory.createSink(options);
     schema.getPrimaryKey().ifPresent(key -> sink.declaredPrimaryKey = Set.copyOf(key.getColumns()));
+    // A restored plan never calls getChangelogMode, and its settings override jobConfiguration.
+    sink.refusesMiniBatchOperators =
+        schema.getPrimaryKey().isPresent() && !Boolean.TRUE.equals(isInsertOnly);
     sink.rowKindGetter = RowData::getRowKind;
     RowType rowType = (RowType) schema.toPhysicalRowDataType().getLogicalType();
     for (int index = 0; index < rowType.getFieldCount(); index++) {

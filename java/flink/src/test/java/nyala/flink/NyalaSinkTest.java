@@ -49,6 +49,7 @@ import org.apache.flink.streaming.api.checkpoint.CheckpointedFunction;
 import org.apache.flink.streaming.api.datastream.AsyncDataStream;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
@@ -59,6 +60,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NyalaSinkTest {
@@ -837,16 +839,20 @@ class NyalaSinkTest {
         .hasMessageContaining("no range of the table holds");
   }
 
+  private static void configureMiniBatches(StreamTableEnvironment environment, boolean isEnabled) {
+    environment
+        .getConfig()
+        .set("table.exec.mini-batch.enabled", String.valueOf(isEnabled))
+        .set("table.exec.mini-batch.allow-latency", "1s")
+        .set("table.exec.mini-batch.size", "100");
+  }
+
   @Test
   void miniBatchesAreRefusedOnlyForUpdatingQueries() throws Exception {
     final Table table = createTable("batched", "--column total:int64");
     StreamTableEnvironment environment =
         declareSink("batched", "id INT PRIMARY KEY NOT ENFORCED, total BIGINT", "");
-    environment
-        .getConfig()
-        .set("table.exec.mini-batch.enabled", "true")
-        .set("table.exec.mini-batch.allow-latency", "1s")
-        .set("table.exec.mini-batch.size", "100");
+    configureMiniBatches(environment, true);
     String statement =
         "INSERT INTO sink SELECT id, COUNT(*) FROM (VALUES 1, 1) AS t(id) GROUP BY id";
     assertThatThrownBy(() -> environment.executeSql(statement + " HAVING COUNT(*) < 2"))
@@ -854,6 +860,78 @@ class NyalaSinkTest {
     environment.executeSql("ALTER TABLE sink DROP PRIMARY KEY");
     environment.executeSql("INSERT INTO sink VALUES (1, 2)").await();
     assertThat(table.getRow(1)).contains(Map.of("id", 1L, "total", 2L));
+  }
+
+  /**
+   * A plan stores the setting for an aggregation, but a join reads it when the plan is executed.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, GROUP BY id HAVING COUNT(*) = 1",
+    "true, false, GROUP BY id HAVING COUNT(*) = 1",
+    "false, true, JOIN (SELECT id FROM events GROUP BY id HAVING COUNT(*) = 1) USING (id)",
+    "false, true, LEFT JOIN events AS t(other_id) ON id = other_id",
+    "false, true, RIGHT JOIN events AS t(other_id) ON id = other_id",
+    "false, true, FULL JOIN events AS t(other_id) ON id = other_id"
+  })
+  void compiledPlanWithMiniBatchesIsRefused(
+      boolean isEnabledAtCompilation, boolean isEnabledAtExecution, String clauses) {
+    String name = UUID.randomUUID().toString();
+    createTable(name, "");
+    StreamTableEnvironment environment = declareSink(name, "id INT PRIMARY KEY NOT ENFORCED", "");
+    environment.executeSql(
+        "CREATE TABLE events (id INT NOT NULL) WITH ('connector'='datagen', 'number-of-rows'='2')");
+    configureMiniBatches(environment, isEnabledAtCompilation);
+    PlanReference plan =
+        compilePlan(
+            environment,
+            "INSERT INTO sink SELECT id FROM events " + clauses + " ON CONFLICT DO DEDUPLICATE");
+    configureMiniBatches(environment, isEnabledAtExecution);
+    assertThatThrownBy(() -> environment.executePlan(plan).await())
+        .hasStackTraceContaining("mini-batch.enabled=false");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ''", "false, GROUP BY id HAVING COUNT(*) = 2"})
+  void compiledPlanWritesOnlyTheNamedColumns(boolean hasMiniBatches, String clauses)
+      throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTable(name, "--column note:string");
+    declareSink(name, "id INT, note STRING", "")
+        .executeSql("INSERT INTO sink VALUES (1, 'kept')")
+        .await();
+    StreamTableEnvironment environment =
+        declareSink(name, "id INT PRIMARY KEY NOT ENFORCED, note STRING", "");
+    configureMiniBatches(environment, hasMiniBatches);
+    String statement =
+        "INSERT INTO sink (id) SELECT id FROM (VALUES 1, 1, 2, 2) AS t(id) "
+            + clauses
+            + " ON CONFLICT DO DEDUPLICATE";
+    environment.executePlan(compilePlan(environment, statement)).await();
+    assertThat(table.getRow(1)).contains(Map.of("id", 1L, "note", "kept"));
+    assertThat(table.getRow(2)).isPresent();
+  }
+
+  @Test
+  void insertOnlyJoinMayUseMiniBatches() throws Exception {
+    final Table table = createTable("batched_join", "");
+    StreamTableEnvironment environment =
+        declareSink("batched_join", "id INT PRIMARY KEY NOT ENFORCED", "");
+    configureMiniBatches(environment, true);
+    String query = " FROM (VALUES 1, 2) AS a(id) JOIN (VALUES 2, 3) AS b(id) USING (id)";
+    environment
+        .executeSql("INSERT INTO sink SELECT id" + query + " ON CONFLICT DO DEDUPLICATE")
+        .await();
+    assertThat(table.getRow(2)).isPresent();
+    environment.executeSql("ALTER TABLE sink DROP PRIMARY KEY");
+    environment
+        .executePlan(compilePlan(environment, "INSERT INTO sink SELECT -id" + query))
+        .await();
+    assertThat(table.getRow(-2)).isPresent();
+  }
+
+  private static PlanReference compilePlan(StreamTableEnvironment environment, String statement) {
+    return PlanReference.fromJsonString(environment.compilePlanSql(statement).asJsonString());
   }
 
   /**
