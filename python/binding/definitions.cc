@@ -51,7 +51,8 @@ std::optional<Duration> ImportDuration(nb::handle duration) {
     RaiseIfError(absl::InvalidArgumentError(
         absl::StrCat(nb::repr(duration).c_str(), " is not a timedelta")));
   }
-  return ConvertSeconds(nb::cast<double>(duration.attr("total_seconds")()));
+  return std::chrono::round<std::chrono::microseconds>(
+      ConvertSeconds(nb::cast<double>(duration.attr("total_seconds")())));
 }
 
 std::optional<RollingRanges> ImportRollingRanges(nb::handle policy) {

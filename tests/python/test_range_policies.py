@@ -184,3 +184,9 @@ def test_restore_of_an_old_backup_adds_one_range_for_the_gap(
     ranges = restored.description.ranges
     assert 5 <= len(ranges) <= 6
     assert [lower for lower, _ in ranges[1:]] == [upper for _, upper in ranges[:-1]]
+
+
+def test_long_history_retention_keeps_its_milliseconds(client, table_name):
+    retention = timedelta(days=100, milliseconds=6)
+    table = create_events(client, table_name, history_retention=retention)
+    assert table.description.history_retention == retention
