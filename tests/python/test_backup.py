@@ -23,6 +23,8 @@ from nyala.backup import (
 from nyala.backup.checksums import compute_stored_checksum
 from nyala.backup.reading import TableReader
 from nyala.executables import find_executable
+from support.load import wait_until
+from support.pages import wait_for_witnesses
 from support.s3_mock import SECRET_KEY, run_s3_mock
 from support.tables import (
     SIMPLE_SCHEMA,
@@ -336,6 +338,56 @@ def test_stalled_restore_cannot_rename_the_published_table(client, archive, tabl
     with pytest.raises(nyala.NotFound):
         restore_table(client, archive, table)
     assert list_rows(client.open_table(f"{table.name}_None")) == list_rows(table)
+
+
+def test_restore_publishes_its_table_while_one_of_three_servers_is_down(
+    start_cluster, archive, monkeypatch
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+    alter = nyala.Table.alter
+
+    def count_live_servers():
+        return sum(server["live"] for server in client.get_cluster_status()["tservers"])
+
+    def kill_server_and_alter(handle, **steps):
+        monkeypatch.undo()
+        cluster.kill(cluster.list_processes("tserver")[0].name)
+        wait_until(lambda: count_live_servers() == 2)
+        alter(handle, **steps)
+
+    with cluster.connect() as client:
+        table = create_filled_table(client, "rows")
+        back_up_table(client, archive, table)
+        wait_for_witnesses(cluster)
+        monkeypatch.setattr(nyala.Table, "alter", kill_server_and_alter)
+        restored = restore_table(client, archive, table)
+        assert list_rows(restored) == list_rows(table)
+        assert restored.description.replication_factor == 3
+        assert client.list_tables() == [table.name, restored.name]
+
+
+def test_restore_survives_the_loss_of_the_server_of_its_empty_table(
+    start_cluster, archive, monkeypatch, request
+):
+    cluster = start_cluster(master_count=1, tserver_count=3)
+
+    def kill_server_and_drop_table(client, name):
+        monkeypatch.undo()
+        (tablet,) = client.open_table(name).list_tablets()
+        cluster.kill(cluster.find_process(tablet["voters"][0]).name)
+        with contextlib.suppress(nyala.Unavailable):
+            client.drop_table(name, timeout=5)
+        table_names = client.list_tables()
+        reason = "see journal/restore-needs-three-live-servers.md"
+        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+        assert name not in table_names
+
+    with cluster.connect() as client:
+        table = create_filled_table(client, "rows")
+        back_up_table(client, archive, table)
+        wait_for_witnesses(cluster)
+        monkeypatch.setattr(nyala.Client, "drop_table", kill_server_and_drop_table)
+        restore_table(client, archive, table)
 
 
 def restart_cluster(cluster, copy_directory, change_directory):

@@ -1,0 +1,20 @@
+# A restore could not finish while one of three servers was down
+
+Reproduction: `restore_needs_three_live_servers`. **Found by** a model that tested the operator's tools and wrote none of the code.
+
+**How it showed.** A server died while a restore loaded rows. All rows were loaded, and then the command and each repetition
+failed with "has replication factor 3, but only 2 live tablet servers accept replicas".
+
+**Cause.** A regression from the [fence against stalled restores](late-restore-shard-overwrites-rows.md), whose empty table had
+the backup's replication factor.
+
+**Fix.** That table has one replica. The fence is stored by the tablets of the restored table, so it is as durable as before.
+
+**Test.** `test_restore_publishes_its_table_while_one_of_three_servers_is_down` in `tests/python/test_backup.py`.
+
+**Cost (open).** If the one replica's server fails between the creation and the drop, which are consecutive calls, the drop times
+out. With real processes, a repetition published all rows after that server's return, and also after `nyala cluster recover` had
+named it. `test_restore_survives_the_loss_of_the_server_of_its_empty_table` is the expected failure.
+
+**Rejected.** Three replicas, and one only after a refusal: until the masters notice a death, they accept the creation, which
+then waits for a third server. That window has seconds instead of milliseconds.
