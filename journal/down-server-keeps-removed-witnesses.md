@@ -23,3 +23,12 @@ but the next failure of another tablet server stops writes. `nyala cluster check
 with `--lost-witnesses`.
 
 **Test.** `tests/known_bugs/scripts/catalog/maintenance_server_keeps_removed_witnesses.py`, an expected failure.
+
+## The same for a master
+
+Another model that tested the operator's tools found it, with `down_master_keeps_removed_witnesses`. One of three masters is
+down while the other two are replaced and stopped, and then never finishes its start. They are the pair of witnesses of its
+own role, and every quorum needs one of them. The options above fail for the same reasons.
+
+**Test.** `MasterWitnessTest.KnownIssueMasterThatWasDownWaitsForTwoRemovedOnes`, an expected failure. It also shows that
+starting one removed master ends the wait.

@@ -155,6 +155,16 @@ void WitnessRecruiter::ScheduleProbeRetry() {
                      [this] { CheckWitnesses(); });
 }
 
+// A master's peers are the other members of the catalog's group. One without peers may
+// not know the members, like a tablet server.
+bool WitnessRecruiter::IsSilentRemovedMaster(
+    const proto::WitnessConfiguration::Member& witness) const {
+  const ServerId server_id(witness.server_id());
+  return witness.is_master() && server_state_.is_master() && !server_state_.peer_ids().empty() &&
+         !server_state_.peer_ids().contains(server_id) &&
+         publisher_.GetFailureDuration(server_id) >= kWitnessReplacementDelay;
+}
+
 void WitnessRecruiter::FinishProbes() {
   last_probe_time_ = environment_.GetTime();
   ScheduleProbeRetry();
@@ -184,7 +194,9 @@ void WitnessRecruiter::FinishProbes() {
                                                 .is_master = member.is_master()});
     }
     candidate->is_witness = true;
-    candidate->failure_duration = publisher_.GetFailureDuration(server_id);
+    // SelectWitnesses() keeps a silent third witness for kShrinkDelay, in case it returns.
+    candidate->failure_duration =
+        IsSilentRemovedMaster(member) ? Duration::max() : publisher_.GetFailureDuration(server_id);
   }
   // A silent peer is better than a sole witness, whose failure would stop all writes. An
   // unconfirmed boot would have to wait for it, though.

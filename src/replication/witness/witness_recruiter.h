@@ -37,6 +37,7 @@ class WitnessRecruiter {
   std::vector<std::string> ChooseAddressesToProbe() const;
   void ProbeCandidates();
   void ScheduleProbeRetry();
+  bool IsSilentRemovedMaster(const proto::WitnessConfiguration::Member& witness) const;
   void FinishProbes();
 
   HostEnvironment& environment_;

@@ -18,6 +18,15 @@ bool ChangeMasters(TestCluster& cluster, const proto::ChangeMastersRequest& requ
   });
 }
 
+void ReplaceMaster(TestCluster& cluster, TestServer& old_master) {
+  proto::ChangeMastersRequest request;
+  request.set_add_address(cluster.AddMaster().GetAddress());
+  cluster.world.RunFor(2s);
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+  request.set_remove_address(old_master.GetAddress());
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+}
+
 void ExpectNewTableToSurviveWithoutMasters(TestCluster& cluster) {
   const auto table = cluster.CreateTable(MakeCreateRequest("a", 12));
   ASSERT_TRUE(table.ok());
@@ -54,6 +63,59 @@ TEST(MasterWitnessTest, RemovedMasterIsNoWitnessWhenItsRemovalReturns) {
           << server->GetAddress();
     }
   }
+}
+
+TEST(MasterWitnessTest, MastersTolerateAFailureAfterADeadOneIsReplaced) {
+  TestCluster cluster(0);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(3s);
+  cluster.masters[0].node.Crash(CrashKind::kKill);
+  ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[0]));
+  cluster.masters[1].node.Crash(CrashKind::kKill);
+  EXPECT_EQ(cluster.GetTable("a").status().code(), absl::StatusCode::kNotFound);
+}
+
+TEST(MasterWitnessTest, DeadMasterStaysTheThirdWitnessUnlessItIsRemoved) {
+  TestCluster cluster(1);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(3s);
+  cluster.masters[0].node.Crash(CrashKind::kKill);
+  cluster.world.RunFor(30s);
+  EXPECT_EQ(cluster.masters[1].node.metrics().GetMetric("witnesses").value(), 3);
+}
+
+// An expected failure: see journal/removed-dead-master-stays-witness.md.
+TEST(MasterWitnessTest, KnownIssueTabletServerKeepsARemovedDeadMasterAsItsThirdWitness) {
+  TestCluster cluster(1);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(3s);
+  cluster.masters[0].node.Crash(CrashKind::kKill);
+  proto::ChangeMastersRequest request;
+  request.set_remove_address(cluster.masters[0].GetAddress());
+  ASSERT_TRUE(ChangeMasters(cluster, request));
+  cluster.world.RunFor(10s);
+  const auto silent_count =
+      cluster.tservers[0].node.metrics().GetMetric("silent_witnesses").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_count, 0), "silent_count");
+}
+
+// An expected failure: see journal/down-server-keeps-removed-witnesses.md.
+TEST(MasterWitnessTest, KnownIssueMasterThatWasDownWaitsForTwoRemovedOnes) {
+  TestCluster cluster(4);
+  cluster.InitializeCluster();
+  cluster.world.RunFor(4s);
+  TestServer& restarted_master = cluster.masters[2];
+  restarted_master.node.Crash(CrashKind::kKill);
+  for (const int index : {0, 1}) {
+    ASSERT_NO_FATAL_FAILURE(ReplaceMaster(cluster, cluster.masters[index]));
+    cluster.masters[index].node.Crash(CrashKind::kKill);
+  }
+  restarted_master.node.Start();
+  const auto is_active = [&] { return restarted_master.GetHost().IsActive(); };
+  const bool has_started = cluster.world.RunUntil(is_active, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+  cluster.masters[0].node.Start();
+  EXPECT_TRUE(cluster.world.RunUntil(is_active, 10s));
 }
 
 TEST(MasterWitnessTest, StartWaitsForTheRemainingMastersButNotForRemovedOnes) {
