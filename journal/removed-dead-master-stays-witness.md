@@ -13,7 +13,8 @@ not either. The removed master does not count as lost, the list is the one that 
 still needs quorums of the old and the new witnesses.
 
 **Tests.** `MasterWitnessTest.MastersTolerateAFailureAfterADeadOneIsReplaced` fails without the fix.
-`DeadMasterStaysTheThirdWitnessUnlessItIsRemoved` checks that the delay otherwise remains.
+`DeadMasterStaysTheThirdWitnessUnlessItIsRemoved` checks that the delay otherwise remains. 500 simulator seeds pass, but say
+little about the new case: all 150 that were compared have the same trace as without the fix.
 
 **Cost.** A start needs both of two witnesses, as always with three machines, up to a minute earlier.
 

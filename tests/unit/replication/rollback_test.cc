@@ -249,6 +249,22 @@ TEST(RollbackTest, DiskThatNamesNoWitnessesWaitsForAllVoters) {
   ExpectCommandCount(cluster, 2, 1);
 }
 
+// An expected failure: see journal/upgrade-from-0-2-waits-for-every-peer.md.
+TEST(RollbackTest, KnownIssueIntactDiskThatNamesNoWitnessesWaitsForAllVoters) {
+  ListCluster cluster(5);
+  cluster.CreateTablet({0, 1, 2});
+  bool is_synced = false;
+  cluster.GetHost(1).RunAfterSync([&] { is_synced = true; });
+  ASSERT_TRUE(cluster.world().RunUntil([&] { return is_synced; }));
+  CutAllPower(cluster);
+  StartServersFrom(cluster, 1);
+  const auto is_active = [&] { return cluster.GetHost(1).IsActive(); };
+  const bool has_started = cluster.world().RunUntil(is_active, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+  cluster.GetNode(0).Start();
+  EXPECT_TRUE(cluster.world().RunUntil(is_active, 10s));
+}
+
 TEST(RollbackTest, ServerThatRestartedWithoutWitnessesChoosesThemAfterItHasGainedVoters) {
   ListCluster cluster(3);
   cluster.world().RunFor(1s);
