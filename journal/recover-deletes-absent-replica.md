@@ -10,7 +10,7 @@ extents, so errors that ended later restored nothing.
 candidate, which made the command refuse. The damaged log mattered only if there was no candidate at all.
 
 **Fix.** A server reports whether its damaged log had read errors. If such a member lacks the replica, the command refuses until the
-operator restarts that server on a readable disk, or names it, which keeps its files in quarantine. The reviewer proposed to refuse for
+operator restarts that server on a readable disk, or [quarantines](unreadable-log-advice-loses-rows.md) and names it. The reviewer proposed to refuse for
 every damaged log. That was narrowed, because a checksum mismatch does not pass, and the log's intact entries are used anyway.
 
 **Test.** `LostMemberTest.OlderCandidateDoesNotReplaceAnUnreadableReplicaOfAnUnnamedServer`.

@@ -20,7 +20,7 @@ The checkpoint returns with a restart, for which `DamageCleaner` checks up to 5 
 
 **Rejected.** Refusing while any replica is absent: with permanent damage, that never ends.
 
-**Limits.** Errors that are still present after 30 s count as damage, as documented. The master learns of a restart from a heartbeat, so
+**Limits.** Errors that are still present after 30 s counted as damage, until [a later fix](recover-deletes-unreadable-entries.md). The master learns of a restart from a heartbeat, so
 it misses one that ends in the moment between its choice and the reading of the entries.
 
 **Tests.** `SalvageRecoveryTest.RecoveryWaitsForAnAbsentReplicaWhoseLogIsReadableAgain`, and `LostMemberTest`'s

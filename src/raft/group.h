@@ -97,6 +97,7 @@ class Group {
   bool HasLostEntries() const {
     return std::pair(log_.last_term(), log_.last_index()) < lost_log_end_;
   }
+  std::pair<Term, LogIndex> lost_log_end() const { return lost_log_end_; }
 
   // Starts an election although the leader is live, as its TimeoutNow would (3.10).
   void Campaign();

@@ -8,10 +8,16 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
+#include "absl/strings/str_format.h"
 #include "proto/quarantine.pb.h"
 #include "replication/state_machine.h"
 
 namespace nyala::replication {
+
+// A stopped server gives no tablet a candidate or log entries, but a quarantined one does.
+inline std::string FormatQuarantineAdvice(std::string_view server) {
+  return absl::StrFormat("stop %s, quarantine its data by hand, start it, and name it too", server);
+}
 
 // A forced recovery starts its group this far ahead in index and term, so that it supersedes
 // whatever the lost members did, in the catalog and in clients' caches.

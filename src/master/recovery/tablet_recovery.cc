@@ -10,6 +10,8 @@
 namespace nyala::master {
 namespace {
 
+using replication::FormatQuarantineAdvice;
+
 // In a joint configuration, both halves need a majority.
 bool HasMajorityWithout(const Configuration& configuration,
                         const absl::btree_set<ServerId>& lost_ids) {
@@ -267,17 +269,17 @@ absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery
       !ListDamagedSurvivors(recovery, tablet_id, best_id).empty()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "its survivors are all corrupt, and joining them needs feature level %d; finalize the "
-        "upgrade, or stop all but %s and name them as lost",
-        kFencingFeatureLevel, context_.GetTabletServerAddress(best_id).address()));
+        "upgrade, or keep %s and %s",
+        kFencingFeatureLevel, context_.GetTabletServerAddress(best_id).address(),
+        FormatQuarantineAdvice("each other survivor")));
   }
   const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
   if (!previous_id || previous_id == best_id) return best_id;
   const std::string address = context_.GetTabletServerAddress(previous_id).address();
   if (context_.catalog.feature_level() < kFencingFeatureLevel) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "an earlier run has chosen %s, whose replica is not the most recent; stop that server and "
-        "name it as lost",
-        address));
+    return absl::FailedPreconditionError(
+        absl::StrFormat("an earlier run has chosen %s, whose replica is not the most recent; %s",
+                        address, FormatQuarantineAdvice("that server")));
   }
   if (recovery.request.is_dry_run() || (recovery.revoked_ids.contains(previous_id) &&
                                         last_declaration_index_ < recovery.revocation_index)) {
@@ -308,7 +310,6 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
                         context_.GetTabletServerAddress(previous_id).address()));
   }
   std::string damaged_log_address;
-  std::string unreadable_replica_address;
   for (const Member& member : tablet->configuration.members) {
     const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
     const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
@@ -322,10 +323,6 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
     } else if (!AddCandidate(recovery.surveyed_replicas, server_id, tablet_id, candidates)) {
       return absl::UnavailableError(
           absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
-    }
-    if (!is_lost && recovery.unreadable_log_ids.contains(server_id) &&
-        !recovery.surveyed_replicas.at(server_id).contains(tablet_id)) {
-      unreadable_replica_address = address;
     }
     const auto surveyed_boot = recovery.damaged_log_boot_ids.find(server_id);
     if (surveyed_boot == recovery.damaged_log_boot_ids.end()) continue;
@@ -347,17 +344,25 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
   if (candidates.empty()) {
     return absl::DataLossError("no intact replica survives; drop its range or its table");
   }
-  // It may be the most recent one, and the new group would delete its files.
-  if (!unreadable_replica_address.empty()) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("its replica may be in the unreadable log of %s; restart that server once "
-                        "its disk gives no read errors, or stop it and name it as lost",
-                        unreadable_replica_address));
-  }
   const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
     return std::tuple(each.last_term, each.last_index, !each.is_corrupt,
                       each.server_id == previous_id, !each.is_quarantined);
   });
+  // The server would delete an unreadable log that may have later entries than `best`.
+  for (const ServerId server_id : recovery.unreadable_log_ids) {
+    if (server_id != previous_id && tablet->configuration.FindMember(server_id) == nullptr)
+      continue;
+    const auto& replicas = recovery.surveyed_replicas.at(server_id);
+    const auto replica = replicas.find(tablet_id);
+    if (replica == replicas.end() ||
+        std::pair(best.last_term, best.last_index) <
+            std::pair(replica->second.lost_last_term(), replica->second.lost_last_index())) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "its last writes may be in the unreadable log of %s; restart that server once its disk "
+          "gives no read errors. To recover without the unreadable blocks, %s",
+          context_.GetTabletServerAddress(server_id).address(), FormatQuarantineAdvice("it")));
+    }
+  }
   // Without an intact candidate, the rebuilt tablet fails only the reads of the damaged blocks.
   if (!best.is_corrupt || std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
     return best.server_id;
@@ -377,8 +382,9 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
           [&](ServerId server_id) { return HasIntactReplica(recovery, tablet_id, server_id); })) {
     return best.server_id;
   }
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "its most recent replica, on %s, is corrupt; stop that server and name it as lost", address));
+  return absl::FailedPreconditionError(
+      absl::StrFormat("its most recent replica, on %s, is corrupt; %s", address,
+                      FormatQuarantineAdvice("that server")));
 }
 
 // A joint configuration takes effect before it commits, and so before the catalog has it.

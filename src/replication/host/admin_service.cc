@@ -20,6 +20,10 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   status.set_applied_index(group.applied_index());
   status.set_last_index(group.log().last_index());
   status.set_last_term(group.log().last_term().value());
+  if (group.HasLostEntries()) {
+    status.set_lost_last_term(group.lost_log_end().first.value());
+    status.set_lost_last_index(group.lost_log_end().second);
+  }
   if (active.index != group.applied_configuration().index) {
     *status.mutable_uncommitted_configuration() = ToProto(active);
   }

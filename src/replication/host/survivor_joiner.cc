@@ -97,8 +97,9 @@ void SurvivorJoiner::DownloadNextSurvivor() {
     if (!copy.ok() || copy->checkpoints.size() != 1) {
       return self->FinishJoin(absl::UnavailableError(absl::StrFormat(
           "cannot copy the survivor on %s: %s; remove the cause and repeat the command. "
-          "Stopping that server and naming it as lost discards the rows that only it has",
-          survivor.address(), copy.ok() ? "it refuses" : copy.status().message())));
+          "Otherwise %s, which can discard the rows that only it has",
+          survivor.address(), copy.ok() ? "it refuses" : copy.status().message(),
+          FormatQuarantineAdvice("that server"))));
     }
     join.copies.push_back(*std::move(copy));
     self->DownloadNextSurvivor();
@@ -131,19 +132,20 @@ void SurvivorJoiner::JoinSnapshots() {
     HostedReplica* local = self->replicas_.FindReplica(tablet_id);
     if (local != nullptr && errors->has_other_error) {
       local->RecordReadError();
-      return self->FinishJoin(
-          absl::UnavailableError("the join had a read error that may be transient; repeat the "
-                                 "command. If this lasts for minutes, stop that survivor and name "
-                                 "it as lost, which discards the rows that only it has"));
+      return self->FinishJoin(absl::UnavailableError(absl::StrFormat(
+          "the join had a read error that may be transient; repeat the command. If this lasts for "
+          "minutes, %s, which can discard the rows that only it has",
+          FormatQuarantineAdvice("that survivor"))));
     }
     if (!self->joins_.front().request.has_intact_survivor) {
       return self->RetainCopies(joined.status());
     }
     // A damaged group would delete the intact replica.
     self->FinishJoin(absl::FailedPreconditionError(absl::StrFormat(
-        "its most recent replica, on %s, is corrupt; stop that server and name it as lost, which "
-        "discards the writes that only it has. The older replicas cannot repair it: %s",
-        self->environment_.options.advertised_address, joined.status().message())));
+        "its most recent replica, on %s, is corrupt; %s, which can discard the writes that only "
+        "it has. The older replicas cannot repair it: %s",
+        self->environment_.options.advertised_address, FormatQuarantineAdvice("that server"),
+        joined.status().message())));
   };
   ComputeOnWorker(environment_.runtime.scheduler, SchedulingGroup::kRepair,
                   replica->GetStateMachine().PrepareJoin(snapshots), on_done);

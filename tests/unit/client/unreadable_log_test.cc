@@ -80,6 +80,14 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     node.Start();
   }
 
+  // Server 0 is lost, and server 1, which is down and lags, is quarantined.
+  void LoseMajority() {
+    AppendReadableRecords();
+    GetNode(addresses_[0]).Crash(CrashKind::kKill);
+    QuarantineServer(addresses_[1]);
+    RestartDamagedServer();
+  }
+
   // Names the first `lost_count` servers. Returns the last refusal for table `events`.
   std::string RecoverTablets(int lost_count, int attempt_count = 12) {
     std::string refusal = "no result";
@@ -156,6 +164,51 @@ TEST_F(UnreadableLogTest, AbsentReplicaThatTheRecoveredCatalogLacksKeepsItsFiles
   EndReadErrors();
   RecoverMasters(BackUpMaster());
   ExpectRows("recovered_2", MakePairs(0, 10));
+}
+
+TEST_F(UnreadableLogTest, AdviceForAnUnreadableCheckpointKeepsTheReadableRows) {
+  FailReadsOfRecords([&] {
+    TableDefinition definition = DefineHashTable(0);
+    definition.hash_columns.clear();
+    CreateTable(definition);
+    world().RunFor(3s);
+  });
+  for (int id = 0; id < 100; ++id) {
+    ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(id, id + 1)), IsOk());
+  }
+  world().RunFor(3s);
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(100, 110)), IsOk());
+  LoseMajority();
+  EXPECT_THAT(RecoverTablets(2, /*attempt_count=*/1), HasSubstr("quarantine its data by hand"));
+  QuarantineServer(damaged_address_);
+  EXPECT_EQ(RecoverTablets(3), "");
+  ExpectRows("events", MakePairs(0, 110));
+  ExpectRows("other", MakePairs(0, 200));
+}
+
+TEST_F(UnreadableLogTest, RecoveryWaitsForUnreadableEntriesThatNoCandidateHas) {
+  CreateTablet("events", 3);
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  FailReadsOfRecords(
+      [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
+  LoseMajority();
+  EXPECT_THAT(RecoverTablets(2), HasSubstr("unreadable log"));
+  ExpectRows("other", MakePairs(0, 200));
+  EndReadErrors();
+  EXPECT_EQ(RecoverTablets(2), "");
+  ExpectRows("events", MakePairs(0, 3000));
+}
+
+TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateHas) {
+  CreateTablet("events", 3);
+  FailReadsOfRecords(
+      [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
+  world().RunFor(3s);
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  LoseMajority();
+  EXPECT_EQ(RecoverTablets(2), "");
+  ExpectRows("events", MakePairs(0, 3000));
 }
 
 }  // namespace
