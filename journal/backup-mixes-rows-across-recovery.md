@@ -32,4 +32,6 @@ backups, and so do eight new cases of `test_tablet_is_kept_if_its_snapshot_becom
 `changed while it was read`. Without the recovery, it succeeds and restores every row.
 
 **Cost.** Only after such an event, the tablet's files are read once more. For 200 MB, the command then ended 1.6 s after
-the drop instead of 0.4 s, in one run each. No format changes.
+the drop instead of 0.4 s, in one run each. An incremental tablet is read as a restore reads it, in a time that grows with
+its rows times its changed keys. With all of 20 million rows changed, a reviewer measured 181 s and 1.6 GiB instead of
+2.9 s and 264 MiB, on a loaded machine. No format changes.

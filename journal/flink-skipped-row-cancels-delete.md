@@ -19,6 +19,12 @@ costs a round trip per update.
 the old row stays too, and deleting would erase the omitted columns because of one invalid value. The sink cannot tell
 that pair from a row that leaves a filter and returns, invalid, before its delete is sent; that old row also stays.
 
+**The first fix lost data.** A model that tested it and wrote none of the code wrote `orders LEFT JOIN payments` with one
+invalid payment. An outer join sends an update as a delete and an insert, so the restored delete erased an omitted column,
+and with a version column it hid the later correction. The sink cannot distinguish the two meanings of that pair. It
+therefore restores a delete only if it writes all columns of a table without a version column, and otherwise keeps the old
+row. `knownIssueSkippedRowCancelsDeleteThatMayLoseData` shows that case.
+
 **Tests.** `NyalaSinkTest.skippedRowDoesNotCancelDelete` and `timerReleasesDeleteBeforeSkippedRow`;
 `ClientTest.writerRunsCallbacksOfRejectedRowsOnly`.
 

@@ -159,8 +159,8 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     if (sink.inputProperties.hasCheckpoints()) {
       checkBarrierCannotSplitUpdate(); // Fails independently of the timing of the checkpoints.
     }
-    // An UPDATE_BEFORE is skipped together with its new row, but a DELETE is a change of its own.
-    boolean isRestorable = sink.skipsRejectedRows && kind == RowKind.DELETE;
+    // An update is skipped as a whole. An outer join sends one as a DELETE and an INSERT.
+    boolean isRestorable = sink.skipsRejectedRows && kind == RowKind.DELETE && !mayDeleteLoseData();
     retractions.addRetraction(extractRetractionValues(values), isRestorable);
     if (retractions.getRetractionCount() > maxRetractionCount) {
       detectAddedColumns();
