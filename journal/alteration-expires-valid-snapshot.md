@@ -14,6 +14,7 @@ ahead of the wall clock, and it keeps at most 2,000 names.
 
 **Fix of case 1.** A name stays one minute longer than the retention, as rows do. The state machine cannot use the wall
 clock, because all masters must compute the same catalog. The cost is that minute of a few names in the table's record.
+A master of 0.3.0 forgets a name a minute earlier, and then refuses those snapshots, so neither gives wrong rows.
 Test: `TimestampAheadOfTheClockExpiresNoSnapshot`.
 
 **Case 2 is open.** Every lookup of the table sends all of its former names, so their number needs a bound, and without a
