@@ -14,6 +14,7 @@ for 2 s, the client confirms the tablet with `GetTimestamp`, which has no effect
 **Limit.** A server that falls silent within 2 s of the drop can still leave the outcome unknown, as the guarantees say of a lost reply.
 A model that checked recorded histories found that a stall of 30 to 60 ms suffices, in one round of ten, also in 0.3.0. By its reading, a
 hedge abandons the attempt whose refusal would have settled the outcome. No fix was tried.
+`catalog/brief_stall_makes_replaced_range_write_unknown` is the expected failure.
 
 **Tests.** `StaleCacheTest.WritesToAReplacedRangeWhileAFormerLeaderIsSilent`, `RpcSilenceTest.RequestForAnotherServerWasNeverSent`.
 **Cost.** One more confirmed round trip for the first write to a range after 2 s. It was after 10 s without any response.
