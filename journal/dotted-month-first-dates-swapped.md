@@ -13,3 +13,7 @@ has the month first, a value with two readings stops the import, which asks for 
 
 **Test.** `test_dotted_dates_with_the_month_first_need_the_format` in `tests/python/test_file_ambiguities.py`.
 **Cost.** The column is read once more, up to its first deciding block.
+
+**Other files.** A model that reviewed the fix found that `01.02.2027` was still 1 February if only another file of the import had
+`01.13.2027`. If a file shows no order, that column of all files is now examined, once per import, each up to its first deciding
+block. One with the month first causes the refusal. Test: `test_dotted_dates_need_the_format_if_another_file_has_the_month_first`.

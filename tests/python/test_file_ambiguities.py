@@ -492,7 +492,7 @@ def test_late_refusal_reports_the_imported_rows(
     options = ["--create", "--primary-key", "id"] if should_create else []
     message = run_nyala("table", "import", table_name, tmp_path, *options, exit_code=1).stderr
     assert "--date-format" in message and "already stored 2 rows" in message
-    assert ("drop the table" if should_create else "--upsert") in message
+    assert ("drop the table" if should_create else "--upsert also overwrites") in message
 
 
 def test_refusal_of_a_later_block_follows_the_results_of_all_writes(
@@ -507,3 +507,55 @@ def test_refusal_of_a_later_block_follows_the_results_of_all_writes(
         for each in import_file(table, open_source(path, ReadOptions(), ["id"]), Operation.INSERT):
             imported_count += each.imported_count
     assert imported_count == table.scan().count_rows() > 35
+
+
+@pytest.mark.parametrize(
+    ("text", "data_type"),
+    [
+        ("01.02.2027", pa.date32()),
+        ("01/02/2027", pa.date32()),
+        ("12.000", pa.int64()),
+        ("$12", pa.int64()),
+    ],
+)
+def test_read_error_in_a_convention_search_stops_the_import(tmp_path, monkeypatch, text, data_type):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", 64)
+    path = tmp_path / "a.jsonl"
+    path.write_text(f'{{"v":"{text}"}}\n' * 50 + '{"v":"ü"}\n', encoding="cp1252")
+    source = open_source(path, ReadOptions(), ["v"])
+    with pytest.raises(nyala.InvalidArgument, match="--encoding"):
+        source.parse_texts("v", pa.array([text]), pa.field("v", data_type))
+
+
+@pytest.mark.parametrize("prices", [[b"\xff", b"1,2"], [b"1,2", b"\xff"]])
+def test_ignored_column_with_invalid_utf8_is_no_number_column(tmp_path, prices):
+    path = tmp_path / "a.parquet"
+    texts = pa.array(prices).view(pa.string())
+    pq.write_table(pa.table({"id": [1, 2], "quantity": ["12.000"] * 2, "price": texts}), path)
+    assert read_first_quantity([path], None) == 12
+
+
+def test_dotted_dates_need_the_format_if_another_file_has_the_month_first(tmp_path):
+    paths = [tmp_path / name for name in ("a.csv", "b.parquet", "c.csv", "d.csv")]
+    paths[0].write_text("id,v\n1,01.02.2027\n")
+    pq.write_table(pa.table({"id": [2], "v": [date(2027, 1, 13)]}), paths[1])
+    paths[2].write_text("id\n3\n")
+    schema = pa.schema({"id": pa.int64(), "v": pa.date32()})
+
+    def read_first_date(other_text):
+        paths[3].write_text(f"id,V\n4,{other_text}\n")
+        source = open_sources(paths, ReadOptions(), ["id"])[0]
+        return next(source.read_chunks(schema, {})).batch["v"][0].as_py()
+
+    assert read_first_date("13.01.2027") == read_first_date("03.01.2027") == date(2027, 2, 1)
+    with pytest.raises(nyala.InvalidArgument, match="--date-format"):
+        read_first_date("01.13.2027")
+
+
+def test_os_error_reports_the_imported_rows(run_nyala, client, table_name, tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text("id,v\n0,1\n" + "".join(f"{id},x\n" for id in range(1, 2000)))
+    client.create_table(table_name, pa.schema({"id": pa.int64(), "v": pa.int64()}), ["id"])
+    arguments = ["table", "import", table_name, path, "--rejections", "/dev/full"]
+    message = run_nyala(*arguments, exit_code=1).stderr
+    assert "No space left" in message and "already stored at least 1 row" in message

@@ -31,7 +31,13 @@ from nyala.files.definitions import export_definition
 from nyala.files.exporting import export_scan
 from nyala.files.file_ids import assign_file_ids
 from nyala.files.formats import FORMATS, select_format
-from nyala.files.importing import READ_ERRORS, create_table_for_files, import_file, open_sources
+from nyala.files.importing import (
+    READ_ERRORS,
+    UPSERT_WARNING,
+    create_table_for_files,
+    import_file,
+    open_sources,
+)
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
 from nyala.table import Table
@@ -339,17 +345,21 @@ def _open_target_table(client: Client, name: str, should_create: bool) -> Table 
 def _report_partial_import(
     get_imported_count: Callable[[], int], is_new_table: bool
 ) -> Iterator[None]:
-    """Adds the count of the stored rows to the error for a file that is refused after them."""
+    """Adds the count of the stored rows to a refusal or an I/O error that follows them."""
     try:
         yield
     except READ_ERRORS as error:
         if not (imported_count := get_imported_count()):
             raise
-        advice = "drop the table before repeating it" if is_new_table else "repeat it with --upsert"
-        raise Error(
-            f"{error}; the import has already stored {format_row_count(imported_count)}, "
-            f"so {advice}"
-        ) from None
+        advice = (
+            "so drop the table before repeating it"
+            if is_new_table
+            else f"which a repeated import rejects as existing without --upsert ({UPSERT_WARNING})"
+        )
+        count_text = format_row_count(imported_count)
+        if isinstance(error, OSError):  # If --rejections fails, pending writes are not counted.
+            count_text = f"at least {count_text}"
+        raise Error(f"{error}; the import has already stored {count_text}, {advice}") from None
 
 
 @contextmanager

@@ -22,6 +22,7 @@ from nyala.files.parquet_source import ParquetSource
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.source import (
     GENERATED_KEY,
+    DateOrderFinder,
     ReadOptions,
     Rejection,
     SeparatorChecker,
@@ -34,7 +35,8 @@ from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation, WriteFuture
 
-READ_ERRORS = (InvalidArgument, pa.ArrowException)
+READ_ERRORS = (InvalidArgument, pa.ArrowException, OSError)
+UPSERT_WARNING = "--upsert also overwrites older rows that have a key of the files"
 
 
 class ChunkResult(NamedTuple):
@@ -63,8 +65,10 @@ def open_sources(
     """Opens the files of one import, in which each column has one currency."""
     sources = [open_source(path, options, primary_key) for path in paths]
     unit_chooser, separator_checker = UnitChooser(sources), SeparatorChecker(sources)
+    date_order_finder = DateOrderFinder(sources)
     for source in sources:
         source.unit_chooser, source.separator_checker = unit_chooser, separator_checker
+        source.date_order_finder = date_order_finder
     return sources
 
 
@@ -227,7 +231,7 @@ def _wait_for_chunk(source: Source, chunk: PendingChunk) -> ChunkResult:
         raise Error(
             f"the import of {source.path} stopped at {source.position_name} {chunk.positions[0]}: "
             f"{failure.message if failure else error}; "
-            "some later rows may be written too, so repeat it with --upsert"
+            f"some later rows may be written too, so repeat it with --upsert ({UPSERT_WARNING})"
         )
     rejections = [Rejection(chunk.positions[each.index], each.message) for each in row_errors]
     imported_count = len(chunk.positions) - len(row_errors)

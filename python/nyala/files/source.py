@@ -19,6 +19,7 @@ from nyala.errors import InvalidArgument
 from nyala.files.formatting import is_text_type
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.spellings import (
+    DOTTED_DATE_ORDER_PATTERNS,
     FORMATTED_NUMBER_PATTERNS,
     UNIT_PATTERNS,
     AmbiguousText,
@@ -103,6 +104,7 @@ class Source(ABC):
         self.file_id: int | None = None  # Default: from `compute_file_id`.
         self.unit_chooser = UnitChooser([self])
         self.separator_checker = SeparatorChecker([self])
+        self.date_order_finder = DateOrderFinder([self])
         self._target_schema = pa.schema([])  # The argument of the last `read_chunks()`.
         self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
         self._pattern_lock = threading.Lock()
@@ -339,9 +341,19 @@ class Source(ABC):
                     )
                 return self._chosen_patterns[key]
 
+        def choose_convention(patterns: dict[str, str]) -> str | None:
+            try:
+                key = choose_pattern(patterns)
+                if key is None and patterns is DOTTED_DATE_ORDER_PATTERNS:
+                    return self.date_order_finder.find_month_first_order(name)
+                return key
+            except InvalidArgument as error:
+                # Otherwise `parse_column` rejects one text, and repeats the read for the next.
+                raise AmbiguousText(str(error)) from None
+
         options = self.options
         return Conventions(
-            choose_pattern,
+            choose_convention,
             options.decimal_separator,
             options.date_format,
             self.may_group_with_point,
@@ -370,6 +382,25 @@ class UnitChooser:
             for texts in source.read_matching_texts(name):
                 counts.update({unit: pc.match_substring(texts, unit).true_count for unit in counts})
         return counts
+
+
+class DateOrderFinder:
+    """Searches a column in all files of an import for dotted dates with the month first."""
+
+    def __init__(self, sources: Sequence[Source]) -> None:
+        self._sources = sources
+        self._orders_by_name: dict[str, str | None] = {}
+        self._lock = threading.Lock()
+
+    def find_month_first_order(self, name: str) -> str | None:
+        with self._lock:
+            if name not in self._orders_by_name:
+                orders = (
+                    _choose_pattern(source.read_matching_texts(name), DOTTED_DATE_ORDER_PATTERNS)
+                    for source in self._sources
+                )
+                self._orders_by_name[name] = "%m.%d.%Y" if "%m.%d.%Y" in orders else None
+            return self._orders_by_name[name]
 
 
 class SeparatorChecker:
@@ -437,8 +468,15 @@ def _find_decimal_separators(texts_by_name: dict[str, pa.Array]) -> dict[str, st
 
 
 def _has_only_numbers(parts: Iterator[pa.Array]) -> bool:
-    findings = (list_possible_types(texts, Conventions(decimal_separator=",")) for texts in parts)
-    return all(finding is None or finding.types & NUMBER_TYPES for finding in findings)
+    for texts in parts:
+        try:
+            texts.validate(full=True)
+        except pa.ArrowInvalid:  # A Parquet string may not be UTF-8.
+            return False
+        finding = list_possible_types(texts, Conventions(decimal_separator=","))
+        if finding is not None and not finding.types & NUMBER_TYPES:
+            return False
+    return True
 
 
 def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -> str | None:
