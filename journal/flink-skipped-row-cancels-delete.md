@@ -25,8 +25,17 @@ and with a version column it hid the later correction. The sink cannot distingui
 therefore restores a delete only if it writes all columns of a table without a version column, and otherwise keeps the old
 row. `knownIssueSkippedRowCancelsDeleteThatMayLoseData` shows that case.
 
-**Tests.** `NyalaSinkTest.skippedRowDoesNotCancelDelete` and `timerReleasesDeleteBeforeSkippedRow`;
-`ClientTest.writerRunsCallbacksOfRejectedRowsOnly`.
+**The second fix missed added columns.** Another model that tested the sink and wrote none of the code added a column while
+that join ran, and wrote it from another client. An invalid payment 3 s later erased the value. The sink marked a delete as
+restorable by the schema that it had last checked, and it checked only while a retraction was pending. A join's pair resolves at
+once, so the schema stayed stale without a time limit. Now the sink reads one of the affected rows before it restores
+deletes, and discards them if a column has been added. That costs one more get for each batch of restored deletes. The tester's
+patch also refreshed the schema when no row had been rejected. That was left out, because it could fail a job with unaligned
+checkpoints that sends no delete. A column that is added after the check remains a
+[known issue](flink-update-erases-added-column.md).
+
+**Tests.** `NyalaSinkTest.skippedRowDoesNotCancelDelete`, `timerReleasesDeleteBeforeSkippedRow` and
+`skippedUpdateKeepsColumnThatWasAddedToRunningJob`; `ClientTest.writerRunsCallbacksOfRejectedRowsOnly`.
 
 **Cost.** Only for jobs with that option: one wait for the writes in each `sink.max-buffer-delay` in which an insert
 follows a delete. 500,000 such pairs took 1.9 to 2.5 s with the option and 1.5 to 2.5 s without it, in four alternating runs on

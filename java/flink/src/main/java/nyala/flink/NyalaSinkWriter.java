@@ -187,11 +187,18 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
     }
   }
 
-  /** A skipped row must not cancel the delete that precedes it. */
+  /** A skipped row cancels the delete that precedes it only if that delete may lose data. */
   private void restoreRetractions() {
     if (retractions.getReplacementCount() > 0) {
       writer.flush();
-      retractions.restoreRetractions();
+      if (retractions.streamRestorableKeys().findAny().isPresent()) {
+        detectAddedColumns(retractions.streamRestorableKeys());
+      }
+      if (mayDeleteLoseData()) {
+        retractions.discardReplacements();
+      } else {
+        retractions.restoreRetractions();
+      }
     }
   }
 
@@ -231,8 +238,12 @@ final class NyalaSinkWriter<T> implements SinkWriter<T> {
    * this reads one of the retracted rows first, which needs no other server than its delete does.
    */
   private void detectAddedColumns() {
+    detectAddedColumns(retractions.streamKeys());
+  }
+
+  private void detectAddedColumns(Stream<Object[]> keys) {
     if (!mayDeleteLoseData()) {
-      var unused = retractions.streamKeys().anyMatch(this::tryGetRow);
+      var unused = keys.anyMatch(this::tryGetRow);
     }
     omitsColumns = !columns.containsAll(table.getColumnNames());
   }

@@ -122,8 +122,22 @@ final class RetractionBuffer {
 
   /** Returns the values of the key columns of each waiting retraction. */
   Stream<Object[]> streamKeys() {
-    return retractionsByKey.values().stream()
-        .map(each -> Arrays.stream(keyIndexes).mapToObj(index -> each.values()[index]).toArray());
+    return retractionsByKey.values().stream().map(this::extractKeyValues);
+  }
+
+  /** Returns the keys of the retractions that {@link #restoreRetractions} would add. */
+  Stream<Object[]> streamRestorableKeys() {
+    return replacementsByKey.values().stream()
+        .filter(replacement -> replacement.rowCount == 0)
+        .map(replacement -> extractKeyValues(replacement.retraction));
+  }
+
+  void discardReplacements() {
+    replacementsByKey.clear();
+  }
+
+  private Object[] extractKeyValues(Retraction retraction) {
+    return Arrays.stream(keyIndexes).mapToObj(index -> retraction.values()[index]).toArray();
   }
 
   void releaseAllRetractions() {

@@ -448,6 +448,36 @@ class NyalaSinkTest {
     assertThat(table.getRow(1).orElseThrow()).containsEntry("note", "kept");
   }
 
+  @Test
+  void skippedUpdateKeepsColumnThatWasAddedToRunningJob() throws Exception {
+    final Table table = createTable("added_skipped", "--column amount:int8");
+    String masters = CLUSTER.getMasters();
+    NyalaSink<Long> sink =
+        new NyalaSink<Long>(new ClientOptions(masters), "added_skipped")
+            .setSkipsRejectedRows(true)
+            .setMaxBufferDelay(Duration.ofHours(1))
+            .addColumn("id", change -> 1)
+            .addColumn("amount", change -> 999);
+    sink.rowKindGetter = change -> change < 0 ? RowKind.DELETE : RowKind.INSERT;
+    var job = createSerialJob();
+    job.fromData(-1L, 1L)
+        .map(
+            change -> {
+              if (change < 0) {
+                try (Client otherClient = Client.connect(masters)) {
+                  CLUSTER.runScript("nyala table alter added_skipped --add-column note:string");
+                  otherClient
+                      .openTable("added_skipped")
+                      .writeRow(Operation.UPSERT, List.of("id", "note"), 1, "kept");
+                }
+              }
+              return change;
+            })
+        .sinkTo(sink);
+    job.execute();
+    assertThat(table.getRow(1).map(row -> row.get("note"))).contains("kept");
+  }
+
   /** An expected failure: see journal/flink-update-erases-added-column.md. */
   @Test
   void knownIssueBufferedDeleteErasesAddedColumn() throws Exception {
