@@ -14,9 +14,13 @@
 
 namespace nyala::replication {
 
-// A stopped server gives no tablet a candidate or log entries, but a quarantined one does.
+// A stopped server gives no tablet a candidate or log entries, but a quarantined one does, except
+// for its damaged replicas. A rebuilt tablet has no other replica until it is copied.
 inline std::string FormatQuarantineAdvice(std::string_view server) {
-  return absl::StrFormat("stop %s, quarantine its data by hand, start it, and name it too", server);
+  return absl::StrFormat(
+      "stop %s once any rebuilt tablets have been copied from it, quarantine its data by hand, "
+      "start it, and name it too",
+      server);
 }
 
 // A forced recovery starts its group this far ahead in index and term, so that it supersedes

@@ -342,7 +342,9 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
                         damaged_log_address));
   }
   if (candidates.empty()) {
-    return absl::DataLossError("no intact replica survives; drop its range or its table");
+    return absl::DataLossError(
+        "no intact replica was found; start every named server that still has its disk, and repeat "
+        "the command. Only if that finds none, drop its range or its table");
   }
   const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
     return std::tuple(each.last_term, each.last_index, !each.is_corrupt,

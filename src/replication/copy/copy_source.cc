@@ -37,7 +37,8 @@ bool CanServeCopy(const HostedReplica& replica, const proto::BeginCopyRequest::T
 // Reads [offset, offset + size) of the concatenation of `extents`. Sets `failed_tablet_id` if a
 // read fails.
 absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extents, uint64_t offset,
-                                         uint64_t size, TabletId& failed_tablet_id) {
+                                         uint64_t size, const Clock& clock,
+                                         TabletId& failed_tablet_id) {
   std::string bytes(size, '\0');
   std::span<char> unread(bytes);
   for (const CopiedExtent& copied : extents) {
@@ -46,9 +47,9 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extent
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
     if (count == 0) continue;
-    absl::Status status =
-        ReadDamagedExtent(*extent, skipped, unread.first(count),
-                          storage::GetSinglePassCacheMode(*extent), copied.damaged_ranges.get());
+    absl::Status status = ReadDamagedExtent(*extent, skipped, unread.first(count),
+                                            storage::GetSinglePassCacheMode(*extent),
+                                            copied.damaged_ranges.get(), clock);
     if (!status.ok()) {
       failed_tablet_id = copied.tablet_id;
       return status;
@@ -167,26 +168,28 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
   const Runtime& runtime = environment_.runtime;
-  runtime.executor.ScheduleTimer(start_time, [this, &runtime, request,
-                                              extents = found->second.extents,
-                                              call = std::move(call)]() mutable {
-    const auto failed_tablet_id = std::make_shared<TabletId>();
-    auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
-                       &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
-      NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes, ReadExtents(extents, request.offset(),
-                                                             request.size(), *failed_tablet_id));
-      return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
-    };
-    ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
-                    [this, failed_tablet_id,
-                     call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
-                      if (absl::IsDataLoss(response.status())) {
-                        ReportReadError(*failed_tablet_id, response.status());
-                      }
-                      if (!response.ok()) return call->RespondWithError(response.status());
-                      call->SendResponse(*std::move(response), /*is_last=*/true);
-                    });
-  });
+  runtime.executor.ScheduleTimer(
+      start_time,
+      [this, &runtime, request, extents = found->second.extents, call = std::move(call)]() mutable {
+        const auto failed_tablet_id = std::make_shared<TabletId>();
+        auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
+                           &clock = runtime.clock,
+                           &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
+          NYALA_ASSIGN_OR_RETURN(
+              SharedBuffer bytes,
+              ReadExtents(extents, request.offset(), request.size(), clock, *failed_tablet_id));
+          return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
+        };
+        ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
+                        [this, failed_tablet_id,
+                         call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+                          if (absl::IsDataLoss(response.status())) {
+                            ReportReadError(*failed_tablet_id, response.status());
+                          }
+                          if (!response.ok()) return call->RespondWithError(response.status());
+                          call->SendResponse(*std::move(response), /*is_last=*/true);
+                        });
+      });
 }
 
 // The learner may have no other source, and gets a damaged copy only from a corrupt replica.

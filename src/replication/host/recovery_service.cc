@@ -31,6 +31,13 @@ struct RebuiltTablet {
   google::protobuf::RepeatedPtrField<proto::ServerAddress> named_servers;
 };
 
+// A join that cannot repair its replica. It may have outlasted the deadline of its call.
+struct FailedJoin {
+  LogIndex index = 0;
+  std::vector<ServerId> survivor_ids;
+  absl::Status status;
+};
+
 // What the calls of one server share.
 struct RecoveryServiceState {
   std::shared_ptr<RecoveryPreparer> preparer;
@@ -38,6 +45,7 @@ struct RecoveryServiceState {
   std::weak_ptr<SurvivorJoiner> joiner;  // Owned by its running step, since it owns calls.
   std::map<TabletId, ForcedCommit> forced_commits;  // Until the group is founded.
   std::map<TabletId, RebuiltTablet> rebuilt_tablets;
+  std::map<TabletId, FailedJoin> failed_joins;  // Until a call is answered before its deadline.
 };
 
 struct RecoveryCall {
@@ -52,8 +60,14 @@ struct RecoveryCall {
 
 void FinishStep(ReplicaSet& replicas, const std::shared_ptr<RecoveryCall>& recovery) {
   if (--recovery->pending_count > 0) return;
-  replicas.dependencies().log.RunAfterSync(
-      [recovery] { recovery->call->Respond(recovery->response); });
+  replicas.dependencies().log.RunAfterSync([&replicas, recovery] {
+    if (replicas.dependencies().environment.GetTime() < recovery->call->deadline()) {
+      for (const uint64_t tablet_id : recovery->request.tablet_ids()) {
+        recovery->state->failed_joins.erase(TabletId(tablet_id));
+      }
+    }
+    recovery->call->Respond(recovery->response);
+  });
 }
 
 // The replica may have missed a change of membership.
@@ -166,17 +180,33 @@ void FoundGroupAfterJoin(ReplicaSet& replicas, const StoredCheckpoint& checkpoin
         return FoundGroup(replicas, TabletId(record.tablet_id()), index, record,
                           std::move(snapshot), recovery->request);
       }};
+  std::vector<ServerId> survivor_ids;
   for (const auto& survivor : recovery->request.damaged_survivors()) {
     if (survivor.tablet_id() != record.tablet_id()) continue;
     request.survivors.push_back(survivor.server());
+    survivor_ids.emplace_back(survivor.server().server_id());
     request.has_intact_survivor |= survivor.is_intact();
   }
   if (!request.survivors.empty()) {
     RecoveryServiceState& state = *recovery->state;
+    const TabletId tablet_id(record.tablet_id());
+    if (const auto failed = state.failed_joins.find(tablet_id);
+        failed != state.failed_joins.end() && request.has_intact_survivor &&
+        failed->second.index == record.index() && failed->second.survivor_ids == survivor_ids) {
+      return on_done(failed->second.status);
+    }
+    auto record_result = [recovery, tablet_id, index = record.index(), survivor_ids,
+                          on_done =
+                              std::move(on_done)](const absl::StatusOr<bool>& result) mutable {
+      if (absl::IsFailedPrecondition(result.status())) {
+        recovery->state->failed_joins[tablet_id] = {index, survivor_ids, result.status()};
+      }
+      on_done(result);
+    };
     std::shared_ptr<SurvivorJoiner> joiner = state.joiner.lock();
     if (!joiner)
       state.joiner = joiner = std::make_shared<SurvivorJoiner>(replicas, state.extent_store);
-    return joiner->JoinSurvivors(std::move(request), std::move(on_done));
+    return joiner->JoinSurvivors(std::move(request), std::move(record_result));
   }
   const absl::Status status = request.found_group(std::move(request.snapshot));
   on_done(status.ok() ? absl::StatusOr<bool>(false) : status);

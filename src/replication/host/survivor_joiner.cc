@@ -21,6 +21,7 @@ bool IsPrefix(const proto::Checkpoint& other, const SurvivorJoiner::Request& req
 }
 
 struct ReadErrorState {
+  const Clock& clock;
   std::shared_ptr<const ExtentRangeMap> damaged_ranges;  // Of the local replica. May be null.
   bool has_other_error = false;
 };
@@ -35,8 +36,10 @@ class MonitoredExtent final : public storage::Extent {
   const storage::ExtentLocation& location() const override { return extent_->location(); }
 
   absl::Status Read(uint64_t offset, std::span<char> target, CacheMode mode) const override {
-    absl::Status status =
-        ReadDamagedExtent(*extent_, offset, target, mode, errors_->damaged_ranges.get());
+    // Only one read of a join may exhaust its retries.
+    absl::Status status = ReadDamagedExtent(
+        *extent_, offset, target, mode, errors_->damaged_ranges.get(), errors_->clock,
+        errors_->has_other_error ? Duration::zero() : kBlockRetryTimeout);
     if (absl::IsDataLoss(status)) errors_->has_other_error = true;
     return status;
   }
@@ -94,6 +97,12 @@ void SurvivorJoiner::DownloadNextSurvivor() {
   tablet.set_is_for_join(true);
   const auto on_done = [self = shared_from_this(), &join,
                         &survivor](absl::StatusOr<DownloadedCopy> copy) {
+    if (absl::IsResourceExhausted(copy.status())) {
+      return self->FinishJoin(absl::UnavailableError(absl::StrFormat(
+          "%s lacks the disk space to copy another survivor: %s; free space on that server, and "
+          "repeat the command",
+          self->environment_.options.advertised_address, copy.status().message())));
+    }
     if (!copy.ok() || copy->checkpoints.size() != 1) {
       return self->FinishJoin(absl::UnavailableError(absl::StrFormat(
           "cannot copy the survivor on %s: %s; remove the cause and repeat the command. "
@@ -118,7 +127,8 @@ void SurvivorJoiner::JoinSnapshots() {
     const auto& [record, extents] = copy.checkpoints[0];
     if (IsPrefix(record, join.request)) snapshots.push_back({record.state(), extents});
   }
-  const auto errors = std::make_shared<ReadErrorState>(ReadErrorState{replica->GetDamagedRanges()});
+  const auto errors = std::make_shared<ReadErrorState>(
+      ReadErrorState{environment_.runtime.clock, replica->GetDamagedRanges()});
   for (Snapshot& snapshot : snapshots) {
     for (storage::ExtentRef& extent : snapshot.extents) {
       extent = std::make_shared<MonitoredExtent>(extent, errors);

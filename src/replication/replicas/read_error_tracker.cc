@@ -13,6 +13,10 @@ namespace {
 constexpr uint64_t kMaxRangeBytes = 1 * kMiB;  // Bounds the duration of one worker task.
 constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 10min;
+// About the pass count of a scan, so that a block is likely either confirmed as damaged or read.
+constexpr int kMaxBlockAttemptCount = 32;
+
+enum class BlockErrorAction : uint8_t { kFail, kRetry, kFillWithZeros };
 
 void AddRange(const ExtentRange& range, ExtentRangeMap& ranges) {
   const storage::ExtentLocation& location = range.extent->location();
@@ -27,13 +31,14 @@ bool ContainsOffset(const ExtentRangeMap& ranges, const storage::Extent& extent,
   return key.first == location.file_id && location.offset + offset < key.second + range.size;
 }
 
-// After a read error, reads each block separately. `accept_error` gets the offset and the size of
-// each unreadable one, and returns whether zeros may replace it.
-absl::Status ReadWithBlockFallback(const storage::Extent& extent, uint64_t offset,
-                                   std::span<char> target, CacheMode mode,
-                                   absl::FunctionRef<bool(uint64_t, uint64_t)> accept_error) {
+// After a read error, reads each block separately. `handle_error` gets the offset and the size of
+// a block after each failed read.
+absl::Status ReadWithBlockFallback(
+    const storage::Extent& extent, uint64_t offset, std::span<char> target, CacheMode mode,
+    absl::FunctionRef<BlockErrorAction(uint64_t, uint64_t)> handle_error) {
   absl::Status status = extent.Read(offset, target, mode);
   if (!absl::IsDataLoss(status)) return status;
+  int attempt_count = 0;
   while (!target.empty()) {
     const uint64_t block_offset = (extent.location().offset + offset) % kDeviceBlockBytes;
     const std::span block =
@@ -41,9 +46,13 @@ absl::Status ReadWithBlockFallback(const storage::Extent& extent, uint64_t offse
     // All callers use one mode here, so that a scan finds every block that fails a copy or a join.
     status = extent.Read(offset, block, storage::GetSinglePassCacheMode(extent));
     if (!status.ok()) {
-      if (!absl::IsDataLoss(status) || !accept_error(offset, block.size())) return status;
+      if (!absl::IsDataLoss(status)) return status;
+      const BlockErrorAction action = handle_error(offset, block.size());
+      if (action == BlockErrorAction::kRetry && ++attempt_count < kMaxBlockAttemptCount) continue;
+      if (action != BlockErrorAction::kFillWithZeros) return status;
       std::ranges::fill(block, 0);
     }
+    attempt_count = 0;
     offset += block.size();
     target = target.subspan(block.size());
   }
@@ -59,7 +68,7 @@ std::vector<ExtentRange> FindUnreadableRanges(const ExtentRange& range) {
       unreadable_ranges.push_back({range.extent, offset});
     }
     unreadable_ranges.back().size += size;
-    return true;
+    return BlockErrorAction::kFillWithZeros;
   };
   std::vector<char> buffer(range.size);
   ReadWithBlockFallback(*range.extent, range.offset, buffer,
@@ -72,12 +81,17 @@ std::vector<ExtentRange> FindUnreadableRanges(const ExtentRange& range) {
 
 absl::Status ReadDamagedExtent(const storage::Extent& extent, uint64_t offset,
                                std::span<char> target, CacheMode mode,
-                               const ExtentRangeMap* damaged_ranges) {
+                               const ExtentRangeMap* damaged_ranges, const Clock& clock,
+                               Duration retry_timeout) {
   if (damaged_ranges == nullptr) return extent.Read(offset, target, mode);
-  return ReadWithBlockFallback(extent, offset, target, mode,
-                               [&](uint64_t block_offset, uint64_t /*size*/) {
-                                 return ContainsOffset(*damaged_ranges, extent, block_offset);
-                               });
+  const MonotonicTime deadline = clock.GetMonotonicTime() + retry_timeout;
+  const auto handle_error = [&](uint64_t block_offset, uint64_t /*size*/) {
+    if (ContainsOffset(*damaged_ranges, extent, block_offset)) {
+      return BlockErrorAction::kFillWithZeros;
+    }
+    return clock.GetMonotonicTime() < deadline ? BlockErrorAction::kRetry : BlockErrorAction::kFail;
+  };
+  return ReadWithBlockFallback(extent, offset, target, mode, handle_error);
 }
 
 struct ReadErrorTracker::Scan {

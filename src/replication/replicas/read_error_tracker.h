@@ -21,11 +21,15 @@ struct ExtentRange {
 // Disjoint ranges, by their file ID and their offset within that file.
 using ExtentRangeMap = std::map<std::pair<uint64_t, uint64_t>, ExtentRange>;
 
+// The read of a bad sector can stall its disk for seconds, so time bounds the retries too.
+inline constexpr Duration kBlockRetryTimeout = 1s;
+
 // Extent::Read(), except that zeros replace the unreadable blocks in `damaged_ranges`, which may be
-// null.
+// null. Unless it is, other failing blocks are retried until `retry_timeout` after the call began.
 absl::Status ReadDamagedExtent(const storage::Extent& extent, uint64_t offset,
                                std::span<char> target, CacheMode mode,
-                               const ExtentRangeMap* damaged_ranges);
+                               const ExtentRangeMap* damaged_ranges, const Clock& clock,
+                               Duration retry_timeout = kBlockRetryTimeout);
 
 // One scan finds all unreadable blocks, so that any number of them share one timeout. They are then
 // read repeatedly, and a block is forgotten at its first successful read.

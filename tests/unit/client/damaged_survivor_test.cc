@@ -157,6 +157,27 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     world().RunFor(5s);
   }
 
+  // Each of 30 blocks of the copied survivor fails `failure_percent` of its reads. The other
+  // survivor has a checksum mismatch in other rows.
+  void LoseMajorityWithIntermittentBlocks(uint64_t failure_percent) {
+    LoseMajorityWithALaggingSurvivor();
+    DamageExtent(survivors_[0], 20'000);
+    GetNode(survivors_[1])
+        .disk()
+        .SetReadFault([this, failure_percent, failing_path = GetExtentPath(survivors_[1])](
+                          const std::string& path, uint64_t offset, uint64_t size) {
+          if (path != failing_path) return false;
+          for (uint64_t block_index = 20; block_index < 50; ++block_index) {
+            const uint64_t block_offset = block_index * kDeviceBlockBytes;
+            if (offset < block_offset + kDeviceBlockBytes && block_offset < offset + size &&
+                world().random().GenerateUint64() % 100 < failure_percent) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
+
   // As the refusal for a corrupt survivor advises.
   void RecoverWithoutTheFirstSurvivor() {
     GetNode(survivors_[0]).Crash(CrashKind::kKill);
@@ -358,6 +379,62 @@ TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheOlderIntactSurvivor) {
   RecoverWithoutTheFirstSurvivor();
   rows_.resize(kRowCount);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_F(DamagedSurvivorTest, RepetitionGetsTheRefusalOfAJoinThatOutlastedItsCall) {
+  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
+  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
+              testing::HasSubstr("cannot repair it"));
+  // The damaged survivor's disk hangs from the last chunk of the copy until the call times out.
+  simulation::SimulatedNode& node = GetNode(survivors_[0]);
+  const auto& received_bytes = node.metrics().GetMetric("copy_bytes_received_total");
+  const int64_t initial_bytes = received_bytes.value();
+  RecoverTablet(/*max_attempt_count=*/1);
+  const int64_t bytes_per_copy = received_bytes.value() - initial_bytes;
+  const int64_t copied_bytes = received_bytes.value() + bytes_per_copy;
+  const Pending<absl::StatusOr<std::vector<TabletRecoveryResult>>> pending;
+  client().core().RecoverTablets(lost_servers_, /*is_dry_run=*/false, 60s, pending.MakeCallback());
+  ASSERT_TRUE(world().RunUntil([&] { return received_bytes.value() == copied_bytes; }, 30s));
+  node.SetDiskHanging(true);
+  ASSERT_THAT(pending.Await(world()).value().at(0).refusal, testing::HasSubstr("did not answer"));
+  node.SetDiskHanging(false);
+  world().RunFor(10s);
+
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/1).refusal,
+              testing::HasSubstr("cannot repair it"));
+  EXPECT_EQ(received_bytes.value(), copied_bytes);
+  // The refusal was delivered, so the next call starts a new join.
+  RecoverTablet(/*max_attempt_count=*/1);
+  EXPECT_GT(received_bytes.value(), copied_bytes);
+}
+
+TEST_F(DamagedSurvivorTest, JoinWithoutDiskSpaceNamesTheFullServer) {
+  LoseMajorityWithALaggingSurvivor();
+  DamageExtent(survivors_[0], 50'000);
+  simulation::SimulatedDisk& disk = GetNode(survivors_[0]).disk();
+  uint64_t used_bytes = 0;
+  for (const auto& [path, bytes] : disk.SaveImage().files) used_bytes += bytes.size();
+  disk.SetCapacity(used_bytes + 100 * kKiB);
+  world().RunFor(10s);
+  const std::string refusal = RecoverTablet(/*max_attempt_count=*/6).refusal;
+  EXPECT_THAT(refusal, testing::HasSubstr(survivors_[0] + " lacks the disk space"));
+  EXPECT_THAT(refusal, testing::Not(testing::HasSubstr("quarantine")));
+  disk.SetCapacity(100 * kGiB);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+TEST_F(DamagedSurvivorTest, JoinReadsBlocksThatFailMostReads) {
+  LoseMajorityWithIntermittentBlocks(/*failure_percent=*/95);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
+}
+
+// An expected failure: see journal/intermittent-blocks-refuse-recovery.md.
+TEST_F(DamagedSurvivorTest, KnownIssueManyRarelyReadableBlocksPreventAJoin) {
+  LoseMajorityWithIntermittentBlocks(/*failure_percent=*/99);
+  const bool is_rebuilt = RecoverTablet().refusal.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 TEST_F(DamagedSurvivorTest, LostServerThatReturnsAfterAFailedJoinIsChosen) {

@@ -12,6 +12,9 @@ using simulation::CrashKind;
 using testing::HasSubstr;
 
 constexpr TabletId kTabletId{2};
+constexpr std::string_view kNoReplicaRefusal =
+    "no intact replica was found; start every named server that still has its disk, and repeat the "
+    "command. Only if that finds none, drop its range or its table";
 
 class LostMemberTest : public ::testing::Test {
  protected:
@@ -86,7 +89,7 @@ TEST_F(LostMemberTest, TabletOfWhichOnlyALearnerRemainsCanBeDropped) {
   cluster_.tservers[3].node.Crash(CrashKind::kPowerLoss);
   cluster_.tservers[3].node.SetDiskHanging(false);
   cluster_.tservers[3].node.Start();
-  EXPECT_EQ(RecoverTablet({0, 1, 2}), "no intact replica survives; drop its range or its table");
+  EXPECT_EQ(RecoverTablet({0, 1, 2}), kNoReplicaRefusal);
   EXPECT_EQ(cluster_.DropTable("a"), absl::OkStatus());
 }
 
@@ -94,7 +97,7 @@ TEST_F(LostMemberTest, TabletWhoseRemainingVoterLacksItsReplicaCanBeDropped) {
   for (const int index : {0, 1}) cluster_.tservers[index].node.Crash(CrashKind::kKill);
   cluster_.world.RunFor(5s);
   cluster_.tservers[2].GetHost().DeleteDroppedReplica(kTabletId);
-  EXPECT_EQ(RecoverTablet({0, 1}), "no intact replica survives; drop its range or its table");
+  EXPECT_EQ(RecoverTablet({0, 1}), kNoReplicaRefusal);
   EXPECT_EQ(cluster_.DropTable("a"), absl::OkStatus());
 }
 
