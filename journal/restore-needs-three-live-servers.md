@@ -16,5 +16,8 @@ the backup's replication factor.
 out. With real processes, a repetition published all rows after that server's return, and also after `nyala cluster recover` had
 named it. `test_restore_survives_the_loss_of_the_server_of_its_empty_table` is the expected failure.
 
+A model that tested this fix and wrote none of the code killed a restore between those calls, a window of 30 to 65 ms. The remaining
+table then blocked `maintenance enter` of its server, as any table with one replica does, until the restore was repeated.
+
 **Rejected.** Three replicas, and one only after a refusal: until the masters notice a death, they accept the creation, which
 then waits for a third server. That window has seconds instead of milliseconds.
