@@ -350,10 +350,16 @@ class NyalaSinkTest {
 
   private static void createChangesView(
       StreamExecutionEnvironment job, StreamTableEnvironment environment, List<Row> changes) {
+    createChangelogView(
+        environment, "changes", job.fromData(changes, Types.ROW(Types.INT, Types.INT)));
+  }
+
+  private static void createChangelogView(
+      StreamTableEnvironment environment, String viewName, DataStream<Row> changes) {
     environment.createTemporaryView(
-        "changes",
+        viewName,
         environment.fromChangelogStream(
-            job.fromData(changes, Types.ROW(Types.INT, Types.INT)),
+            changes,
             Schema.newBuilder()
                 .column("f0", "INT NOT NULL")
                 .column("f1", "INT")
@@ -978,12 +984,16 @@ class NyalaSinkTest {
         return;
       }
       scores.collect(1L);
-      try (Client reader = Client.connect(CLUSTER.getMasters())) {
-        while (reader.openTable("leaders").getRow(1).isEmpty()) {
-          Thread.sleep(50);
-        }
-      }
+      waitForRow("leaders", 1);
       throw new IllegalStateException("injected failure");
+    }
+  }
+
+  private static void waitForRow(String tableName, int id) throws InterruptedException {
+    try (Client reader = Client.connect(CLUSTER.getMasters())) {
+      while (reader.openTable(tableName).getRow(id).isEmpty()) {
+        Thread.sleep(50);
+      }
     }
   }
 
@@ -1007,6 +1017,47 @@ class NyalaSinkTest {
     assertThat(table.getRow(2)).isPresent();
     var retractedRow = table.getRow(1);
     assertThatThrownBy(() -> assertThat(retractedRow).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Inserts, updates and deletes the right row after the left row has been stored. */
+  private Table writeLeftJoin(String rightInput) throws Exception {
+    String name = UUID.randomUUID().toString();
+    final Table table = createTable(name, "--column amount:int64");
+    var job = createSerialJob();
+    StreamTableEnvironment environment =
+        declareSink(job, name, "id INT PRIMARY KEY NOT ENFORCED, amount INT", "");
+    createChangesView(job, environment, List.of(Row.of(1, 0)));
+    DataStream<Row> payments =
+        job.fromData(1)
+            .flatMap(
+                (Integer id, Collector<Row> changes) -> {
+                  waitForRow(name, id);
+                  changes.collect(Row.of(id, 1));
+                  changes.collect(Row.ofKind(RowKind.UPDATE_BEFORE, id, 1));
+                  changes.collect(Row.ofKind(RowKind.UPDATE_AFTER, id, 2));
+                  changes.collect(Row.ofKind(RowKind.DELETE, id, 2));
+                },
+                Types.ROW(Types.INT, Types.INT));
+    createChangelogView(environment, "payments", payments);
+    environment
+        .executeSql(
+            "INSERT INTO sink SELECT a.f0, b.f1 FROM changes a LEFT JOIN %s b ON a.f0 = b.f0"
+                .formatted(rightInput))
+        .await();
+    return table;
+  }
+
+  /** An expected failure: see journal/flink-left-join-loses-left-row.md. */
+  @Test
+  void knownIssueLeftJoinLosesLeftRow() throws Exception {
+    var row = writeLeftJoin("payments").getRow(1);
+    assertThatThrownBy(() -> assertThat(row).isPresent()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void leftJoinWithFilteredRightInputKeepsLeftRow() throws Exception {
+    Table table = writeLeftJoin("(SELECT * FROM payments WHERE f1 > 0)");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", null);
   }
 
   @Test
