@@ -13,4 +13,4 @@ share `FormatQuarantineAdvice`: three of a failed join, one for a corrupt most r
 
 **Test.** `UnreadableLogTest.AdviceForAnUnreadableCheckpointKeepsTheReadableRows`.
 
-**Cost.** None.
+**Cost.** The advice [lost a corrupt sole survivor](quarantine-loses-corrupt-survivor.md).

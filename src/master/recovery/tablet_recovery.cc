@@ -361,7 +361,10 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
             std::pair(replica->second.lost_last_term(), replica->second.lost_last_index())) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "its last writes may be in the unreadable log of %s; restart that server once its disk "
-          "gives no read errors. To recover without the unreadable blocks, %s",
+          "gives no read errors. To recover without the unreadable blocks, stop it, replace its "
+          "damaged log with a copy that has zeros for them as docs/recovery.md describes, and "
+          "start it. Alternatively %s, which loses each tablet whose only replica has a corrupt "
+          "extent",
           context_.GetTabletServerAddress(server_id).address(), FormatQuarantineAdvice("it")));
     }
   }

@@ -8,11 +8,12 @@
 namespace nyala::replication {
 
 DamageCleaner::DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
-                             size_t unreadable_block_count)
+                             size_t unreadable_block_count, bool has_damaged_log)
     : replicas_(replicas),
       environment_(replicas.dependencies().environment),
       extent_store_(extent_store),
       unreadable_block_count_(unreadable_block_count),
+      has_damaged_log_(has_damaged_log),
       timer_(environment_.runtime.executor),
       retry_timer_(environment_.runtime.executor) {}
 
@@ -85,7 +86,7 @@ void DamageCleaner::RetryReads() {
 
 std::vector<TabletId> DamageCleaner::ListAbsentTablets() const {
   std::vector<TabletId> tablet_ids;
-  if (is_started_ && unreferenced_files_ == nullptr) return tablet_ids;
+  if (!has_damaged_log_ || (is_started_ && unreferenced_files_ == nullptr)) return tablet_ids;
   for (const auto& [tablet_id, state] : replicas_.dependencies().server_state.damaged_replicas()) {
     if (replicas_.FindReplica(tablet_id) == nullptr) tablet_ids.push_back(tablet_id);
   }

@@ -11,12 +11,12 @@ namespace nyala::replication {
 class DamageCleaner {
  public:
   DamageCleaner(ReplicaSet& replicas, storage::ExtentStore& extent_store,
-                size_t unreadable_block_count);
+                size_t unreadable_block_count, bool has_damaged_log);
 
   // Requires a confirmed boot: a log that has lost its end does not name the newest extent files.
   void Start();
 
-  // See Host. Empty once the removal of the damaged logs has begun.
+  // See Host. Empty once the removal of the damaged logs has begun, also after a restart.
   std::vector<TabletId> ListAbsentTablets() const;
 
   // A replica that has lost its checkpoint may have been replaced, and then never returns.
@@ -38,6 +38,7 @@ class DamageCleaner {
   HostEnvironment& environment_;
   storage::ExtentStore& extent_store_;
   const size_t unreadable_block_count_;  // See DataDirectory.
+  const bool has_damaged_log_;           // See DataDirectory.
   Timer timer_;
   Timer retry_timer_;
   Duration retry_delay_ = 4s;

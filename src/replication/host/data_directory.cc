@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "replication/log/damaged_logs.h"
 #include "replication/log/log_rebuild.h"
 #include "replication/proto_conversion.h"
 #include "wal/damaged_log.h"
@@ -35,6 +36,10 @@ absl::StatusOr<DataDirectory> ReadDataDirectory(const HostEnvironment& environme
   if (!server.identity) {
     NYALA_ASSIGN_OR_RETURN(const auto files, file_system.ListDirectory(directory + "/extents"));
     if (!files.empty()) return absl::DataLossError(directory + " has extent files, but no log");
+  }
+  if (!server.damaged_replicas.empty()) {
+    NYALA_ASSIGN_OR_RETURN(const auto damaged_log_paths, ListDamagedLogs(file_system, directory));
+    data.has_damaged_log = !damaged_log_paths.empty();
   }
   for (const auto& [tablet_id, replica] : data.replay.replicas()) {
     for (const proto::Checkpoint::Extent& extent : replica.checkpoint->extents()) {

@@ -20,6 +20,7 @@ struct DataDirectory {
   std::unique_ptr<SharedLog> log;
   std::vector<std::string> quarantined_names;  // Left by QuarantineState().
   size_t unreadable_block_count = 0;           // In the damaged logs, if a replica lacks records.
+  bool has_damaged_log = false;                // On disk, and a replica lacks records.
 
   // Host::Start() consumes these.
   LogReplay replay;

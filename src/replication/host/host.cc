@@ -395,7 +395,8 @@ class AssembledHost final : public Host {
                         witness_service_, publisher_},
                        MakeReplicaCallbacks()};
   LogSummarizer summarizer_{replicas_};
-  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store, data_.unreadable_block_count};
+  DamageCleaner damage_cleaner_{replicas_, *data_.extent_store, data_.unreadable_block_count,
+                                data_.has_damaged_log};
   QuarantineStore quarantine_{environment_, *data_.extent_store, damage_cleaner_,
                               data_.quarantined_names};
   CatchUpSender catch_up_sender_{replicas_};

@@ -1,4 +1,6 @@
 // Forced recoveries of tablets and of the catalog while a tablet server's log gives read errors.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -29,27 +31,35 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     world().RunFor(3s);
   }
 
-  size_t GetLogSize(const std::string& address) {
-    return simulation::ListUsedLogFiles(GetNode(address).disk()).begin()->second;
+  simulation::LogFileSizes GetLogSizes(const std::string& address) {
+    return simulation::ListUsedLogFiles(GetNode(address).disk());
   }
 
   // Makes the records that `write_records` logs unreadable on a server of `client()`'s tablet.
   void FailReadsOfRecords(const std::function<void()>& write_records) {
-    std::map<std::string, size_t> start_offsets;
-    for (const std::string& address : addresses_) start_offsets[address] = GetLogSize(address);
+    std::map<std::string, simulation::LogFileSizes> old_sizes;
+    for (const std::string& address : addresses_) old_sizes[address] = GetLogSizes(address);
     write_records();
     damaged_address_ =
         LocateId(0).voter_addresses.size() == 1 ? LocateId(0).voter_addresses[0] : addresses_[2];
     simulation::SimulatedNode& node = GetNode(damaged_address_);
-    node.disk().SetReadFault([&node, start_offset = start_offsets[damaged_address_],
-                              end_offset = GetLogSize(damaged_address_)](
-                                 const std::string& path, uint64_t offset, uint64_t size) {
-      // A rebuilt log has the path of the old one.
-      const bool is_rebuilt = path.starts_with("/data/current/log/") &&
-                              node.metrics().GetMetric("log_rebuilds_total").value() > 0;
-      return !is_rebuilt && path.ends_with("01.wal") && offset < end_offset &&
-             start_offset < offset + size;
-    });
+    const auto& [log_path, old_size] = *old_sizes[damaged_address_].rbegin();
+    fault_start_offset_ = old_size;
+    fault_end_offset_ = GetLogSizes(damaged_address_).at(log_path);
+    fault_path_suffix_ = log_path.substr(log_path.rfind('/'));
+    const auto count_rebuilds = [&node] {
+      return node.metrics().GetMetric("log_rebuilds_total").value();
+    };
+    node.disk().SetReadFault(
+        [count_rebuilds, rebuild_count = count_rebuilds(), suffix = fault_path_suffix_,
+         start_offset = fault_start_offset_,
+         end_offset = fault_end_offset_](const std::string& path, uint64_t offset, uint64_t size) {
+          // A rebuilt log has the path of the old one.
+          const bool is_rebuilt =
+              path.starts_with("/data/current/log/") && count_rebuilds() > rebuild_count;
+          return !is_rebuilt && path.ends_with(suffix) && offset < end_offset &&
+                 start_offset < offset + size;
+        });
   }
 
   void RestartDamagedServer() {
@@ -63,7 +73,7 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     TestClient& writer = AddClient();
     ASSERT_THAT(writer.OpenTable("other"), IsOk());
     for (int id = 10; id < 200; ++id) {
-      ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(id, id + 1)), IsOk());
+      ASSERT_THAT(writer.Write(Operation::kUpsert, MakePairs(id, id + 1)), IsOk());
     }
     world().RunFor(3s);
   }
@@ -127,8 +137,74 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     EXPECT_EQ(reader.ScanSorted().value(), expected);
   }
 
+  // Leaves only server 2, with unreadable entries of `events` and a flipped bit in its extent.
+  void LoseAllButACorruptSurvivor() {
+    CreateTablet("events", 3);
+    Pairs rows;
+    for (int64_t id = 10; id < kFlushedRowCount; ++id) rows.emplace_back(id, id * id % 251);
+    ASSERT_THAT(client().Write(Operation::kInsert, rows), IsOk());
+    world().RunFor(3s);
+    AppendReadableRecords();
+    FailReadsOfRecords([&] {
+      ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(-3000, 0)), IsOk());
+      world().RunFor(1s);
+    });
+    AppendReadableRecords();
+    for (const int index : {0, 1}) GetNode(addresses_[index]).Crash(CrashKind::kKill);
+    simulation::SimulatedDisk& disk = GetNode(damaged_address_).disk();
+    const std::string directory = "/data/current/extents/";
+    disk.FlipBit(directory + disk.ListDirectory(directory)->at(0), 800'000);
+    RestartDamagedServer();
+  }
+
+  // Has the effect of the copy that docs/recovery.md describes.
+  void ReplaceUnreadableBytesWithZeros() {
+    simulation::SimulatedNode& node = GetNode(damaged_address_);
+    node.Crash(CrashKind::kKill);
+    simulation::DiskImage image = node.disk().SaveImage();
+    const size_t byte_count = fault_end_offset_ - fault_start_offset_;
+    for (auto& [path, bytes] : image.files) {
+      if (path.starts_with(kDamagedLogPathPrefix) && path.ends_with(fault_path_suffix_)) {
+        bytes.replace(fault_start_offset_, byte_count, byte_count, '\0');
+      }
+    }
+    node.disk().RestoreImage(image);
+    node.disk().SetReadFault(nullptr);
+    node.Start();
+  }
+
+  bool HasDamagedLog() {
+    return std::ranges::any_of(
+        GetNode(damaged_address_).disk().SaveImage().directories,
+        [](const std::string& path) { return path.starts_with(kDamagedLogPathPrefix); });
+  }
+
+  // `events` is dropped while a replica is absent, whose server then removes its damaged log and
+  // restarts. The masters are recovered from a copy that predates the table.
+  void RecoverMastersAfterLogRemoval() {
+    const simulation::DiskImage backup = BackUpMaster();
+    FailReadsOfRecords([&] { CreateTablet("events", 3); });
+    AppendReadableRecords();
+    GetNode(damaged_address_).Crash(CrashKind::kKill);
+    ASSERT_THAT(client().DropTable(), IsOk());
+    world().RunFor(5s);
+    GetNode(damaged_address_).Start();
+    ASSERT_TRUE(world().RunUntil([&] { return HasDamagedLog(); }, 5s));
+    world().RunFor(2 * kRepairDelay);
+    ASSERT_FALSE(HasDamagedLog());
+    EndReadErrors();
+    RecoverMasters(backup);
+    RestartDamagedServer();
+  }
+
+  static constexpr int64_t kFlushedRowCount = 270'000;  // Fills a memtable.
+  static constexpr const char* kDamagedLogPathPrefix = "/data/current/damaged-log-";
+
   std::vector<std::string> addresses_;
   std::string damaged_address_;
+  std::string fault_path_suffix_;
+  size_t fault_start_offset_ = 0;
+  size_t fault_end_offset_ = 0;
 };
 
 TEST_F(UnreadableLogTest, MasterRecoveryKeepsATableWhoseReplicaIsAbsent) {
@@ -209,6 +285,52 @@ TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateH
   LoseMajority();
   EXPECT_EQ(RecoverTablets(2), "");
   ExpectRows("events", MakePairs(0, 3000));
+}
+
+TEST_F(UnreadableLogTest, AdviceForACorruptSoleSurvivorKeepsTheReadableRows) {
+  LoseAllButACorruptSurvivor();
+  EXPECT_THAT(RecoverTablets(2), HasSubstr("a copy that has zeros"));
+  ReplaceUnreadableBytesWithZeros();
+  ASSERT_EQ(RecoverTablets(2), "");
+  EXPECT_EQ(client().GetAmount(10), 100);
+  ExpectRows("other", MakePairs(0, 200));
+}
+
+TEST_F(UnreadableLogTest, CorruptSoleSurvivorKeepsItsEntriesUntilTheReadErrorsEnd) {
+  LoseAllButACorruptSurvivor();
+  EXPECT_THAT(RecoverTablets(2), HasSubstr("unreadable log"));
+  EndReadErrors();
+  ASSERT_EQ(RecoverTablets(2), "");
+  EXPECT_EQ(client().GetAmount(-1), MakePairs(-1, 0)[0].second);
+}
+
+// An expected failure: see journal/quarantine-loses-corrupt-survivor.md.
+TEST_F(UnreadableLogTest, KnownIssueCorruptQuarantinedReplicaIsNoCandidate) {
+  LoseAllButACorruptSurvivor();
+  QuarantineServer(damaged_address_);
+  const std::string refusal = RecoverTablets(3);
+  ASSERT_THAT(refusal, testing::AnyOf("", HasSubstr("no intact replica")));
+  const bool is_rebuilt = refusal.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+}
+
+TEST_F(UnreadableLogTest, ReplicaIsNotAbsentAfterTheRemovalOfItsDamagedLog) {
+  ASSERT_NO_FATAL_FAILURE(RecoverMastersAfterLogRemoval());
+  const ClusterHealth health = client().CheckCluster();
+  ASSERT_EQ(health.status.tservers.size(), 3);
+  for (const auto& server : health.status.tservers) EXPECT_EQ(server.omitted_replica_count, 0);
+}
+
+// An expected failure: see journal/replaced-replica-stays-absent.md.
+TEST_F(UnreadableLogTest, KnownIssueFormerlyAbsentReplicaRetainsALaterDamagedLog) {
+  ASSERT_NO_FATAL_FAILURE(RecoverMastersAfterLogRemoval());
+  FailReadsOfRecords([&] { CreateTablet("second", 3); });
+  AppendReadableRecords();
+  RestartDamagedServer();
+  ASSERT_EQ(GetNode(damaged_address_).metrics().GetMetric("log_rebuilds_total").value(), 2);
+  world().RunFor(2 * kRepairDelay);
+  const bool is_log_removed = !HasDamagedLog();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_log_removed), "is_log_removed");
 }
 
 }  // namespace
