@@ -535,6 +535,16 @@ def test_ignored_column_with_invalid_utf8_is_no_number_column(tmp_path, prices):
     assert read_first_quantity([path], None) == 12
 
 
+def test_parquet_string_with_invalid_utf8_rejects_only_its_row(tmp_path):
+    path = tmp_path / "a.parquet"
+    texts = pa.array([b"2027-01-13", b"\xff"]).view(pa.string())
+    pq.write_table(pa.table({"id": [1, 2], "v": texts}), path)
+    schema = pa.schema({"id": pa.int64(), "v": pa.date32()})
+    (chunk,) = open_sources([path], ReadOptions(), ["id"])[0].read_chunks(schema, {})
+    assert chunk.batch.to_pylist() == [{"id": 1, "v": date(2027, 1, 13)}]
+    assert len(chunk.rejections) == 1
+
+
 def test_dotted_dates_need_the_format_if_another_file_has_the_month_first(tmp_path):
     paths = [tmp_path / name for name in ("a.csv", "b.parquet", "c.csv", "d.csv")]
     paths[0].write_text("id,v\n1,01.02.2027\n")

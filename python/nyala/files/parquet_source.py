@@ -183,7 +183,12 @@ class ParquetSource(Source):
             values, problems = replace_leaves(values, new_leaves)
         if is_binary_type(values.type) and column_type == pa.string():
             return decode_utf8(values)
-        return convert_stored_values(values, column_type), problems
+        values = convert_stored_values(values, column_type)
+        if values.type == pa.string() and column_type != pa.string():
+            # pyarrow's reader does not validate strings, and these will be parsed.
+            values, decoding_problems = decode_utf8(values.view(pa.binary()))
+            problems = decoding_problems | problems
+        return values, problems
 
     def _read_columns(self, names: list[str]) -> Iterator[Readings]:
         if any(len(values) != self._row_count for values in self._index_ranges.values()):
