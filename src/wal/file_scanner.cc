@@ -86,6 +86,15 @@ std::map<uint64_t, std::string_view> FileScanner::ListChangesMissingOnDevice() {
   return changes;
 }
 
+// The page cache fails a whole folio, of many blocks, if the device fails one of them.
+absl::Status FileScanner::ReadBlock(uint64_t position, std::span<char> block) {
+  if (ReadWithRetries(*file_, position, block).ok()) return absl::OkStatus();
+  file_->SetCacheMode(CacheMode::kBypass);
+  absl::Status status = file_->Read(position, block);
+  file_->SetCacheMode(CacheMode::kSequential);
+  return status;
+}
+
 absl::Status FileScanner::ReadWindow(uint64_t position, std::span<char> target) {
   absl::Status status = ReadWithRetries(*file_, position, target);
   if (!absl::IsDataLoss(status)) return status;
@@ -93,7 +102,7 @@ absl::Status FileScanner::ReadWindow(uint64_t position, std::span<char> target) 
   while (!target.empty()) {
     const std::span block =
         target.first(std::min(target.size(), kDeviceBlockBytes - position % kDeviceBlockBytes));
-    if (!ReadWithRetries(*file_, position, block).ok()) {
+    if (!ReadBlock(position, block).ok()) {
       std::ranges::fill(block, '\0');
       unreadable_positions_.push_back(position);
     }

@@ -56,6 +56,7 @@ class FileScanner {
                                                         uint64_t range_bytes = UINT64_MAX);
 
  private:
+  absl::Status ReadBlock(uint64_t position, std::span<char> block);
   absl::Status ReadWindow(uint64_t position, std::span<char> target);
   absl::Status WriteMissingChanges();  // In place, and durably.
   // By position, with one entry per block.

@@ -40,7 +40,10 @@ class SimulatedDisk::OpenedFile final : public File {
   absl::Status Read(uint64_t offset, std::span<char> target) override {
     NYALA_RETURN_IF_ERROR(disk_.CheckAttached());
     NYALA_RETURN_IF_ERROR(disk_.read_status_);
-    if (disk_.is_read_failing_ && disk_.is_read_failing_(path_, offset, target.size())) {
+    const uint64_t alignment = cache_mode_ == CacheMode::kBypass ? 1 : disk_.folio_bytes_;
+    const uint64_t begin = offset / alignment * alignment;
+    const uint64_t end = (offset + target.size() + alignment - 1) / alignment * alignment;
+    if (disk_.is_read_failing_ && disk_.is_read_failing_(path_, begin, end - begin)) {
       return absl::DataLossError(absl::StrCat(path_, ": input/output error"));
     }
     const std::string& bytes = inode_->contents.bytes();

@@ -57,6 +57,8 @@ class SimulatedDisk final : public FileSystem {
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Without direct I/O, a read in CacheMode::kBypass uses the page cache.
   void SetDirectIoSupported(bool is_supported) { is_direct_io_supported_ = is_supported; }
+  // A read through the page cache fails if any part of an aligned range of this size does.
+  void SetFolioBytes(uint64_t folio_bytes) { folio_bytes_ = folio_bytes; }
   // Unless `byte_count` is zero, a power loss destroys a sector of that size in each file that has
   // unsynced writes.
   void SetGarbledSectorBytes(uint64_t byte_count) { garbled_sector_bytes_ = byte_count; }
@@ -130,6 +132,7 @@ class SimulatedDisk final : public FileSystem {
   uint64_t reserve_bytes_ = 0;
   bool is_sync_failing_ = false;
   bool is_direct_io_supported_ = true;
+  uint64_t folio_bytes_ = 1;
   uint64_t garbled_sector_bytes_ = 0;
   absl::Status read_status_;
   ReadFault is_read_failing_;

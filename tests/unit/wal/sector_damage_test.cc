@@ -120,6 +120,28 @@ TEST(WalSectorDamageTest, RecycledFileWithAnUnreadableHeaderIsNotTakenForTheEnd)
   EXPECT_TRUE(result->is_end_unreadable);
 }
 
+TEST(WalSectorDamageTest, UnreadableBlockDoesNotHideTheOtherRecordsOfItsFolio) {
+  CheckedLog checked(1, 1 * kMiB);
+  ASSERT_EQ(checked.Open(), absl::OkStatus());
+  AppendBatches(checked, 40, 300);
+  checked.Crash(CrashKind::kKill);
+  checked.node().Start();
+  constexpr uint64_t kUnreadableOffset = 10 * kDeviceBlockBytes;
+  checked.node().disk().SetReadFault([](const std::string&, uint64_t offset, uint64_t size) {
+    return offset < kUnreadableOffset + kDeviceBlockBytes && kUnreadableOffset < offset + size;
+  });
+  checked.node().disk().SetFolioBytes(128 * kKiB);
+
+  size_t record_count = 0;
+  const auto count_record = [&](RecordLocation, std::string_view) {
+    ++record_count;
+    return absl::OkStatus();
+  };
+  ASSERT_EQ(SalvageLog(checked.node().runtime().file_system, "/data/wal", count_record).status(),
+            absl::OkStatus());
+  EXPECT_GE(record_count, 39);
+}
+
 TEST(WalSectorDamageTest, RangeThatIncludesTheSyncMarkerIsRepaired) {
   for (const bool is_newest_file : {false, true}) {
     CheckedLog checked(1, 1 * kMiB);
