@@ -42,18 +42,18 @@ void RecoveryPreparer::PrepareReplicas(const proto::RecoverReplicasRequest& requ
   std::erase_if(verification_times_, [&](const auto& entry) {
     return entry.second && now - *entry.second > kVerificationLifetime;
   });
-  std::vector<TabletId> tablet_ids;
+  std::vector<VerificationKey> keys;
   for (const uint64_t id : request.verified_tablet_ids()) {
     HostedReplica* replica = replicas_.FindReplica(TabletId(id));
     if (replica == nullptr || replica->is_corrupt() || replica->recovery().extents.empty())
       continue;
-    tablet_ids.emplace_back(id);
-    if (verification_times_.try_emplace(TabletId(id)).second) VerifyReplica(*replica);
+    const VerificationKey key = keys.emplace_back(TabletId(id), replica->group().log().last_term());
+    if (verification_times_.try_emplace(key).second) VerifyReplica(*replica, key);
   }
-  RespondAfterVerification(std::move(tablet_ids), now + kMaxResponseDelay, std::move(call));
+  RespondAfterVerification(std::move(keys), now + kMaxResponseDelay, std::move(call));
 }
 
-void RecoveryPreparer::VerifyReplica(HostedReplica& replica) {
+void RecoveryPreparer::VerifyReplica(HostedReplica& replica, VerificationKey key) {
   ComputeOnWorker(
       environment().runtime.scheduler, SchedulingGroup::kRepair,
       [extents = replica.recovery().extents]() -> absl::Status {
@@ -62,34 +62,34 @@ void RecoveryPreparer::VerifyReplica(HostedReplica& replica) {
         }
         return absl::OkStatus();
       },
-      [self = shared_from_this(), tablet_id = replica.GetTabletId()](const absl::Status& status) {
-        HostedReplica* verified = self->replicas_.FindReplica(tablet_id);
+      [self = shared_from_this(), key](const absl::Status& status) {
+        HostedReplica* verified = self->replicas_.FindReplica(key.first);
         if (verified != nullptr && absl::IsDataLoss(status)) verified->ReportCorruption(status);
         if (status.ok() || absl::IsDataLoss(status)) {
-          self->verification_times_[tablet_id] = self->environment().GetTime();
+          self->verification_times_[key] = self->environment().GetTime();
         } else {
-          self->verification_times_.erase(tablet_id);
+          self->verification_times_.erase(key);
         }
       });
 }
 
-void RecoveryPreparer::RespondAfterVerification(std::vector<TabletId> tablet_ids,
+void RecoveryPreparer::RespondAfterVerification(std::vector<VerificationKey> keys,
                                                 MonotonicTime deadline, rpc::ServerCallPtr call) {
-  std::erase_if(tablet_ids, [&](TabletId tablet_id) {
-    const auto entry = verification_times_.find(tablet_id);
+  std::erase_if(keys, [&](const VerificationKey& key) {
+    const auto entry = verification_times_.find(key);
     return entry != verification_times_.end() && entry->second;
   });
   const MonotonicTime now = environment().GetTime();
-  if (!tablet_ids.empty() && now < deadline) {
+  if (!keys.empty() && now < deadline) {
     environment().runtime.executor.ScheduleTimer(
-        now + kPollInterval, [self = shared_from_this(), tablet_ids = std::move(tablet_ids),
-                              deadline, call = std::move(call)]() mutable {
-          self->RespondAfterVerification(std::move(tablet_ids), deadline, std::move(call));
+        now + kPollInterval, [self = shared_from_this(), keys = std::move(keys), deadline,
+                              call = std::move(call)]() mutable {
+          self->RespondAfterVerification(std::move(keys), deadline, std::move(call));
         });
     return;
   }
   proto::RecoverReplicasResponse response;
-  for (const TabletId id : tablet_ids) response.add_unverified_tablet_ids(id.value());
+  for (const auto& [id, term] : keys) response.add_unverified_tablet_ids(id.value());
   response.set_is_idle(running_recoveries_.expired());
   call->Respond(response);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "proto/replication.pb.h"
 #include "replication/replicas/replica_set.h"
@@ -27,8 +28,11 @@ class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
   void PrepareReplicas(const proto::RecoverReplicasRequest& request, rpc::ServerCallPtr call);
 
  private:
-  void VerifyReplica(HostedReplica& replica);
-  void RespondAfterVerification(std::vector<TabletId> tablet_ids, MonotonicTime deadline,
+  // With the term of the replica's last entry, so that a result covers only one outage.
+  using VerificationKey = std::pair<TabletId, Term>;
+
+  void VerifyReplica(HostedReplica& replica, VerificationKey key);
+  void RespondAfterVerification(std::vector<VerificationKey> keys, MonotonicTime deadline,
                                 rpc::ServerCallPtr call);
   HostEnvironment& environment() const { return replicas_.dependencies().environment; }
 
@@ -36,7 +40,7 @@ class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
   LogIndex min_catalog_index_ = 0;
   std::weak_ptr<const void> running_recoveries_;
   // The end of each verification, or nullopt while it runs.
-  std::map<TabletId, std::optional<MonotonicTime>> verification_times_;
+  std::map<VerificationKey, std::optional<MonotonicTime>> verification_times_;
 };
 
 }  // namespace nyala::replication

@@ -477,5 +477,28 @@ TEST_F(DamagedSurvivorTest, KnownIssueMajorityOfADamagedAndALaggingReplicaCommit
   EXPECT_THAT(client().Write(Operation::kUpsert, {{2 * kRowCount, 8}}), IsOk());
 }
 
+TEST_F(DamagedSurvivorTest, SecondRecoveryVerifiesTheSurvivorAgain) {
+  LoseMajority(/*replication_factor=*/5);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  world().RunFor(120s);
+  lost_servers_ = LocateId(0).voter_addresses;
+  for (const std::string& address : survivors_) ASSERT_EQ(std::erase(lost_servers_, address), 1);
+  ASSERT_EQ(lost_servers_.size(), 3);
+
+  GetNode(survivors_[1]).Crash(CrashKind::kKill);
+  ASSERT_THAT(client().Write(Operation::kUpsert, {rows_.emplace_back(kRowCount, 7)}), IsOk());
+  world().RunFor(1s);
+  for (const std::string& address : lost_servers_) GetNode(address).Crash(CrashKind::kKill);
+  world().RunFor(5s);
+  GetNode(survivors_[1]).Start();
+  world().RunFor(5s);
+  DamageExtent(survivors_[0], 50'000);
+
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  const auto rows = client().ScanSorted();
+  ASSERT_THAT(rows.status(), IsOk());
+  EXPECT_TRUE(*rows == rows_);
+}
+
 }  // namespace
 }  // namespace nyala::client
