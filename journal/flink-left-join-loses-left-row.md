@@ -7,7 +7,7 @@ The job succeeds, and the table has no row for the order instead of `(1, NULL)`.
 update, the result is right.
 
 **Cause.** It is in Flink 2.3.0. The sink requests `ChangelogMode.upsert(false)`, so the planner drops `UPDATE_BEFORE` ahead of the
-join. For the payment's changes the join emits `+I(1, 1)`, `+I(1, 2)` and `-D(1, 2)`, and no final `+I(1, NULL)`. The tester saw
+join. For the payment's changes the join emits `+I(1, 1)`, `+I(1, 2)` and `-D(1, 2)`, and no final `+I(1, NULL)`. That model saw
 the same without Nyala, through `toChangelogStream`. The join emits that row when its count of matches falls to zero, and
 apparently counts the `UPDATE_AFTER` as a second match. Another revision of Flink's `StreamingJoinOperator` has a guard
 against that double count; it was read, but not run.

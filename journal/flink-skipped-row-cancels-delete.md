@@ -29,7 +29,7 @@ row. `knownIssueSkippedRowCancelsDeleteThatMayLoseData` shows that case.
 that join ran, and wrote it from another client. An invalid payment 3 s later erased the value. The sink marked a delete as
 restorable by the schema that it had last checked, and it checked only while a retraction was pending. A join's pair resolves at
 once, so the schema stayed stale without a time limit. Now the sink reads one of the affected rows before it restores
-deletes, and discards them if a column has been added. That costs one more get for each batch of restored deletes. The tester's
+deletes, and discards them if a column has been added. That costs one more get for each batch of restored deletes. That model's
 patch also refreshed the schema when no row had been rejected. That was left out, because it could fail a job with unaligned
 checkpoints that sends no delete. A column that is added after the check remains a
 [known issue](flink-update-erases-added-column.md).
