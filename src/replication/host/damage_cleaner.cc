@@ -36,9 +36,17 @@ bool DamageCleaner::HasRecovered(TabletId tablet_id, LogIndex added_index) const
 void DamageCleaner::CheckReplicas() {
   constexpr Duration kCheckInterval = 1s;
   ServerState& server_state = replicas_.dependencies().server_state;
-  const size_t recovered_count = absl::erase_if(
-      server_state.damaged_replicas(),
-      [&](const auto& entry) { return HasRecovered(entry.first, entry.second.added_index()); });
+  const auto release_if_recovered = [&](const auto& entry) {
+    if (!HasRecovered(entry.first, entry.second.added_index())) return false;
+    // The entry may be the only record of the replica's last term and vote.
+    if (const HostedReplica* replica = replicas_.FindReplica(entry.first)) {
+      const raft::Group& group = replica->group();
+      replicas_.dependencies().log.AppendHardState(entry.first, group.hard_state(), group.log());
+    }
+    return true;
+  };
+  const size_t recovered_count =
+      absl::erase_if(server_state.damaged_replicas(), release_if_recovered);
   if (recovered_count > 0) server_state.AppendFullRecord();
   if (server_state.damaged_replicas().empty()) return RemoveFiles();
   timer_.Start(environment_.GetTime() + kCheckInterval, [this] { CheckReplicas(); });

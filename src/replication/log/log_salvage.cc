@@ -102,7 +102,10 @@ class GapTolerantReplay {
       state.set_term(replica.hard_state.term.value());
       proto::VotingState& damaged = server_.damaged_replicas[tablet_id];
       // It may not have caught up since earlier damage.
-      if (damaged.added_index() == state.added_index()) ExtendLog(state, GetLastEntryId(damaged));
+      if (damaged.added_index() == state.added_index()) {
+        ExtendLog(state, GetLastEntryId(damaged));
+        state.set_term(std::max(state.term(), damaged.term()));
+      }
       damaged = state;
     }
     for (const auto& [tablet_id, replica] : replicas_) {

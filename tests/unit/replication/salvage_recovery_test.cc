@@ -4,9 +4,12 @@
 
 #include "base/coding.h"
 #include "proto/replication.pb.h"
+#include "replication/log/log_record.h"
 #include "replication/log/log_salvage.h"
 #include "replication/proto_conversion.h"
+#include "replication/replicas/hosted_replica.h"
 #include "unit/replication/scenario_steps.h"
+#include "wal/log_builder.h"
 
 namespace nyala::replication {
 namespace {
@@ -61,6 +64,36 @@ class SalvageRecoveryTest : public testing::Test {
   void DestroyCommand(size_t server, size_t command_index) {
     const std::string& command = commands_[command_index];
     DestroyRange(server, ReadFirstLog(server).find(command), command.size());
+  }
+
+  // Stops `server`, and leaves its log as two rebuilds and a restoration from the older damaged log
+  // can: only the server's record has the replica's last term.
+  void StoreDamagedReplicaTerm(size_t server, Term term) {
+    const Runtime& runtime = cluster_.GetNode(server).runtime();
+    std::vector<std::string> records;
+    const auto add_record = [&](wal::RecordLocation, std::string_view record) {
+      records.emplace_back(record);
+      return absl::OkStatus();
+    };
+    const auto files = wal::SalvageLog(runtime.file_system, "/data/current/log", add_record);
+    proto::HostRecord host_record;
+    proto::VotingState& state = *host_record.add_damaged_replicas();
+    state.set_tablet_id(kTablet.value());
+    state.set_term(term.value());
+    records.push_back(EncodeRecordType(RecordType::kServer) + host_record.SerializeAsString());
+
+    const std::string directory = "/data/current/rebuilt-log";
+    ASSERT_EQ(runtime.file_system.CreateDirectories(directory), absl::OkStatus());
+    {
+      wal::LogBuilder builder(runtime, {directory, 1 * kMiB}, files.value().end_offset);
+      for (const std::string& record : records) {
+        ASSERT_EQ(builder.AppendRecord({record}), absl::OkStatus());
+      }
+      ASSERT_EQ(builder.SyncRecords(), absl::OkStatus());
+    }
+    ASSERT_EQ(runtime.file_system.Rename("/data/current/log", "/data/current/damaged-log-1"),
+              absl::OkStatus());
+    cluster_.GetNode(server).Crash(CrashKind::kKill);
   }
 
   void Quarantine(size_t server) {
@@ -217,6 +250,23 @@ TEST_F(SalvageRecoveryTest, RecoveryWaitsForAnAbsentReplicaWhoseLogIsReadableAga
   cluster_.world().RunFor(2s);
   EXPECT_NE(cluster_.GetHost(0).FindReplica(kTablet), nullptr);
   EXPECT_EQ(ReadSalvagedEntries(0), absl::OkStatus());
+}
+
+TEST_F(SalvageRecoveryTest, RecoveredReplicaKeepsItsTermAfterARestart) {
+  constexpr Term kLastTerm(100);
+  AppendCommands(1);
+  for (const size_t server : {1, 2}) cluster_.GetNode(server).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(10s);
+  StoreDamagedReplicaTerm(0, kLastTerm);
+  for (int start_count = 1; start_count <= 2; ++start_count) {
+    cluster_.GetNode(0).Start();
+    cluster_.world().RunFor(5s);
+    ASSERT_TRUE(cluster_.GetHost(0).IsActive());
+    const auto& replica = dynamic_cast<HostedReplica&>(*cluster_.GetHost(0).FindReplica(kTablet));
+    EXPECT_EQ(replica.group().term().value(), kLastTerm.value()) << "start " << start_count;
+    EXPECT_TRUE(replica.group().hard_state().has_voted);
+    cluster_.GetNode(0).Crash(CrashKind::kPowerLoss);
+  }
 }
 
 TEST_F(SalvageRecoveryTest, KnownIssueReplicaWithAnUnreadableCheckpointDoesNotVote) {
