@@ -100,7 +100,7 @@ test-history: package history-dependencies $(VENV)/requirements-test
 
 # An expected failure for each known issue. Most scripts wait, but those in stress/ use many cores.
 test-known-bugs: export NYALA_BUILD := $(abspath $(BUILD_DIRECTORY))
-test-known-bugs: package history-dependencies $(VENV)/requirements-test
+test-known-bugs: build package history-dependencies $(VENV)/requirements-test
 	$(call install_packages,e2fsprogs openssl)
 	$(VENV)/bin/python -m pytest -rsX --numprocesses $$(( ($(JOB_COUNT) + 1) / 2 )) --dist worksteal \
 	  tests/known_bugs -k 'not stress/'
