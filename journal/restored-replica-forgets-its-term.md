@@ -16,3 +16,7 @@ term with a lower one. It now keeps the higher; no test covers that part.
 new record changes its later faults.
 
 **Cost.** One small log record per recovered replica.
+
+**Open.** A model that tested this fix and wrote none of the code found that the record can precede the first checkpoint of a replica
+that a forced recovery imports. A kill in between makes the next start rebuild the log, which lost no rows in three runs. Requiring a
+stored checkpoint in `HasRecovered` should fix it. That was not built, and no test shows this case.

@@ -20,6 +20,9 @@ class KnownFailure(AssertionError):
         (7707901, "waiting for tserver2 to rejoin"),
         (7718721, "a valid write to rows1 was refused"),
         (7719782, "has a pending change"),
+        (7800903, "h in the future"),
+        (7801164, "has no active replica"),
+        (7811723, "has no active replica"),
     ],
 )
 def test_seed_passes(seed, message):
