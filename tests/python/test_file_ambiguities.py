@@ -535,9 +535,20 @@ def test_ignored_column_with_invalid_utf8_is_no_number_column(tmp_path, prices):
     assert read_first_quantity([path], None) == 12
 
 
-def test_parquet_string_with_invalid_utf8_rejects_only_its_row(tmp_path):
+@pytest.mark.parametrize(
+    ("binary_type", "text_type"),
+    [
+        (pa.binary(), pa.string()),
+        pytest.param(
+            pa.large_binary(),
+            pa.large_string(),
+            marks=pytest.mark.xfail(strict=True, raises=UnicodeDecodeError, reason="Not validated"),
+        ),
+    ],
+)
+def test_parquet_string_with_invalid_utf8_rejects_only_its_row(tmp_path, binary_type, text_type):
     path = tmp_path / "a.parquet"
-    texts = pa.array([b"2027-01-13", b"\xff"]).view(pa.string())
+    texts = pa.array([b"2027-01-13", b"\xff"], binary_type).view(text_type)
     pq.write_table(pa.table({"id": [1, 2], "v": texts}), path)
     schema = pa.schema({"id": pa.int64(), "v": pa.date32()})
     (chunk,) = open_sources([path], ReadOptions(), ["id"])[0].read_chunks(schema, {})
