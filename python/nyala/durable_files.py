@@ -10,13 +10,15 @@ from pathlib import Path
 
 
 @contextmanager
-def create_replacement(path: Path) -> Iterator[Path]:
+def create_replacement(path: Path, permissions_path: Path | None = None) -> Iterator[Path]:
     """Yields a new, empty file, which replaces `path` if the block succeeds.
 
-    Follows a symbolic link, and keeps the owner and the mode of an existing file.
+    Follows a symbolic link, and keeps the owner and the mode of `permissions_path` (default:
+    `path`) if that file exists.
     """
     path = path.resolve()
-    status = path.stat() if path.exists() else None
+    permissions_path = permissions_path or path
+    status = permissions_path.stat() if permissions_path.exists() else None
     # Processes in containers and on other hosts may have the same ID.
     temporary_path = path.with_name(f".{path.name[:50]}.{secrets.token_hex(8)}.partial")
     temporary_path.touch(0o666 if status is None else 0o600, exist_ok=False)

@@ -249,7 +249,8 @@ class Table(WriteOperations[WriteResult]):
 
         The default end covers every write acknowledged before the call, and is the scan's
         `timestamp`. One more column, `_is_deleted`, is true for a deleted row, which has only its
-        key. A range that was dropped in the interval is an error, unless `skip_dropped_ranges`.
+        key and, in a version column, the version of its delete. A range that was dropped in the
+        interval is an error, unless `skip_dropped_ranges`.
         """
         return self._open_scan(
             None if columns is None else list_names(columns),

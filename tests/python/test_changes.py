@@ -3,6 +3,7 @@
 import random
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import nyala
@@ -35,6 +36,43 @@ def test_newest_event_wins_in_any_order_and_after_flushes(start_cluster):
             rows = [{"id": ~key, "name": "y" * 4000, "count": round_index} for key in range(4000)]
             table.upsert(rows)
         assert client.check_cluster(checksum=True)["checksum_mismatch_count"] == 0
+
+
+def test_mirror_of_changes_ignores_the_same_replays_as_its_source(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=3, memory_limit="64MiB")
+    generator = random.Random(2)
+    with cluster.connect() as client:
+        source, mirror = (create_versioned_table(client, name) for name in ("source", "mirror"))
+        intervals, all_rows = [], []
+        for round_index in range(4):
+            start, expected = source.get_snapshot_timestamp(), {}
+            with source.writer() as writer:
+                for version in range(500 * round_index, 500 * (round_index + 1)):
+                    row = {"id": generator.randrange(300), "name": "x" * 4000, "count": version}
+                    is_delete = generator.random() < 0.5
+                    (writer.delete if is_delete else writer.upsert)([row])
+                    expected[row["id"]] = (version, is_delete)
+                    all_rows.append(row)
+            intervals.append((start, source.get_snapshot_timestamp(), expected))
+            if round_index < 2:  # More than the memtable budget, which moves tombstones to history.
+                source.upsert([{"id": ~key, "name": "y" * 4000, "count": 0} for key in range(4000)])
+        for start, end, expected in intervals:
+            changes = source.scan_changes(start, end).to_arrow()
+            rows = changes.to_pylist()
+            assert {row["id"]: (row["count"], row["_is_deleted"]) for row in rows} == expected
+            is_deleted = pc.field("_is_deleted")
+            mirror.upsert(changes.filter(~is_deleted).drop_columns("_is_deleted"))
+            mirror.delete(changes.filter(is_deleted).drop_columns("_is_deleted"))
+        mirror.upsert(all_rows)
+        assert list_rows(mirror) == [row for row in list_rows(source) if row["id"] >= 0]
+
+
+def test_change_has_the_version_of_a_row_that_was_deleted_without_one(client, table_name):
+    table = client.create_table(table_name, SIMPLE_SCHEMA, ["id"], version_column="name")
+    start = table.insert([{"id": 1, "name": "v1", "count": 7}]).timestamp
+    table.delete([{"id": 1}])
+    rows = table.scan_changes(start, columns=["count", "name"]).to_arrow().to_pylist()
+    assert rows == [{"count": None, "name": "v1", "_is_deleted": True}]
 
 
 def test_rules_of_each_operation(client, table_name):

@@ -28,7 +28,7 @@ from nyala.errors import AlreadyExists, Error, NotFound
 from nyala.files.csv_header import HEADER_SEARCH_ROW_COUNT
 from nyala.files.csv_quotes import QUOTING_STYLES
 from nyala.files.definitions import export_definition
-from nyala.files.exporting import export_scan
+from nyala.files.exporting import export_scan, read_tombstones
 from nyala.files.file_ids import assign_file_ids
 from nyala.files.formats import FORMATS, select_format
 from nyala.files.importing import (
@@ -40,6 +40,7 @@ from nyala.files.importing import (
 )
 from nyala.files.partitions import list_data_files
 from nyala.files.source import ReadOptions
+from nyala.files.tombstones import TOMBSTONE_MODES, open_tombstone_file
 from nyala.table import Table
 from nyala.type_names import format_type
 from nyala.writing import Operation
@@ -110,6 +111,13 @@ def parse_delimiter(context: click.Context, parameter: click.Parameter, text: st
     "--hash-buckets", type=click.IntRange(1), help="With --create. Default: two per tablet server."
 )
 @click.option("--upsert", is_flag=True, help="Overwrite rows whose keys exist; do not reject them.")
+@click.option(
+    "--tombstones",
+    "tombstone_mode",
+    type=click.Choice(TOMBSTONE_MODES),
+    help="Which deletes of an exported table with a version column to store. "
+    "Default: absent-keys, which deletes no row of the table.",
+)
 @format_option
 @click.option("--encoding", default="utf-8", show_default=True, callback=check_encoding)
 @click.option("--delimiter", callback=parse_delimiter, help="Default: from the header row.")
@@ -181,6 +189,7 @@ def import_files(
     column_texts: list[str],
     hash_buckets: int | None,
     upsert: bool,
+    tombstone_mode: str | None,
     equal_files: str | None,
     file_format: str | None,
     rejections_file: Any,
@@ -219,6 +228,10 @@ def import_files(
             print_message(f"Created table {name!r} ({columns}).")
         sources = open_sources(paths, options, table.primary_key)
         assign_file_ids(table, sources, equal_files)
+        tombstone_files = [
+            open_tombstone_file(source, table.description, tombstone_mode, print_message)
+            for source in sources
+        ]
         for source in sources:
             task = progress.add_task(escape_control_characters(source.path.name), total=1, rows="")
             for result in import_file(table, source, operation):
@@ -237,6 +250,14 @@ def import_files(
                     task, completed=result.progress, rows=format_row_count(imported_count)
                 )
             progress.remove_task(task)
+        if kept_row_count := sum(
+            each.write_to_table(table, should_delete_rows=tombstone_mode == "all")
+            for each in filter(None, tombstone_files)
+        ):
+            print_message(
+                f"Table {name!r} keeps {format_row_count(kept_row_count)} that the exported table "
+                "had deleted. --tombstones all deletes such rows."
+            )
     if as_json:
         counts = {"imported_count": imported_count, "rejected_count": rejected_count}
         print_json({"table": name, **counts, "rejections": first_rejections})
@@ -276,6 +297,7 @@ def export_table(
     """Write one snapshot of a table as CSV, Parquet or JSON Lines.
 
     A Parquet file also holds the table's definition, so `import --create` restores the table.
+    The tombstones of a table with a version column are in the Parquet file, or next to a text file.
     """
     file_format = select_format(path, file_format)
     if not path.parent.is_dir() or (path.exists() and not path.is_file()):
@@ -302,7 +324,16 @@ def export_table(
                 row_count += batch_row_count
                 progress.update(task, completed=row_count, rows=format_row_count(row_count))
 
-            export_scan(scan, description, path, file_format, escape_formulas, report_rows)
+            tombstones = read_tombstones(table, description, scan.timestamp, replicas)
+            sidecar_path = export_scan(
+                scan, description, path, file_format, escape_formulas, report_rows, tombstones
+            )
+        if sidecar_path is not None:
+            message = (
+                f"{sidecar_path} has the table's definition and its deleted keys. Keep it next to "
+                f"{path.name}, so that no replayed write revives a deleted row after an import."
+            )
+            click.echo(escape_control_characters(message), err=True)
         return row_count, scan.timestamp
 
     def report_retry(error: Error) -> None:

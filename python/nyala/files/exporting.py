@@ -12,6 +12,7 @@ import pyarrow.parquet
 from nyala.description import TableDescription
 from nyala.durable_files import create_replacement
 from nyala.errors import InvalidArgument
+from nyala.expressions import Query
 from nyala.files.definitions import export_definition
 from nyala.files.formats import get_format_suffix
 from nyala.files.formatting import (
@@ -22,9 +23,32 @@ from nyala.files.formatting import (
 )
 from nyala.files.parquet_source import DEFINITION_METADATA_KEY
 from nyala.files.source import COMPRESSIONS_BY_SUFFIX, map_in_parallel
-from nyala.scan import Scan
+from nyala.files.tombstones import (
+    DIGEST_METADATA_KEY,
+    compute_file_sha256,
+    get_sidecar_path,
+    write_tombstone_blocks,
+)
+from nyala.scan import LocalSteps, Scan
+from nyala.table import Table
 
 ROW_GROUP_BYTES = 64 << 20
+
+
+def read_tombstones(
+    table: Table, description: TableDescription, timestamp: int, replicas: str
+) -> Iterator[pa.RecordBatch]:
+    """Yields the keys and versions of the deletes up to `timestamp`, named as in `description`."""
+    if description.version_column is not None:
+        yield from table._open_scan(
+            [*description.primary_key, description.version_column],
+            Query(),
+            timestamp,
+            LocalSteps(),
+            replicas=replicas,
+            deletion_start_timestamp=0,
+            source_description=description,
+        ).to_batches()
 
 
 def export_scan(
@@ -34,8 +58,9 @@ def export_scan(
     file_format: str,
     should_escape_formulas: bool,
     report_rows: Callable[[int], None],
-) -> None:
-    """Replaces `path` only with a complete file that is on disk."""
+    tombstones: Iterable[pa.RecordBatch] = (),
+) -> Path | None:
+    """Replaces `path` only with a complete file that is on disk. Returns any sidecar's path."""
 
     def read_batches() -> Iterator[pa.RecordBatch]:
         for batch in scan.to_batches():
@@ -47,18 +72,37 @@ def export_scan(
         raise InvalidArgument(
             f"Parquet compresses its own pages; leave {path.suffix} out of the name {path}"
         )
+    metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
+    schema = description.schema.with_metadata(metadata)
+    is_versioned = description.version_column is not None
+    has_sidecar = is_versioned and file_format != "parquet"
+    with create_replacement(path) as temporary_path:
+        with pa.output_stream(str(temporary_path), compression) as stream:
+            if file_format == "parquet":
+                write_parquet(stream, schema, read_batches(), tombstones if is_versioned else None)
+            elif file_format == "csv":
+                delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
+                write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
+            else:
+                _write_lines(stream, read_batches(), format_json_objects)
+        if has_sidecar:  # First, so that a crash leaves a wrong digest instead of no sidecar.
+            _write_sidecar(path, temporary_path, schema, tombstones)
+    if has_sidecar:
+        return get_sidecar_path(path)
+    get_sidecar_path(path).unlink(missing_ok=True)
+    return None
+
+
+def _write_sidecar(
+    path: Path, temporary_path: Path, schema: pa.Schema, tombstones: Iterable[pa.RecordBatch]
+) -> None:
+    """`temporary_path` is the complete text file that is about to replace `path`."""
+    metadata = schema.metadata | {DIGEST_METADATA_KEY: compute_file_sha256(temporary_path)}
     with (
-        create_replacement(path) as temporary_path,
-        pa.output_stream(str(temporary_path), compression) as stream,
+        create_replacement(get_sidecar_path(path), permissions_path=path) as output_path,
+        pa.output_stream(str(output_path), compression=None) as stream,
     ):
-        if file_format == "parquet":
-            metadata = {DEFINITION_METADATA_KEY: json.dumps(export_definition(description))}
-            write_parquet(stream, description.schema.with_metadata(metadata), read_batches())
-        elif file_format == "csv":
-            delimiter = "\t" if get_format_suffix(path) == ".tsv" else ","
-            write_csv(stream, scan.schema, read_batches(), delimiter, should_escape_formulas)
-        else:
-            _write_lines(stream, read_batches(), format_json_objects)
+        write_parquet(stream, schema.with_metadata(metadata), [], tombstones)
 
 
 def write_csv(
@@ -101,21 +145,33 @@ def _write_lines(
 
 
 def write_parquet(
-    stream: pa.NativeFile, schema: pa.Schema, batches: Iterable[pa.RecordBatch]
+    stream: pa.NativeFile,
+    schema: pa.Schema,
+    batches: Iterable[pa.RecordBatch],
+    tombstones: Iterable[pa.RecordBatch] | None = None,
 ) -> int:
     """Returns the row count."""
     row_count = 0
     with pyarrow.parquet.ParquetWriter(
         stream, schema, compression="zstd", write_page_checksum=True
     ) as writer:
-        group, group_bytes = [], 0
-        for batch in batches:
-            group.append(batch)
-            row_count += batch.num_rows
-            group_bytes += batch.nbytes
-            if group_bytes >= ROW_GROUP_BYTES:
-                writer.write_table(pa.Table.from_batches(group))
-                group, group_bytes = [], 0
-        if group:
-            writer.write_table(pa.Table.from_batches(group))
+        for row_group in _group_batches(batches):
+            writer.write_table(row_group)
+            row_count += row_group.num_rows
+        if tombstones is not None:
+            metadata = write_tombstone_blocks(stream, _group_batches(tombstones))
+            writer.add_key_value_metadata(metadata)
     return row_count
+
+
+def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
+    """Yields tables of about ROW_GROUP_BYTES."""
+    group, group_bytes = [], 0
+    for batch in batches:
+        group.append(batch)
+        group_bytes += batch.nbytes
+        if group_bytes >= ROW_GROUP_BYTES:
+            yield pa.Table.from_batches(group)
+            group, group_bytes = [], 0
+    if group:
+        yield pa.Table.from_batches(group)

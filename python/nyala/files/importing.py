@@ -30,6 +30,7 @@ from nyala.files.source import (
     UnitChooser,
     find_matching_name,
 )
+from nyala.files.tombstones import read_sidecar_definition
 from nyala.files.type_inference import PossibleTypes, choose_type
 from nyala.table import Table
 from nyala.type_names import format_type
@@ -75,7 +76,7 @@ def open_sources(
 def read_stored_definition(path: Path, options: ReadOptions) -> dict[str, Any] | None:
     """Returns the definition of the table that `path` was exported from, if the file has it."""
     if select_format(path, options.format) != "parquet":
-        return None
+        return read_sidecar_definition(path)
     return ParquetSource(path, options).read_definition()
 
 

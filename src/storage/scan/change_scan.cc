@@ -1,8 +1,10 @@
 #include "storage/scan/change_scan.h"
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "base/check.h"
 #include "storage/scan/compiled_scan.h"
+#include "storage/scan/deletion_sink.h"
 #include "storage/scan/scanner.h"
 
 namespace nyala::storage {
@@ -12,6 +14,26 @@ ColumnVector MakeFlags(bool is_deleted, size_t row_count) {
   ColumnVector flags(true);
   std::fill_n(flags.ExtendIntegers(row_count), row_count, is_deleted ? 1 : 0);
   return flags;
+}
+
+enum class Pass : uint8_t { kVisibleRows, kChangedKeys, kTombstones };
+
+// Appends the version of the delete of each of `deleted_rows`, which are indexes into `keys`. It is
+// null if the key was written again below feature level 3, whose history has no tombstones.
+void AppendDeleteVersions(const schema::Column& version_column, const VectorSink& tombstones,
+                          const ColumnVector& keys, std::span<const uint32_t> deleted_rows,
+                          schema::ColumnBuilder& output) {
+  absl::flat_hash_map<std::string_view, uint32_t> rows_by_key;
+  for (uint32_t row = 0; row < tombstones.row_count(); ++row) {
+    rows_by_key.emplace(tombstones.columns().back().GetEntry(row), row);
+  }
+  const ColumnVector null_version = ColumnVector::MakeDefault({.type = version_column.type}, 1);
+  for (const uint32_t deleted_row : deleted_rows) {
+    const auto match = rows_by_key.find(keys.GetEntry(deleted_row));
+    const bool has_tombstone = match != rows_by_key.end();
+    const uint32_t row = has_tombstone ? match->second : 0;
+    GatherRows(has_tombstone ? tombstones.columns().front() : null_version, {{&row, 1}}, output);
+  }
 }
 
 }  // namespace
@@ -28,17 +50,24 @@ absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& con
   };
   std::vector<const schema::Column*> key_projection;
   std::ranges::copy_if(scan.projection, std::back_inserter(key_projection), is_key_column);
+  const auto is_version_column = [&](const schema::Column* column) {
+    const auto index = contents.schema->version_column_index();
+    return index && contents.schema->column(*index).id == column->id;
+  };
+  std::vector<const schema::Column*> version_projection;
+  std::ranges::copy_if(scan.projection, std::back_inserter(version_projection), is_version_column);
 
   // Each pass may end the page earlier.
   std::optional<std::string> resume_key;
-  const auto run_pass = [&](std::span<const schema::Column* const> projection,
-                            bool selects_every_change, RowSink& sink) -> absl::Status {
+  const auto run_pass = [&](std::span<const schema::Column* const> projection, Pass pass,
+                            RowSink& sink) -> absl::Status {
     ScanContext context{.timestamp = timestamp,
                         .projection = projection,
                         .start_key = request.start_key,
                         .sink = sink,
                         .change_start = scan.change_start,
-                        .selects_every_change = selects_every_change};
+                        .selects_every_change = pass != Pass::kVisibleRows,
+                        .selects_only_tombstones = pass == Pass::kTombstones};
     NYALA_ASSIGN_OR_RETURN(
         std::optional<std::string> end_key,
         ScanKeyRange(contents, context, resume_key.value_or(""), request.max_bytes));
@@ -46,10 +75,15 @@ absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& con
     return absl::OkStatus();
   };
   VectorSink rows(scan.projection, true);
-  NYALA_RETURN_IF_ERROR(run_pass(scan.projection, false, rows));
+  NYALA_RETURN_IF_ERROR(run_pass(scan.projection, Pass::kVisibleRows, rows));
   DistinctKeySink change_sink(key_projection);
-  NYALA_RETURN_IF_ERROR(run_pass(key_projection, true, change_sink));
+  NYALA_RETURN_IF_ERROR(run_pass(key_projection, Pass::kChangedKeys, change_sink));
   const VectorSink& changes = change_sink.rows();
+  DeletionSink deletion_sink(*contents.schema, version_projection);
+  if (!version_projection.empty()) {
+    NYALA_RETURN_IF_ERROR(run_pass(version_projection, Pass::kTombstones, deletion_sink));
+  }
+  const VectorSink& tombstones = deletion_sink.RemoveSupersededRows();
 
   absl::flat_hash_set<std::string_view> returned_keys;
   const auto list_new_keys = [&](const VectorSink& sink) {
@@ -71,6 +105,9 @@ absl::StatusOr<std::optional<std::string>> ScanChanges(const TabletContents& con
     GatherRows(rows.columns()[index], {written_rows}, column);
     if (is_key_column(scan.projection[index])) {
       GatherRows(*key_column++, {deleted_rows}, column);
+    } else if (is_version_column(scan.projection[index])) {
+      AppendDeleteVersions(*scan.projection[index], tombstones, changes.columns().back(),
+                           deleted_rows, column);
     } else if (!deleted_rows.empty()) {
       const schema::Column nullable{.type = scan.projection[index]->type};
       GatherRows(ColumnVector::MakeDefault(nullable, changes.row_count()), {deleted_rows}, column);
