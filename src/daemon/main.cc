@@ -17,6 +17,7 @@
 #include "daemon/memory_limiter.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_usage.h"
+#include "daemon/startup_signal_watcher.h"
 #include "master/master.h"
 #include "runtime/posix/descriptor_limit.h"
 #include "runtime/posix/posix_file_system.h"
@@ -31,6 +32,7 @@ constexpr int kUsageExitCode = 2;
 constexpr Duration kDirectoryLockTimeout = 2s;
 
 absl::StatusOr<Server> StartServer(const Runtime& runtime, const DaemonOptions& options) {
+  const StartupSignalWatcher signal_watcher;
   Server server;
   if (const auto* master_options = std::get_if<master::MasterOptions>(&options.role)) {
     NYALA_ASSIGN_OR_RETURN(server.master, master::Master::Start(runtime, *master_options));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -14,9 +15,6 @@ namespace {
 
 // Bounds the search for the records after a damaged one, which hashes every plausible size.
 constexpr uint64_t kMaxSearchBytesPerRegion = 4 * kGiB;
-// Bounds the failed searches for a flipped bit in one file to several seconds. One damaged range
-// causes at most two failures of 32 GiB.
-constexpr int64_t kMaxBitSearchBytes = 65 * kGiB;
 
 struct SurveyedFile {
   LogFile identity;  // Without batches, its start offset is zero.
@@ -125,52 +123,76 @@ absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
   return syndrome;
 }
 
+// Returns the position after the file's last batch, or nullopt if no synced batch is damaged.
+absl::StatusOr<std::optional<uint64_t>> FindEndOfDamagedFile(FileScanner& scanner,
+                                                             const SurveyedFile& file) {
+  bool is_damaged = false;
+  uint64_t position = kFileHeaderBytes;
+  while (true) {
+    NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
+    if (!region) break;
+    position += region->bytes.size();
+    is_damaged |= !region->is_valid && region->is_synced;
+  }
+  return is_damaged ? std::optional(position) : std::nullopt;
+}
+
 // Returns the number of corrections.
 absl::StatusOr<int> CorrectBatches(FileScanner& scanner, const SurveyedFile& file,
-                                   int64_t budget_bytes) {
+                                   BitSearch& search) {
+  NYALA_ASSIGN_OR_RETURN(const auto end_position, FindEndOfDamagedFile(scanner, file));
+  if (!end_position) return 0;
   const LogFile& identity = file.identity;
+  NYALA_ASSIGN_OR_RETURN(search.syndrome, ComputeSyndrome(scanner, identity.salt, *end_position));
+  const int64_t initial_budget = search.failure_budget;
   int correction_count = 0;
   uint64_t position = kFileHeaderBytes;
-  uint64_t damage_begin = UINT64_MAX;
-  uint64_t damage_end = 0;
+  std::vector<std::pair<uint64_t, uint64_t>> damaged_ranges;  // Begin and end positions.
   while (true) {
     NYALA_ASSIGN_OR_RETURN(const auto region, ReadRegion(scanner, file, position));
     if (!region) break;
     position += region->bytes.size();
     if (region->is_valid || !region->is_synced) continue;
     if (std::string batch(region->bytes);
-        CorrectBatch(batch, identity.salt, region->position, budget_bytes)) {
+        CorrectBatch(batch, identity.salt, region->position, search)) {
       NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(region->position, batch));
       ++correction_count;
       position = region->position + batch.size();
     } else {
-      damage_begin = std::min(damage_begin, region->position);
-      damage_end = position;
+      damaged_ranges.emplace_back(region->position, position);
     }
   }
-  if (damage_end == 0) return correction_count;
+  if (damaged_ranges.empty()) return correction_count;
+  const auto [damage_begin, first_end] = damaged_ranges.front();
+  const auto [last_begin, damage_end] = damaged_ranges.back();
   NYALA_ASSIGN_OR_RETURN(const auto syndrome, ComputeSyndrome(scanner, identity.salt, position));
   NYALA_ASSIGN_OR_RETURN(const auto damaged,
                          scanner.ReadRange(damage_begin, damage_end - damage_begin));
   std::string batches(damaged);
-  if (!CorrectBurst(batches, identity.salt, damage_begin, syndrome)) return correction_count;
+  if (!CorrectBurst(batches, identity.salt, damage_begin, syndrome, first_end - damage_begin,
+                    last_begin - damage_begin)) {
+    return correction_count;
+  }
+  // Only a file that stays damaged reduces the searches in later ones.
+  search.failure_budget = initial_budget;
   NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(damage_begin, batches));
   return correction_count + 1;
 }
 
 absl::Status RepairUsedFile(const Runtime& runtime, const LogDirectory& directory,
-                            const SurveyedFile& file) {
+                            const SurveyedFile& file, size_t remaining_file_count,
+                            BitSearch& search) {
   NYALA_ASSIGN_OR_RETURN(FileScanner scanner, FileScanner::Open(directory, file.identity.sequence));
-  NYALA_ASSIGN_OR_RETURN(const int correction_count,
-                         CorrectBatches(scanner, file, kMaxBitSearchBytes));
+  NYALA_ASSIGN_OR_RETURN(const int correction_count, CorrectBatches(scanner, file, search));
   if (!file.has_valid_header) {
     NYALA_RETURN_IF_ERROR(scanner.OverwriteRange(0, EncodeFileHeader(file.identity)));
   }
   NYALA_RETURN_IF_ERROR(scanner.SaveChanges(directory, file.identity.sequence));
   if (correction_count > 0) {
     runtime.metrics.GetMetric("wal_corrections_total").Add(correction_count);
-    runtime.logger.LogWarning("Corrected damage in %d ranges of %s", correction_count,
-                              directory.GetFilePath(file.identity.sequence));
+    runtime.logger.LogWarning("Corrected damage in %d ranges of %s; %d files remain to be checked",
+                              correction_count, directory.GetFilePath(file.identity.sequence),
+                              remaining_file_count);
   }
   return absl::OkStatus();
 }
@@ -207,7 +229,7 @@ class LogSalvager {
 
  private:
   absl::Status SalvageFile(FileScanner& scanner, const SurveyedFile& file) {
-    NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, /*budget_bytes=*/0).status());
+    NYALA_RETURN_IF_ERROR(CorrectBatches(scanner, file, bit_search_).status());
     if (result_.end_offset != 0 && result_.end_offset != file.identity.start_offset) {
       options_.on_gap();
     }
@@ -235,6 +257,20 @@ class LogSalvager {
     return absl::OkStatus();
   }
 
+  // Follows the size fields from the damaged record at `index` to a valid record or to the end of
+  // `region`, and returns that index. Returns nullopt if they lead to neither, so one is damaged.
+  std::optional<size_t> SkipDamagedRecords(uint64_t salt, std::string_view region,
+                                           size_t index) const {
+    while (index + kRecordHeaderBytes < region.size()) {
+      const auto size = LoadFixed<uint32_t>(&region[index]);
+      if (size == 0) return std::nullopt;
+      const std::string_view record = region.substr(index, kRecordHeaderBytes + size);
+      if (IsRecordValid(record, salt, result_.end_offset + index)) return index;
+      index += kRecordHeaderBytes + size;
+    }
+    return index == region.size() ? std::optional(index) : std::nullopt;
+  }
+
   // `region` starts at `result_.end_offset`.
   absl::Status SalvageRecords(uint64_t salt, std::string_view region) {
     uint64_t searched_bytes = 0;
@@ -249,6 +285,10 @@ class LogSalvager {
         const std::string_view contents = record.substr(kRecordHeaderBytes);
         if (!IsPadding(contents)) NYALA_RETURN_IF_ERROR(visit_record_({offset, size}, contents));
         expected_index = index += record.size();
+      } else if (const auto next_index = index == expected_index
+                                             ? SkipDamagedRecords(salt, region, index)
+                                             : std::nullopt) {
+        index = *next_index;
       } else {
         if (size < record.size()) searched_bytes += size;
         ++index;
@@ -261,6 +301,7 @@ class LogSalvager {
   const WriteAheadLog::RecordVisitor visit_record_;
   const SalvageOptions& options_;
   SalvageResult result_;
+  BitSearch bit_search_;
   uint64_t retained_sequence_ = kFirstFileSequence;
 };
 
@@ -275,10 +316,12 @@ absl::Status RepairLog(const Runtime& runtime, const std::string& directory_path
   const auto spares_begin = std::find_if(files.rbegin(), files.rend(), [](const auto& file) {
                               return file.is_used();
                             }).base();
+  BitSearch search;
   for (auto file = files.begin(); file != files.end(); ++file) {
     const uint64_t sequence = file->identity.sequence;
     if (file->is_used()) {
-      NYALA_RETURN_IF_ERROR(RepairUsedFile(runtime, directory, *file));
+      NYALA_RETURN_IF_ERROR(
+          RepairUsedFile(runtime, directory, *file, files.end() - file - 1, search));
     }
     if (file > spares_begin) {
       for (uint64_t missing = file[-1].identity.sequence + 1; missing < sequence; ++missing) {

@@ -18,11 +18,6 @@ constexpr uint64_t kFormatVersion = 1;
 constexpr size_t kChecksumOffsetInFileHeader = kFileHeaderBytes - sizeof(uint64_t);
 constexpr uint64_t kMixMultiplier = 0x9e3779b97f4a7c15;
 
-// The salt is mixed in afterwards, because XXH3 with a seed derives a 192-byte secret per call.
-uint32_t ComputeRecordChecksum(uint64_t contents_hash, uint64_t salt, LogOffset offset) {
-  return ((contents_hash ^ salt) + offset) * kMixMultiplier >> 32;
-}
-
 uint64_t ExtendPayloadChecksum(uint64_t checksum, uint64_t contents_hash) {
   return (std::rotl(checksum, 23) ^ contents_hash) * kMixMultiplier;
 }
@@ -45,6 +40,11 @@ std::array<char, kMinPaddingBytes> EncodePaddingPrefix(size_t size) {
 }
 
 }  // namespace
+
+// The salt is mixed in afterwards, because XXH3 with a seed derives a 192-byte secret per call.
+uint32_t ComputeRecordChecksum(uint64_t contents_hash, uint64_t salt, LogOffset offset) {
+  return ((contents_hash ^ salt) + offset) * kMixMultiplier >> 32;
+}
 
 std::string EncodePadding(size_t size) {
   std::string contents(size, '\0');

@@ -73,6 +73,8 @@ bool IsPayloadValid(const BatchHeader& header, std::string_view payload);
 absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
                           WriteAheadLog::RecordVisitor visit_record);
 
+uint32_t ComputeRecordChecksum(uint64_t contents_hash, uint64_t salt, LogOffset offset);
+
 // `bytes` is the header and the contents of the record at `offset`.
 bool IsRecordValid(std::string_view bytes, uint64_t salt, LogOffset offset);
 

@@ -55,6 +55,17 @@ def test_signal_exits_with_status_zero(tmp_path, signal_number):
         assert process.wait() == 0
 
 
+def test_signal_interrupts_the_start(tmp_path):
+    def make_signal_pending():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    command = build_command("tserver", tmp_path)
+    result = subprocess.run(command, capture_output=True, text=True, preexec_fn=make_signal_pending)
+    assert result.returncode == 0
+    assert "listens on" not in result.stderr
+
+
 def test_refusals_at_start_name_the_cause(tmp_path):
     with start_master(tmp_path / "first") as (_, address, _):
         assert "in use by another process" in get_refusal("master", tmp_path / "first")

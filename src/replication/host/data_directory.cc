@@ -74,10 +74,13 @@ absl::StatusOr<DataDirectory> OpenDataDirectory(const HostEnvironment& environme
   absl::StatusOr<DataDirectory> data = ReadDataDirectory(environment);
   const std::string directory = GetStateDirectory(environment.options);
   if (absl::IsDataLoss(data.status())) {
+    environment.runtime.logger.LogWarning("Repairing the log: %s", data.status().message());
     const absl::Status status = wal::RepairLog(environment.runtime, directory + "/log");
     data = status.ok() ? ReadDataDirectory(environment) : status;
   }
   if (absl::IsDataLoss(data.status()) || absl::IsUnavailable(data.status())) {
+    environment.runtime.logger.LogWarning("Reading the intact records of the log: %s",
+                                          data.status().message());
     const absl::StatusOr<bool> is_rebuilt = RebuildLog(environment, directory);
     if (absl::IsUnavailable(is_rebuilt.status())) {
       if (!absl::IsUnavailable(data.status())) data = is_rebuilt.status();

@@ -52,7 +52,7 @@ SalvagedLog SalvageRecords(const std::vector<std::string>& records) {
   for (const std::string& record : records) EXPECT_TRUE(builder.AppendRecord({record}).ok());
   EXPECT_TRUE(builder.SyncRecords().ok());
   const auto [path, bytes] = *node.disk().SaveImage().files.begin();
-  node.disk().FlipBit(path, 8 * bytes.find(kLostRecord));
+  for (const int bit : {0, 1}) node.disk().FlipBit(path, 8 * bytes.find(kLostRecord) + bit);
   return SalvageAllLogs(node.disk(), "/").value();
 }
 

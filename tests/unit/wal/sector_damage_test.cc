@@ -1,7 +1,11 @@
 // Damage at the end of a log file, to many records, and to whole files.
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
 #include "base/check.h"
+#include "base/coding.h"
 #include "unit/wal/checked_log.h"
 #include "wal/batch_writer.h"
 #include "wal/damaged_log.h"
@@ -172,9 +176,92 @@ TEST(WalSectorDamageTest, SuccessfulBitSearchesUseNoBudget) {
   SealBatch(file, kFirstLogOffset, 1, batch.bytes);
   std::string damaged = batch.bytes;
   for (const char letter : {'a', 'b', 'c'}) damaged[damaged.find(std::string(100, letter))] ^= 1;
-  int64_t budget_bytes = 1;
-  ASSERT_TRUE(CorrectBatch(damaged, file.salt, kFileHeaderBytes, budget_bytes));
+  BitSearch search{.failure_budget = 1};
+  ASSERT_TRUE(CorrectBatch(damaged, file.salt, kFileHeaderBytes, search));
   EXPECT_EQ(damaged, batch.bytes);
+}
+
+TEST(WalSectorDamageTest, BitSearchTestsTheBitsOfTheSyndromeFirst) {
+  constexpr size_t kParityBytes = 4608;
+  constexpr size_t kRecordCount = 10;
+  constexpr size_t kRecordBytes = 60'000;
+  const LogFile file{.sequence = 1, .salt = 1, .start_offset = kFirstLogOffset};
+  Batch batch{.bytes = std::string(kBatchHeaderBytes, '\0')};
+  for (size_t index = 0; index < kRecordCount; ++index) {
+    batch.AppendRecord({std::string(kRecordBytes, 'a')});
+  }
+  SealBatch(file, kFirstLogOffset, 1, batch.bytes);
+  const auto count_tested_bits = [&](size_t flip_distance) {
+    std::string damaged = batch.bytes;
+    for (size_t index = 0; index < kRecordCount; ++index)
+      damaged[9000 + index * flip_distance] ^= 4;
+    BitSearch search{.syndrome = std::string(kParityBytes, '\0')};
+    AddToParity(search.syndrome, kFileHeaderBytes, batch.bytes);
+    AddToParity(search.syndrome, kFileHeaderBytes, damaged);
+    EXPECT_TRUE(CorrectBatch(damaged, file.salt, kFileHeaderBytes, search));
+    EXPECT_TRUE(damaged == batch.bytes);
+    return search.tested_bit_count;
+  };
+  EXPECT_LE(count_tested_bits(kRecordBytes),
+            kRecordCount * kRecordCount * (kRecordBytes / kParityBytes + 1));
+  // These flips cancel each other in the syndrome.
+  EXPECT_GT(count_tested_bits(13 * kParityBytes), kRecordBytes);
+}
+
+// Writes about 16 MB, in batches of four records of up to 64 KiB, and kills the process.
+DiskImage CreateImageWithLargeRecords(CheckedLog& checked) {
+  EXPECT_EQ(checked.Open(), absl::OkStatus());
+  while (checked.confirmed_offset() < 16'000'000) {
+    for (int count = 0; count < 4; ++count) checked.AppendRecord(kMaxCorrectedRecordBytes);
+    checked.SyncAndWait();
+  }
+  checked.Crash(CrashKind::kKill);
+  return checked.node().disk().SaveImage();
+}
+
+// A search that hashes a whole record for each of its bits needs minutes for these two tests.
+TEST(WalSectorDamageTest, FlippedBitInEveryLargeRecordIsRepaired) {
+  CheckedLog checked(1, 1 * kGiB);
+  DiskImage image = CreateImageWithLargeRecords(checked);
+  for (const auto& [location, contents] : checked.records()) {
+    const uint64_t bit_index = checked.world().random().GenerateBelow(8 * contents.size());
+    image.files.begin()->second[location.offset + kRecordHeaderBytes + bit_index / 8] ^=
+        static_cast<char>(1 << bit_index % 8);
+  }
+  checked.node().disk().RestoreImage(image);
+  EXPECT_EQ(OpenWithRepair(checked), absl::OkStatus());
+}
+
+TEST(WalSectorDamageTest, SalvageAfterDenseBitFlipsFindsEveryIntactRecord) {
+  CheckedLog checked(1, 512 * kKiB);
+  DiskImage image = CreateImageWithLargeRecords(checked);
+  std::set<LogOffset> flipped_offsets;
+  for (auto& [path, bytes] : image.files) {
+    for (size_t position = 1000; position < bytes.size(); position += 20'000) {
+      bytes[position] ^= static_cast<char>(1 << checked.world().random().GenerateBelow(8));
+      flipped_offsets.insert(LoadFixed<BatchHeader>(&bytes[kFileHeaderBytes]).offset + position -
+                             kFileHeaderBytes);
+    }
+  }
+  checked.node().disk().RestoreImage(image);
+  ASSERT_TRUE(absl::IsDataLoss(OpenWithRepair(checked)));
+
+  std::map<LogOffset, std::string> salvaged;
+  const auto add_record = [&](RecordLocation location, std::string_view record) {
+    salvaged[location.offset] = record;
+    return absl::OkStatus();
+  };
+  ASSERT_EQ(SalvageLog(checked.node().disk(), "/data/wal", add_record).status(), absl::OkStatus());
+  for (const auto& [location, contents] : checked.records()) {
+    if (const auto record = salvaged.extract(location.offset)) {
+      ASSERT_TRUE(record.mapped() == contents) << "offset " << location.offset;
+    } else {
+      ASSERT_TRUE(flipped_offsets.lower_bound(location.offset) !=
+                  flipped_offsets.lower_bound(location.offset + kRecordHeaderBytes + location.size))
+          << "offset " << location.offset;
+    }
+  }
+  EXPECT_TRUE(salvaged.empty());
 }
 
 TEST(WalSectorDamageTest, MissingFileGivesDataLossAndCanBeReleased) {
