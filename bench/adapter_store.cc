@@ -246,6 +246,11 @@ class AdapterStore : public Store {
         channel_(request_descriptor, response_descriptor) {}
 
   absl::Status CreateTable(const TableModel& model) override {
+    if (model.is_rolling() || model.spec().key_ranges > 1 || model.spec().version_column) {
+      return absl::UnimplementedError(absl::StrCat(
+          "table ", model.spec().name,
+          ": an adapter supports neither range_duration, key_ranges nor version_column"));
+    }
     return channel_
         .Call({{{"method", "create_table"},
                 {"protocol_version", kProtocolVersion},

@@ -46,6 +46,11 @@ absl::StatusOr<RowBuffer> ToRowBuffer(const TableModel& model, const std::option
   return buffer;
 }
 
+Range MakeBoundedRange(uint32_t range_index) {
+  return {.lower = {TableModel::GetRangeStart(range_index)},
+          .upper = {TableModel::GetRangeStart(range_index + 1)}};
+}
+
 class NyalaTableClient : public TableClient {
  public:
   NyalaTableClient(const TableModel& model, const Table& table, Duration timeout)
@@ -112,10 +117,13 @@ class NyalaTableClient : public TableClient {
   }
 
   absl::Status DropRange(uint32_t range_index) override {
-    const std::vector<int64_t> splits = model_.GetRangeSplits();
-    Range range{.upper = {splits[range_index]}};
-    if (range_index > 0) range.lower = {splits[range_index - 1]};
-    return table_.Alter({.drop_ranges = {range}}, timeout_);
+    TableAlteration alteration{.drop_ranges = {MakeBoundedRange(range_index)}};
+    if (model_.is_rolling()) {
+      alteration.add_ranges = {MakeBoundedRange(range_index + model_.spec().time_ranges)};
+    } else if (range_index == 0) {
+      alteration.drop_ranges[0].lower = {};
+    }
+    return table_.Alter(std::move(alteration), timeout_);
   }
 
   absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {
@@ -177,7 +185,18 @@ class NyalaStore : public Store {
       definition.hash_bucket_count = spec.hash_buckets;
     }
     if (spec.kind == TableKind::kEvents) definition.range_columns = {"event_time"};
-    for (const int64_t split : model.GetRangeSplits()) definition.range_splits.push_back({split});
+    if (spec.key_ranges > 1) definition.range_columns = {"shipment_id"};
+    if (spec.version_column) definition.version_column = "version";
+    if (model.is_rolling()) {
+      for (uint32_t index = 0; index < spec.time_ranges; ++index) {
+        definition.ranges.push_back(MakeBoundedRange(index));
+      }
+    } else {
+      for (const int64_t split : model.GetRangeSplits()) definition.range_splits.push_back({split});
+      for (const std::string& split : model.GetKeySplits()) {
+        definition.range_splits.push_back({split});
+      }
+    }
     NYALA_ASSIGN_OR_RETURN(
         const Client client,
         Client::Connect({.masters = masters_, .certificate_directory = certificate_directory_}));

@@ -17,7 +17,8 @@ from typing import Any
 import click
 from scale_cores import pin_process
 
-from nyala.bench.cluster import NyalaCluster, start_local_cluster
+from nyala.bench.cluster import NyalaCluster
+from nyala.bench.local_cluster import start_local_cluster
 from nyala.bench.resources import CPU_SECONDS, MIB
 from nyala.bench.workload import Workload, load_workload
 from nyala.local.process import ServerProcess

@@ -12,7 +12,7 @@ from typing import Any
 
 import click
 
-from nyala.bench.cluster import start_local_cluster
+from nyala.bench.local_cluster import start_local_cluster
 from nyala.bench.workload import load_workload
 
 COLUMNS = (

@@ -30,17 +30,19 @@ void Analyst::Run() {
 void Analyst::RunScan(uint64_t scan_index, double start_time) {
   const AnalystSpec& spec = context_.workload.analysts;
   const TableModel& model = table_.model;
-  RecentScanCheck check(table_, context_.violations);
+  std::optional<Snapshot> repeated;
+  if (scan_index % 3 == 2) repeated = std::exchange(last_snapshot_, std::nullopt);
+  const uint32_t first_range =
+      repeated ? repeated->first_range : model.GetFirstScannedRange(start_time);
+  RecentScanCheck check(table_, first_range, context_.violations);
   ScanRequest request{
       .column_count = spec.all_columns ? model.columns().size() : model.scan_column_count(),
-      .min_event_time = model.GetRecentTimeLimit(),
+      .min_event_time = check.min_event_time(),
       .replicas = spec.replicas};
   if (spec.selectivity < 1) request.max_value = model.GetScanValueLimit();
-  std::optional<Snapshot> repeated;
   if (scan_index % 3 == 1 && check.max_write_timestamp() > 0) {
     request.timestamp = check.max_write_timestamp();
-  } else if (scan_index % 3 == 2 && last_snapshot_) {
-    repeated = std::exchange(last_snapshot_, std::nullopt);
+  } else if (repeated) {
     request.timestamp = repeated->timestamp;
   }
 
@@ -51,7 +53,7 @@ void Analyst::RunScan(uint64_t scan_index, double start_time) {
   if (!timestamp.ok()) return;
   if (!repeated) {
     check.Finish();
-    if (!request.timestamp) last_snapshot_ = Snapshot{*timestamp, check.digest()};
+    if (!request.timestamp) last_snapshot_ = Snapshot{*timestamp, first_range, check.digest()};
   } else if (check.digest() != repeated->digest) {
     context_.violations.AddViolation(
         "unrepeatable_scan",

@@ -1,4 +1,4 @@
-// One analyst, which scans the latest time range of an events table.
+// One analyst, which scans the recent rows of an events table.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +20,7 @@ class Analyst : public TrafficSource {
  private:
   struct Snapshot {
     uint64_t timestamp;
+    uint32_t first_range;
     RowSetDigest digest;
   };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <utility>
+#include <vector>
 
 namespace nyala::bench {
 namespace {
@@ -11,20 +12,7 @@ constexpr uint32_t kPreloadBatchRows = 2000;
 // A batch is built this much per row ahead of its start, so that building it is not latency.
 constexpr double kBuildSecondsPerRow = 500e-9;
 
-uint64_t GetKeysPerWriter(const TableSpec& spec) {
-  return std::max<uint64_t>(spec.key_count / spec.writer_count, 1);
-}
-
 }  // namespace
-
-std::vector<ZipfSlice> MakeZipfSlices(const TableSpec& spec) {
-  std::vector<ZipfSlice> slices;
-  slices.reserve(spec.writer_count);
-  for (uint32_t owner = 0; owner < spec.writer_count; ++owner) {
-    slices.emplace_back(owner, spec.writer_count, GetKeysPerWriter(spec), spec.zipf_exponent);
-  }
-  return slices;
-}
 
 BatchWriter::BatchWriter(RunContext& context, TableState& table, uint32_t owner,
                          std::unique_ptr<TableClient> client)
@@ -38,11 +26,12 @@ BatchWriter::BatchWriter(RunContext& context, TableState& table, uint32_t owner,
   if (table.model.IsAppendOnly(owner)) {
     table.ledger.appends[owner] = std::make_unique<AppendLedger>();
   } else {
-    table.ledger.versions[owner] = std::make_unique<VersionLedger>(GetKeysPerWriter(spec));
-    const std::vector<ZipfSlice> slices = MakeZipfSlices(spec);
+    table.ledger.versions[owner] = std::make_unique<VersionLedger>(spec.GetKeysPerWriter());
     double total_weight = 0;
-    for (const ZipfSlice& slice : slices) total_weight += slice.weight();
-    keys_ = slices[owner];
+    for (uint32_t index = 0; index < spec.writer_count; ++index) {
+      total_weight += KeyDistribution(spec, index).weight();
+    }
+    keys_.emplace(spec, owner);
     writer_share = keys_->weight() / total_weight;
   }
   rows_per_second_ = context.workload.writers.rows_per_second * spec.row_share * writer_share;
@@ -93,7 +82,7 @@ void BatchWriter::RunOpenLoop() {
     const uint32_t row_count = DrawRowCount();
     if (!context_.clock.WaitUntil(start_time - row_count * kBuildSecondsPerRow)) return;
     if (context_.DropIfExpired(RequestKind::kWrite, start_time)) continue;
-    PreparedWrite write = PrepareBatch(row_count);
+    PreparedWrite write = PrepareBatch(row_count, start_time);
     context_.clock.WaitUntil(start_time);
     SendTimedWrite(context_, *client_, std::move(write), RequestKind::kWrite, start_time, pending_);
   }
@@ -101,7 +90,7 @@ void BatchWriter::RunOpenLoop() {
 
 void BatchWriter::RunClosedLoop() {
   while (context_.clock.WaitUntil(std::max(context_.clock.GetTime(), 0.0))) {
-    PreparedWrite write = PrepareBatch(DrawRowCount());
+    PreparedWrite write = PrepareBatch(DrawRowCount(), context_.clock.GetTime());
     pending_.WaitUntilBelow(context_.workload.writers.max_pending_batches);
     SendTimedWrite(context_, *client_, std::move(write), RequestKind::kWrite,
                    context_.clock.GetTime(), pending_);
@@ -113,8 +102,15 @@ uint32_t BatchWriter::DrawRowCount() {
   return random_.DrawLogUniform(spec.min_batch_rows, spec.max_batch_rows);
 }
 
-PreparedWrite BatchWriter::PrepareBatch(uint32_t row_count) {
-  if (!keys_) return PrepareAppend(table_, owner_, row_count);
+PreparedWrite BatchWriter::PrepareBatch(uint32_t row_count, double start_time) {
+  if (keys_) return PrepareShipments(row_count, start_time);
+  if (table_.model.is_rolling()) {
+    table_.ledger.appends[owner_]->SkipToIndex(table_.model.GetMinAppendIndex(start_time));
+  }
+  return PrepareAppend(table_, owner_, row_count);
+}
+
+PreparedWrite BatchWriter::PrepareShipments(uint32_t row_count, double start_time) {
   const VersionLedger& ledger = *table_.ledger.versions[owner_];
   const TableSpec& spec = table_.model.spec();
   const double fraction = random_.DrawFraction();
@@ -124,8 +120,14 @@ PreparedWrite BatchWriter::PrepareBatch(uint32_t row_count) {
     kind = WriteKind::kUpsert;
   }
   std::vector<uint32_t> indexes(row_count);
+  for (uint32_t& index : indexes) index = keys_->DrawIndex(random_, start_time);
+  if (fraction >= 1 - spec.replay_fraction && ledger.GetConfirmedVersion(0).base > 0) {
+    for (uint32_t& index : indexes) {
+      while (ledger.GetConfirmedVersion(index).base == 0) index /= 2;
+    }
+    return PrepareReplay(table_, owner_, indexes);
+  }
   for (uint32_t& index : indexes) {
-    index = keys_->DrawIndex(random_);
     while (kind != WriteKind::kUpsert && !ledger.WillExist(index)) index /= 2;
   }
   if (kind == WriteKind::kDelete) {

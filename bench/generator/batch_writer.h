@@ -3,16 +3,14 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
+#include <optional>
 
+#include "generator/key_distribution.h"
 #include "generator/random.h"
 #include "generator/row_writes.h"
 #include "generator/run_context.h"
 
 namespace nyala::bench {
-
-// The key distribution of each writer of a shipments table.
-std::vector<ZipfSlice> MakeZipfSlices(const TableSpec& spec);
 
 class BatchWriter : public TrafficSource {
  public:
@@ -28,13 +26,14 @@ class BatchWriter : public TrafficSource {
   void RunOpenLoop();
   void RunClosedLoop();
   uint32_t DrawRowCount();
-  PreparedWrite PrepareBatch(uint32_t row_count);
+  PreparedWrite PrepareBatch(uint32_t row_count, double start_time);
+  PreparedWrite PrepareShipments(uint32_t row_count, double start_time);
 
   RunContext& context_;
   TableState& table_;
   uint32_t owner_;
   Random random_;
-  std::optional<ZipfSlice> keys_;
+  std::optional<KeyDistribution> keys_;
   double rows_per_second_;
   PendingCounter pending_;
   std::unique_ptr<TableClient> client_;

@@ -53,12 +53,18 @@ void CheckPointRead(TableState& table, RowId id, RowVersion minimum, const Batch
   }
 }
 
-RecentScanCheck::RecentScanCheck(const TableState& table, ViolationLog& violations)
-    : table_(table), violations_(violations), prefixes_(table.model.spec().writer_count) {
+RecentScanCheck::RecentScanCheck(const TableState& table, uint32_t first_range,
+                                 ViolationLog& violations)
+    : table_(table),
+      violations_(violations),
+      min_event_time_(TableModel::GetRangeStart(first_range) + 1),
+      prefixes_(table.model.spec().writer_count) {
   for (uint32_t owner = 0; owner < prefixes_.size(); ++owner) {
     if (!table.ledger.appends[owner]) continue;
     prefixes_[owner] = table.ledger.appends[owner]->GetResolvedPrefix();
-    expected_.AddDigest(prefixes_[owner].scan_matches);
+    for (const auto& [range_index, digest] : prefixes_[owner].scan_matches) {
+      if (range_index >= first_range) expected_.AddDigest(digest);
+    }
     max_write_timestamp_ = std::max(max_write_timestamp_, prefixes_[owner].max_timestamp);
   }
 }
@@ -67,7 +73,6 @@ void RecentScanCheck::CheckBatch(const BatchView& batch) {
   const TableModel& model = table_.model;
   const ColumnView& times = batch.columns[1];
   const ColumnView& values = batch.columns[2];
-  const int64_t time_limit = model.GetRecentTimeLimit();
   for (size_t row_index = 0; row_index < batch.row_count; ++row_index) {
     const std::optional<RowId> id = model.ParseKey(batch, row_index);
     if (!id) {
@@ -77,9 +82,12 @@ void RecentScanCheck::CheckBatch(const BatchView& batch) {
     const uint64_t row_hash = model.HashRow(*id);
     digest_.AddRow(row_hash);
     const auto value = values.GetValue<double>(row_index);
-    if (times.GetValue<int64_t>(row_index) < time_limit || value >= model.GetScanValueLimit()) {
+    if (times.GetValue<int64_t>(row_index) < min_event_time_ ||
+        value >= model.GetScanValueLimit()) {
       violations_.AddViolation(
           "wrong_scan", absl::StrCat(DescribeRow(table_, *id), " does not match the predicate"));
+    } else if (!model.IsAppendOnly(id->owner)) {
+      continue;  // A probe's row in a later range. Its version is not among the scanned columns.
     } else if (value != TableModel::DeriveValue(row_hash, 1)) {
       ReportCorruptRow(table_, *id, violations_);
     } else if (prefixes_[id->owner].IsAcknowledged(id->index)) {
@@ -131,7 +139,7 @@ void FullTableCheck::CheckRow(const BatchView& batch, size_t row_index) {
   is_seen[id->index] = true;
   const std::optional<RowVersion> version = table_.model.ParseVersion(*id, batch, row_index);
   const auto& versions = table_.ledger.versions[id->owner];
-  if (!versions && table_.model.GetTimeRange(*id) < table_.ledger.confirmed_drop_count) {
+  if (table_.model.GetTimeRange(*id) < table_.ledger.confirmed_drop_count) {
     violations_.AddViolation("extra_row",
                              absl::StrCat(DescribeRow(table_, *id), " is in a dropped range"));
   } else if (!version || (!versions && version->latest != 1)) {
@@ -149,9 +157,11 @@ void FullTableCheck::Finish() {
     const ResolvedPrefix prefix = appends ? appends->GetResolvedPrefix() : ResolvedPrefix{};
     for (uint32_t index = 0; index < is_seen_[owner].size(); ++index) {
       if (is_seen_[owner][index]) continue;
-      if (versions ? !versions->MayBeAbsent(index, versions->GetConfirmedVersion(index))
-                   : prefix.IsAcknowledged(index) && table_.model.GetTimeRange({owner, index}) >=
-                                                         table_.ledger.issued_drop_count) {
+      const bool was_written =
+          versions ? !versions->MayBeAbsent(index, versions->GetConfirmedVersion(index))
+                   : prefix.IsAcknowledged(index);
+      if (was_written &&
+          table_.model.GetTimeRange({owner, index}) >= table_.ledger.issued_drop_count) {
         violations_.AddViolation("lost_write",
                                  absl::StrCat(DescribeRow(table_, {owner, index}), " is missing"));
       }

@@ -14,11 +14,13 @@ namespace nyala::bench {
 void CheckPointRead(TableState& table, RowId id, RowVersion minimum, const BatchView& row,
                     ViolationLog& violations);
 
-// Checks one of the analysts' scans. Construct it before the scan starts.
+// Checks an analyst's scan of the time ranges from `first_range` on. Construct it before the scan
+// starts.
 class RecentScanCheck {
  public:
-  RecentScanCheck(const TableState& table, ViolationLog& violations);
+  RecentScanCheck(const TableState& table, uint32_t first_range, ViolationLog& violations);
 
+  int64_t min_event_time() const { return min_event_time_; }
   // A scan at this timestamp, or without one, must include every write that Finish() requires.
   uint64_t max_write_timestamp() const { return max_write_timestamp_; }
 
@@ -32,6 +34,7 @@ class RecentScanCheck {
  private:
   const TableState& table_;
   ViolationLog& violations_;
+  int64_t min_event_time_;
   std::vector<ResolvedPrefix> prefixes_;  // By owner; empty for an owner in another process.
   uint64_t max_write_timestamp_ = 0;
   RowSetDigest expected_;

@@ -23,20 +23,29 @@ bool ResolvedPrefix::IsAcknowledged(uint32_t index) const {
   return interval == failed_intervals.end() || index < interval->first;
 }
 
-void AppendLedger::ResolveRows(uint32_t first_index, uint32_t row_count, RowSetDigest scan_matches,
+void AppendLedger::ResolveRows(uint32_t first_index, uint32_t row_count, RangeDigests scan_matches,
                                std::optional<uint64_t> timestamp) {
   const std::scoped_lock lock(mutex_);
-  early_resolutions_.emplace(first_index, Resolution{row_count, scan_matches, timestamp});
+  early_resolutions_.emplace(first_index,
+                             Resolution{row_count, std::move(scan_matches), timestamp});
   while (auto node = early_resolutions_.extract(prefix_.row_count)) {
     const Resolution& resolution = node.mapped();
     prefix_.row_count += resolution.row_count;
     if (resolution.timestamp) {
-      prefix_.scan_matches.AddDigest(resolution.scan_matches);
+      for (const auto& [range_index, digest] : resolution.scan_matches) {
+        prefix_.scan_matches[range_index].AddDigest(digest);
+      }
       prefix_.max_timestamp = std::max(prefix_.max_timestamp, *resolution.timestamp);
     } else {
       prefix_.failed_intervals.emplace_back(node.key(), prefix_.row_count);
     }
   }
+}
+
+void AppendLedger::SkipToIndex(uint32_t index) {
+  if (index <= issued_row_count_) return;
+  const uint32_t row_count = index - issued_row_count_;
+  ResolveRows(IssueRows(row_count), row_count, {}, std::nullopt);
 }
 
 ResolvedPrefix AppendLedger::GetResolvedPrefix() const {

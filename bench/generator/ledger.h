@@ -31,14 +31,18 @@ struct RowSetDigest {
   uint64_t hash_sum = 0;
 };
 
+// By time range.
+using RangeDigests = std::map<uint32_t, RowSetDigest>;
+
 // The first rows of an append-only owner, all of whose writes have returned.
 struct ResolvedPrefix {
   bool IsAcknowledged(uint32_t index) const;
 
   uint32_t row_count = 0;
-  // The intervals [first, second) of failed writes, sorted. Their rows may or may not exist.
+  // The intervals [first, second) of failed writes and skipped indexes, sorted. No row of theirs is
+  // required.
   std::vector<std::pair<uint32_t, uint32_t>> failed_intervals;
-  RowSetDigest scan_matches;  // Of the acknowledged rows.
+  RangeDigests scan_matches;  // Of the acknowledged rows.
   uint64_t max_timestamp = 0;
 };
 
@@ -48,8 +52,10 @@ class AppendLedger {
   // Returns the first of `row_count` new indexes.
   uint32_t IssueRows(uint32_t row_count) { return issued_row_count_.fetch_add(row_count); }
   // `timestamp` is nullopt for a failed write.
-  void ResolveRows(uint32_t first_index, uint32_t row_count, RowSetDigest scan_matches,
+  void ResolveRows(uint32_t first_index, uint32_t row_count, RangeDigests scan_matches,
                    std::optional<uint64_t> timestamp);
+  // Leaves the remaining indexes below `index` unused. Only the owner calls it.
+  void SkipToIndex(uint32_t index);
 
   uint32_t GetIssuedRowCount() const { return issued_row_count_; }
   ResolvedPrefix GetResolvedPrefix() const;
@@ -60,7 +66,7 @@ class AppendLedger {
  private:
   struct Resolution {
     uint32_t row_count;
-    RowSetDigest scan_matches;
+    RangeDigests scan_matches;
     std::optional<uint64_t> timestamp;
   };
 

@@ -56,7 +56,8 @@ absl::Status LoadGenerator::Connect() {
     }
   }
   for (TableState& table : context_.tables) {
-    if (table.model.spec().rows_per_range == 0) continue;
+    const bool drops_ranges = table.model.spec().rows_per_range > 0 || table.model.is_rolling();
+    if (!drops_ranges || !context_.IsLocal(0)) continue;
     NYALA_ASSIGN_OR_RETURN(auto client, store.OpenTable(table.model, ClientRole::kAppendWriter));
     sources_.push_back(std::make_unique<RangeDropper>(context_, table, std::move(client)));
   }

@@ -1,6 +1,7 @@
 #include "generator/probe.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
@@ -42,20 +43,22 @@ absl::StatusOr<std::vector<RowLocation>> Probe::LocateKeys(std::span<const uint3
   return client_->LocateRows(std::move(keys));
 }
 
-// The keys from `index` * time_ranges on differ only in their range, so they share a hash bucket.
+// The keys from `index` * `range_count` on differ only in their time range, so they share a hash
+// bucket.
 absl::Status Probe::FindKeys() {
-  const TableSpec& spec = table_.model.spec();
+  const uint32_t range_count = table_.model.total_range_count();
+  const uint32_t total_bucket_count = table_.model.tablets_per_time_range();
   const uint32_t bucket_count = kind_ == ProbeKind::kVictim
-                                    ? spec.hash_buckets
-                                    : std::min(spec.hash_buckets, kMaxUnaffectedBucketCount);
+                                    ? total_bucket_count
+                                    : std::min(total_bucket_count, kMaxUnaffectedBucketCount);
   absl::flat_hash_set<std::string> tablet_ids;
-  std::vector<uint32_t> candidates(std::min(spec.hash_buckets, kMaxLocatedKeyCount));
-  for (uint32_t index = 0; index < kMaxCandidatesPerBucket * spec.hash_buckets;) {
-    for (uint32_t& candidate : candidates) candidate = index++ * spec.time_ranges;
+  std::vector<uint32_t> candidates(std::min(total_bucket_count, kMaxLocatedKeyCount));
+  for (uint32_t index = 0; index < kMaxCandidatesPerBucket * total_bucket_count;) {
+    for (uint32_t& candidate : candidates) candidate = index++ * range_count;
     NYALA_ASSIGN_OR_RETURN(const std::vector<RowLocation> locations, LocateKeys(candidates));
     for (size_t position = 0; position < locations.size(); ++position) {
       if (!tablet_ids.insert(locations[position].tablet_id).second) continue;
-      for (uint32_t range = 0; range < spec.time_ranges; ++range) {
+      for (uint32_t range = 0; range < range_count; ++range) {
         key_indexes_.push_back(candidates[position] + range);
       }
       if (tablet_ids.size() == bucket_count) {
@@ -64,17 +67,44 @@ absl::Status Probe::FindKeys() {
       }
     }
   }
-  return absl::FailedPreconditionError(absl::StrCat("table ", spec.name, " has ", tablet_ids.size(),
-                                                    " hash buckets; expected ", spec.hash_buckets));
+  return absl::FailedPreconditionError(
+      absl::StrCat("table ", table_.model.spec().name, " has ", tablet_ids.size(),
+                   " tablets in a time range; expected ", total_bucket_count));
+}
+
+bool Probe::IsKeyWritable(uint32_t index, double time) const {
+  return table_.model.IsRangeWritable(table_.model.GetTimeRange({owner_, index}), time);
 }
 
 absl::StatusOr<size_t> Probe::SelectTablets(const std::set<std::string>& victims) {
+  const std::scoped_lock lock(selection_mutex_);
+  victims_ = victims;
+  return UpdateSelection();
+}
+
+void Probe::FollowRolls() {
+  RunClock& clock = context_.clock;
+  const TableSpec& spec = table_.model.spec();
+  for (uint32_t roll = std::max(table_.model.GetRollCount(clock.GetTime()), 1U);
+       roll <= spec.max_roll_count && clock.WaitUntil(roll * spec.range_duration); ++roll) {
+    const std::scoped_lock lock(selection_mutex_);
+    if (const absl::Status status = UpdateSelection().status(); !status.ok()) {
+      context_.latencies.RecordRequest(RequestKind::kProbeWrite, roll * spec.range_duration,
+                                       clock.GetTime(), 0, status);
+    }
+  }
+}
+
+absl::StatusOr<size_t> Probe::UpdateSelection() {
   const auto is_victim = [&](const std::string& address) {
-    return victims.empty() || victims.contains(address);
+    return victims_.empty() || victims_.contains(address);
   };
+  std::vector<uint32_t> writable_indexes = key_indexes_;
+  const double time = context_.clock.GetTime();
+  std::erase_if(writable_indexes, [&](uint32_t index) { return !IsKeyWritable(index, time); });
   // Only this function changes `selected_indexes_`, so it reads them without the lock.
   std::vector<uint32_t> selection;
-  for (std::span<const uint32_t> indexes = key_indexes_; !indexes.empty();) {
+  for (std::span<const uint32_t> indexes = writable_indexes; !indexes.empty();) {
     const size_t count = std::min<size_t>(indexes.size(), kMaxLocatedKeyCount);
     NYALA_ASSIGN_OR_RETURN(const std::vector<RowLocation> locations,
                            LocateKeys(indexes.first(count)));
@@ -101,7 +131,8 @@ void Probe::SendRound(double start_time) {
   std::vector<uint32_t> indexes;
   for (size_t position = round_count_++ % stride; position < selected_indexes_.size();
        position += stride) {
-    indexes.push_back(selected_indexes_[position]);
+    const uint32_t index = selected_indexes_[position];
+    if (IsKeyWritable(index, start_time)) indexes.push_back(index);
   }
   if (indexes.empty()) return;
   if (context_.DropIfExpired(RequestKind::kProbeWrite, start_time)) return;
@@ -114,6 +145,7 @@ void Probe::SendSingleRow(double start_time) {
   if (selected_indexes_.empty()) return;
   if (context_.DropIfExpired(RequestKind::kUnaffectedWrite, start_time)) return;
   const uint32_t index = selected_indexes_[random_.DrawBelow(selected_indexes_.size())];
+  if (!IsKeyWritable(index, start_time)) return;
   SendTimedWrite(context_, *client_,
                  PrepareOverwrite(table_, owner_, WriteKind::kUpsert, {&index, 1}),
                  RequestKind::kUnaffectedWrite, start_time, pending_);
@@ -121,6 +153,7 @@ void Probe::SendSingleRow(double start_time) {
 
 void Probe::Run() {
   const ProbeSpec& spec = context_.workload.probe;
+  const std::jthread selection_thread(&Probe::FollowRolls, this);
   if (kind_ == ProbeKind::kVictim) {
     for (double time = context_.clock.first_request_time(); context_.clock.WaitUntil(time);
          time += spec.interval)

@@ -27,8 +27,8 @@ class Probe : public TrafficSource {
         std::unique_ptr<TableClient> client);
 
   // Updates the selection for the tablets' current locations, and returns its size. A victim probe
-  // adds the tablets that `victims` lead, or every tablet if `victims` is empty. May run
-  // concurrently with the other methods, but not with itself.
+  // adds the tablets that `victims` lead, or every tablet if `victims` is empty. Of a rolling
+  // table, only the writable ranges are selected. Thread-safe.
   absl::StatusOr<size_t> SelectTablets(const std::set<std::string>& victims);
   // Writes to one in `rounds_per_cycle` of the selected tablets, in rotation. Thread-safe, until
   // the clock stops.
@@ -39,6 +39,10 @@ class Probe : public TrafficSource {
  private:
   absl::Status FindKeys();
   absl::StatusOr<std::vector<RowLocation>> LocateKeys(std::span<const uint32_t> indexes);
+  absl::StatusOr<size_t> UpdateSelection();
+  // Updates the selection after each roll of a rolling table, until the clock stops.
+  void FollowRolls();
+  bool IsKeyWritable(uint32_t index, double time) const;
   void SendSingleRow(double start_time);
 
   RunContext& context_;
@@ -47,6 +51,9 @@ class Probe : public TrafficSource {
   uint32_t owner_;
   Random random_;
   std::vector<uint32_t> key_indexes_;  // One for each tablet.
+  // Guards `victims_`, and is held during UpdateSelection().
+  std::mutex selection_mutex_;
+  std::set<std::string> victims_;
   // Also keeps the writes in the order of their versions.
   std::mutex mutex_;
   std::vector<uint32_t> selected_indexes_;

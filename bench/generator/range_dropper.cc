@@ -11,6 +11,9 @@ constexpr double kPollSeconds = 0.1;
 
 bool RangeDropper::IsOldestRangeExpired() const {
   const TableModel& model = table_.model;
+  if (model.is_rolling()) {
+    return table_.ledger.issued_drop_count < model.GetRollCount(context_.clock.GetTime());
+  }
   uint32_t min_row_count = UINT32_MAX;
   for (uint32_t owner = 0; owner < model.spec().writer_count; ++owner) {
     min_row_count =

@@ -1,4 +1,4 @@
-// Drops the old time ranges of a table with rows_per_range.
+// Drops the old time ranges of a table with rows_per_range or range_duration.
 #pragma once
 
 #include <memory>
@@ -8,8 +8,9 @@
 
 namespace nyala::bench {
 
-// Keeps the slowest writer's current range and retained_range_count ranges before it, which are all
-// that late rows reach. Every writer of the table must be in this process.
+// With range_duration, it follows the schedule of TableModel. With rows_per_range, it keeps the
+// slowest writer's current range and retained_range_count ranges before it, which are all that late
+// rows reach; every writer of the table must then be in this process.
 class RangeDropper : public TrafficSource {
  public:
   RangeDropper(RunContext& context, TableState& table, std::unique_ptr<TableClient> client)

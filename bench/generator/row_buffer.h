@@ -19,6 +19,11 @@ constexpr size_t GetValueSize(ColumnType type) {
   return type == ColumnType::kInt32 ? 4 : 8;
 }
 
+struct ColumnSpec {
+  std::string name;
+  ColumnType type;
+};
+
 struct ColumnView {
   template <typename Value>
   Value GetValue(size_t row_index) const {

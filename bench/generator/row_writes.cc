@@ -10,13 +10,14 @@ PreparedWrite PrepareAppend(TableState& table, uint32_t owner, uint32_t row_coun
   AppendLedger& ledger = *table.ledger.appends[owner];
   const uint32_t first_index = ledger.IssueRows(row_count);
   RowBuffer rows = model.NewBatch(model.columns().size(), row_count);
-  RowSetDigest scan_matches;
+  RangeDigests scan_matches;
   for (RowId id{owner, first_index}; id.index < first_index + row_count; ++id.index) {
     model.AppendRow(id, {1, 1}, rows);
-    if (model.MatchesScan(id)) scan_matches.AddRow(model.HashRow(id));
+    if (model.MatchesScan(id)) scan_matches[model.GetTimeRange(id)].AddRow(model.HashRow(id));
   }
   return {WriteKind::kUpsert, std::move(rows),
-          [&ledger, first_index, row_count, scan_matches](const absl::StatusOr<uint64_t>& result) {
+          [&ledger, first_index, row_count,
+           scan_matches = std::move(scan_matches)](const absl::StatusOr<uint64_t>& result) {
             ledger.ResolveRows(first_index, row_count, scan_matches,
                                result.ok() ? std::optional(*result) : std::nullopt);
           }};
@@ -41,6 +42,17 @@ PreparedWrite PrepareOverwrite(TableState& table, uint32_t owner, WriteKind kind
             if (!result.ok()) return;
             for (const auto& [index, version] : versions) ledger.ConfirmVersion(index, version);
           }};
+}
+
+PreparedWrite PrepareReplay(const TableState& table, uint32_t owner,
+                            std::span<const uint32_t> indexes) {
+  const TableModel& model = table.model;
+  RowBuffer rows = model.NewBatch(model.columns().size(), indexes.size());
+  for (const uint32_t index : indexes) {
+    const uint32_t version = table.ledger.versions[owner]->GetConfirmedVersion(index).base - 1;
+    model.AppendRow({owner, index}, {version, version}, rows);
+  }
+  return {WriteKind::kUpsert, std::move(rows), [](const absl::StatusOr<uint64_t>& /*result*/) {}};
 }
 
 void SendTimedWrite(RunContext& context, TableClient& client, PreparedWrite write,

@@ -22,6 +22,11 @@ PreparedWrite PrepareAppend(TableState& table, uint32_t owner, uint32_t row_coun
 PreparedWrite PrepareOverwrite(TableState& table, uint32_t owner, WriteKind kind,
                                std::span<const uint32_t> indexes);
 
+// Upserts that a table with a version column must ignore. Each of `indexes` has a confirmed upsert,
+// and gets the version before it.
+PreparedWrite PrepareReplay(const TableState& table, uint32_t owner,
+                            std::span<const uint32_t> indexes);
+
 // Sends `write`, and records its latency from `start_time`.
 void SendTimedWrite(RunContext& context, TableClient& client, PreparedWrite write,
                     RequestKind operation, double start_time, PendingCounter& pending);

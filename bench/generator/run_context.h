@@ -21,6 +21,7 @@ class RunClock {
  public:
   // Processes agree on the start by the wall clock, and measure by the monotonic clock.
   void SetStartTime(double unix_seconds);
+  // Is negative until the start.
   double GetTime() const;
   // The time at which this process's traffic begins: 0, unless the process was late.
   double first_request_time() const { return first_request_time_; }
@@ -30,7 +31,7 @@ class RunClock {
   void Stop();
 
  private:
-  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::time_point::max();
   double first_request_time_ = 0;
   std::mutex mutex_;
   std::condition_variable stopped_;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "generator/batch_writer.h"
 #include "generator/checks.h"
 #include "generator/row_writes.h"
 
@@ -25,12 +24,13 @@ SmallClients::SmallClients(RunContext& context)
     : context_(context),
       table_(context.GetTable(context.workload.small_clients.table)),
       random_(context.DeriveSeed("small_clients", context.process_index)) {
-  const std::vector<ZipfSlice> slices = MakeZipfSlices(table_.model.spec());
+  const TableSpec& spec = table_.model.spec();
   double weight = 0;
-  for (uint32_t owner = 0; owner < slices.size(); ++owner) {
+  for (uint32_t owner = 0; owner < spec.writer_count; ++owner) {
     if (!table_.ledger.versions[owner]) continue;
-    weight += slices[owner].weight();
-    key_sources_.push_back({owner, slices[owner], weight});
+    const KeyDistribution keys(spec, owner);
+    weight += keys.weight();
+    key_sources_.push_back({owner, keys, weight});
   }
 }
 
@@ -126,7 +126,7 @@ RowId SmallClients::DrawReadKey() {
     const KeySource& source =
         *std::ranges::lower_bound(key_sources_, position, {}, &KeySource::cumulative_weight);
     id.owner = source.owner;
-    id.index = source.keys.DrawIndex(random_);
+    id.index = source.keys.DrawIndex(random_, context_.clock.GetTime());
   }
   const VersionLedger& ledger = *table_.ledger.versions[id.owner];
   while (id.index > 0 && ledger.GetIssuedVersion(id.index) == 0) id.index /= 2;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "generator/key_distribution.h"
 #include "generator/random.h"
 #include "generator/run_context.h"
 
@@ -30,7 +31,7 @@ class SmallClients : public TrafficSource {
 
   struct KeySource {
     uint32_t owner;
-    ZipfSlice keys;
+    KeyDistribution keys;
     double cumulative_weight;
   };
 

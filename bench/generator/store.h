@@ -46,7 +46,8 @@ class TableClient {
   // Blocks, calls `consume_batch` on the calling thread, and returns the snapshot's timestamp.
   virtual absl::StatusOr<uint64_t> Scan(
       const ScanRequest& request, const std::function<void(const BatchView&)>& consume_batch) = 0;
-  // Blocks. Every earlier range has been dropped, and `range_index` is not the last.
+  // Blocks. Every earlier range has been dropped, and `range_index` is not the last. A rolling
+  // table gets its next range in the same step.
   virtual absl::Status DropRange(uint32_t range_index) = 0;
   // Blocks, and returns the location of each key. It may date from the first call after the last
   // ForgetLocations().

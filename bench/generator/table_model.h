@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "generator/row_buffer.h"
+#include "generator/typed_columns.h"
 #include "generator/workload.h"
 
 namespace nyala::bench {
@@ -28,13 +29,12 @@ struct RowVersion {
 
 enum class ProbeKind { kVictim, kUnaffected };
 
-struct ColumnSpec {
-  std::string name;
-  ColumnType type;
-};
-
 // The columns are the key, then (value, version, status), which every write sets, then
-// (base_version, depot, payload), which only an upsert sets.
+// (base_version, depot, any typed columns, payload), which only an upsert sets.
+//
+// A rolling table has `time_ranges` ranges at any time. After each `range_duration`, the oldest is
+// dropped, one is added, and the writers move on by one. The schedule depends only on the run's
+// clock, so processes on several machines follow it without messages.
 class TableModel {
  public:
   TableModel(const Workload& workload, TableSpec spec);
@@ -44,7 +44,10 @@ class TableModel {
   size_t key_column_count() const { return spec_.kind == TableKind::kEvents ? 2 : 1; }
   size_t scan_column_count() const { return key_column_count() + 1; }
   size_t update_column_count() const { return key_column_count() + 3; }
-  uint32_t tablet_count() const { return spec_.hash_buckets * spec_.time_ranges; }
+  uint32_t tablets_per_time_range() const { return spec_.hash_buckets * spec_.key_ranges; }
+  bool is_rolling() const { return spec_.range_duration > 0; }
+  // Includes the ranges that a rolling table gets later.
+  uint32_t total_range_count() const { return spec_.time_ranges + spec_.max_roll_count; }
 
   // Owners are numbered: writers, then probes, then small clients.
   uint32_t GetProbeOwner(uint32_t process_index, ProbeKind kind) const;
@@ -57,14 +60,25 @@ class TableModel {
   uint32_t GetPreloadRowsPerWriter() const { return preload_rows_per_writer_; }
 
   // The range that an append-only owner's row goes to unless it is late. It is the last range,
-  // or with rows_per_range, one that advances with `index`.
+  // or with rows_per_range or range_duration, one that advances with `index`.
   uint32_t GetCurrentRange(uint32_t index) const;
-  uint32_t GetTimeRange(RowId id) const { return DeriveTimeRange(id, HashRow(id)); }
+  uint32_t GetTimeRange(RowId id) const;
 
-  // Event times, in microseconds since 1970.
+  // In these four functions, `time` is in seconds since the start of the run.
+  // The number of ranges whose replacement is due; 0 unless the table is rolling.
+  uint32_t GetRollCount(double time) const;
+  // A writer skips to this index, so that its rows go to the range that is current at `time`.
+  uint32_t GetMinAppendIndex(double time) const;
+  // Includes the next range, and leaves out those that a rolling table is about to drop.
+  bool IsRangeWritable(uint32_t range_index, double time) const;
+  // Analysts read the last range, or a rolling table from the range before the current one.
+  uint32_t GetFirstScannedRange(double time) const;
+
+  // Event times, in microseconds since 1970. Only rows of probes are at the start of a range.
+  static int64_t GetRangeStart(uint32_t range_index);
   std::vector<int64_t> GetRangeSplits() const;
-  // Rows of writers in the latest range have at least this time, and rows of probes do not.
-  int64_t GetRecentTimeLimit() const;
+  // The shipment IDs that divide the table into `key_ranges` equal parts.
+  std::vector<std::string> GetKeySplits() const;
   // The fraction `selectivity` of all rows has a lower value.
   double GetScanValueLimit() const { return scan_value_limit_; }
 
@@ -79,7 +93,7 @@ class TableModel {
 
   uint64_t HashRow(RowId id) const;
   static double DeriveValue(uint64_t row_hash, uint32_t version);
-  // Whether the analysts' scan returns this row of an append-only owner.
+  // Whether an analyst's scan of its range returns this row of an append-only owner.
   bool MatchesScan(RowId id) const;
 
  private:
@@ -89,6 +103,9 @@ class TableModel {
     int64_t event_time;
   };
 
+  uint64_t EncodeShipmentBits(RowId id) const;
+  RowId DecodeShipmentBits(uint64_t bits) const;
+  TypedRowSeed DeriveTypedRowSeed(RowId id, uint64_t row_hash, uint64_t base_hash) const;
   uint32_t DeriveTimeRange(RowId id, uint64_t row_hash) const;
   EventKey DeriveEventKey(RowId id, uint64_t row_hash) const;
   // `buffer` has room for the largest payload.
@@ -102,6 +119,8 @@ class TableModel {
   uint32_t preload_rows_per_writer_;
   uint32_t sensors_per_writer_;
   uint64_t range_rows_per_writer_;
+  uint32_t first_current_range_;
+  uint32_t key_position_step_;
   uint32_t mean_payload_bytes_;
   double scan_value_limit_;
   std::vector<ColumnSpec> columns_;

@@ -2,6 +2,7 @@
 // times in seconds. docs/benchmarking.md describes each field.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -13,11 +14,16 @@ namespace nyala::bench {
 enum class TableKind { kEvents, kShipments };
 
 struct TableSpec {
+  uint32_t GetKeysPerWriter() const {
+    return std::max<uint64_t>(key_count / std::max(writer_count, 1U), 1);
+  }
+
   std::string name;
   TableKind kind = TableKind::kEvents;
   uint32_t hash_buckets = 1;
   uint32_t time_ranges = 1;
   uint32_t row_bytes = 444;
+  bool typed_columns = false;
   double history_retention = 0;
   uint64_t preload_row_count = 0;
 
@@ -30,11 +36,20 @@ struct TableSpec {
   double late_fraction = 0;
   uint64_t rows_per_range = 0;
   uint32_t retained_range_count = 1;
+  double range_duration = 0;
+  uint32_t future_range_count = 2;
+  uint32_t max_roll_count = 0;  // With range_duration: enough for the longest possible run.
 
   uint64_t key_count = 1'000'000;
+  uint32_t key_ranges = 1;
   double zipf_exponent = 0.99;
   double update_fraction = 0;
   double delete_fraction = 0;
+  bool version_column = false;
+  double replay_fraction = 0;
+  double hot_fraction = 0;
+  double hot_width = 0.01;
+  double hot_duration = 30;
 };
 
 struct WriterSpec {

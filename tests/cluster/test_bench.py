@@ -9,6 +9,12 @@ from pathlib import Path
 
 import pytest
 
+from nyala.bench.cgroups import find_own_cgroup
+from nyala.bench.local_cluster import start_local_cluster
+from nyala.bench.workload import ClusterSpec
+from nyala.errors import Error
+from nyala.executables import find_executable
+
 WORKLOAD_DIRECTORY = Path(__file__).parents[2] / "bench" / "workloads" / "dense"
 SMALL_SHAPE = {
     "warmup": 0.5,
@@ -102,6 +108,62 @@ def test_deletes_and_dropped_ranges_are_verified(run_nyala, tmp_path):
     arguments = build_run_arguments("sustained", tmp_path / "output", overrides)
     result = json.loads(run_nyala(*arguments, masters="").stdout)
     assert result["operations"]["drop_range"]["request_count"] > 0
+
+
+def test_steady_state_is_verified_through_a_silent_loss(run_nyala, tmp_path):
+    overrides = {
+        "cluster.memory_cap": 0,
+        "cluster.repair_delay": 2,
+        "faults.0.delay": 2,
+        "sample_interval": 1,
+        # Each range exists for the request timeout before its first use, and after its last.
+        "tables.sensor_events.hash_buckets": 2,
+        "tables.sensor_events.time_ranges": 66,
+        "tables.sensor_events.future_range_count": 31,
+        "tables.sensor_events.range_duration": 1,
+        "tables.shipments.hash_buckets": 1,
+        "tables.shipments.key_ranges": 8,
+        "tables.shipments.preload_row_count": 10_000,
+        "tables.shipments.replay_fraction": 0.2,
+        "tables.shipments.delete_fraction": 0.05,
+    }
+    arguments = build_run_arguments("../steady/updates-loss", tmp_path / "output", overrides)
+    result = json.loads(run_nyala(*arguments, "--json", masters="").stdout)
+    assert result["operations"]["drop_range"]["request_count"] > 0
+    assert result["fault"]["slowest_probe_seconds"]["failover"] > 0
+    assert result["storage_timeline"][-1]["disk_stored_bytes"] > 0
+
+
+def test_memory_cap_applies_to_restarted_servers_and_is_removed(tmp_path):
+    spec = ClusterSpec(master_count=1, tserver_count=1, memory_limit="64MiB", memory_cap="2GiB")
+    try:
+        cluster = start_local_cluster(spec, tmp_path)
+    except Error as error:
+        if "memory_cap" not in str(error):
+            raise
+        pytest.skip(str(error))
+    with cluster:
+        cluster.restart("tserver-0")
+        directory = find_own_cgroup(Path(f"/proc/{cluster.find_process('tserver-0').pid}"))
+        limit_paths = [directory / "memory.limit_in_bytes", directory / "memory.max"]
+        assert [int(path.read_text()) for path in limit_paths if path.exists()] == [2 << 30]
+        assert cluster.count_oom_kills() == 0
+    assert not directory.exists()
+
+
+def test_repeat_runs_alternates_with_another_nyalad(tmp_path):
+    wrapper_path = tmp_path / "nyalad"
+    wrapper_path.write_text(
+        f'#!/bin/sh\necho $1 >> "$0.roles"\nexec "{find_executable("nyalad")}" "$@"'
+    )
+    wrapper_path.chmod(0o755)
+    command = [sys.executable, WORKLOAD_DIRECTORY.parents[1] / "repeat_runs.py", "--repeats=1"]
+    command += build_run_arguments("freight", tmp_path / "output", {"duration": 0.5})[2:]
+    output = subprocess.check_output(
+        [*command, f"--baseline=cluster.nyalad={wrapper_path}"], text=True
+    )
+    assert output.split()[:2] == ["baseline-1", "run-1"]
+    assert (tmp_path / "nyalad.roles").read_text().count("tserver") == 4
 
 
 def test_shards_merge_and_verification_detects_changes(run_nyala, start_cluster, tmp_path):

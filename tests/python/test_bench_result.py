@@ -102,6 +102,31 @@ def test_repair_is_timed_from_the_end_of_the_delay():
     }
 
 
+@pytest.mark.parametrize(("last_unhealthy_count", "expected_after"), [(0, 0.4), (1, None)])
+def test_slowest_probe_is_reported_for_each_period(last_unhealthy_count, expected_after):
+    latencies = {0.5: 2.0, 3: 0.9, 4.8: 0.1, 5.9: 0.2, 6: 0.3, 8: 0.7, 10.5: 0.4}
+    timeline = [
+        make_interval("probe_write", time, [[each * 1e6, 1]]) for time, each in latencies.items()
+    ]
+    record = make_record(
+        timeline, [(5.2, 2000), (10.0, last_unhealthy_count)], fault_events=[KILL_EVENT]
+    )
+    fault = build_result([record], VERIFIED)["fault"]
+    assert fault["longest_write_outage_seconds"] == 0.7
+    assert fault["slowest_probe_seconds"] == {
+        "before": 0.9,
+        "failover": 0.2,
+        "degraded": 0.3,
+        "repair": 0.7,
+        "after": expected_after,
+    }
+
+
+def test_run_in_which_a_server_exceeded_its_memory_cap_has_not_passed():
+    record = make_record(servers={"cpu_seconds": 4.0, "oom_kill_count": 1})
+    assert "cluster.memory_cap" in build_result([record], VERIFIED)["problems"][0]
+
+
 def test_catch_up_is_timed_from_the_return():
     events = [KILL_EVENT, KILL_EVENT | {"time": 7.0, "action": "start", "is_start": False}]
     record = make_record((), [(5.2, 2000), (8.5, 0)], fault_events=events)

@@ -13,13 +13,15 @@ KILL_PATH = WORKLOAD_DIRECTORY / "dense" / "kill.toml"
 @pytest.mark.parametrize("path", WORKLOAD_PATHS, ids=lambda path: f"{path.parent.name}/{path.stem}")
 def test_workload_file_has_its_shape(path):
     workload = load_workload(path)
-    tablet_count = sum(table.hash_buckets * table.time_ranges for table in workload.tables.values())
+    tablet_count = sum(table.tablet_count for table in workload.tables.values())
     assert workload.description
     assert workload.cluster.tserver_count == {
         "customer": 300,
         "wide": 3000,
         "scaling": 3,
         "small": 9,
+        "sustained": 9,
+        "proxy": 18,
         "starved": 48,
         "large-tablet": 4,
     }.get(path.parent.name, 6)
@@ -51,6 +53,10 @@ def test_overrides_replace_inherited_values():
         ("faults.3.delay=1", "names no field"),
         ("duration", "section.field=value"),
         ("analysts.table=shipments", "'shipments' is not a table of kind 'events'"),
+        ("cluster.memory_cap=much", "cluster.memory_cap"),
+        ("tables.shipments.replay_fraction=0.1", "replay_fraction needs version_column"),
+        ("tables.shipments.range_duration=10", "time_ranges of at least 5"),
+        ("tables.sensor_events.hot_fraction=0.2", "only to kind 'shipments'"),
         ("writers.min_batch_rows=9999", "exceeds max_batch_rows 5000"),
     ],
 )

@@ -229,6 +229,7 @@ def run(
         workload = load_workload(workload_path, overrides)
         if not skip_build:
             build_adapter()
+        bench_command.apply_core_count(workload)
         output_directory = bench_command.create_output_directory(output_directory, workload)
         cluster_directory = output_directory.resolve() / "cluster"
         with KuduCluster(

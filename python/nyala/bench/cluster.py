@@ -10,10 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import nyala
-from nyala.bench.workload import ClusterSpec
+from nyala.bench.local_cluster import BenchmarkCluster
 from nyala.errors import Error
-from nyala.executables import find_executable
-from nyala.local import LocalCluster, LocalClusterOptions
 from nyala.local.process import ServerProcess
 
 HTTP_TIMEOUT_SECONDS = 5
@@ -44,6 +42,10 @@ class Cluster(ABC):
         """Waits until another shard has created the tables."""
         raise NotImplementedError
 
+    def count_oom_kills(self) -> int | None:
+        """Returns how often a server exceeded its memory_cap, or None if no cap applies."""
+        return None
+
     def get_adapter_command(self) -> list[str] | None:
         """Returns the program that gives the load generator access to another system."""
         return None
@@ -70,8 +72,9 @@ class NyalaCluster(Cluster):
     election_counter = "elections_started_total"
     copy_counter = "copies_installed_total"
 
-    def __init__(self, masters: str, local_cluster: LocalCluster | None = None) -> None:
+    def __init__(self, masters: str, local_cluster: BenchmarkCluster | None = None) -> None:
         self.masters = masters
+        self._local_cluster = local_cluster
         self._processes = local_cluster.list_processes() if local_cluster else []
         self._client = nyala.connect(masters)
 
@@ -79,7 +82,11 @@ class NyalaCluster(Cluster):
         return self._processes
 
     def spawn_process(self, process: ServerProcess) -> None:
-        process.spawn(find_executable("nyalad"), self.masters)
+        assert self._local_cluster
+        self._local_cluster.spawn_process(process, self.masters)
+
+    def count_oom_kills(self) -> int | None:
+        return self._local_cluster.count_oom_kills() if self._local_cluster else None
 
     def list_remote_servers(self) -> list[dict[str, Any]]:
         if self._processes:
@@ -123,15 +130,6 @@ class NyalaCluster(Cluster):
                 name = series.partition("{")[0].removeprefix("nyala_")
                 metrics[name] = metrics.get(name, 0) + float(value)
         return metrics
-
-
-def start_local_cluster(spec: ClusterSpec, directory: Path) -> LocalCluster:
-    """The caller stops the cluster."""
-    options = spec.model_dump()
-    options["repair_delay"] = f"{round(spec.repair_delay * 1000)}ms"
-    if certs_dir := os.environ.get("NYALA_CERTS_DIR"):
-        options["certs_dir"] = os.path.abspath(certs_dir)
-    return LocalCluster(directory).start(LocalClusterOptions(**options))
 
 
 def create_http_connection(http_address: str) -> http.client.HTTPConnection:

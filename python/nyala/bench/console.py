@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from nyala.bench.figures import format_figure, list_figures
 from nyala.bench.latency import OPERATIONS
 from nyala.bench.runner import Progress, RunObserver
 
@@ -42,6 +43,11 @@ class ConsoleObserver(RunObserver):
 def describe_event(event: dict[str, Any]) -> str:
     names = event["processes"]
     return f"{event['action']} {names[0] if len(names) == 1 else event['target']}"
+
+
+def print_figures(result: dict[str, Any]) -> None:
+    for name, value in list_figures(result).items():
+        click.echo(f"{name:44}{format_figure(value):>12}", err=True)
 
 
 def print_timeline(result: dict[str, Any]) -> None:

@@ -18,6 +18,15 @@ THREAD_COUNT = "process_threads"
 DESCRIPTOR_COUNT = "process_open_fds"
 START_TIME = "process_start_time_seconds"
 MIB = 1 << 20
+# The metrics of `storage_timeline`.
+STORAGE_METRICS = [
+    "disk_stored_bytes",
+    "tablet_stored_bytes",
+    "wal_retained_bytes",
+    "tablet_segments",
+    "storage_flush_bytes_total",
+    "storage_compaction_bytes_total",
+]
 
 
 def read_process_usage(pid: int) -> dict[str, float]:
@@ -104,6 +113,19 @@ class ResourceMonitor:
                 if addresses is None or server[0] in addresses:
                     executor.submit(sample_server, *server)
 
+    def sample_storage(self) -> dict[str, float]:
+        """Returns the sums of STORAGE_METRICS over the tablet servers that are running."""
+        self.sample_metrics()
+        stopped = {each.address for each in self._cluster.list_processes() if each.pid is None}
+        stopped |= self.paused_addresses
+        with self._lock:
+            samples = [
+                usage.latest
+                for address, usage in self._usages.items()
+                if usage.role == "tserver" and address not in stopped
+            ]
+            return {name: sum(each.get(name, 0) for each in samples) for name in STORAGE_METRICS}
+
     def summarize_usage(self, elapsed_seconds: float) -> dict[str, Any]:
         counters: Counter[str] = Counter()
         for usage in self._usages.values():
@@ -114,6 +136,7 @@ class ResourceMonitor:
             "cpu_seconds": cpu_seconds,
             "election_count": counters[election_counter] if election_counter else None,
             "copy_count": counters[self._cluster.copy_counter],
+            "oom_kill_count": self._cluster.count_oom_kills(),
             "tserver": self._summarize_role("tserver", elapsed_seconds),
             "master": self._summarize_role("master", elapsed_seconds),
             "counters": {name: value for name, value in sorted(counters.items()) if value},

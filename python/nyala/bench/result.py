@@ -81,6 +81,7 @@ def build_result(
         "verification": verification,
         "workload": workload,
         "health_timeline": first_record["health_samples"],
+        "storage_timeline": first_record.get("storage_samples", []),
         "timeline": timeline.list_rows(),
     }
     problems = _list_problems(result)
@@ -106,7 +107,7 @@ def sort_records(records: Sequence[dict[str, Any]]) -> list[dict[str, Any]]:
 
 def get_summary(result: dict[str, Any]) -> dict[str, Any]:
     """Returns the result without its long parts."""
-    omitted_fields = ("workload", "health_timeline", "timeline")
+    omitted_fields = ("workload", "health_timeline", "storage_timeline", "timeline")
     return {name: value for name, value in result.items() if name not in omitted_fields}
 
 
@@ -211,6 +212,14 @@ def _correct_first_event(record: dict[str, Any], timeline: Timeline) -> dict[str
     return event | {"time": time, "scheduled_time": event["time"]}
 
 
+def _find_slowest_probe(timeline: Timeline, start_time: float, end_time: float) -> float | None:
+    """Returns the highest latency, in seconds, of the probe writes that were due in the period."""
+    if start_time >= end_time:
+        return None
+    probes = timeline.merge_period("probe_write", start_time, end_time)
+    return _divide(max(probes.histogram, default=None), 1e6)
+
+
 def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, Any] | None:
     events, samples = record["fault_events"], record["health_samples"]
     if not events:
@@ -233,13 +242,28 @@ def _summarize_faults(record: dict[str, Any], timeline: Timeline) -> dict[str, A
     ]
     repair_start_time = fault_time + record["workload"]["cluster"]["repair_delay"]
     is_repaired = peak_unhealthy_count > 0 and not returns and recovery_time > repair_start_time
-    probes = timeline.merge_period("probe_write", fault_time - FAULT_MARGIN_SECONDS, math.inf)
+    period_starts = {
+        "before": record["late_seconds"] + record["workload"]["warmup"],
+        "failover": fault_time - FAULT_MARGIN_SECONDS,
+        "degraded": fault_time + SETTLING_SECONDS,
+        "repair": max(
+            fault_time + SETTLING_SECONDS, repair_start_time if is_repaired else recovery_time
+        ),
+        "after": max(fault_time + SETTLING_SECONDS, recovery_time),
+    }
+    periods = itertools.pairwise([*period_starts.values(), math.inf])
     ddl_intervals = itertools.pairwise(record["ddl_end_times"])
     return {
         "longest_ddl_outage_seconds": max(
             (end - start for start, end in ddl_intervals if end > fault_time), default=None
         ),
-        "longest_write_outage_seconds": _divide(max(probes.histogram, default=None), 1e6),
+        "longest_write_outage_seconds": _find_slowest_probe(
+            timeline, period_starts["failover"], math.inf
+        ),
+        "slowest_probe_seconds": {
+            name: _find_slowest_probe(timeline, *period)
+            for name, period in zip(period_starts, periods, strict=True)
+        },
         "recovery_seconds": recovery_time - fault_time,
         "repair_seconds": recovery_time - repair_start_time if is_repaired else None,
         "catch_up_seconds": recovery_time - returns[-1] if returns else None,
@@ -284,6 +308,8 @@ def _list_problems(result: dict[str, Any]) -> list[str]:
     ]
     if result["fault"] and math.isinf(result["fault"]["recovery_seconds"]):
         problems.append("some tablets did not recover within recovery_timeout")
+    if kill_count := result["servers"].get("oom_kill_count"):
+        problems.append(f"{kill_count} tablet servers were killed for exceeding cluster.memory_cap")
     if result["verification"] is None:
         return [*problems, "the rows have not been verified"]
     for name, step in result["verification"].items():

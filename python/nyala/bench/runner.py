@@ -64,6 +64,7 @@ class Runner:
         self._output_directory = output_directory.resolve()
         self._observer = observer
         self._start_time = 0.0
+        self._storage_samples: list[dict[str, float]] = []
 
     def run_and_verify(self, start_time: float | None = None) -> dict[str, Any]:
         """Runs the whole workload from this machine, and saves and returns the result."""
@@ -201,6 +202,7 @@ class Runner:
             "servers": resources.summarize_usage(end_time - start_time) if resources else None,
             "fault_events": sorted(faults.events, key=lambda e: e["time"]) if faults else [],
             "health_samples": faults.health_samples if faults else [],
+            "storage_samples": self._storage_samples,
             "ddl_end_times": ddl_end_times,
             "probed_tablet_count": faults.probed_tablet_count if faults else 0,
         }
@@ -214,12 +216,15 @@ class Runner:
         end_time: float,
     ) -> None:
         workload = self._workload
-        next_sample_time = 0.0
+        next_sample_time = next_storage_time = 0.0
         while self._get_time() < end_time:
             progress = self._run_tick(generators, faults, end_time)
             if resources and progress.time >= next_sample_time:
                 resources.sample_processes()
                 next_sample_time = progress.time + 1
+            if resources and workload.sample_interval and progress.time >= next_storage_time:
+                self._storage_samples.append({"time": progress.time} | resources.sample_storage())
+                next_storage_time = progress.time + workload.sample_interval
             # Shards cannot tell each other to continue, so they all stop after `duration`.
             if faults and not faults.is_finished() and shard.count == 1:
                 end_time = max(end_time, self._get_time() + max(workload.cooldown, TICK_SECONDS))

@@ -1,11 +1,12 @@
 """The workload file. docs/benchmarking.md describes each field; times are in seconds."""
 
+import math
 import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field, ValidationError, model_validator
+from pydantic import BaseModel, ByteSize, ConfigDict, Field, ValidationError, model_validator
 
 from nyala.errors import Error
 
@@ -28,6 +29,8 @@ class ClusterSpec(Section):
     tserver_count: PositiveCount = 6
     location_count: PositiveCount | None = None
     memory_limit: str | None = None
+    memory_cap: ByteSize = ByteSize(0)
+    nyalad: str | None = None
     copy_rate: str | None = None
     repair_delay: NonNegative = 30
     master_arguments: list[str] = []
@@ -38,6 +41,7 @@ class TableSpec(Section):
     kind: Literal["events", "shipments"]
     hash_buckets: PositiveCount = 1
     row_bytes: Annotated[int, Field(ge=64, le=16384)] = 444
+    typed_columns: bool = False
     history_retention: Positive = 86400
     preload_row_count: Count = 0
     writer_count: Annotated[int, Field(ge=0, le=10000)] = 0
@@ -49,12 +53,24 @@ class TableSpec(Section):
     rows_per_sensor: PositiveCount = 1
     late_fraction: Fraction = 0
     rows_per_range: Count = 0
+    range_duration: NonNegative = 0
+    future_range_count: Annotated[int, Field(ge=2)] = 2
     retained_range_count: PositiveCount = 1
 
     key_count: PositiveCount = 1_000_000
+    key_ranges: PositiveCount = 1
     zipf_exponent: Annotated[float, Field(ge=0, lt=1)] = 0.99
     update_fraction: Fraction = 0
     delete_fraction: Fraction = 0
+    version_column: bool = False
+    replay_fraction: Fraction = 0
+    hot_fraction: Fraction = 0
+    hot_width: Annotated[float, Field(gt=0, le=1)] = 0.01
+    hot_duration: Positive = 30
+
+    @property
+    def tablet_count(self) -> int:
+        return self.hash_buckets * self.time_ranges * self.key_ranges
 
     @model_validator(mode="after")
     def check_consistency(self) -> Self:
@@ -62,8 +78,25 @@ class TableSpec(Section):
             raise ValueError("time_ranges applies only to kind 'events'")
         if self.kind == "shipments" and self.preload_row_count > self.key_count:
             raise ValueError(f"preload_row_count exceeds key_count {self.key_count}")
-        if self.update_fraction + self.delete_fraction > 1:
-            raise ValueError("update_fraction and delete_fraction add up to more than 1")
+        if self.kind == "events" and (
+            self.key_ranges != 1 or self.hot_fraction or self.replay_fraction
+        ):
+            raise ValueError(
+                "key_ranges, hot_fraction and replay_fraction apply only to kind 'shipments'"
+            )
+        if self.update_fraction + self.delete_fraction + self.replay_fraction > 1:
+            raise ValueError(
+                "update_fraction, delete_fraction and replay_fraction add up to more than 1"
+            )
+        if self.replay_fraction and not self.version_column:
+            raise ValueError("replay_fraction needs version_column")
+        # The other two are the current range, and one that late rows no longer reach.
+        min_range_count = self.retained_range_count + self.future_range_count + 2
+        if self.range_duration and (self.rows_per_range or self.time_ranges < min_range_count):
+            raise ValueError(
+                f"range_duration needs time_ranges of at least {min_range_count}, "
+                "and no rows_per_range"
+            )
         if self.rows_per_range and (
             self.kind != "events"
             or self.preload_row_count
@@ -147,6 +180,8 @@ class Workload(Section):
     recovery_timeout: Positive = 300
     timeline_interval: Annotated[float, Field(ge=0.01)] = 0.1
     process_count: Annotated[int, Field(gt=0, le=10000)] = 1
+    core_count: PositiveCount | None = None
+    sample_interval: Annotated[float, Field(ge=1)] | None = None
     verify_after_restart: bool = False
     allow_failed_requests: bool = False
     cluster: ClusterSpec = ClusterSpec()
@@ -175,7 +210,13 @@ class Workload(Section):
             if table.rows_per_range and (is_scanned or self.faults or self.process_count > 1):
                 raise ValueError(
                     f"tables.{name}.rows_per_range excludes analysts on that table, faults, "
-                    "and a process_count above 1"
+                    "and a process_count above 1; use range_duration"
+                )
+            has_sql_analysts = self.sql_analysts.count and self.sql_analysts.table == name
+            if table.range_duration and (self.writers.closed_loop or has_sql_analysts):
+                raise ValueError(
+                    f"tables.{name}.range_duration excludes writers.closed_loop, "
+                    "and sql_analysts on that table"
                 )
         if self.faults and self.faults[0].after != "warmup":
             raise ValueError("faults.0.after must be 'warmup', since no fault precedes it")
@@ -187,6 +228,16 @@ class Workload(Section):
             raise Error("a workload with rows_per_range cannot run as several shards")
         document = self.model_dump()
         document["tables"] = [{"name": name} | spec for name, spec in document["tables"].items()]
+        max_seconds = (
+            self.warmup
+            + self.duration
+            + self.cooldown
+            + sum(
+                fault.delay + (fault.duration or 0) + self.recovery_timeout for fault in self.faults
+            )
+        )
+        for table in document["tables"]:
+            table["max_roll_count"] = math.ceil(max_seconds / (table["range_duration"] or math.inf))
         document["process_count"] *= shard_count
         return document
 

@@ -1,6 +1,7 @@
 """`nyala bench`: runs workload files."""
 
 import json
+import os
 import shutil
 import signal
 import sys
@@ -12,8 +13,9 @@ from typing import Any
 
 import click
 
-from nyala.bench.cluster import NyalaCluster, start_local_cluster
-from nyala.bench.console import ConsoleObserver, print_timeline
+from nyala.bench.cluster import NyalaCluster
+from nyala.bench.console import ConsoleObserver, print_figures, print_timeline
+from nyala.bench.local_cluster import start_local_cluster
 from nyala.bench.result import build_result, get_summary, save_result, sort_records
 from nyala.bench.runner import RECORD_FILE_NAME, Runner, Shard
 from nyala.bench.workload import Workload, load_workload
@@ -87,6 +89,7 @@ def run(
             "verify_after_restart cannot restart the cluster at --masters; "
             "restart it yourself and run `nyala bench verify`"
         )
+    apply_core_count(workload)
     output_directory = create_output_directory(output_directory, workload)
     with _open_cluster(workload, masters, output_directory / "cluster", keep_data) as cluster:
         runner = Runner(workload, cluster, output_directory, ConsoleObserver())
@@ -142,6 +145,11 @@ def plot(result_path: Path, image_path: Path) -> None:
         raise Error(f"cannot plot {result_path} as {image_path}: {error!r}") from None
 
 
+def apply_core_count(workload: Workload) -> None:
+    """Restricts this thread, and each thread and process that it starts, to `core_count` cores."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: workload.core_count])
+
+
 def create_output_directory(directory: Path | None, workload: Workload) -> Path:
     directory = directory or Path("bench-results", time.strftime(f"{workload.name}-%Y%m%d-%H%M%S"))
     directory.mkdir(parents=True, exist_ok=True)
@@ -156,6 +164,7 @@ def report_result(result: dict[str, Any], output_directory: Path, as_json: bool)
     else:
         click.echo(json.dumps(get_summary(result), indent=1))
         print_timeline(result)
+        print_figures(result)
         click.echo(f"The result and timeline.csv are in {output_directory}.", err=True)
     if not result["passed"]:
         raise Error("the run failed:\n  " + "\n  ".join(result["problems"]))

@@ -15,7 +15,8 @@ from rich.progress import Progress as ProgressDisplay
 from rich.syntax import Syntax
 from rich.table import Table
 
-from nyala.bench.cluster import NyalaCluster, start_local_cluster
+from nyala.bench.cluster import NyalaCluster
+from nyala.bench.local_cluster import start_local_cluster
 from nyala.bench.runner import Progress, Runner, RunObserver
 from nyala.bench.workload import Workload
 from nyala.cli.bench import exit_on_termination
@@ -134,7 +135,7 @@ def demo(directory: Path) -> None:
     exit_on_termination()
     console = Console(highlight=False, markup=False)
     spec = workload.cluster
-    tablet_count = sum(table.hash_buckets * table.time_ranges for table in workload.tables.values())
+    tablet_count = sum(table.tablet_count for table in workload.tables.values())
     console.print(
         f"Nyala demo: {spec.master_count} masters, {spec.tserver_count} tablet servers, "
         f"{tablet_count:,} tablets with 3 copies each",

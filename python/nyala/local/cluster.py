@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
@@ -150,12 +151,20 @@ class LocalCluster:
             process = self.find_process(name)
             _stop_processes([process])
             _check_addresses_are_free([process])
-            process.spawn(find_executable("nyalad"), self.masters)
+            self.spawn_process(process, self.masters)
+
+    def spawn_process(self, process: ServerProcess, masters: str) -> None:
+        """Starts one server without waiting for it. Every other method starts servers with it."""
+        process.spawn(self._executable, masters)
 
     def stop(self) -> None:
         """Stops every server. The data stays."""
         with self._lock():
             _stop_processes(self.list_processes())
+
+    @cached_property
+    def _executable(self) -> Path:
+        return find_executable("nyalad")
 
     def _start_new_cluster(self, options: LocalClusterOptions) -> None:
         """If it fails, as with an invalid option, the next start is again that of a new cluster."""
@@ -235,12 +244,12 @@ class LocalCluster:
     @contextmanager
     def _spawn_processes(self, processes: list[ServerProcess]) -> Iterator[list[ServerProcess]]:
         """Starts those of `processes` that are not running, and stops them if the block fails."""
-        executable, masters = find_executable("nyalad"), self.masters
+        masters = self.masters
         stopped_processes = [process for process in processes if process.pid is None]
         _check_addresses_are_free(stopped_processes)
         try:
             for process in stopped_processes:
-                process.spawn(executable, masters)
+                self.spawn_process(process, masters)
             yield stopped_processes
         except BaseException:
             _stop_processes(stopped_processes)

@@ -53,21 +53,20 @@ void AppendKeys(const json& object, std::vector<std::string>& keys) {
 }
 
 // Enough for every defect to show, however slow the machine is.
-bool HasEnoughRequests(LoadGenerator& generator) {
+bool HasEnoughRequests(LoadGenerator& generator, const Workload& workload) {
   const json operations = generator.GetProgress()["operations"];
-  return operations["scan"]["request_count"] >= 12 &&
+  return operations["drop_range"]["request_count"] >= workload.tables[0].max_roll_count &&
+         operations["scan"]["request_count"] >= 12 &&
          operations["point_read"]["request_count"] >= 200 &&
          operations["write"]["request_count"] >= 80;
 }
 
-RunOutcome RunWorkload(Defect defect, uint32_t process_count = 1, double request_timeout = 30) {
-  Workload workload = MakeWorkload(process_count);
-  workload.request_timeout = request_timeout;
+RunOutcome RunWorkload(Defect defect, Workload workload = MakeWorkload(1)) {
   MemoryStore store(defect);
   RunOutcome outcome;
   std::deque<LoadGenerator> generators;
   if (defect == Defect::kFailSomeWrites) workload.tables[0].preload_row_count = 0;
-  for (uint32_t index = 0; index < process_count; ++index) {
+  for (uint32_t index = 0; index < workload.process_count; ++index) {
     LoadGenerator& generator = generators.emplace_back(workload, index, store);
     EXPECT_EQ(generator.Connect(), absl::OkStatus());
     EXPECT_EQ(generator.Preload(), absl::OkStatus());
@@ -75,7 +74,7 @@ RunOutcome RunWorkload(Defect defect, uint32_t process_count = 1, double request
   outcome.probed_tablet_count = generators[0].SelectProbedTablets({"server-0"}).value();
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   for (LoadGenerator& generator : generators) generator.Start(now.count());
-  while (!HasEnoughRequests(generators[0])) std::this_thread::sleep_for(10ms);
+  while (!HasEnoughRequests(generators[0], workload)) std::this_thread::sleep_for(10ms);
 
   std::vector<json> ledgers;
   for (LoadGenerator& generator : generators) {
@@ -92,7 +91,7 @@ RunOutcome RunWorkload(Defect defect, uint32_t process_count = 1, double request
 
 TEST(LoadGeneratorTest, AcceptsCorrectStore) {
   for (const uint32_t process_count : {1, 2}) {
-    const RunOutcome outcome = RunWorkload(Defect::kNone, process_count);
+    const RunOutcome outcome = RunWorkload(Defect::kNone, MakeWorkload(process_count));
     EXPECT_THAT(outcome.run_violations, IsEmpty());
     EXPECT_THAT(outcome.final_violations, IsEmpty());
     EXPECT_EQ(outcome.probed_tablet_count, 2 * 3 + 2);
@@ -112,7 +111,9 @@ TEST(LoadGeneratorTest, AcceptsEitherOutcomeOfFailedWrite) {
 
 TEST(LoadGeneratorTest, TimesRequestsFromIntendedStart) {
   // Each write blocks for 200 ms, so later ones queue, and are dropped at the timeout.
-  const RunOutcome outcome = RunWorkload(Defect::kSlowTablet, 1, /*request_timeout=*/0.5);
+  Workload workload = MakeWorkload(1);
+  workload.request_timeout = 0.5;
+  const RunOutcome outcome = RunWorkload(Defect::kSlowTablet, workload);
   uint64_t max_probe_microseconds = 0;
   for (const json& interval : outcome.timeline) {
     if (interval["operation"] != "probe_write" || interval["histogram"].empty()) continue;
@@ -165,6 +166,47 @@ TEST(LoadGeneratorTest, ChecksDeletesAndDroppedRanges) {
   EXPECT_THAT(RunRetentionWorkload(Defect::kNone), IsEmpty());
   EXPECT_THAT(RunRetentionWorkload(Defect::kDropDeletes), Contains("lost_write"));
   EXPECT_THAT(RunRetentionWorkload(Defect::kKeepDroppedRange), Contains("extra_row"));
+}
+
+// Has rolling ranges, typed columns, replays and a hot key range, in two processes.
+Workload MakeSteadyWorkload() {
+  Workload workload = MakeWorkload(2);
+  TableSpec& events = workload.tables[0];
+  events.typed_columns = true;
+  // No scanned or written range is ever dropped, however long a thread is delayed.
+  events.time_ranges = 8;
+  events.max_roll_count = 4;
+  events.range_duration = 0.15;
+  TableSpec& shipments = workload.tables[1];
+  shipments.typed_columns = true;
+  shipments.key_ranges = 3;
+  shipments.version_column = true;
+  shipments.replay_fraction = 0.25;
+  shipments.hot_fraction = 0.2;
+  return workload;
+}
+
+TEST(LoadGeneratorTest, AcceptsCorrectStoreInSteadyState) {
+  for (const Defect defect : {Defect::kNone, Defect::kFailSomeWrites}) {
+    const RunOutcome outcome = RunWorkload(defect, MakeSteadyWorkload());
+    EXPECT_THAT(outcome.run_violations, IsEmpty());
+    EXPECT_THAT(outcome.final_violations, IsEmpty());
+  }
+}
+
+TEST(LoadGeneratorTest, ChecksRollingTable) {
+  const Workload workload = MakeSteadyWorkload();
+  EXPECT_THAT(RunWorkload(Defect::kStaleScans, workload).run_violations, Contains("wrong_scan"));
+  EXPECT_THAT(RunWorkload(Defect::kIgnoreScanTimestamp, workload).run_violations,
+              Contains("unrepeatable_scan"));
+  EXPECT_THAT(RunWorkload(Defect::kKeepDroppedRange, workload).final_violations,
+              Contains("extra_row"));
+  EXPECT_THAT(RunWorkload(Defect::kDropNextRangeToo, workload).final_violations,
+              Contains("lost_write"));
+}
+
+TEST(LoadGeneratorTest, DetectsAppliedReplay) {
+  EXPECT_FALSE(RunWorkload(Defect::kApplyReplays, MakeSteadyWorkload()).final_violations.empty());
 }
 
 TEST(LoadGeneratorTest, DetectsReorderedWrites) {

@@ -23,6 +23,8 @@ enum class Defect {
   kDropUpdates,
   kDropDeletes,
   kKeepDroppedRange,
+  kDropNextRangeToo,
+  kApplyReplays,
   kReorderWrites,
   kFlipPayloadBit,
   kStaleReads,
@@ -107,7 +109,8 @@ class MemoryStore : public Store {
 
     absl::Status DropRange(uint32_t range_index) override {
       const std::scoped_lock lock(store_.mutex_);
-      const int64_t upper = model_.GetRangeSplits()[range_index];
+      const int64_t upper =
+          TableModel::GetRangeStart(range_index + (HasDefect(Defect::kDropNextRangeToo) ? 2 : 1));
       std::erase_if(table_, [&](const Table::value_type& row) {
         return !HasDefect(Defect::kKeepDroppedRange) &&
                ColumnView{row.first[1].data()}.GetValue<int64_t>(0) < upper;
@@ -117,11 +120,14 @@ class MemoryStore : public Store {
 
     absl::StatusOr<std::vector<RowLocation>> LocateRows(RowBuffer keys) override {
       const std::vector<int64_t> splits = model_.GetRangeSplits();
+      const std::vector<std::string> key_splits = model_.GetKeySplits();
       std::vector<RowLocation> locations;
       const BatchView view = keys.GetView();
       for (size_t index = 0; index < view.row_count; ++index) {
-        const uint64_t bucket =
-            ComputeChecksum(ReadCells(view, index)[0]) % model_.spec().hash_buckets;
+        const std::string key = ReadCells(view, index)[0];
+        const uint64_t key_range = std::ranges::upper_bound(key_splits, key) - key_splits.begin();
+        const uint32_t bucket_count = model_.spec().hash_buckets;
+        const uint64_t bucket = key_range * bucket_count + ComputeChecksum(key) % bucket_count;
         const int64_t time = splits.empty() ? 0 : view.columns[1].GetValue<int64_t>(index);
         const std::string leader = absl::StrCat("server-", bucket % 2);
         locations.push_back(
@@ -148,6 +154,7 @@ class MemoryStore : public Store {
         Cells cells =
             ReadCells(rows, HasDefect(Defect::kReorderWrites) ? rows.row_count - 1 - index : index);
         const Cells key(cells.begin(), cells.begin() + model_.key_column_count());
+        if (kind == WriteKind::kUpsert && IsOutdated(key, cells)) continue;
         if (kind != WriteKind::kUpsert) {
           if (!table_.contains(key)) {
             status = absl::NotFoundError("the updated key does not exist");
@@ -165,6 +172,15 @@ class MemoryStore : public Store {
       }
       if (!status.ok()) return status;
       return timestamp;
+    }
+
+    bool IsOutdated(const Cells& key, const Cells& cells) const {
+      if (!model_.spec().version_column || HasDefect(Defect::kApplyReplays)) return false;
+      const auto get_version = [&](const Cells& row) {
+        return ColumnView{row[key.size() + 1].data()}.GetValue<int64_t>(0);
+      };
+      const auto row = table_.find(key);
+      return row != table_.end() && get_version(cells) < get_version(row->second.back().second);
     }
 
     bool MatchesPredicates(const ScanRequest& request, const Cells& cells) const {
