@@ -327,9 +327,8 @@ absl::StatusOr<DaemonOptions> BuildDaemonOptions(const Flags& flags, bool is_mas
 
 }  // namespace
 
-absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argument_count,
-                                                                       const char* const* arguments,
-                                                                       const CgroupLimits& limits) {
+absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* arguments,
+                                         const CgroupLimits& limits) {
   CLI::App program("The server of Nyala, a replicated table store", "nyalad");
   program.set_version_flag("--version", absl::StrCat("nyalad ", GetRelease().version));
   program.require_subcommand(1);
@@ -351,6 +350,18 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argum
       .add_option("--memory-limit", tserver_flags.memory_limit, "Limit of the resident memory")
       ->type_name("SIZE");
 
+  // Only `nyala replica` runs these two, so the empty group hides them from the help.
+  OfflineCommand offline;
+  CLI::App& list_command = *program.add_subcommand("list-replicas")->group("");
+  list_command.add_option("--data-dir", offline.directory)->required();
+  CLI::App& export_command = *program.add_subcommand("export-replica")->group("");
+  export_command.add_option("--directory", offline.directory)->required();
+  export_command
+      .add_option_function<uint64_t>("--tablet",
+                                     [&](uint64_t id) { offline.tablet_id.emplace(id); })
+      ->required();
+  export_command.add_flag("--include-stale", offline.includes_stale_rows);
+
   try {
     program.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
@@ -360,6 +371,7 @@ absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(int argum
   } catch (const CLI::ParseError& error) {
     return absl::InvalidArgumentError(absl::StrCat(error.what(), "; see nyalad --help"));
   }
+  if (list_command.parsed() || export_command.parsed()) return offline;
   const bool is_master = master_command.parsed();
   return BuildDaemonOptions(is_master ? master_flags : tserver_flags, is_master);
 }

@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "daemon/cgroup_limits.h"
+#include "daemon/offline_commands.h"
 #include "master/master_options.h"
 #include "runtime/posix/posix_runtime.h"
 #include "tserver/tablet_server_options.h"
@@ -26,9 +27,11 @@ struct HelpText {
   std::string text;
 };
 
+using Command = std::variant<DaemonOptions, OfflineCommand, HelpText>;
+
 // Gives InvalidArgument, with a message for the operator. Resolves the listening addresses.
-absl::StatusOr<std::variant<DaemonOptions, HelpText>> ParseCommandLine(
-    int argument_count, const char* const* arguments, const CgroupLimits& limits = {});
+absl::StatusOr<Command> ParseCommandLine(int argument_count, const char* const* arguments,
+                                         const CgroupLimits& limits = {});
 
 // Parses sizes such as "512MiB", "1.5 GB" or "4096". The unit may be in any letter case.
 absl::StatusOr<uint64_t> ParseByteSize(const std::string& text);

@@ -15,6 +15,7 @@
 #include "daemon/http_endpoint.h"
 #include "daemon/http_server.h"
 #include "daemon/memory_limiter.h"
+#include "daemon/offline_commands.h"
 #include "daemon/process_resources.h"
 #include "daemon/process_usage.h"
 #include "daemon/startup_signal_watcher.h"
@@ -114,7 +115,9 @@ int RunCommandLine(int argument_count, const char* const* arguments) {
     absl::PrintF("%s", help->text);
     return 0;
   }
-  const absl::Status status = RunDaemon(std::get<DaemonOptions>(*command));
+  const auto* offline = std::get_if<OfflineCommand>(&*command);
+  const absl::Status status = offline != nullptr ? RunOfflineCommand(*offline)
+                                                 : RunDaemon(std::get<DaemonOptions>(*command));
   return status.ok() ? 0 : ReportError(status, kFailureExitCode);
 }
 

@@ -17,11 +17,12 @@ constexpr Duration kLockRetryInterval = 10ms;
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<DirectoryLock>> DirectoryLock::Acquire(const std::string& path,
-                                                                      Duration timeout) {
+                                                                      Duration timeout, Mode mode) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return absl::ErrnoToStatus(errno, "cannot open the data directory " + path);
   auto lock = std::make_unique<DirectoryLock>(descriptor);
-  for (Duration waited{}; flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryInterval) {
+  const int operation = (mode == Mode::kShared ? LOCK_SH : LOCK_EX) | LOCK_NB;
+  for (Duration waited{}; flock(descriptor, operation) != 0; waited += kLockRetryInterval) {
     if (errno != EWOULDBLOCK) return absl::ErrnoToStatus(errno, "cannot lock " + path);
     if (waited >= timeout) {
       return absl::FailedPreconditionError(absl::StrFormat(

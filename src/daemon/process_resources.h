@@ -13,9 +13,12 @@ namespace nyala::daemon {
 // there is no lock file to delete or restore by mistake.
 class DirectoryLock {
  public:
+  enum class Mode { kExclusive, kShared };
+
   // Waits up to `timeout` for a previous holder that is still exiting.
   static absl::StatusOr<std::unique_ptr<DirectoryLock>> Acquire(const std::string& path,
-                                                                Duration timeout);
+                                                                Duration timeout,
+                                                                Mode mode = Mode::kExclusive);
 
   explicit DirectoryLock(int descriptor) : descriptor_(descriptor) {}
   DirectoryLock(const DirectoryLock&) = delete;

@@ -56,7 +56,9 @@ absl::StatusOr<SurveyedFile> SurveyFile(FileScanner& scanner, uint64_t sequence,
 
 absl::StatusOr<std::vector<SurveyedFile>> SurveyFiles(const LogDirectory& directory,
                                                       FileScanner::Mode mode) {
-  NYALA_ASSIGN_OR_RETURN(const std::vector<uint64_t> sequences, directory.RecoverFiles());
+  NYALA_ASSIGN_OR_RETURN(const std::vector<uint64_t> sequences, mode == FileScanner::Mode::kSalvage
+                                                                    ? directory.ListFiles()
+                                                                    : directory.RecoverFiles());
   std::vector<SurveyedFile> files;
   LogOffset start_offset = 0;
   for (const uint64_t sequence : sequences) {

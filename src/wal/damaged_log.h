@@ -29,8 +29,8 @@ struct SalvageResult {
   bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
 };
 
-// Visits every record that passes its checksum or that parity restores, in append order, and
-// changes no log file. Blocks.
+// Visits every record that passes its checksum or can be corrected, in append order, and
+// changes nothing on disk. Blocks.
 absl::StatusOr<SalvageResult> SalvageLog(FileSystem& file_system, const std::string& directory_path,
                                          WriteAheadLog::RecordVisitor visit_record,
                                          const SalvageOptions& options = {});

@@ -13,25 +13,37 @@ constexpr char kUnfinishedName[] = "unfinished";
 
 std::string GetFileName(uint64_t sequence) { return absl::StrFormat("%012d.wal", sequence); }
 
-}  // namespace
-
-absl::StatusOr<std::vector<uint64_t>> LogDirectory::RecoverFiles() const {
-  NYALA_RETURN_IF_ERROR(file_system_.CreateDirectories(path_));
-  NYALA_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.ListDirectory(path_));
+std::vector<uint64_t> ParseSequences(const std::vector<std::string>& names) {
   std::vector<uint64_t> sequences;
   for (const std::string& name : names) {
     uint64_t sequence = 0;
     if (absl::SimpleAtoi(name.substr(0, name.find('.')), &sequence) &&
         name == GetFileName(sequence)) {
       sequences.push_back(sequence);
-    } else if (name == kUnfinishedName) {
-      NYALA_RETURN_IF_ERROR(file_system_.Remove(GetUnfinishedPath()));
     }
+  }
+  std::ranges::sort(sequences);
+  return sequences;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint64_t>> LogDirectory::RecoverFiles() const {
+  NYALA_RETURN_IF_ERROR(file_system_.CreateDirectories(path_));
+  NYALA_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.ListDirectory(path_));
+  if (std::ranges::count(names, kUnfinishedName) != 0) {
+    NYALA_RETURN_IF_ERROR(file_system_.Remove(GetUnfinishedPath()));
   }
   // A killed process may have left a rename unsynced.
   if (!names.empty()) NYALA_RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  std::sort(sequences.begin(), sequences.end());
-  return sequences;
+  return ParseSequences(names);
+}
+
+absl::StatusOr<std::vector<uint64_t>> LogDirectory::ListFiles() const {
+  const absl::StatusOr<std::vector<std::string>> names = file_system_.ListDirectory(path_);
+  if (absl::IsNotFound(names.status())) return std::vector<uint64_t>();
+  NYALA_RETURN_IF_ERROR(names.status());
+  return ParseSequences(*names);
 }
 
 std::string LogDirectory::GetFilePath(uint64_t sequence) const {

@@ -24,6 +24,9 @@ class LogDirectory {
   // Creates the directory, removes an unfinished file, and returns the sorted sequence numbers.
   absl::StatusOr<std::vector<uint64_t>> RecoverFiles() const;
 
+  // Returns the same, and changes nothing.
+  absl::StatusOr<std::vector<uint64_t>> ListFiles() const;
+
   std::string GetFilePath(uint64_t sequence) const;
   absl::StatusOr<std::unique_ptr<File>> OpenFile(uint64_t sequence, OpenMode mode) const;
 

@@ -21,6 +21,7 @@ COMMAND_NAMES = [
     "demo",
     "local",
     "master",
+    "replica",
     "serve",
     "sql",
     "table",

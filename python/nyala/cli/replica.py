@@ -1,0 +1,167 @@
+"""`nyala replica`: reads a tablet server's files, without a cluster."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any
+
+import click
+
+from nyala.cli.options import json_option
+from nyala.cli.output import escape_control_characters, print_json, print_table
+from nyala.cli.rows import format_row_count
+from nyala.files.replica_export import Report, export_replica, list_replicas
+
+MAX_PRINTED_RANGE_COUNT = 100
+MAX_PRINTED_COLUMN_COUNT = 4
+
+DIRECTORY_TYPE = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.group()
+def replica() -> None:
+    """Work with the replicas in a tablet server's data directory, without a cluster."""
+
+
+@replica.command("list")
+@click.argument("data_directory", metavar="DATA_DIR", type=DIRECTORY_TYPE)
+@json_option
+def print_replicas(data_directory: Path, as_json: bool) -> None:
+    """List the current, quarantined and retained replicas in DATA_DIR.
+
+    The current ones can be read only while their server is stopped. No file is changed.
+    """
+    listing = list_replicas(data_directory)
+    if as_json:
+        print_json(listing)
+        return
+    print_table(
+        ["Directory", "Tablet", "Table", "Columns", "Partition", "Term", "Index", "Time", "Notes"],
+        map(_format_replica, listing["replicas"]),
+    )
+    for problem in listing["problems"]:
+        click.echo(escape_control_characters(f"Not listed: {problem}"), err=True)
+
+
+def _load_report(context: click.Context, parameter: click.Parameter, file: IO[bytes] | None) -> Any:
+    if file is None:
+        return None
+    try:
+        report = json.load(file)
+        for key_range in report["skipped_ranges"]:
+            for name in ("first_key", "last_key"):
+                key_range.setdefault(name)
+                key_range[f"encoded_{name}"] = bytes.fromhex(key_range[f"encoded_{name}"]).hex()
+        numbers = {
+            name: int(report[name])
+            for name in ("tablet_id", "last_term", "last_index", "last_write_timestamp")
+        }
+    except (ValueError, LookupError, TypeError, AttributeError):
+        raise click.BadParameter(
+            f"{file.name} is not the output of `nyala replica export --json`"
+        ) from None
+    return report | numbers
+
+
+@replica.command("export")
+@click.argument("directory", type=DIRECTORY_TYPE)
+@click.argument("tablet_id", type=click.IntRange(1, 2**64 - 1))
+@click.argument("path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@click.option(
+    "--within",
+    "earlier_report",
+    metavar="REPORT",
+    type=click.File("rb"),
+    callback=_load_report,
+    help="Export only the key ranges that another export skipped. REPORT is its --json output.",
+)
+@click.option(
+    "--include-stale",
+    "should_include_stale",
+    is_flag=True,
+    help="Also export rows that an unreadable write may have changed or deleted.",
+)
+@json_option
+def export_rows(
+    directory: Path,
+    tablet_id: int,
+    path: Path,
+    earlier_report: Report | None,
+    should_include_stale: bool,
+    as_json: bool,
+) -> None:
+    """Write the readable rows of one replica to a Parquet file for `nyala table import`.
+
+    DIRECTORY is one that `nyala replica list` prints, and is not changed. If rows may be missing,
+    the command writes the file, says which, and then fails.
+    """
+    if path.suffix.lower() != ".parquet":
+        raise click.BadParameter(f"{path} does not end in .parquet", param_hint="FILE")
+    if not path.parent.is_dir() or (path.exists() and not path.is_file()):
+        raise click.ClickException(f"{path} must be a regular file in an existing directory")
+    if path.resolve().is_relative_to(directory.resolve()):
+        raise click.ClickException(f"{path} must be outside {directory}, which may be deleted")
+    report = export_replica(directory, tablet_id, path, should_include_stale, earlier_report)
+    if as_json:
+        print_json(report)
+    else:
+        for line in _format_report(report, should_include_stale):
+            click.echo(escape_control_characters(line))
+    if report["skipped_ranges"] or report["missing_entry_count"] or not report["is_log_end_known"]:
+        raise click.ClickException(f"{path} was written, but damage may have left rows out of it")
+
+
+def _format_replica(replica: Report) -> list[object]:
+    column_names = replica["column_names"][:MAX_PRINTED_COLUMN_COUNT]
+    if len(column_names) < len(replica["column_names"]):
+        column_names.append("...")
+    partition = f"bucket {replica['bucket']} of {replica['bucket_count']}"
+    if replica["range_start"]:
+        partition += f", from {replica['range_start']}"
+    if replica["range_end"]:
+        partition += f", below {replica['range_end']}"
+    notes = {
+        "dropped": replica["is_dropped"],
+        f"lacks {replica['missing_entry_count']} later entries": replica["missing_entry_count"],
+        "the log's end is damaged": not replica["is_log_end_known"],
+    }
+    return [
+        *(replica[name] for name in ("directory", "tablet_id", "table_id")),
+        ", ".join(column_names),
+        partition,
+        *(replica[name] for name in ("last_term", "last_index", "last_time")),
+        "; ".join(note for note, applies in notes.items() if applies),
+    ]
+
+
+def _format_report(report: Report, includes_stale: bool) -> Iterator[str]:
+    yield (
+        f"Exported {format_row_count(report['row_count'])} of tablet {report['tablet_id']}, as of "
+        f"{report['last_time']} (term {report['last_term']}, index {report['last_index']})."
+    )
+    if count := report["tombstone_count"]:
+        yield f"The file also has the versions of {count} deleted keys."
+    if count := report["unconfirmed_command_count"]:
+        yield f"That includes the last {count} writes, whose commit this log does not record."
+    if count := report["missing_entry_count"]:
+        yield f"The log had {count} later entries, of which at least the first is unreadable. " + (
+            f"The {report['write_count_after_gap']} readable writes among them are included."
+            if includes_stale
+            else "--include-stale applies the readable ones."
+        )
+    if not report["is_log_end_known"]:
+        yield "The end of the log is damaged, so writes after that time may be missing."
+    if not (ranges := report["skipped_ranges"]):
+        return
+    unreadable_rows = format_row_count(report["unreadable_row_count"])
+    yield f"Skipped at most {unreadable_rows} in these key ranges, which include their bounds:"
+    for each in ranges[:MAX_PRINTED_RANGE_COUNT]:
+        yield f"  {each['first_key'] or 'the first key'} to {each['last_key'] or 'the last key'}"
+    if len(ranges) > MAX_PRINTED_RANGE_COUNT:
+        yield f"  --json lists all {len(ranges)} ranges."
+    if count := report["stale_row_count"]:
+        yield f"Older versions of {format_row_count(count)} are readable, " + (
+            "and included. They may have been changed or deleted."
+            if includes_stale
+            else "but may have been changed or deleted. --include-stale exports them too."
+        )
