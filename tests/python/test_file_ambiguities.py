@@ -211,6 +211,42 @@ def test_doubles_that_pandas_prints_are_inferred(tmp_path):
     assert read_file(tmp_path / "a.jsonl", text) == (list(map(json.loads, text.splitlines())), [])
 
 
+@pytest.mark.parametrize("fraction_digit_count", [2, 20])
+def test_amounts_that_pandas_prints_are_inferred(tmp_path, fraction_digit_count):
+    values = (10 ** np.random.default_rng(1).uniform(-3, 18, 20_000)).round(fraction_digit_count)
+    text = pd.DataFrame({"id": range(20_000), "v": values}).to_json(orient="records", lines=True)
+    assert read_file(tmp_path / "a.jsonl", text) == (list(map(json.loads, text.splitlines())), [])
+
+
+@pytest.mark.parametrize("number_format", [".18e", ".20g", ".30f"])
+def test_floats_with_excess_digits_are_inferred(tmp_path, number_format):
+    values = [0.1, 1 / 3, 688936294.48]
+    text = "".join(f"{index},{value:{number_format}}\n" for index, value in enumerate(values))
+    assert [row["v"] for row in read_file(tmp_path / "a.csv", f"id,v\n{text}")[0]] == values
+
+
+def test_exact_number_next_to_a_float_stays_text(tmp_path):
+    text = "1.000000000000000001"
+    assert read_file(tmp_path / "a.csv", f"id,v\n1,{text}\n") == ([{"id": 1, "v": text}], [])
+
+
+@pytest.mark.parametrize("chunk_bytes", [8, 1 << 20])
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("a.csv", "id\n999.0\n1001.0\n"),
+        ("a.csv", "id\n999\n1001.000000\n"),
+        ("a.csv", "id;v\n999,00;a\n1.001,00;b\n"),
+        ("a.jsonl", '{"id":999.0}\n{"id":1001.0}\n'),
+        ("a.jsonl", '{"id":999.0,"v":[]}\n{"id":1001,"v":[]}\n'),
+    ],
+)
+def test_key_of_whole_floats_is_an_integer(tmp_path, monkeypatch, chunk_bytes, name, text):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
+    rows, rejections = read_file(tmp_path / name, text)
+    assert ([repr(row["id"]) for row in rows], rejections) == (["999", "1001"], [])
+
+
 @pytest.mark.parametrize("chunk_bytes", range(8, 20))
 def test_subtotal_row_is_rejected_in_any_block(tmp_path, monkeypatch, chunk_bytes):
     monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
@@ -232,6 +268,45 @@ def test_quotes_around_complete_rows_need_the_quoting(tmp_path, notes):
 )
 def test_cell_of_several_lines_is_one_value(tmp_path, header, cell):
     assert read_file(tmp_path / "a.csv", f'{header}\n1,"{cell}"\n') == ([{"id": 1, "v": cell}], [])
+
+
+@pytest.mark.parametrize(
+    ("keys", "other_cell"),
+    [
+        (["SKU-1", "SKU-2", "SKU-3"], "Pine, two doors"),
+        (["SKU-1", "SKU-2", "SKU-3"], "Pine"),
+        ([1, 2, 3], "Pine"),
+        (["Ann", "Bob", "Cy"], "Pine, two doors"),
+    ],
+)
+@pytest.mark.parametrize("cell", ["Pine.\nColours: red, green, blue", "Acme\n12 Main St, Oslo, NO"])
+def test_cell_whose_last_line_has_as_many_commas_as_a_row(tmp_path, keys, other_cell, cell):
+    frame = pd.DataFrame({"id": keys, "title": "Shelf", "v": [other_cell, cell, other_cell]})
+    text = frame.to_csv(index=False)
+    assert read_file(tmp_path / "a.csv", text) == (frame.to_dict("records"), [])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'SKU-1,a,"Lee, Jo"\nSKU-2,b,"Wu, Al"\nSKU-3,c,"fragile\nSKU-4,d,12"\n',
+        'Ann,1,"Lee, Jo"\nBob,2,"Wu, Al"\nCy,3,"fragile\nDi,-4.5,12"\n',
+        'Ann,a,"Lee, Jo"\nCy,c,"fragile\nO\'Neil,d,12"\n',
+    ],
+)
+def test_refusal_of_merged_rows_quotes_their_first_line(tmp_path, text):
+    with pytest.raises(nyala.InvalidArgument, match=r"fragile.*--quoting none"):
+        read_file(tmp_path / "a.csv", f"id,v,note\n{text}")
+
+
+def test_import_reports_skipped_titles_and_cells_with_line_breaks(run_nyala, table_name, tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text("Notes\n\nid,v\n0,a\n" + "".join(f'{id},"a\nb"\n' for id in range(1, 13)))
+    command = ["table", "import", table_name, path]
+    message = run_nyala(*command, "--create", "--primary-key", "id").stderr
+    assert "row 3 is the header" in message
+    assert "line breaks in rows 5, 6, 7, 8, 9, 10, 11, 12, 13, 14 and 2 more" in message
+    assert "line breaks" not in run_nyala(*command, "--upsert", "--quoting", "double").stderr
 
 
 def serialize_old_date(metadata):
@@ -535,24 +610,17 @@ def test_ignored_column_with_invalid_utf8_is_no_number_column(tmp_path, prices):
     assert read_first_quantity([path], None) == 12
 
 
+@pytest.mark.parametrize("text_type", [pa.string(), pa.large_string(), pa.string_view()])
 @pytest.mark.parametrize(
-    ("binary_type", "text_type"),
-    [
-        (pa.binary(), pa.string()),
-        pytest.param(
-            pa.large_binary(),
-            pa.large_string(),
-            marks=pytest.mark.xfail(strict=True, raises=UnicodeDecodeError, reason="Not validated"),
-        ),
-    ],
+    ("text", "expected"), [("01.02.2027", date(2027, 2, 1)), ("$1.500", 1.5), ("true", True)]
 )
-def test_parquet_string_with_invalid_utf8_rejects_only_its_row(tmp_path, binary_type, text_type):
+def test_parquet_string_with_invalid_utf8_rejects_only_its_row(tmp_path, text_type, text, expected):
     path = tmp_path / "a.parquet"
-    texts = pa.array([b"2027-01-13", b"\xff"], binary_type).view(text_type)
+    texts = pa.array([text.encode(), b"\xff"]).view(pa.string()).cast(text_type)
     pq.write_table(pa.table({"id": [1, 2], "v": texts}), path)
-    schema = pa.schema({"id": pa.int64(), "v": pa.date32()})
+    schema = pa.schema({"id": pa.int64(), "v": pa.scalar(expected).type})
     (chunk,) = open_sources([path], ReadOptions(), ["id"])[0].read_chunks(schema, {})
-    assert chunk.batch.to_pylist() == [{"id": 1, "v": date(2027, 1, 13)}]
+    assert chunk.batch.to_pylist() == [{"id": 1, "v": expected}]
     assert len(chunk.rejections) == 1
 
 

@@ -143,10 +143,36 @@ def test_total_row_is_not_data(tmp_path, total_row, position):
         ("id,count\nthe,9\ntotal,4\nsum,3\nzoo,1\n", []),
         ("id,city,count\nShell,,1\nTotal,Paris,\n", []),
         ("id,count\nOslo,3\nLyon,4\nTotal,7\n\n", [4]),
+        ("id,item,count\nOslo Total,,7\nOslo,a,3\nOslo,b,4\n", [2]),
     ],
 )
 def test_total_label_in_a_text_column(tmp_path, text, expected_positions):
     (tmp_path / "rows.csv").write_text(text)
+    assert list(read_path(tmp_path)[1]) == expected_positions
+
+
+@pytest.mark.parametrize("chunk_bytes", [8, 1 << 20])
+@pytest.mark.parametrize(
+    ("lines", "expected_positions"),
+    [
+        (["Noodles;8.5;1", "Dim Sum;12;", "Rice;3;"], []),
+        (["Noodles;8.5;1", "Dim Sum;12;1"], []),
+        (["Soup;5;0", "Rice;4;0", "Tea;8;0", "Dim Sum;12;0"], []),
+        (["Colgate;3;1", "Colgate Total;4;", "Batting Average;9;"], []),
+        (
+            ["Jan;3;1", "Feb;4;1", "Q1 Total;7;", "Apr;5;", "Q2 Total;5;", "H1 Total;12;"],
+            [4, 6, 7],
+        ),
+        (["Jan;1.200,50;1", "Feb;(200);1", "Q1 Total;1.000,50;2", "Apr;5;1"], [4]),
+        (["Rent;9;1", "", "Dim Sum;3.33;1", "Tea;3.33;1", "Food Total;6.67;"], [6]),
+        (["Jan;3;1", "Feb;4;1", "Q1 Sum;7;", "Q1 Average;3.5;"], [4, 5]),
+    ],
+)
+def test_label_with_other_words_is_a_total_only_if_it_adds_up(
+    tmp_path, monkeypatch, chunk_bytes, lines, expected_positions
+):
+    monkeypatch.setattr("nyala.files.source.CHUNK_BYTES", chunk_bytes)
+    (tmp_path / "rows.csv").write_text("\n".join(["id;price;count", *lines]))
     assert list(read_path(tmp_path)[1]) == expected_positions
 
 

@@ -250,6 +250,8 @@ def import_files(
                     task, completed=result.progress, rows=format_row_count(imported_count)
                 )
             progress.remove_task(task)
+            for notice in source.list_notices():
+                print_message(f"{source.path}: {notice}.")
         if kept_row_count := sum(
             each.write_to_table(table, should_delete_rows=tombstone_mode == "all")
             for each in filter(None, tombstone_files)

@@ -1,9 +1,12 @@
 """Converts the quoting of CSV text to that of RFC 4180, and finds cells that violate it."""
 
+import functools
 import re
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from nyala.files.source import combine_batches, list_true_indexes
 
 QUOTING_STYLES = ["double", "backslash", "none"]
 QUOTED_CELL = rb'"[^"]*(?:""[^"]*)*"'
@@ -12,6 +15,8 @@ BACKSLASH_ESCAPE = re.compile(rb'\\(["\\])')
 # A number, date, time, boolean or null, which a program that quotes all text leaves unquoted.
 NON_TEXT_CELL = rb"(?i:(?:[-+]?\d[-+\d.,:/ etz]*)?|true|false|nan?|-?inf(?:inity)?|null|\\N)"
 MAX_EXCERPT_BYTES = 60
+# In order, these reduce a cell to its format: "a-0" for SKU-17, and "0" for -1.5.
+FORMAT_REPLACEMENTS = [(r'^[-+" ]+|[" ]+$', ""), (r"\d[\d.,]*", "0"), (r"[^ -@]+", "a")]
 
 
 def normalize_cells(data: bytes, delimiter: str, quoting: str | None, is_padded: bool) -> bytes:
@@ -64,43 +69,66 @@ def quotes_all_text(data: bytes, delimiter: str) -> bool:
     return bool(pc.match_substring_regex(pa.scalar(data, pa.binary()), pattern.decode()).as_py())
 
 
-def may_have_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> bool:
-    """Returns whether a row of `table`, parsed from `data`, joins lines that are complete rows.
+def list_multiline_rows(data: bytes, table: pa.Table) -> list[int]:
+    """Returns the indexes of the rows of `table`, parsed from `data`, that have a line break."""
+    if b'"' not in data or len(data.splitlines()) <= table.num_rows:
+        return []
+    masks = (pc.match_substring_regex(texts, r"[\r\n]") for texts in combine_batches(table).columns)
+    return list_true_indexes(functools.reduce(pc.or_kleene, masks))
 
-    That takes its first and last line, or most of its lines. If every row starts with a digit, a
-    line without one is not complete.
+
+def find_merged_rows(data: bytes, delimiter: str, table: pa.Table) -> str | None:
+    """Returns the start of a row of `table`, parsed from `data`, whose lines may each be a row.
+
+    Its first and last line, or most of its lines, must have the table's number of cells. If a
+    column has a digit in every value, those lines must also have its format there. Without such a
+    column, `data` is valid if more of its rows need their quotes than may be merged.
     """
-    if b'"' not in data or table.num_columns == 1:
-        return False
-    if data.count(delimiter.encode()) <= (table.num_columns - 1) * (
+    if table.num_columns == 1 or data.count(delimiter.encode()) <= (table.num_columns - 1) * (
         table.num_rows - min(column.null_count for column in table.columns)
     ):
-        return False
-    if not any(
-        pc.any(pc.match_substring_regex(column, r"[\r\n]")).as_py() for column in table.columns
-    ):
-        return False
+        return None
     separator = _escape_delimiter(delimiter)
     quoted_cell = re.compile(rb"(?<![^%b])%b" % (separator, QUOTED_CELL))
-    has_numbered_rows = pc.all(pc.match_substring_regex(table.column(0), r"^\d")).as_py()
+    column_index, formats = _find_formatted_column(table)
 
     def is_complete_row(line: bytes) -> bool:
-        if has_numbered_rows and not re.match(rb'"?\d|%b' % separator, line):
-            return False
-        return table.num_columns - 1 in (
-            line.count(delimiter.encode()),
-            quoted_cell.sub(b"", line).count(delimiter.encode()),
+        readings = (each.decode().split(delimiter) for each in (line, quoted_cell.sub(b"", line)))
+        return any(
+            len(cells) == table.num_columns
+            and (not formats or _get_format(cells[column_index]) in formats)
+            for cells in readings
         )
 
+    merged_rows = []
+    quoted_row_count = 0
     cell = rb"(?:%b *|[^%b\r\n]*)" % (QUOTED_CELL, separator)
-    for row in re.finditer(rb"%b(?:%b%b)*+" % (cell, separator, cell), data):
-        lines = [line for line in row[0].splitlines() if line.strip(delimiter.encode() + b" \t")]
-        if len(lines) < 2:
-            continue
-        are_complete = list(map(is_complete_row, lines))
+    for row in re.findall(rb"%b(?:%b%b)*+" % (cell, separator, cell), data):
+        lines = [line for line in row.splitlines() if line.strip(delimiter.encode() + b" \t")]
+        are_complete = list(map(is_complete_row, lines)) if len(lines) > 1 else [False]
         if (are_complete[0] and are_complete[-1]) or 2 * sum(are_complete) > len(lines):
-            return True
-    return False
+            merged_rows.append(lines[0])
+        elif b'"' in row and (len(lines) > 1 or row.count(delimiter.encode()) >= table.num_columns):
+            quoted_row_count += 1
+    if not merged_rows or (not formats and quoted_row_count > len(merged_rows)):
+        return None
+    return str(merged_rows[0][:MAX_EXCERPT_BYTES].decode(errors="ignore"))
+
+
+def _find_formatted_column(table: pa.Table) -> tuple[int, set[str]]:
+    """Returns the index and formats of the first column of single lines that all have a digit."""
+    for index, texts in enumerate(table.columns):
+        if pc.all(pc.match_substring_regex(texts, r"^[^\r\n]*\d[^\r\n]*$")).as_py():
+            for pattern, replacement in FORMAT_REPLACEMENTS:
+                texts = pc.replace_substring_regex(texts, pattern, replacement).unique()
+            return index, {"", *texts.drop_null().to_pylist()}
+    return 0, set()
+
+
+def _get_format(text: str) -> str:
+    for pattern, replacement in FORMAT_REPLACEMENTS:
+        text = re.sub(pattern, replacement, text, flags=re.ASCII)
+    return text
 
 
 def _escape_delimiter(delimiter: str) -> bytes:

@@ -6,6 +6,7 @@ unless the file quotes every cell.
 
 import codecs
 import itertools
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,8 +24,9 @@ from nyala.files.csv_header import (
 )
 from nyala.files.csv_quotes import (
     find_malformed_cell,
+    find_merged_rows,
+    list_multiline_rows,
     mask_literal_quotes,
-    may_have_merged_rows,
     normalize_cells,
     quotes_all_text,
 )
@@ -43,13 +45,15 @@ from nyala.files.source import (
 )
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import is_blank
-from nyala.files.total_rows import find_total_rows
+from nyala.files.total_rows import confirm_by_arithmetic, confirm_by_layout, find_candidates
 from nyala.files.type_inference import PossibleTypes, list_possible_types
 
 HEADER_SEARCH_BYTES = 512 << 10
 MAX_QUOTED_CELL_BYTES = 32 << 20
+MAX_LISTED_ROW_COUNT = 10
 TEXT_TYPES = (pa.string(), pa.binary())
 
+Block = tuple[bytes, float]  # An element of `read_blocks()`.
 Result = TypeVar("Result")
 
 
@@ -64,6 +68,25 @@ class CsvSource(Source):
         self.may_group_with_point = self._header.delimiter == ";"
         self.check_unique_names(self._names)
         self._prepare_block(self._header.text.encode())
+        self._aggregate_indexes: list[set[int]] = []  # The cached `confirm_by_arithmetic()`.
+        self._aggregate_lock = threading.Lock()
+        self._multiline_row_count = 0
+        self._first_multiline_positions: list[int] = []
+
+    def list_notices(self) -> list[str]:
+        notices = []
+        if (row_number := self._header.row_number) > 1:
+            notices.append(f"row {row_number} is the header, so the rows above it were skipped")
+        if row_count := self._multiline_row_count:
+            positions = ", ".join(map(str, self._first_multiline_positions))
+            if row_count > MAX_LISTED_ROW_COUNT:
+                positions += f" and {row_count - MAX_LISTED_ROW_COUNT:,} more"
+            notices.append(
+                f"a quoted cell has line breaks in row{'s' * (row_count > 1)} {positions}; if "
+                "those lines are rows, import with --quoting none (--quoting double omits this "
+                "notice)"
+            )
+        return notices
 
     def list_stored_names(self) -> list[str]:
         return self._names
@@ -118,7 +141,7 @@ class CsvSource(Source):
     ) -> Iterator[dict[str, pa.Array]]:
         """Includes the total rows, since a sum such as 1.234.567 may alone show the separator."""
 
-        def select_columns(block: tuple[bytes, float]) -> dict[str, pa.Array]:
+        def select_columns(block: Block) -> dict[str, pa.Array]:
             batch = self._parse_block(*block)[0].batch
             return {name: batch[name] for name in filter(is_selected, batch.schema.names)}
 
@@ -161,7 +184,7 @@ class CsvSource(Source):
             "if its separator is not a comma, semicolon, tab or bar, pass --delimiter"
         )
 
-    def _read_data_blocks(self) -> Iterator[tuple[bytes, float]]:
+    def _read_data_blocks(self) -> Iterator[Block]:
         return self.read_blocks(
             lambda data: _find_end(mask_literal_quotes(data, self.options.quoting)),
             self._header.byte_count,
@@ -182,26 +205,36 @@ class CsvSource(Source):
     def _map_chunks(self, function: Callable[[Chunk], Result]) -> Iterator[tuple[Result, int]]:
         """Parses blocks in parallel. Yields the result of `function` and the block's row count."""
 
-        def process_block(blocks: tuple[tuple[Any, Any], tuple[Any, Any]]) -> tuple[Result, int]:
-            (previous_block, block), (_, next_block) = blocks
+        def process_block(arguments: tuple[int, Any]) -> tuple[Result, int]:
+            block_index, ((previous_block, block), (_, next_block)) = arguments
             chunk, row_count = self._parse_block(*block)
             if self.options.total_rows != "keep":
-                self._remove_total_rows(chunk, previous_block, ends_file=next_block is None)
+                self._remove_total_rows(chunk, block_index, previous_block, next_block is None)
             return function(chunk), row_count
 
         blocks = itertools.chain([None], self._read_data_blocks(), [None])
-        return map_in_parallel(process_block, itertools.pairwise(itertools.pairwise(blocks)))
+        neighbors = itertools.pairwise(itertools.pairwise(blocks))
+        return map_in_parallel(process_block, enumerate(neighbors))
 
     def _remove_total_rows(
-        self, chunk: Chunk, previous_block: tuple[bytes, float] | None, ends_file: bool
+        self, chunk: Chunk, block_index: int, previous_block: Block | None, ends_file: bool
     ) -> None:
-        def read_previous_batch() -> pa.RecordBatch | None:
-            if previous_block is None:
-                return None
-            return self._parse_block(*previous_block)[0].batch.select(self._names)
+        def parse_batch(block: Block) -> pa.RecordBatch:
+            return self._parse_block(*block)[0].batch.select(self._names)
 
         batch = chunk.batch.select(self._names)
-        labels_by_index = find_total_rows(batch, read_previous_batch, ends_file)
+        if not (candidates := find_candidates(batch)):
+            return
+        indexes = confirm_by_layout(
+            batch, candidates, lambda: previous_block and parse_batch(previous_block), ends_file
+        )
+        if len(indexes) < len(candidates):
+            with self._aggregate_lock:
+                if not self._aggregate_indexes:
+                    batches = map(parse_batch, self._read_data_blocks())
+                    self._aggregate_indexes = confirm_by_arithmetic(batches)
+            indexes |= self._aggregate_indexes[block_index]
+        labels_by_index = {index: candidates[index] for index in sorted(indexes)}
         if self.options.total_rows == "skip":
             chunk.remove_rows(labels_by_index)
             return
@@ -248,14 +281,16 @@ class CsvSource(Source):
                 quoted_strings_can_be_null=False,
             ),
         )
+        multiline_indexes = [] if self.options.quoting else list_multiline_rows(data, table)
         if (
-            self.options.quoting is None
+            multiline_indexes
             and not (header.quotes_every_name() and quotes_all_text(data, header.delimiter))
-            and may_have_merged_rows(data, header.delimiter, table)
+            and (excerpt := find_merged_rows(data, header.delimiter, table))
         ):
             raise AmbiguousText(
-                f"{self.path} has quotes around several lines that may each be a row; pass "
-                "--quoting none if they are rows, or --quoting double if they are one cell"
+                f"{self.path} has quotes around several lines that may each be a row, at "
+                f"{excerpt!r}; pass --quoting none if they are rows, or --quoting double if they "
+                "are one cell"
             )
         row_count = table.num_rows + len(malformed_rows)
         positions: Sequence[int] = range(1, row_count + 1)
@@ -266,11 +301,17 @@ class CsvSource(Source):
             for position, row in malformed_rows.items()
             if row.text.strip(f'{header.delimiter} \t"\x1a')
         ]
-        return Chunk(combine_batches(table), positions, progress, rejections), row_count
+        multiline_positions = [positions[index] for index in multiline_indexes]
+        chunk = Chunk(combine_batches(table), positions, progress, rejections, multiline_positions)
+        return chunk, row_count
 
     def _number_chunks(self, results: Iterator[tuple[Chunk, int]]) -> Iterator[Chunk]:
         offset = self._header.row_number
+        self._multiline_row_count, self._first_multiline_positions = 0, []
         for chunk, row_count in results:
+            self._multiline_row_count += len(chunk.multiline_positions)
+            self._first_multiline_positions += [offset + each for each in chunk.multiline_positions]
+            del self._first_multiline_positions[MAX_LISTED_ROW_COUNT:]
             if len(chunk.positions) == row_count:
                 chunk.positions = range(offset + 1, offset + 1 + row_count)
             else:

@@ -12,6 +12,8 @@ import pyarrow.compute as pc
 EXACT_DIGIT_COUNTS = {pa.float32(): 6, pa.float64(): 15}
 # Every float64 has a distinct text of this many significant digits.
 FLOAT64_ROUND_TRIP_DIGIT_COUNT = 17
+# SQLite prints 20 digits, of which the last two are inexact.
+MAX_COMPARED_DIGIT_COUNT = 18
 DEFAULT_PANDAS_FRACTION_DIGIT_COUNT = 10
 MAX_PANDAS_FRACTION_DIGIT_COUNT = 15
 
@@ -66,9 +68,13 @@ def _is_printed_float64(number: Decimal, digit_count: int, nearest: float) -> bo
     has_short_fraction = -DEFAULT_PANDAS_FRACTION_DIGIT_COUNT < exponent < 0
     if digit_count == FLOAT64_ROUND_TRIP_DIGIT_COUNT and has_short_fraction:
         return False  # An exact amount, such as 123456789012345.68.
-    compared_digit_count = min(digit_count, FLOAT64_ROUND_TRIP_DIGIT_COUNT + 1)
-    tolerance = Decimal(1).scaleb(number.adjusted() + 1 - compared_digit_count)
-    return abs(number - Decimal(nearest)) < tolerance
+    return is_near_float64(number, min(digit_count, MAX_COMPARED_DIGIT_COUNT))
+
+
+def is_near_float64(number: Decimal, digit_count: int) -> bool:
+    """The tolerance is one unit of the last of `digit_count` significant digits of `number`."""
+    tolerance = Decimal(1).scaleb(number.adjusted() + 1 - digit_count)
+    return abs(number - Decimal(float(number))) < tolerance
 
 
 def cast_to_floats(

@@ -322,7 +322,8 @@ def _list_regular_types(data: bytes, conventions: Conventions) -> dict[str, Any]
                 return None
             types_by_name[name] = list_possible_types(texts, conventions)
         elif values.type == pa.float64() and pc.max(pc.abs(values)).as_py() < 1e15:
-            types_by_name[name] = PossibleTypes(frozenset([pa.float64()]))
+            is_whole = pc.equal(values, pc.floor(values)).false_count == 0
+            types_by_name[name] = PossibleTypes(frozenset([values.type]), has_whole_floats=is_whole)
         else:
             return None
     return types_by_name

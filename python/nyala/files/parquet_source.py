@@ -184,9 +184,9 @@ class ParquetSource(Source):
         if is_binary_type(values.type) and column_type == pa.string():
             return decode_utf8(values)
         values = convert_stored_values(values, column_type)
-        if values.type == pa.string() and column_type != pa.string():
+        if is_text_type(values.type) and column_type != pa.string():
             # pyarrow's reader does not validate strings, and these will be parsed.
-            values, decoding_problems = decode_utf8(values.view(pa.binary()))
+            values, decoding_problems = decode_utf8(values.cast(pa.large_binary()))
             problems = decoding_problems | problems
         return values, problems
 

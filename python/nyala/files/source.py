@@ -77,6 +77,7 @@ class Chunk:
     positions: Sequence[int]
     progress: float  # The fraction of the file that has been read.
     rejections: list[Rejection] = field(default_factory=list)
+    multiline_positions: Sequence[int] = ()  # In a CSV block: the rows that have a line break.
 
     def remove_rows(self, indexes: Iterable[int]) -> None:
         if removed_indexes := set(indexes):
@@ -152,6 +153,10 @@ class Source(ABC):
         texts = self._get_partition_texts()
         conventions = Conventions(date_format=self.options.date_format)
         yield {name: list_possible_types(texts[name], conventions) for name in texts}
+
+    def list_notices(self) -> list[str]:
+        """Describes where the last `read_chunks()` read lines of the file as other than rows."""
+        return []
 
     @abstractmethod
     def list_stored_names(self) -> list[str]:

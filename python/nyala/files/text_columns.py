@@ -81,6 +81,12 @@ def _cast_standard_spelling(
         return cast_to_floats(texts, data_type, conventions.round_whole_numbers)
     if _may_wrap(texts, data_type):
         return None
+    if (
+        pa.types.is_integer(data_type)
+        and conventions.decimal_separator != ","
+        and pc.ends_with(texts, ".0").false_count == 0
+    ):
+        texts = pc.utf8_slice_codeunits(texts, 0, -2)
     try:
         if getattr(data_type, "tz", None) == "UTC" and not _has_zone(texts):
             return texts.cast(pa.timestamp("us")).cast(data_type)

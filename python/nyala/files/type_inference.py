@@ -2,18 +2,23 @@
 
 import re
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.files import spellings
-from nyala.files.float_texts import EXACT_DIGIT_COUNTS, cast_to_floats
+from nyala.files.float_texts import (
+    EXACT_DIGIT_COUNTS,
+    MAX_COMPARED_DIGIT_COUNT,
+    cast_to_floats,
+    is_near_float64,
+)
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import match_texts
 
 SAMPLE_VALUE_COUNT = 32
-MAX_FLOAT64_DIGIT_COUNT = 17
 
 # Leading zeros, a plus sign and a bare exponent (12E45) mark an identifier, which stays text.
 COMMA_GROUPS = r"[1-9]\d{0,2}(?:,\d{3})+"
@@ -92,6 +97,7 @@ class PossibleTypes(NamedTuple):
 
     types: frozenset[pa.DataType] = frozenset()
     units: frozenset[str] = frozenset()  # The currency and percent signs of its numbers.
+    has_whole_floats: bool = False  # Whether its numbers, such as 1001.0, all equal an int64.
 
 
 def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTypes | None:
@@ -101,7 +107,8 @@ def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTy
         _get_group_separator(conventions) == "."
         and match_texts(texts, f"-?{POINT_GROUPS}").true_count
     ):
-        return PossibleTypes(frozenset(standard_types))
+        types = frozenset(standard_types)
+        return PossibleTypes(types, has_whole_floats=_are_whole_floats(texts, types, conventions))
     sample = _drop_null_texts(texts.slice(0, SAMPLE_VALUE_COUNT))
     if not (types := _select_types(sample, TYPE_PATTERNS, conventions)):
         return PossibleTypes()
@@ -111,7 +118,9 @@ def list_possible_types(texts: pa.Array, conventions: Conventions) -> PossibleTy
     types = _select_types(texts, types, conventions)
     units = spellings.UNIT_PATTERNS if types & NUMBER_TYPES else {}
     return PossibleTypes(
-        types, frozenset(unit for unit in units if pc.match_substring(texts, unit).true_count)
+        types,
+        frozenset(unit for unit in units if pc.match_substring(texts, unit).true_count),
+        _are_whole_floats(texts, types, conventions),
     )
 
 
@@ -121,7 +130,9 @@ def choose_type(parts: Iterable[PossibleTypes | None], is_key: bool) -> pa.DataT
     if not known_parts or len({unit for part in known_parts for unit in part.units}) > 1:
         return pa.string()
     allowed_types = frozenset.intersection(*(part.types for part in known_parts))
-    if is_key:
+    if is_key:  # A key column cannot be a float.
+        if all(part.has_whole_floats or pa.int64() in part.types for part in known_parts):
+            return pa.int64()
         allowed_types -= {pa.float64()}
     return next((each for each in TYPE_PATTERNS if each in allowed_types), pa.string())
 
@@ -216,6 +227,17 @@ def _fit_int64(texts: pa.Array, conventions: Conventions) -> bool:
     return True
 
 
+def _are_whole_floats(
+    texts: pa.Array, types: frozenset[pa.DataType], conventions: Conventions
+) -> bool:
+    # Exactly three zeros may be a group of digits.
+    zero_fraction = rf"[{conventions.decimal_separator or '.,'}](?:00?|0{{4,}})$"
+    return types == {pa.float64()} and all(
+        _fit_int64(pc.replace_substring_regex(part, zero_fraction, ""), conventions)
+        for part in (texts.slice(0, SAMPLE_VALUE_COUNT), texts)
+    )
+
+
 def _fit_float64(texts: pa.Array, has_percentage: bool) -> bool:
     """Checks that no digit would be lost."""
     if not _match_all(texts, FLOAT):
@@ -225,10 +247,16 @@ def _fit_float64(texts: pa.Array, has_percentage: bool) -> bool:
         pc.match_substring_regex(texts, rf"(?:\d\D?){{{exact_digit_count}}}\d|[eE]")
     )
     digits = pc.utf8_trim(pc.replace_substring_regex(texts, r"[eE].*|\D", ""), "0")
-    max_digit_count = exact_digit_count if has_percentage else MAX_FLOAT64_DIGIT_COUNT
-    if (pc.max(pc.binary_length(digits)).as_py() or 0) > max_digit_count:
+    digit_counts = pc.binary_length(digits)
+    if has_percentage and pc.greater(digit_counts, exact_digit_count).true_count:
         return False
     # In a number this long, or with an exponent, the last point or comma is the decimal separator.
     texts = pc.replace_substring_regex(texts, r"[.,]([^.,]*)$", r":\1")
     texts = pc.replace_substring(pc.replace_substring_regex(texts, r"[^-+:\deE]", ""), ":", ".")
-    return cast_to_floats(texts, pa.float64()) is not None
+    # A declared float column ignores the digits after MAX_COMPARED_DIGIT_COUNT. An inferred one
+    # must not, because 1.000000000000000001 may be exact.
+    long_texts = texts.filter(pc.greater(digit_counts, MAX_COMPARED_DIGIT_COUNT))
+    return cast_to_floats(texts, pa.float64()) is not None and all(
+        is_near_float64(number, len(number.as_tuple().digits))
+        for number in map(Decimal, long_texts.to_pylist())
+    )
