@@ -29,6 +29,10 @@ SANITIZED_DIRECTORY := $(BUILD_DIRECTORY)-sanitized
 THREADS_DIRECTORY := $(BUILD_DIRECTORY)-threads
 FUZZ_DIRECTORY := $(BUILD_DIRECTORY)-fuzz
 FUZZ_SECONDS ?= 20
+MINIMUM_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/minimum-versions
+MINIMUM_VERSION_TESTS ?= tests/cluster/test_security.py $(patsubst %,tests/python/test_%.py, \
+  backup bench_result bench_workload error_output exports flight_sql pushdown sql_pushdown \
+  write_integrity)
 CTEST := ctest --parallel $(JOB_COUNT) --output-on-failure --no-tests=error
 JAVA_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/java
 MAVEN := mvn --batch-mode --no-transfer-progress --file java --threads $(PYTEST_WORKER_COUNT) \
@@ -62,7 +66,7 @@ endef
 .PHONY: build demo test test-cpp test-python test-sanitized test-packaging lint format \
   test-threads test-fuzz test-history history-dependencies dependencies lint-dependencies \
   python-test-dependencies configure package clean java java-library install-java test-java \
-  lint-java test-known-bugs
+  lint-java test-known-bugs test-minimum-versions
 .NOTPARALLEL:
 
 build: configure
@@ -78,6 +82,21 @@ test-cpp: build
 
 test-python: package python-test-dependencies $(VENV)/requirements-test
 	$(VENV)/bin/python -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile
+
+# The tests that use each dependency, with the lowest version of it that pyproject.toml allows.
+test-minimum-versions: package $(VENV)/requirements-test $(MINIMUM_DIRECTORY)/requirements.txt
+	PYTHONPATH=$(PYTHONPATH):$(MINIMUM_DIRECTORY) $(VENV)/bin/python -c 'import nyala.bench.plot'
+	PYTHONPATH=$(PYTHONPATH):$(MINIMUM_DIRECTORY) $(VENV)/bin/python -m pytest \
+	  --numprocesses $(PYTEST_WORKER_COUNT) --dist loadfile $(MINIMUM_VERSION_TESTS)
+
+$(MINIMUM_DIRECTORY)/requirements.txt: pyproject.toml | $(VENV)/pyvenv.cfg
+	@rm -rf $(@D) && mkdir -p $(@D)
+	@$(VENV)/bin/python -c 'import tomllib; file = tomllib.load(open("$<", "rb"))["project"]; \
+	  print(*sum(file["optional-dependencies"].values(), file["dependencies"]), sep="\n")' | \
+	  sed -n 's/>=/==/p' > $@.tmp
+	$(VENV)/bin/python -m pip install --quiet --disable-pip-version-check --no-warn-conflicts \
+	  --no-compile --target $(@D) --requirement $@.tmp
+	@mv $@.tmp $@
 
 # Runs Flink, Spark, YCSB and the JDBC driver on the jars of `make java`.
 test-java: java-library package
