@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import ssl
 import tempfile
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
@@ -109,6 +110,18 @@ def issue_certificate(
         (authority_directory / AUTHORITY_CERTIFICATE_NAME).read_bytes(),
         0o644,
     )
+
+
+def load_certificate_chain(context: ssl.SSLContext, directory: Path) -> None:
+    """Raises InvalidArgument where OpenSSL would prompt for the passphrase of an encrypted key."""
+    key_path = directory / KEY_NAME
+
+    def refuse_passphrase() -> str:
+        raise InvalidArgument(
+            f"cannot load {key_path}: the key is encrypted; `openssl pkey` removes its passphrase"
+        )
+
+    context.load_cert_chain(directory / CERTIFICATE_NAME, key_path, refuse_passphrase)
 
 
 def describe_certificate(directory: Path) -> dict[str, Any]:

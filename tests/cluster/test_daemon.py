@@ -166,7 +166,7 @@ def test_connections_leave_descriptors_for_the_log(tmp_path):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     with (
-        start_master(tmp_path, preexec_fn=limit_descriptors) as (process, address, _),
+        start_master(tmp_path, preexec_fn=limit_descriptors) as (process, address, http_address),
         contextlib.ExitStack() as stack,
     ):
         host, port = address.split(":")
@@ -174,3 +174,8 @@ def test_connections_leave_descriptors_for_the_log(tmp_path):
             connection = stack.enter_context(socket.create_connection((host, int(port)), 20))
         assert connection.recv(1) == b""
         assert len(os.listdir(f"/proc/{process.pid}/fd")) < 800
+        stack.close()
+        wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/fd")) < 100)
+        assert read_metrics(http_address)["rpc_refused_connections_total"] > 300
+        process.kill()
+        assert 1 <= process.stderr.read().count("limit of open file descriptors are in use") < 12

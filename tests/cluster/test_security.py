@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import socket
 import ssl
 import stat
@@ -14,6 +15,7 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives import serialization
 
 import nyala
 from nyala.certificates import ROLES, create_authority, describe_certificate, issue_certificate
@@ -78,6 +80,34 @@ def test_bad_certificate_is_refused_with_the_reason(cluster, certs, run_nyala, n
     arguments = ["--certs-dir", certs / name] if name else []
     result = run_nyala("table", "list", *arguments, masters=cluster.masters, exit_code=1)
     assert reason in result.stderr
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["nyala", "table", "list"],
+        ["nyala", "serve", "--listen=127.0.0.1:0"],
+        ["nyalad", "tserver", "--listen=127.0.0.1:0", "--data-dir=data"],
+    ],
+)
+def test_encrypted_key_is_refused_without_a_prompt(cluster, certs, tmp_path, command):
+    key_path = shutil.copytree(certs / "node", tmp_path / "certs") / "tls.key"
+    key = serialization.load_pem_private_key(key_path.read_bytes(), None)
+    encryption = serialization.BestAvailableEncryption(b"passphrase")
+    key_path.write_bytes(
+        key.private_bytes(serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, encryption)
+    )
+    options = [f"--masters={cluster.masters}", f"--certs-dir={key_path.parent}"]
+    result = subprocess.run(
+        [find_executable(command[0]), *command[1:], *options],
+        cwd=tmp_path,
+        input="",
+        capture_output=True,
+        text=True,
+        start_new_session=True,
+    )
+    assert result.returncode != 0
+    assert "tls.key: the key is encrypted" in result.stderr and "Enter" not in result.stderr
 
 
 def test_admin_checks_the_cluster(cluster, certs, run_nyala):

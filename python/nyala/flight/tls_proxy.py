@@ -32,9 +32,7 @@ def create_tls_context(directory: Path) -> ssl.SSLContext:
     context.verify_mode = ssl.CERT_REQUIRED
     context.set_alpn_protocols(["h2"])
     context.load_verify_locations(directory / certificates.AUTHORITY_CERTIFICATE_NAME)
-    context.load_cert_chain(
-        directory / certificates.CERTIFICATE_NAME, directory / certificates.KEY_NAME
-    )
+    certificates.load_certificate_chain(context, directory)
     return context
 
 

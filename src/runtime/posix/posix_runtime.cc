@@ -54,7 +54,7 @@ class AsioRuntime final : public PosixRuntime, private Process {
   ~AsioRuntime() override { DestroyTasks(); }
 
   absl::Status CreateNetwork(const std::string& certificate_directory, bool discards_unsent_bytes) {
-    network_ = CreateTcpNetwork(loop_, discards_unsent_bytes);
+    network_ = CreateTcpNetwork(loop_, *logger_, metrics_, discards_unsent_bytes);
     if (!certificate_directory.empty()) {
       NYALA_ASSIGN_OR_RETURN(network_, CreateTlsNetwork(std::move(network_), certificate_directory,
                                                         loop_, *logger_, metrics_));

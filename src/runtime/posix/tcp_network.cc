@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <bit>
 #include <cerrno>
 #include <climits>
 #include <deque>
@@ -318,9 +319,12 @@ class TcpStream final : public Stream {
 // Shared between its listener and its pending operation.
 class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
  public:
-  TcpAcceptor(EventLoop& loop, SocketSenders& senders, Network::AcceptCallback on_accept)
+  TcpAcceptor(EventLoop& loop, SocketSenders& senders, Logger& logger, Metrics& metrics,
+              Network::AcceptCallback on_accept)
       : loop_(loop),
         senders_(senders),
+        logger_(logger),
+        metrics_(metrics),
         acceptor_(loop.io_context()),
         on_accept_(std::move(on_accept)) {}
 
@@ -359,11 +363,15 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
       if (error == boost::asio::error::would_block) break;
       if (error == boost::asio::error::connection_aborted) continue;
       if (error) {  // Usually out of descriptors. The connection stays in the backlog.
+        RecordFailure(error);
         loop_.ScheduleTimer(std::chrono::steady_clock::now() + kAcceptRetryDelay,
                             [self = shared_from_this()] { self->AcceptConnections(); });
         return;
       }
-      if (IsReservedDescriptor(accepted.native_handle())) continue;
+      if (IsReservedDescriptor(accepted.native_handle())) {
+        RecordRefusal();
+        continue;
+      }
       SetCloseOnExec(accepted.native_handle());
       auto socket = std::make_shared<TcpSocket>(loop_, senders_, std::move(accepted));
       socket->HandleConnected();
@@ -372,10 +380,29 @@ class TcpAcceptor : public std::enable_shared_from_this<TcpAcceptor> {
     if (acceptor_.is_open()) WaitForConnection();
   }
 
+  // Peers retry, so only the events whose number is a power of two are logged.
+  void RecordRefusal() {
+    metrics_.CountEvent("rpc_refused_connections_total");
+    if (!std::has_single_bit(++refusal_count_)) return;
+    logger_.LogWarning(
+        "Refused connection %d: three quarters of the limit of open file descriptors are in use; "
+        "raise it (ulimit -n, or LimitNOFILE in systemd)",
+        refusal_count_);
+  }
+
+  void RecordFailure(const error_code& error) {
+    if (!std::has_single_bit(++failure_count_)) return;
+    logger_.LogWarning("Failure %d to accept a connection: %s", failure_count_, error.message());
+  }
+
   EventLoop& loop_;
   SocketSenders& senders_;
+  Logger& logger_;
+  Metrics& metrics_;
   tcp::acceptor acceptor_;
   Network::AcceptCallback on_accept_;
+  uint64_t refusal_count_ = 0;
+  uint64_t failure_count_ = 0;
 };
 
 class TcpListener final : public Listener {
@@ -393,14 +420,18 @@ class TcpListener final : public Listener {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, bool discards_unsent_bytes)
-      : loop_(loop), discards_unsent_bytes_(discards_unsent_bytes) {}
+  TcpNetwork(EventLoop& loop, Logger& logger, Metrics& metrics, bool discards_unsent_bytes)
+      : loop_(loop),
+        logger_(logger),
+        metrics_(metrics),
+        discards_unsent_bytes_(discards_unsent_bytes) {}
 
   absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                    AcceptCallback on_accept) override {
     NYALA_ASSIGN_OR_RETURN(HostAndPort parsed, ParseAddress(address));
     NYALA_ASSIGN_OR_RETURN(const IpAddresses ip_addresses, ResolveAddress(parsed));
-    auto acceptor = std::make_shared<TcpAcceptor>(loop_, senders_, std::move(on_accept));
+    auto acceptor =
+        std::make_shared<TcpAcceptor>(loop_, senders_, logger_, metrics_, std::move(on_accept));
     if (const error_code error = acceptor->Listen(ip_addresses.front(), parsed)) {
       return absl::UnavailableError(
           absl::StrFormat("cannot listen on %s: %s", address, error.message()));
@@ -416,6 +447,8 @@ class TcpNetwork final : public Network {
 
  private:
   EventLoop& loop_;
+  Logger& logger_;
+  Metrics& metrics_;
   const bool discards_unsent_bytes_;
   SocketSenders senders_{loop_};
   HostResolver resolver_{loop_};
@@ -423,8 +456,9 @@ class TcpNetwork final : public Network {
 
 }  // namespace
 
-std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, bool discards_unsent_bytes) {
-  return std::make_unique<TcpNetwork>(loop, discards_unsent_bytes);
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, Logger& logger, Metrics& metrics,
+                                          bool discards_unsent_bytes) {
+  return std::make_unique<TcpNetwork>(loop, logger, metrics, discards_unsent_bytes);
 }
 
 }  // namespace nyala::posix

@@ -3,6 +3,8 @@
 
 #include <memory>
 
+#include "base/logger.h"
+#include "base/metrics.h"
 #include "runtime/network.h"
 #include "runtime/posix/event_loop.h"
 
@@ -10,6 +12,7 @@ namespace nyala::posix {
 
 // Its streams call StreamHandler::OnBytesRead() directly after GetReadBuffer(), if at all.
 // `discards_unsent_bytes` is as in PosixRuntimeOptions.
-std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, bool discards_unsent_bytes);
+std::unique_ptr<Network> CreateTcpNetwork(EventLoop& loop, Logger& logger, Metrics& metrics,
+                                          bool discards_unsent_bytes);
 
 }  // namespace nyala::posix

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "absl/strings/str_format.h"
+#include "base/check.h"
 
 namespace nyala::posix {
 namespace {
@@ -15,6 +16,25 @@ namespace {
 absl::Status MakeLoadError(const std::string& path) {
   return absl::InvalidArgumentError(absl::StrFormat(
       "cannot load %s: %s; `nyala cert issue` creates it", path, TakeOpenSslError()));
+}
+
+// OpenSSL's default callback would read a passphrase from the terminal or standard input.
+absl::Status LoadPrivateKey(SSL_CTX& context, const std::string& path) {
+  bool is_encrypted = false;
+  SSL_CTX_set_default_passwd_cb_userdata(&context, &is_encrypted);
+  SSL_CTX_set_default_passwd_cb(&context, [](char*, int, int, void* user_data) {
+    if (user_data != nullptr) *static_cast<bool*>(user_data) = true;
+    return -1;
+  });
+  const bool is_loaded =
+      SSL_CTX_use_PrivateKey_file(&context, path.c_str(), SSL_FILETYPE_PEM) == 1 &&
+      SSL_CTX_check_private_key(&context) == 1;
+  SSL_CTX_set_default_passwd_cb_userdata(&context, nullptr);
+  if (is_loaded) return absl::OkStatus();
+  if (!is_encrypted) return MakeLoadError(path);
+  ERR_clear_error();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "cannot load %s: the key is encrypted; `openssl pkey` removes its passphrase", path));
 }
 
 using VerifierPtr = OpenSslPtr<X509_STORE_CTX, X509_STORE_CTX_free>;
@@ -69,10 +89,7 @@ absl::StatusOr<TlsContextPtr> LoadTlsContext(const std::string& certificate_dire
   if (SSL_CTX_use_certificate_chain_file(settings, certificate_path.c_str()) != 1) {
     return MakeLoadError(certificate_path);
   }
-  if (SSL_CTX_use_PrivateKey_file(settings, key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(settings) != 1) {
-    return MakeLoadError(key_path);
-  }
+  NYALA_RETURN_IF_ERROR(LoadPrivateKey(*settings, key_path));
   return context;
 }
 
