@@ -8,9 +8,10 @@ import statistics
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from nyala.files.column_names import normalize_name
 from nyala.files.csv_quotes import mask_literal_quotes
 from nyala.files.formatting import FORMULA_START
-from nyala.files.source import ReadOptions, normalize_name
+from nyala.files.source import ReadOptions
 from nyala.files.spellings import AmbiguousText
 
 DELIMITERS = ",;\t|"

@@ -6,7 +6,7 @@ import re
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from nyala.files.source import combine_batches, list_true_indexes
+from nyala.files.batches import combine_batches, list_true_indexes
 
 QUOTING_STYLES = ["double", "backslash", "none"]
 QUOTED_CELL = rb'"[^"]*(?:""[^"]*)*"'

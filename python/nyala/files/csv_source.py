@@ -16,6 +16,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from nyala.errors import InvalidArgument
+from nyala.files.batches import combine_batches, list_true_indexes, map_in_parallel
+from nyala.files.column_names import find_matching_name
 from nyala.files.csv_header import (
     HEADER_SEARCH_ROW_COUNT,
     Header,
@@ -32,17 +34,7 @@ from nyala.files.csv_quotes import (
 )
 from nyala.files.formatting import is_unquoted_in_csv, unescape_formulas
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.source import (
-    GENERATED_KEY,
-    Chunk,
-    ReadOptions,
-    Rejection,
-    Source,
-    combine_batches,
-    find_matching_name,
-    list_true_indexes,
-    map_in_parallel,
-)
+from nyala.files.source import GENERATED_KEY, Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import AmbiguousText
 from nyala.files.text_columns import is_blank
 from nyala.files.total_rows import confirm_by_arithmetic, confirm_by_layout, find_candidates

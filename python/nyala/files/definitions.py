@@ -12,8 +12,8 @@ import pyarrow as pa
 from nyala.client import Client
 from nyala.description import RollingRanges, TableDescription
 from nyala.errors import InvalidArgument
+from nyala.files.column_names import find_matching_name
 from nyala.files.formatting import format_as_text
-from nyala.files.source import find_matching_name
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import parse_column
 from nyala.table import Table

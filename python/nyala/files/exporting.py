@@ -13,6 +13,7 @@ from nyala.description import TableDescription
 from nyala.durable_files import create_replacement
 from nyala.errors import InvalidArgument
 from nyala.expressions import Query
+from nyala.files.batches import map_in_parallel
 from nyala.files.definitions import export_definition
 from nyala.files.formats import get_format_suffix
 from nyala.files.formatting import (
@@ -22,7 +23,7 @@ from nyala.files.formatting import (
     is_unquoted_in_csv,
 )
 from nyala.files.parquet_source import DEFINITION_METADATA_KEY
-from nyala.files.source import COMPRESSIONS_BY_SUFFIX, map_in_parallel
+from nyala.files.source import COMPRESSIONS_BY_SUFFIX
 from nyala.files.tombstones import (
     DIGEST_METADATA_KEY,
     compute_file_sha256,

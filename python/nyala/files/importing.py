@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, RowErrorCode, RowErrors
+from nyala.files.column_names import find_matching_name
 from nyala.files.csv_source import CsvSource
 from nyala.files.definitions import (
     create_table_from_definition,
@@ -18,18 +19,10 @@ from nyala.files.definitions import (
 )
 from nyala.files.formats import select_format
 from nyala.files.json_source import JsonSource
+from nyala.files.locale_inference import LocaleInference
 from nyala.files.parquet_source import ParquetSource
 from nyala.files.partitions import parse_partition_texts
-from nyala.files.source import (
-    GENERATED_KEY,
-    DateOrderFinder,
-    ReadOptions,
-    Rejection,
-    SeparatorChecker,
-    Source,
-    UnitChooser,
-    find_matching_name,
-)
+from nyala.files.source import GENERATED_KEY, ReadOptions, Rejection, Source
 from nyala.files.tombstones import read_sidecar_definition
 from nyala.files.type_inference import PossibleTypes, choose_type
 from nyala.table import Table
@@ -65,11 +58,9 @@ def open_sources(
 ) -> list[Source]:
     """Opens the files of one import, in which each column has one currency."""
     sources = [open_source(path, options, primary_key) for path in paths]
-    unit_chooser, separator_checker = UnitChooser(sources), SeparatorChecker(sources)
-    date_order_finder = DateOrderFinder(sources)
+    locale_inference = LocaleInference(sources)
     for source in sources:
-        source.unit_chooser, source.separator_checker = unit_chooser, separator_checker
-        source.date_order_finder = date_order_finder
+        source.locale_inference = locale_inference
     return sources
 
 

@@ -15,17 +15,11 @@ import pyarrow.compute as pc
 import pyarrow.json
 
 from nyala.errors import InvalidArgument
+from nyala.files.batches import combine_batches, map_in_parallel
+from nyala.files.column_names import find_matching_name
 from nyala.files.float_texts import EXACT_DIGIT_COUNTS
 from nyala.files.formatting import format_as_text
-from nyala.files.source import (
-    Chunk,
-    ReadOptions,
-    Rejection,
-    Source,
-    combine_batches,
-    find_matching_name,
-    map_in_parallel,
-)
+from nyala.files.source import Chunk, ReadOptions, Rejection, Source
 from nyala.files.spellings import Conventions
 from nyala.files.text_columns import parse_column
 from nyala.files.type_inference import PossibleTypes, list_possible_types

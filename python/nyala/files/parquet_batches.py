@@ -9,7 +9,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from nyala.errors import InvalidArgument
-from nyala.files.source import CHUNK_BYTES, combine_batches
+from nyala.files.batches import combine_batches
+from nyala.files.source import CHUNK_BYTES
 
 MAX_BATCH_ROW_COUNT = 65536
 MAX_DECODED_BYTES = 64 << 20

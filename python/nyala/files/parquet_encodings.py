@@ -9,10 +9,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet
 
+from nyala.files.batches import list_true_indexes
 from nyala.files.parquet_leaves import Problems, list_leaf_fields
 from nyala.files.parquet_timestamps import split_int96, split_nanoseconds
 from nyala.files.parquet_types import decode_intervals
-from nyala.files.source import list_true_indexes
 
 SPARK_KEY_PREFIX = b"org.apache.spark."
 SPARK_SCHEMA_KEY = SPARK_KEY_PREFIX + b"sql.parquet.row.metadata"

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from nyala.errors import InvalidArgument
+from nyala.files.batches import list_true_indexes, map_in_parallel
 from nyala.files.formatting import is_binary_type, is_text_type
 from nyala.files.parquet_batches import open_parquet_file, read_batches
 from nyala.files.parquet_encodings import (
@@ -22,7 +23,7 @@ from nyala.files.parquet_encodings import (
 from nyala.files.parquet_leaves import Problems, list_leaf_arrays, replace_leaves
 from nyala.files.parquet_timestamps import format_nested_times, format_split_times
 from nyala.files.parquet_types import convert_stored_values, decode_utf8, select_column_type
-from nyala.files.source import Chunk, ReadOptions, Source, list_true_indexes, map_in_parallel
+from nyala.files.source import Chunk, ReadOptions, Source
 from nyala.files.spellings import NANOSECONDS_PROBLEM
 
 DEFINITION_METADATA_KEY = b"nyala.definition"

@@ -1,48 +1,33 @@
 """What the readers of all file formats have in common."""
 
 import hashlib
-import re
-import threading
 from abc import ABC, abstractmethod
-from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import cache
+from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from nyala.errors import InvalidArgument
+from nyala.files.column_names import find_matching_name
 from nyala.files.formatting import is_text_type
+from nyala.files.locale_inference import LocaleInference
 from nyala.files.partitions import parse_partition_texts
 from nyala.files.spellings import (
-    DOTTED_DATE_ORDER_PATTERNS,
-    FORMATTED_NUMBER_PATTERNS,
-    UNIT_PATTERNS,
     AmbiguousText,
     Conventions,
 )
-from nyala.files.text_columns import match_texts, parse_column
-from nyala.files.type_inference import NUMBER_TYPES, list_possible_types
+from nyala.files.text_columns import parse_column
+from nyala.files.type_inference import list_possible_types
 
 CHUNK_BYTES = 4 << 20
 MAX_ROW_BYTES = 128 << 20
-MAX_THREAD_COUNT = 8
-# This many values with one decimal separator decide it for the rest of their column.
-CONCLUSIVE_VALUE_COUNT = 1000
-# How many values such as 1,234 one value with the file's usual decimal separator can decide.
-MAX_AMBIGUOUS_VALUE_RATIO = 10
-NUMBER_TYPE_TESTS = (pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal)
 COMPRESSIONS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 
 # The primary key of a table that was created from files without one.
 GENERATED_KEY = ("_file_id", "_row_number")
-
-Input = TypeVar("Input")
-Output = TypeVar("Output")
 
 
 @dataclass(frozen=True)
@@ -103,12 +88,8 @@ class Source(ABC):
         self.may_group_with_point = False
         self.partition_names: list[str] = []  # The columns that `read_chunks` adds from the path.
         self.file_id: int | None = None  # Default: from `compute_file_id`.
-        self.unit_chooser = UnitChooser([self])
-        self.separator_checker = SeparatorChecker([self])
-        self.date_order_finder = DateOrderFinder([self])
+        self.locale_inference = LocaleInference([self])
         self._target_schema = pa.schema([])  # The argument of the last `read_chunks()`.
-        self._chosen_patterns: dict[tuple[str, ...], str | None] = {}
-        self._pattern_lock = threading.Lock()
 
     def read_chunks(self, schema: pa.Schema, defaults: dict[str, Any]) -> Iterator[Chunk]:
         """Yields rows whose columns have names of `schema`, and types that convert to its types."""
@@ -179,36 +160,6 @@ class Source(ABC):
         self, is_selected: Callable[[str], bool]
     ) -> Iterator[dict[str, pa.Array]]:
         """Yields, for each part of the file, the texts of the columns with selected names."""
-
-    def find_decimal_comma_column(self, schema: pa.Schema) -> str | None:
-        """Returns the name of a number column that has decimal commas anywhere in the file.
-
-        A column that `schema` lacks is a number column if all of its texts are numbers.
-        """
-        stored_names = self.list_stored_names()
-
-        @cache
-        def find_target_type(name: str) -> pa.DataType | None:
-            match = find_matching_name(name, schema.names)
-            is_ignored = match is None or (match != name and match in stored_names)
-            return None if is_ignored else schema.field(match).type
-
-        def may_have_numbers(name: str) -> bool:
-            data_type = find_target_type(name)
-            return data_type is None or any(test(data_type) for test in NUMBER_TYPE_TESTS)
-
-        decided_names = set()
-        parts = self.read_text_columns(may_have_numbers)
-        for separators in map_in_parallel(_find_decimal_separators, parts):
-            for name, separator in separators.items():
-                if name in decided_names:
-                    continue
-                decided_names.add(name)
-                if separator == "," and (
-                    find_target_type(name) is not None or _has_only_numbers(self.read_texts(name))
-                ):
-                    return name
-        return None
 
     def read_matching_texts(self, name: str) -> Iterator[pa.Array]:
         """`read_texts()` for a column that the file may spell differently, or lack."""
@@ -326,230 +277,12 @@ class Source(ABC):
         }
 
     def _get_conventions(self, name: str) -> Conventions:
-        def choose_separator(parts: Iterator[pa.Array]) -> str | None:
-            separator = _choose_decimal_separator(parts, "," if self.may_group_with_point else ".")
-            if separator is None:
-                self.separator_checker.check_undecided_column(self, name, self._target_schema)
-            return separator
-
-        def choose_pattern(patterns: dict[str, str]) -> str | None:
-            if patterns is UNIT_PATTERNS:
-                return self.unit_chooser.choose_unit(name)
-            key = (name, *patterns)
-            with self._pattern_lock:
-                if key not in self._chosen_patterns:
-                    parts = self.read_texts(name)
-                    self._chosen_patterns[key] = (
-                        choose_separator(parts)
-                        if patterns is FORMATTED_NUMBER_PATTERNS
-                        else _choose_pattern(parts, patterns)
-                    )
-                return self._chosen_patterns[key]
-
-        def choose_convention(patterns: dict[str, str]) -> str | None:
-            try:
-                key = choose_pattern(patterns)
-                if key is None and patterns is DOTTED_DATE_ORDER_PATTERNS:
-                    return self.date_order_finder.find_month_first_order(name)
-                return key
-            except InvalidArgument as error:
-                # Otherwise `parse_column` rejects one text, and repeats the read for the next.
-                raise AmbiguousText(str(error)) from None
-
         options = self.options
         return Conventions(
-            choose_convention,
+            partial(self.locale_inference.choose_convention, self, name, self._target_schema),
             options.decimal_separator,
             options.date_format,
             self.may_group_with_point,
             options.truncate_nanoseconds,
             options.round_whole_numbers,
         )
-
-
-class UnitChooser:
-    """Finds the most common currency or percent sign of a column in all files of an import."""
-
-    def __init__(self, sources: Sequence[Source]) -> None:
-        self._sources = sources
-        self._units_by_name: dict[str, str] = {}
-        self._lock = threading.Lock()
-
-    def choose_unit(self, name: str) -> str:
-        with self._lock:
-            if name not in self._units_by_name:
-                self._units_by_name[name] = self._count_units(name).most_common(1)[0][0]
-            return self._units_by_name[name]
-
-    def _count_units(self, name: str) -> Counter[str]:
-        counts = Counter(dict.fromkeys(UNIT_PATTERNS, 0))
-        for source in self._sources:
-            for texts in source.read_matching_texts(name):
-                counts.update({unit: pc.match_substring(texts, unit).true_count for unit in counts})
-        return counts
-
-
-class DateOrderFinder:
-    """Searches a column in all files of an import for dotted dates with the month first."""
-
-    def __init__(self, sources: Sequence[Source]) -> None:
-        self._sources = sources
-        self._orders_by_name: dict[str, str | None] = {}
-        self._lock = threading.Lock()
-
-    def find_month_first_order(self, name: str) -> str | None:
-        with self._lock:
-            if name not in self._orders_by_name:
-                orders = (
-                    _choose_pattern(source.read_matching_texts(name), DOTTED_DATE_ORDER_PATTERNS)
-                    for source in self._sources
-                )
-                self._orders_by_name[name] = "%m.%d.%Y" if "%m.%d.%Y" in orders else None
-            return self._orders_by_name[name]
-
-
-class SeparatorChecker:
-    """Keeps an import from reading 2.500 by default as 2.5, if a number column in any of its files
-    has decimal commas."""
-
-    def __init__(self, sources: Sequence[Source]) -> None:
-        self._sources = sources
-        self._has_searched = False
-        self._comma_column: tuple[Source, str] | None = None
-        self._lock = threading.Lock()
-
-    def check_undecided_column(self, source: Source, name: str, schema: pa.Schema) -> None:
-        if not any(
-            match_texts(texts, r"[^\w.,]*[1-9]\d{0,2}\.\d{3}[^\w.,]*").true_count
-            for texts in source.read_texts(name)
-        ):
-            return
-        with self._lock:
-            if not self._has_searched:
-                self._comma_column = self._find_decimal_comma(source, schema)
-                self._has_searched = True
-        if self._comma_column is None:
-            return
-        comma_source, comma_name = self._comma_column
-        if comma_source is not source:
-            raise AmbiguousText(
-                f"the points in {source.path} may mark decimals or thousands, since column "
-                f"{comma_name!r} of {comma_source.path} has decimal commas; pass "
-                "--decimal-separator, or import the files separately"
-            )
-        advice = f", or, if that column is text, --create --column {comma_name}:string"
-        raise AmbiguousText(
-            f"the points may mark decimals or thousands, since column {comma_name!r} has "
-            "decimal commas; pass --decimal-separator"
-            f"{advice if find_matching_name(comma_name, schema.names) else ''}"
-        )
-
-    def _find_decimal_comma(
-        self, first_source: Source, schema: pa.Schema
-    ) -> tuple[Source, str] | None:
-        for source in dict.fromkeys([first_source, *self._sources]):
-            if (name := source.find_decimal_comma_column(schema)) is not None:
-                return source, name
-        return None
-
-
-def _choose_pattern(parts: Iterator[pa.Array], patterns: dict[str, str]) -> str | None:
-    """Reads a column until one of the patterns matches more of its texts than the other."""
-    for texts in parts:
-        counts = {key: match_texts(texts, pattern).true_count for key, pattern in patterns.items()}
-        if len(set(counts.values())) > 1:
-            return max(counts, key=lambda key: counts[key])
-    return None
-
-
-def _find_decimal_separators(texts_by_name: dict[str, pa.Array]) -> dict[str, str]:
-    """Returns the decimal separator of each column whose texts show it."""
-    separators = {}
-    for name, texts in texts_by_name.items():
-        texts = texts.filter(pc.match_substring_regex(texts, "[.,]"))
-        if len(texts) and (separator := _choose_pattern(iter([texts]), FORMATTED_NUMBER_PATTERNS)):
-            separators[name] = separator
-    return separators
-
-
-def _has_only_numbers(parts: Iterator[pa.Array]) -> bool:
-    for texts in parts:
-        try:
-            texts.validate(full=True)
-        except pa.ArrowInvalid:  # A Parquet string may not be UTF-8.
-            return False
-        finding = list_possible_types(texts, Conventions(decimal_separator=","))
-        if finding is not None and not finding.types & NUMBER_TYPES:
-            return False
-    return True
-
-
-def _choose_decimal_separator(parts: Iterator[pa.Array], usual_separator: str) -> str | None:
-    """Returns the decimal separator of a column, or None if no value shows it.
-
-    Raises AmbiguousText if a few values such as 1,5 would turn many such as 1.459 into thousands,
-    and no value such as 1.234,5 shows that the column groups digits.
-    """
-    separator = None
-    deciding_counts: Counter[str] = Counter()
-    ambiguous_counts: Counter[str] = Counter()
-    grouped_counts: Counter[str] = Counter()
-    for texts in parts:
-        masks = {key: match_texts(texts, each) for key, each in FORMATTED_NUMBER_PATTERNS.items()}
-        for key, group_separator in (".,", ",."):
-            is_deciding = pc.and_not(masks[key], masks[group_separator])
-            is_grouped = pc.and_(masks[key], pc.match_substring(texts, group_separator))
-            deciding_counts[key] += is_deciding.true_count
-            grouped_counts[key] += pc.and_(is_grouped, is_deciding).true_count
-            ambiguous_counts[key] += pc.and_not(is_grouped, is_deciding).true_count
-        if separator is None and deciding_counts["."] != deciding_counts[","]:
-            separator = deciding_counts.most_common(1)[0][0]
-        if separator and (
-            grouped_counts[separator] or deciding_counts[separator] >= CONCLUSIVE_VALUE_COUNT
-        ):
-            return separator
-    max_ratio = MAX_AMBIGUOUS_VALUE_RATIO if separator == usual_separator else 1
-    if separator and ambiguous_counts[separator] > max_ratio * deciding_counts[separator]:
-        raise AmbiguousText(
-            f"the separator in {ambiguous_counts[separator]} values may mark decimals or "
-            f"thousands, and the decimal separator {separator!r} is in only "
-            f"{deciding_counts[separator]}; pass --decimal-separator"
-        )
-    return separator
-
-
-def normalize_name(name: str) -> str:
-    return re.sub(r"[\s_-]+", "", name.casefold())
-
-
-def find_matching_name(name: str, candidates: Iterable[str]) -> str | None:
-    """Returns the candidate that equals `name`, or the only one that differs in case or spacing."""
-    if name in candidates:
-        return name
-    matches = [each for each in candidates if normalize_name(each) == normalize_name(name)]
-    return matches[0] if len(matches) == 1 else None
-
-
-def combine_batches(table: pa.Table) -> pa.RecordBatch:
-    batches = table.combine_chunks().to_batches()
-    return batches[0] if batches else pa.RecordBatch.from_pylist([], table.schema)
-
-
-def list_true_indexes(mask: pa.Array) -> list[int]:
-    indexes: list[int] = pc.indices_nonzero(mask).to_pylist()
-    return indexes
-
-
-def map_in_parallel(
-    function: Callable[[Input], Output], inputs: Iterable[Input]
-) -> Iterator[Output]:
-    """Like `map`, with a bounded number of calls running ahead on other threads."""
-    thread_count = min(pa.cpu_count(), MAX_THREAD_COUNT)
-    futures: deque[Future[Output]] = deque()
-    with ThreadPoolExecutor(thread_count) as executor:
-        for each in inputs:
-            futures.append(executor.submit(function, each))
-            if len(futures) > thread_count:
-                yield futures.popleft().result()
-        while futures:
-            yield futures.popleft().result()

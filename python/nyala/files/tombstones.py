@@ -16,10 +16,11 @@ import pyarrow.parquet
 
 from nyala.description import TableDescription
 from nyala.errors import InvalidArgument, RowErrors
+from nyala.files.column_names import find_matching_name
 from nyala.files.parquet_batches import open_parquet_file
 from nyala.files.parquet_source import ParquetSource
 from nyala.files.parquet_types import convert_stored_values
-from nyala.files.source import Chunk, ReadOptions, Source, find_matching_name
+from nyala.files.source import Chunk, ReadOptions, Source
 from nyala.table import Table
 
 TOMBSTONE_MODES = ("absent-keys", "all", "none")

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from nyala.files.source import list_true_indexes, map_in_parallel
+from nyala.files.batches import list_true_indexes, map_in_parallel
 from nyala.files.spellings import MINUS_SIGN
 from nyala.files.text_columns import is_blank, match_texts
 
