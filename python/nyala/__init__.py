@@ -18,7 +18,8 @@ from nyala.errors import (
 from nyala.query_arguments import Bucket
 from nyala.scan import Scan
 from nyala.table import Table
-from nyala.writing import Operation, WriteFuture, Writer, WriteResult
+from nyala.write_result import WriteResult
+from nyala.writing import Operation, WriteFuture, Writer
 
 __all__ = [
     "AlreadyExists",

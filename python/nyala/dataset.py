@@ -1,7 +1,7 @@
 """A table as a pyarrow dataset, through which DuckDB pushes projections and filters down."""
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,9 +12,7 @@ from nyala.description import TableDescription, list_names
 from nyala.errors import InvalidArgument
 from nyala.expressions import Query
 from nyala.scan import Scan, check_scan_arguments
-
-if TYPE_CHECKING:
-    from nyala.table import Table
+from nyala.scannable_table import ScannableTable
 
 UNSUPPORTED_MESSAGE = (
     "a Nyala dataset can only be scanned by its own methods; call to_table() first"
@@ -71,7 +69,7 @@ class Dataset(ds.FileSystemDataset):
 
     def __init__(
         self,
-        table: "Table",
+        table: ScannableTable,
         schema: pa.Schema,
         timestamp: int | None,
         filter: pc.Expression | None = None,

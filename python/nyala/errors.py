@@ -2,10 +2,9 @@
 
 from collections.abc import Callable
 from enum import Enum
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
-if TYPE_CHECKING:
-    from nyala.writing import WriteResult
+from nyala.write_result import WriteResult
 
 DEFAULT_TIMEOUT = 60.0
 
@@ -79,14 +78,14 @@ class OutcomeUnknown(Error):
     def __init__(
         self,
         message: str,
-        retry: "Callable[[float], WriteResult] | None" = None,
+        retry: Callable[[float], WriteResult] | None = None,
         can_retry: bool = False,
     ) -> None:
         super().__init__(message)
         self.can_retry = can_retry
         self._retry = retry
 
-    def retry(self, timeout: float = DEFAULT_TIMEOUT) -> "WriteResult":
+    def retry(self, timeout: float = DEFAULT_TIMEOUT) -> WriteResult:
         """Continues the same write under the same identity, so that it is applied once.
 
         Returns or raises as the original call does.

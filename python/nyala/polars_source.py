@@ -8,7 +8,7 @@ import contextlib
 import json
 import re
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import polars as pl
 import pyarrow as pa
@@ -18,9 +18,7 @@ from nyala import conditions
 from nyala.conditions import MIRRORED_KINDS, Untranslatable
 from nyala.expressions import Expression, Kind, PredicateKind, Query
 from nyala.scan import LocalSteps
-
-if TYPE_CHECKING:
-    from nyala.table import Table
+from nyala.scannable_table import ScannableTable
 
 COMPARISON_KINDS = {
     "Eq": PredicateKind.EQUAL,
@@ -42,7 +40,7 @@ BOUND_KINDS = {
 Node = tuple[Any, pl.Expr]
 
 
-def create_lazy_frame(table: "Table", schema: pa.Schema, timestamp: int) -> pl.LazyFrame:
+def create_lazy_frame(table: ScannableTable, schema: pa.Schema, timestamp: int) -> pl.LazyFrame:
     description = table.description
 
     def read_frames(

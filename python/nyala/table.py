@@ -29,6 +29,7 @@ from nyala.errors import DEFAULT_TIMEOUT, InvalidArgument, Unavailable
 from nyala.expressions import Aggregate, AggregateFunction, Expression, Query
 from nyala.query_arguments import Aggregates, GroupBy, OrderBy, create_query
 from nyala.scan import SCAN_REPLICAS, LocalSteps, Scan, check_scan_arguments
+from nyala.write_result import WriteResult
 from nyala.writing import (
     LoadedRows,
     Operation,
@@ -36,7 +37,6 @@ from nyala.writing import (
     WriteFuture,
     WriteOperations,
     Writer,
-    WriteResult,
     is_arrow_data,
     load_rows,
     read_rows,

@@ -5,14 +5,15 @@ import math
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
 from enum import IntEnum
 from functools import partial
-from typing import TYPE_CHECKING, Any, Generic, Protocol, Self, TypeVar
+from typing import Any, Generic, Protocol, Self, TypeVar
 
 import pyarrow as pa
 
 from nyala import _native
+from nyala._native import Rows as NativeRows
+from nyala._native import Table as NativeTable
 from nyala.callbacks import CallbackDispatcher, PendingCallback, run_callback
 from nyala.data_frames import (
     convert_data_frame,
@@ -31,9 +32,7 @@ from nyala.errors import (
     RowErrors,
 )
 from nyala.scan import Scan
-
-if TYPE_CHECKING:
-    from nyala.table import Table
+from nyala.write_result import WriteResult
 
 
 class ArrowStreamExportable(Protocol):
@@ -68,11 +67,15 @@ class WriteOutcome(IntEnum):
     UNKNOWN = 3
 
 
-@dataclass(frozen=True)
-class WriteResult:
-    """Every row is on the disks of a majority. A scan at `timestamp` includes the write."""
+class WritableTable(Protocol):
+    """The part of `Table` that its futures and writers use."""
 
-    timestamp: int
+    _native: NativeTable
+
+    @property
+    def name(self) -> str: ...
+
+    def _convert_rows(self, rows: LoadedRows, timeout: float) -> tuple[NativeRows, float]: ...
 
 
 class WriteOperations(ABC, Generic[Result]):
@@ -114,7 +117,7 @@ class WriteFuture:
 
     def __init__(
         self,
-        table: "Table",
+        table: WritableTable,
         pending_write: _native.PendingWrite,
         dispatcher: CallbackDispatcher | None = None,
     ) -> None:
@@ -176,7 +179,7 @@ class Writer(WriteOperations[WriteFuture]):
     change until it has a result. Leaving a `with` block calls `flush()`.
     """
 
-    def __init__(self, table: "Table", max_pending_bytes: int) -> None:
+    def __init__(self, table: WritableTable, max_pending_bytes: int) -> None:
         self._table = table
         self._native = table._native.create_writer(max_pending_bytes)
         self._dispatcher = CallbackDispatcher()

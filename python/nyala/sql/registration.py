@@ -7,17 +7,19 @@ from collections.abc import Iterator
 import duckdb
 import pyarrow as pa
 
-from nyala.client import Client
 from nyala.dataset import check_distinct_names
 from nyala.description import TableDescription
 from nyala.errors import InvalidArgument, NotFound
+from nyala.sql.catalog_client import CatalogClient
 from nyala.sql.session import Session
 from nyala.sql.source import Source
 from nyala.sql.syntax import Node, fold_case, walk_tree
 from nyala.table import Table
 
 
-def register_tables(session: Session, client: Client, statement: str, root: Node | None) -> None:
+def register_tables(
+    session: Session, client: CatalogClient, statement: str, root: Node | None
+) -> None:
     snapshot = session.context.snapshot
     if snapshot.tables is None:
         snapshot.tables = _open_mentioned_tables(client, statement, root)
@@ -33,7 +35,9 @@ def register_tables(session: Session, client: Client, statement: str, root: Node
                 _register_placeholder(session.connection, description)
 
 
-def _open_mentioned_tables(client: Client, statement: str, root: Node | None) -> dict[str, Table]:
+def _open_mentioned_tables(
+    client: CatalogClient, statement: str, root: Node | None
+) -> dict[str, Table]:
     """No other table can then make the statement fail."""
     nodes = list(walk_tree(root))
     if root is None or any(node.get("type") in ("SHOW_REF", "TABLE_FUNCTION") for node in nodes):

@@ -8,9 +8,9 @@ from typing import Any
 import duckdb
 import pyarrow as pa
 
-from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, NotFound
 from nyala.scan import LocalSteps
+from nyala.sql.catalog_client import CatalogClient
 from nyala.sql.database import Database, Databases
 from nyala.sql.explanation import explain_source
 from nyala.sql.from_clause import find_source_of_query
@@ -33,7 +33,7 @@ STATEMENT_ERRORS = (duckdb.ParserException, duckdb.BinderException, duckdb.Catal
 Result = tuple[pa.Schema, Generator[pa.RecordBatch, None, None]]
 
 
-def open_result(client: Client, statement: str, timestamp: int | None = None) -> Result:
+def open_result(client: CatalogClient, statement: str, timestamp: int | None = None) -> Result:
     """Returns the schema and the batches of one statement's result.
 
     Without `timestamp`, every table is read at one that covers all writes acknowledged before the
@@ -44,7 +44,7 @@ def open_result(client: Client, statement: str, timestamp: int | None = None) ->
 
 @contextlib.contextmanager
 def run_query(
-    client: Client, statement: str, timestamp: int | None = None
+    client: CatalogClient, statement: str, timestamp: int | None = None
 ) -> Iterator[tuple[pa.Schema, Iterator[pa.RecordBatch]]]:
     """Like `open_result()`, but Ctrl-C ends the statement at once, and closes `client`."""
     running_statement = Statement(client, statement, timestamp)
@@ -70,7 +70,7 @@ def run_query(
             yield schema, read_batches()
 
 
-def create_session(client: Client, timestamp: int | None = None) -> Session:
+def create_session(client: CatalogClient, timestamp: int | None = None) -> Session:
     databases = client._sql_databases = client._sql_databases or Databases()
     return Session(databases, databases.serial, StatementContext(timestamp))
 
@@ -88,7 +88,7 @@ def translate_errors(session: Session) -> Iterator[None]:
 
 
 class Statement:
-    def __init__(self, client: Client, text: str, timestamp: int | None) -> None:
+    def __init__(self, client: CatalogClient, text: str, timestamp: int | None) -> None:
         self._client = client
         self._text = text
         self._timestamp = timestamp
