@@ -175,12 +175,17 @@ nb::dict ExportDescription(const TableDescription& description) {
   if (const auto index = schema.version_column_index())
     result["version_column"] = schema.column(*index).name;
   result["hash_columns"] = ExportColumnNames(schema, partitioning.GetHashColumnIndexes(schema));
-  result["hash_buckets"] = partitioning.bucket_count();
+  // Releases up to 0.4.0 accepted a default count for a table that can get no new range.
+  const bool has_fixed_buckets =
+      partitioning.GetRangeColumnIndexes(schema).empty() && !description.ranges.empty();
+  result["hash_buckets"] = has_fixed_buckets ? description.bucket_layout.GetBucketCount("")
+                                             : partitioning.bucket_count();
   result["range_columns"] = ExportColumnNames(schema, partitioning.GetRangeColumnIndexes(schema));
   result["ranges"] = ranges;
   result["replication_factor"] = description.replication_factor;
   result["history_retention"] = ExportDuration(description.history_retention);
   result["range_hash_buckets"] = range_hash_buckets;
+  result["reassigned_names"] = description.reassigned_names;
   result["rolling_ranges"] = nb::none();
   if (const std::optional<RollingRanges>& policy = description.rolling_ranges) {
     result["rolling_ranges"] = nb::make_tuple(

@@ -51,6 +51,8 @@ class TableDescription:
     column_ids: list[int] = dataclasses.field(default_factory=list, compare=False)
     range_hash_buckets: list[int] = dataclasses.field(default_factory=list)  # Of each of `ranges`.
     rolling_ranges: RollingRanges | None = None
+    # Former names whose handles can no longer write.
+    reassigned_names: list[str] = dataclasses.field(default_factory=list, compare=False, repr=False)
 
     @classmethod
     def from_native(cls, fields: dict[str, Any]) -> Self:

@@ -112,7 +112,8 @@ absl::StatusOr<TableDescriptionRef> DecodeTableInfo(const proto::TableInfo& info
   table->replication_factor = info.replication_factor();
   table->history_retention = milliseconds(info.history_retention_ms());
   if (info.has_rolling_ranges()) table->rolling_ranges = DecodeRollingRanges(info.rolling_ranges());
-  table->min_scan_timestamp = info.version() == 1 ? info.timestamp() : info.min_scan_timestamp();
+  table->min_scan_timestamp =
+      info.min_scan_timestamp() != 0 ? info.min_scan_timestamp() : info.timestamp();
   table->name_timestamp = info.name_timestamp();
   for (const proto::TableInfo::FormerColumnName& former : info.former_column_names()) {
     table->former_column_names.push_back(

@@ -366,28 +366,17 @@ def test_restore_publishes_its_table_while_one_of_three_servers_is_down(
         assert client.list_tables() == [table.name, restored.name]
 
 
-def test_restore_survives_the_loss_of_the_server_of_its_empty_table(
-    start_cluster, archive, monkeypatch, request
-):
-    cluster = start_cluster(master_count=1, tserver_count=3)
+def test_restore_depends_on_no_table_with_one_replica(client, archive, table, monkeypatch):
+    back_up_table(client, archive, table)
+    create_table, replication_factors = nyala.Client.create_table, set()
 
-    def kill_server_and_drop_table(client, name):
-        monkeypatch.undo()
-        (tablet,) = client.open_table(name).list_tablets()
-        cluster.kill(cluster.find_process(tablet["voters"][0]).name)
-        with contextlib.suppress(nyala.Unavailable):
-            client.drop_table(name, timeout=5)
-        table_names = client.list_tables()
-        reason = "see journal/restore-needs-three-live-servers.md"
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-        assert name not in table_names
+    def create_and_record_table(*arguments, **options):
+        replication_factors.add(options["replication_factor"])
+        return create_table(*arguments, **options)
 
-    with cluster.connect() as client:
-        table = create_filled_table(client, "rows")
-        back_up_table(client, archive, table)
-        wait_for_witnesses(cluster)
-        monkeypatch.setattr(nyala.Client, "drop_table", kill_server_and_drop_table)
-        restore_table(client, archive, table)
+    monkeypatch.setattr(nyala.Client, "create_table", create_and_record_table)
+    restore_table(client, archive, table)
+    assert replication_factors == {3}
 
 
 def restart_cluster(cluster, copy_directory, change_directory):

@@ -87,10 +87,10 @@ def restore_backup(
                 policy = dataclasses.replace(policy, retention=None)
             loaded_name = _get_loaded_name(staging_name)
             table = client.open_table(loaded_name)
-            # Once another table has had the staging name, the servers refuse the writes of every
-            # handle that was opened under it, such as that of a stalled process. That table
-            # stays empty, so one replica suffices, and can be created while a server is down.
-            _create_progress_table(client, staging_name, replication_factor=1)
+            # The rename has stopped the writes of every handle with the staging name, such as that
+            # of a stalled process. A master of 0.4.0 does so only when another table takes it.
+            if staging_name not in table.description.reassigned_names:
+                _create_progress_table(client, staging_name, replication_factor=1)
             with contextlib.suppress(NotFound):
                 client.drop_table(staging_name)
             table.alter(

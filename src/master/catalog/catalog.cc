@@ -197,6 +197,11 @@ absl::Status Catalog::ApplyCommand(const proto::CatalogCommand& command, Timesta
       }
       break;
     case proto::CatalogCommand::kRaiseFeatureLevel:
+      // The releases of the initial level recorded no renames. Release 0.4.0 lacks this step.
+      if (feature_level_ == kInitialFeatureLevel && !tables_.empty() &&
+          command.raise_feature_level() > kFencingFeatureLevel) {
+        dropped_names_.SetHorizon(timestamp);
+      }
       feature_level_ = std::max(feature_level_, command.raise_feature_level());
       break;
     case proto::CatalogCommand::COMMAND_NOT_SET:

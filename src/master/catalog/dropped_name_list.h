@@ -25,6 +25,7 @@ class DroppedNameList {
   // is kPendingTimestamp until ResolveHorizon() gets the timestamp of a later command.
   Timestamp horizon_timestamp() const { return horizon_timestamp_; }
   void ResolveHorizon(Timestamp timestamp);
+  void SetHorizon(Timestamp timestamp) { horizon_timestamp_ = timestamp; }
 
   // `snapshot` must have its requests.
   void EncodeNames(proto::CatalogSnapshot& snapshot) const;

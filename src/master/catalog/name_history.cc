@@ -23,6 +23,18 @@ void RemoveName(Names& names, const std::string& name) {
   names.erase(std::remove(names.begin(), names.end(), name), names.end());
 }
 
+// Up to the result, a table may have had a name that the catalog does not list.
+Timestamp ComputeNameHorizon(const Catalog& catalog) {
+  Timestamp horizon =
+      std::max(catalog.recovery_timestamp(), catalog.dropped_names().horizon_timestamp());
+  for (const auto& [table_id, table] : catalog.tables()) {
+    const bool has_unrecorded_names =
+        table.info.version() > 1 && table.info.min_scan_timestamp() == 0;
+    if (has_unrecorded_names) horizon = std::max<Timestamp>(horizon, table.info.timestamp());
+  }
+  return horizon;
+}
+
 }  // namespace
 
 void RecordFormerColumnNames(const schema::Schema& old_schema, const schema::Schema& new_schema,
@@ -46,13 +58,23 @@ void RenameTable(const Catalog& catalog, const std::string& new_name, proto::Tab
                (other.name() == new_name || ContainsName(other.aliases(), new_name) ||
                 ContainsName(other.reassigned_names(), new_name));
       });
-  target.set_name_timestamp(is_reused ? schema::kPendingTimestamp
-                                      : std::max(catalog.recovery_timestamp(),
-                                                 catalog.dropped_names().horizon_timestamp()));
+  target.set_name_timestamp(is_reused ? schema::kPendingTimestamp : ComputeNameHorizon(catalog));
   RemoveName(*target.mutable_aliases(), new_name);
   RemoveName(*target.mutable_reassigned_names(), new_name);
   target.add_aliases(target.name());
   target.set_name(new_name);
+}
+
+absl::Status ReassignAlias(const Catalog& catalog, const std::string& name,
+                           proto::TableInfo& target) {
+  RemoveName(*target.mutable_aliases(), name);
+  target.add_reassigned_names(name);
+  NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(target.schema()));
+  NYALA_ASSIGN_OR_RETURN(
+      const schema::SchemaRef next_schema,
+      schema::SchemaAlteration().ApplyTo(*schema, catalog.GetFirstUnusedSchemaNumber()));
+  target.set_schema(next_schema->encoded());
+  return absl::OkStatus();
 }
 
 void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info) {
@@ -90,14 +112,7 @@ absl::StatusOr<std::optional<proto::CatalogCommand::BeginOperation>> PlanAliasRe
     if (!has_alias) continue;
     proto::CatalogCommand::BeginOperation command;
     proto::TableInfo& previous = *command.mutable_target() = MakeAlterationTarget(table.info);
-    RemoveName(*previous.mutable_aliases(), name);
-    previous.add_reassigned_names(name);
-    NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema,
-                           schema::Schema::Decode(previous.schema()));
-    NYALA_ASSIGN_OR_RETURN(
-        const schema::SchemaRef next_schema,
-        schema::SchemaAlteration().ApplyTo(*schema, catalog.GetFirstUnusedSchemaNumber()));
-    previous.set_schema(next_schema->encoded());
+    NYALA_RETURN_IF_ERROR(ReassignAlias(catalog, name, previous));
     for (int index = 0; index < previous.ranges_size(); ++index) {
       command.add_source_range_indexes(index);
     }
@@ -109,7 +124,7 @@ absl::StatusOr<std::optional<proto::CatalogCommand::BeginOperation>> PlanAliasRe
 proto::TableInfo MakeAlterationTarget(const proto::TableInfo& info) {
   proto::TableInfo target = info;
   target.clear_dropped_ranges();
-  if (info.version() == 1) target.set_min_scan_timestamp(info.timestamp());
+  if (info.min_scan_timestamp() == 0) target.set_min_scan_timestamp(info.timestamp());
   return target;
 }
 

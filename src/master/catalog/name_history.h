@@ -16,6 +16,11 @@ void RecordFormerColumnNames(const schema::Schema& old_schema, const schema::Sch
 
 void RenameTable(const Catalog& catalog, const std::string& new_name, proto::TableInfo& target);
 
+// Stops the writes of the handles that know `target` by its alias `name`, with a new schema
+// version.
+absl::Status ReassignAlias(const Catalog& catalog, const std::string& name,
+                           proto::TableInfo& target);
+
 // Replaces each kPendingTimestamp, and forgets the column names that no scan needs.
 void CompleteNameHistory(Timestamp timestamp, proto::TableInfo& info);
 

@@ -222,13 +222,24 @@ OperationPlan PlanAlteration(const DdlEnvironment& environment, const Table& tab
   NYALA_RETURN_IF_ERROR(ValidateRanges(*schema, partition_schema, request.add_ranges()));
   NYALA_ASSIGN_OR_RETURN(const std::vector<PlannedRange> kept,
                          ListKeptRanges(table.info, request.drop_ranges()));
+  if (request.bucket_count() != 0 && !kept.empty() &&
+      partition_schema.GetRangeColumnIndexes(*schema).empty() &&
+      request.bucket_count() != table.info.ranges(0).bucket_count()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "table '%s' keeps its %d hash buckets, because a bucket count applies only to new ranges, "
+        "and it has no range columns; copy its rows into a new table with %d buckets",
+        table.info.name(), table.info.ranges(0).bucket_count(), request.bucket_count()));
+  }
   if (request.stops_rolling()) target.clear_rolling_ranges();
   if (request.has_rolling_ranges()) *target.mutable_rolling_ranges() = request.rolling_ranges();
   NYALA_RETURN_IF_ERROR(PlanRanges(environment, partition_schema.bucket_count(), kept,
                                    request.add_ranges(), request.has_rolling_ranges(), command));
   if (!is_renamed) return command;
   RenameTable(environment.catalog, request.new_name(), target);
-  if (!request.expected_name().empty()) target.set_name_timestamp(schema::kPendingTimestamp);
+  if (!request.expected_name().empty()) {
+    target.set_name_timestamp(schema::kPendingTimestamp);
+    NYALA_RETURN_IF_ERROR(ReassignAlias(environment.catalog, request.expected_name(), target));
+  }
   return ReassignAliasFirst(environment.catalog, std::move(command));
 }
 

@@ -64,6 +64,7 @@ TEST_F(RollingRangesTest, LongLivedClientOutlastsAMasterOutage) {
 TEST_F(RollingRangesTest, AlterationThatLacksAMajorityDelaysNoLaterDdl) {
   TableDefinition definition = DefineHashTable(3);
   definition.replication_factor = 1;
+  definition.range_columns = {"id"};
   CreateTable(definition);
   GetNode(LocateId(0).leader_address).Crash(simulation::CrashKind::kKill);
   ASSERT_THAT(client().AlterTable({.hash_bucket_count = 4}), IsOk());
@@ -162,6 +163,16 @@ TEST_F(BucketCountTest, WritesKeepTheirOrderWhenARangeReturnsWithAnotherCount) {
     for (const Pending<WriteResult>& write : writes) EXPECT_THAT(write.Await(world()), IsOk());
     EXPECT_EQ(*writer.ScanSorted(), MakePairs(0, 100, 40));
   }
+}
+
+using BucketAlterationTest = SimulatedClusterFixture;
+
+TEST_F(BucketAlterationTest, TableWithoutRangeColumnsRefusesAnotherBucketCount) {
+  CreateTable(DefineHashTable(8));
+  EXPECT_THAT(client().AlterTable({.hash_bucket_count = 64}),
+              HasError(absl::StatusCode::kInvalidArgument, "keeps its 8 hash buckets"));
+  EXPECT_THAT(client().AlterTable({.hash_bucket_count = 8}), IsOk());
+  EXPECT_EQ(client().table().GetDescription()->partition_schema.bucket_count(), 8);
 }
 
 }  // namespace

@@ -30,6 +30,16 @@ TEST_F(ReusedTableNameTest, CreationThatTimesOutCompletesAfterAMasterFailover) {
               HasError(StatusCode::kFailedPrecondition, "another table has taken the name"));
 }
 
+TEST_F(ReusedTableNameTest, RenameWithAnExpectedNameFencesTheOtherHandles) {
+  CreateTable(DefineHashTable(), {{1, 1}});
+  TestClient& stale = OpenOtherClient();
+  ASSERT_THAT(client().AlterTable({.new_name = "loaded", .expected_name = "events"}), IsOk());
+  EXPECT_THAT(stale.Write(Operation::kUpsert, {{1, 2}}),
+              HasError(StatusCode::kFailedPrecondition, "is now called 'loaded'"));
+  EXPECT_THAT(client().Write(Operation::kIncrement, {{1, 2}}), IsOk());
+  EXPECT_EQ(client().GetAmount(1), 3);
+}
+
 TEST_F(ReusedTableNameTest, RenameThatWaitsForAnotherTableStopsNoRollingRange) {
   CreateTable(DefineHashTable(), {{1, 1}});
   ASSERT_THAT(client().AlterTable({.new_name = "old_events"}), IsOk());

@@ -21,5 +21,14 @@ TEST(NameHistoryTest, TimestampAheadOfTheClockExpiresNoSnapshot) {
   EXPECT_EQ(info.former_column_names_size(), 0);
 }
 
+TEST(NameHistoryTest, AlterationKeepsTheScanLimitOfATableWithoutRecordedNames) {
+  proto::TableInfo info;
+  info.set_version(3);
+  info.set_timestamp(100);
+  info = MakeAlterationTarget(info);
+  info.set_timestamp(200);
+  EXPECT_EQ(MakeAlterationTarget(info).min_scan_timestamp(), 100);
+}
+
 }  // namespace
 }  // namespace nyala::master

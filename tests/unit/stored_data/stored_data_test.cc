@@ -206,15 +206,25 @@ void WriteCluster(const fs::path& directory) {
                                                 << timestamps.logged_write << '\n';
 }
 
-void CheckShipments(TestClient& client, const Timestamps& timestamps) {
+void CheckShipments(TestClient& client, const Timestamps& timestamps, bool has_name_history) {
   ASSERT_THAT(client.OpenTable("shipments"), IsOk());
   const TableDescriptionRef table = client.table().GetDescription();
   EXPECT_EQ(table->schema->columns()[8].name, "city");
   EXPECT_EQ(table->ranges.size(), 2);
   const RowsById expected_rows = ComputeExpectedRows(/*is_first_generation=*/false);
   EXPECT_EQ(ScanRows(client, std::nullopt), expected_rows);
+  if (!has_name_history) {
+    EXPECT_THAT(client.OpenScan({.timestamp = timestamps.first_generation}),
+                HasError(absl::StatusCode::kOutOfRange, "its oldest recorded alteration"));
+  }
+  // No name of this table was reused, so the stored history can be read without the client's limit.
+  Timestamp& min_scan_timestamp =
+      std::const_pointer_cast<TableDescription>(table)->min_scan_timestamp;
+  const Timestamp original_timestamp = min_scan_timestamp;
+  if (!has_name_history) min_scan_timestamp = 0;
   EXPECT_EQ(ScanRows(client, timestamps.first_generation),
             ComputeExpectedRows(/*is_first_generation=*/true));
+  min_scan_timestamp = original_timestamp;
 
   // A lookup also depends on the partition hash, the key encoding and the key filters.
   for (int64_t id = 0; id < kRowCount; ++id) {
@@ -237,7 +247,8 @@ void CheckCluster(const fs::path& directory) {
   EXPECT_GT(cluster.SumMetric("tablet_segments"), 0);
   EXPECT_TRUE(absl::IsNotFound(client.OpenTable("events")));
   EXPECT_TRUE(absl::IsNotFound(client.OpenTable("draft")));
-  CheckShipments(client, timestamps);
+  const bool has_name_history = directory.filename() != "0.1.0" && directory.filename() != "0.2.0";
+  CheckShipments(client, timestamps, has_name_history);
 
   EXPECT_EQ(SendCounterWrite(cluster, 1, timestamps.first_generation),
             timestamps.checkpointed_write);
@@ -249,7 +260,7 @@ void CheckCluster(const fs::path& directory) {
   EXPECT_EQ(client.GetAmount(1), 3);
   cluster.CheckpointAllReplicas();
   cluster.world().RunFor(15s);
-  CheckShipments(client, timestamps);
+  CheckShipments(client, timestamps, has_name_history);
   EXPECT_TRUE(client.CheckCluster().is_healthy);
   EXPECT_EQ(cluster.SumMetric("data_directories_discarded_total"), 0);
   EXPECT_EQ(cluster.SumMetric("copies_installed_total"), 0);
