@@ -12,4 +12,7 @@ compared, because two replacements can restore a type.
 
 **Test.** `StaleConditionTest`. **Cost.** A second plan after such an alteration.
 
-**What remains.** The values of a C++ `Filter` are physical by definition, and carry no type to check.
+**C++.** The values of a `Filter` or a query carry no type, so they are taken to be in the units of the schema that was
+cached at the call (`ScanOptions::value_schema`). Planning refuses a column whose kind or scale differs from it. Binding
+to the column's ID was the first proposal, but would also refuse a replacement with the same units, and `IS NULL`.
+Test: `PublicApiTest.ScanRefusesValuesInTheUnitsOfAReplacedColumn`.

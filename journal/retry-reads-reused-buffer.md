@@ -19,3 +19,7 @@ within that round trip still leaves the buffers borrowed.
 
 **Review.** A model that tested the fix and wrote none of the code still saw the abort in 20 of 190 runs with one invalid row per frame,
 since such writes keep their source. The binding now hands every released source back to a Python thread (`BorrowRows`).
+
+**The rest.** Rows that do not fit the cached schema are now copied in the call (`ArrowBufferCopier`), so no write keeps a
+buffer of its caller, and `BorrowRows` is gone. Only such writes pay for the copy. Chunks that share a dictionary share
+its copy, which would otherwise be quadratic. Test: `test_write_that_awaits_a_newer_schema_has_copied_the_buffers`.

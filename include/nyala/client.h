@@ -32,6 +32,9 @@ struct ClientOptions {
   std::string certificate_directory;
   // The most tablet locations that opening a table, or one cache miss, fetches.
   uint32_t lookup_tablet_count = 10'000;
+  // While the writes of Table::WriteAsync() that have no result hold this much memory, a further
+  // one is not applied, and fails at once with ResourceExhausted.
+  uint64_t max_async_write_bytes = 1 * kGiB;
 };
 
 // Thread-safe and cheap to copy. Copies, and the tables opened from them, share one set of

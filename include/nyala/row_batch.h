@@ -27,8 +27,8 @@ struct ColumnBuffers {
 };
 
 // Immutable and thread-safe; copies share the rows. Columns are matched to a table by name, and a
-// value is converted to its column's type only if that does not change it. Borrowed buffers must
-// not change until the write has a result; they may be released on any thread.
+// value is converted to its column's type only if that does not change it. A write reads borrowed
+// buffers, and refers to them, only until the call that starts it returns.
 class RowBatch {
  public:
   // Both take ownership of their arguments, also when they fail. The arrays are structs.

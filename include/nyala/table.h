@@ -33,12 +33,11 @@ class Table {
       Duration timeout = kDefaultTimeout) const;
 
   // Encodes `rows` on the calling thread. Each row is atomic and applied at most once. The writes
-  // of one client apply to each key in the order of the calls and of the rows.
+  // of one client apply to each key in the order of the calls and of the rows. WriteAsync() never
+  // blocks, so it refuses a write beyond ClientOptions::max_async_write_bytes.
   Future<WriteResult> WriteAsync(Operation operation, RowBatch rows,
                                  Duration timeout = kDefaultTimeout) const;
-  WriteResult Write(Operation operation, RowBatch rows, Duration timeout = kDefaultTimeout) const {
-    return WriteAsync(operation, std::move(rows), timeout).Get();
-  }
+  WriteResult Write(Operation operation, RowBatch rows, Duration timeout = kDefaultTimeout) const;
 
   // Waits again for a write of this client whose outcome was kUnknown, and which has been resent
   // under its original identity since then.

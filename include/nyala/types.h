@@ -85,7 +85,7 @@ struct TableAlteration {
   std::optional<RollingRanges> rolling_ranges;
   bool stops_rolling = false;
   // For restores. Unless empty, the alteration fails if the table has another name, and a rename
-  // ends the scans of earlier timestamps.
+  // ends the scans of earlier timestamps and the writes of the handles with that name.
   std::string expected_name;
 };
 
@@ -203,6 +203,9 @@ struct ScanOptions {
   // For backups, which identify columns by position: the scan and its tokens stay valid when the
   // name of a column passes to another one.
   bool ignores_column_names = false;
+  // The values in `filters` and `query` are in the units of this schema's columns. The scan fails
+  // if such a column has been replaced by one with other units. Null is the table's cached schema.
+  schema::SchemaRef value_schema;
 
   bool IsOrderedWithinTablets() const { return is_ordered || has_repeatable_order; }
 };

@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "absl/status/statusor.h"
-#include "borrowed_rows.h"
 #include "nyala/future.h"
+#include "nyala/row_batch.h"
 
 namespace nyala::python {
 
@@ -84,7 +84,6 @@ class Handle {
     if (getpid() != owner_pid_) return;
     if constexpr (std::is_same_v<T, RowBatch>) {
       delete object;
-      ReleaseUnusedRows();
     } else {
       CallWithoutGil([object] { delete object; });
     }

@@ -169,8 +169,11 @@ void DefineClientClass(nb::module_& module) {
   nb::class_<Handle<Client>>(module, "Client")
       .def_static("connect",
                   [](const std::string& masters, const std::string& certificate_directory) {
-                    return Handle(GetValueOrRaise(Client::Connect(ClientOptions{
-                        .masters = masters, .certificate_directory = certificate_directory})));
+                    // Python's callers of WriteAsync() block, which bounds their memory.
+                    return Handle(GetValueOrRaise(Client::Connect(
+                        ClientOptions{.masters = masters,
+                                      .certificate_directory = certificate_directory,
+                                      .max_async_write_bytes = UINT64_MAX})));
                   })
       .def("close", [](Self self) { CallWithoutGil([&client = self.get()] { client.Close(); }); })
       .def("create_table",

@@ -117,8 +117,7 @@ nb::object DescribePartialResult(const Description& description, nb::handle quer
 
 void DefineRowClasses(nb::module_& module) {
   nb::class_<Handle<RowBatch>>(module, "Rows")
-      .def_static("import_arrow",
-                  [](nb::handle rows) { return Handle(BorrowRows(ImportRows(rows))); })
+      .def_static("import_arrow", [](nb::handle rows) { return Handle(ImportRows(rows)); })
       .def("__len__", [](const Handle<RowBatch>& rows) { return rows.get().GetRowCount(); });
 
   nb::class_<Description>(module, "Description")

@@ -16,6 +16,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import nyala
@@ -43,11 +44,11 @@ def create_value_table(client, name, data_type):
 
 
 @contextlib.contextmanager
-def pause_tservers(cluster):
-    for process in cluster.list_processes("tserver"):
+def pause_servers(cluster, role):
+    for process in cluster.list_processes(role):
         process.send_signal(signal.SIGSTOP)
     yield
-    for process in cluster.list_processes("tserver"):
+    for process in cluster.list_processes(role):
         process.send_signal(signal.SIGCONT)
 
 
@@ -121,7 +122,7 @@ def test_retry_applies_the_original_rows_after_an_alteration(start_cluster):
         table.upsert([{"id": 0}])
         other_client.open_table("rows").alter(add_columns=[pa.field("note", pa.string())])
         keys = np.array([1, 2, 3])
-        with pause_tservers(cluster):
+        with pause_servers(cluster, "tserver"):
             with pytest.raises(nyala.OutcomeUnknown) as outcome:
                 table.upsert(pa.table({"id": keys}), timeout=0.5)
             keys += 3
@@ -136,11 +137,41 @@ def test_pending_write_holds_no_buffer_of_the_caller(start_cluster):
         table = client.create_table("rows", SIMPLE_SCHEMA, ["id"], replication_factor=1)
         keys = np.arange(3)
         reference_count = sys.getrefcount(keys)
-        with table.writer() as writer, pause_tservers(cluster):
+        with table.writer() as writer, pause_servers(cluster, "tserver"):
             writer.upsert(pa.table({"id": keys}))
             gc.collect()
             final_count = sys.getrefcount(keys)
         assert final_count == reference_count
+
+
+def test_write_that_awaits_a_newer_schema_has_copied_the_buffers(start_cluster):
+    cluster = start_cluster(master_count=1, tserver_count=1)
+    texts = pa.array([None if key % 3 == 0 else "text" * (key // 2) for key in range(20)])
+    columns = {
+        "flag": pa.array([None if key % 5 == 0 else key % 2 == 0 for key in range(20)]),
+        "text": texts,
+        "large": texts.cast(pa.large_string()),
+        "view": texts.cast(pa.string_view()),
+        "dictionary": texts.dictionary_encode(),
+        "runs": pc.run_end_encode(texts),
+        "nulls": pa.nulls(20),
+    }
+    batch = pa.record_batch({"id": range(20)} | columns)
+    output = pa.BufferOutputStream()
+    with pa.ipc.new_stream(output, batch.schema) as stream:
+        stream.write(batch)
+    memory = bytearray(output.getvalue())
+    borrowed = pa.ipc.open_stream(memory).read_next_batch()
+    with cluster.connect() as client, cluster.connect() as other_client:
+        table = client.create_table(
+            "rows", pa.schema({"id": "int64"}), ["id"], replication_factor=1
+        )
+        fields = [pa.field(name, "bool" if name == "flag" else "string") for name in columns]
+        other_client.open_table("rows").alter(add_columns=fields)
+        with table.writer() as writer, pause_servers(cluster, "master"):
+            writer.upsert(pa.Table.from_batches([borrowed[3:11], borrowed[11:11], borrowed[11:]]))
+            memory[:] = bytes(len(memory))
+        assert list_rows(table) == batch[3:].to_pylist()
 
 
 @pytest.mark.parametrize(

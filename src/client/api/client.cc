@@ -52,14 +52,17 @@ absl::StatusOr<Client> Client::Connect(ClientOptions options) {
   if (options.lookup_tablet_count == 0) {
     return absl::InvalidArgumentError("lookup_tablet_count must be positive");
   }
+  if (options.max_async_write_bytes == 0) {
+    return absl::InvalidArgumentError("max_async_write_bytes must be positive");
+  }
   if (!options.loop) {
     NYALA_ASSIGN_OR_RETURN(options.loop, StartTlsClientLoop(options.certificate_directory));
   } else if (!options.certificate_directory.empty()) {
     return absl::InvalidArgumentError(
         "certificate_directory cannot be combined with loop; use StartTlsClientLoop()");
   }
-  return Client(
-      std::make_shared<client::ClientHost>(std::move(options.loop), std::move(core_options)));
+  return Client(std::make_shared<client::ClientHost>(
+      std::move(options.loop), std::move(core_options), options.max_async_write_bytes));
 }
 
 void Client::Close() const { host_->Close(); }

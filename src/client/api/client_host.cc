@@ -4,6 +4,7 @@
 
 #include <system_error>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "client/write/write_operation.h"
@@ -38,8 +39,9 @@ std::shared_ptr<ClientLoop> StartClientLoop() { return StartTlsClientLoop("").va
 
 namespace client {
 
-ClientHost::ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options)
-    : loop_(std::move(loop)) {
+ClientHost::ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options,
+                       uint64_t max_async_write_bytes)
+    : loop_(std::move(loop)), max_async_write_bytes_(max_async_write_bytes) {
   const Runtime& shared = loop_->runtime();
   const Runtime runtime{shared.clock,       shared.executor, shared.network,
                         shared.file_system, shared.random,   shared.process,
@@ -69,17 +71,48 @@ Future<absl::StatusOr<GetResult>> ClientHost::StartRead(std::shared_ptr<TableHan
 }
 
 Future<WriteResult> ClientHost::StartWrite(std::shared_ptr<WriteOperation> operation,
-                                           Duration timeout) {
+                                           Duration timeout, uint64_t reserved_bytes) {
   Promise<WriteResult> promise;
   Future<WriteResult> future = promise.GetFuture();
   loop_->runtime().executor.Post([slot = slot_, operation = std::move(operation), timeout,
-                                  promise = std::move(promise)]() mutable {
+                                  reserved_bytes, promise = std::move(promise)]() mutable {
+    absl::Cleanup release_bytes = [&total = slot->async_write_bytes, reserved_bytes] {
+      total -= reserved_bytes;
+    };
+    auto on_done = [promise = std::move(promise),
+                    release_bytes = std::move(release_bytes)](WriteResult result) mutable {
+      std::move(release_bytes).Invoke();
+      promise(std::move(result));
+    };
     if (slot->core) {
-      slot->core->Write(std::move(operation), timeout, std::move(promise));
+      slot->core->Write(std::move(operation), timeout, std::move(on_done));
     } else if (operation->order == 0) {
-      promise({WriteOutcome::kNotApplied, MakeClosedError()});
+      on_done({WriteOutcome::kNotApplied, MakeClosedError()});
     }
   });
+  return future;
+}
+
+Future<WriteResult> ClientHost::StartBoundedWrite(std::shared_ptr<WriteOperation> operation,
+                                                  Duration timeout) {
+  const uint64_t byte_count = operation->encoded_rows()->GetMemoryBytes() + kBytesPerWrite;
+  uint64_t pending_bytes = slot_->async_write_bytes;
+  while (pending_bytes < max_async_write_bytes_) {
+    if (slot_->async_write_bytes.compare_exchange_weak(pending_bytes, pending_bytes + byte_count)) {
+      return StartWrite(std::move(operation), timeout, byte_count);
+    }
+  }
+  // On the loop, so that a callback which writes again does not recurse.
+  Promise<WriteResult> promise;
+  Future<WriteResult> future = promise.GetFuture();
+  absl::Status status = absl::ResourceExhaustedError(
+      absl::StrCat("the write is not applied: writes without a result hold ", pending_bytes,
+                   " bytes, and max_async_write_bytes is ", max_async_write_bytes_,
+                   "; wait for their results, or use a Writer"));
+  loop_->runtime().executor.Post(
+      [promise = std::move(promise), status = std::move(status)]() mutable {
+        promise({WriteOutcome::kNotApplied, std::move(status)});
+      });
   return future;
 }
 

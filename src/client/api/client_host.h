@@ -1,6 +1,7 @@
 // Runs a ClientCore on a loop thread, for the public API.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <thread>
@@ -33,6 +34,8 @@ class ClientLoop {
 };
 
 namespace client {
+
+inline constexpr uint64_t kBytesPerWrite = 1 * kKiB;  // The bookkeeping of a write, however small.
 
 inline absl::Status MakeClosedError() { return absl::CancelledError("the client was closed"); }
 
@@ -69,7 +72,7 @@ class Promise {
 // Thread-safe. Destroying it closes the core.
 class ClientHost {
  public:
-  ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options);
+  ClientHost(std::shared_ptr<ClientLoop> loop, CoreOptions options, uint64_t max_async_write_bytes);
   ClientHost(const ClientHost&) = delete;
   ClientHost& operator=(const ClientHost&) = delete;
   ~ClientHost() { Close(); }
@@ -98,7 +101,13 @@ class ClientHost {
   Future<absl::StatusOr<GetResult>> StartRead(std::shared_ptr<TableHandle> table,
                                               std::vector<PrimaryKey> keys, Duration timeout);
 
-  Future<WriteResult> StartWrite(std::shared_ptr<WriteOperation> operation, Duration timeout);
+  // The result releases `reserved_bytes` of `max_async_write_bytes`.
+  Future<WriteResult> StartWrite(std::shared_ptr<WriteOperation> operation, Duration timeout,
+                                 uint64_t reserved_bytes = 0);
+
+  // Refuses `operation` while the writes of this method hold `max_async_write_bytes`.
+  Future<WriteResult> StartBoundedWrite(std::shared_ptr<WriteOperation> operation,
+                                        Duration timeout);
 
   Future<Scanner::ReadResult> StartBatchRead(std::shared_ptr<ScanStream> stream);
 
@@ -112,12 +121,14 @@ class ClientHost {
 
   struct CoreSlot {
     Metrics metrics;
+    std::atomic<uint64_t> async_write_bytes = 0;
     // A stream can outlive the core, so it must not own a promise. Used on the loop only.
     std::list<BatchRead> batch_reads;
     std::unique_ptr<ClientCore> core;  // Used on the loop only.
   };
 
   std::shared_ptr<ClientLoop> loop_;
+  const uint64_t max_async_write_bytes_;
   std::shared_ptr<CoreSlot> slot_ = std::make_shared<CoreSlot>();
 };
 

@@ -17,7 +17,13 @@ Future<absl::StatusOr<TableDescriptionRef>> Table::RefreshAsync(Duration timeout
 }
 
 Future<WriteResult> Table::WriteAsync(Operation operation, RowBatch rows, Duration timeout) const {
-  return host_->StartWrite(client::PrepareWrite(*handle_, operation, std::move(rows)), timeout);
+  return host_->StartBoundedWrite(client::PrepareWrite(*handle_, operation, std::move(rows)),
+                                  timeout);
+}
+
+WriteResult Table::Write(Operation operation, RowBatch rows, Duration timeout) const {
+  return host_->StartWrite(client::PrepareWrite(*handle_, operation, std::move(rows)), timeout)
+      .Get();
 }
 
 Future<WriteResult> Table::RetryWriteAsync(const WriteResult& unknown, Duration timeout) const {
@@ -41,6 +47,7 @@ absl::StatusOr<std::optional<Row>> Table::GetRow(PrimaryKey key, Duration timeou
 }
 
 Future<absl::StatusOr<Scanner>> Table::OpenScanAsync(ScanOptions options) const {
+  if (!options.value_schema) options.value_schema = GetDescription()->schema;
   return host_->StartOperation<absl::StatusOr<Scanner>>(
       [host = host_, handle = handle_, options = std::move(options)](ClientCore& core,
                                                                      auto promise) mutable {
@@ -50,6 +57,7 @@ Future<absl::StatusOr<Scanner>> Table::OpenScanAsync(ScanOptions options) const 
 }
 
 Future<absl::StatusOr<ScanTokens>> Table::CreateScanTokensAsync(ScanOptions options) const {
+  if (!options.value_schema) options.value_schema = GetDescription()->schema;
   return host_->StartOperation<absl::StatusOr<ScanTokens>>(
       [handle = handle_, options = std::move(options)](ClientCore& core, auto promise) {
         core.CreateScanTokens(*handle, options, std::move(promise));

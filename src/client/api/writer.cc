@@ -11,11 +11,8 @@
 #include "client/write/write_window.h"
 
 namespace nyala {
-namespace {
 
-constexpr uint64_t kBytesPerWrite = 1 * kKiB;  // The bookkeeping of a write, however small.
-
-}  // namespace
+using client::kBytesPerWrite;
 
 struct Writer::State {
   // The writes between two flushes.

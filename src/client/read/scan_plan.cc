@@ -1,5 +1,8 @@
 #include "client/read/scan_plan.h"
 
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/coding.h"
@@ -28,9 +31,65 @@ query::Query AddTieBreakers(query::Query query, const schema::Schema& schema) {
   return query;
 }
 
+bool HasUnit(const DataType& type) {
+  return type.kind == TypeKind::kDecimal128 || type.kind == TypeKind::kDate ||
+         type.kind == TypeKind::kTimestamp;
+}
+
+// Appends the columns of `expression` that are combined with a value without a type of its own.
+void ListColumnsWithValues(const query::Expression& expression, bool has_values,
+                           std::vector<std::string>& names) {
+  if (has_values && expression.kind == query::ExpressionKind::kColumn) {
+    names.push_back(expression.column);
+  }
+  for (const query::Expression& argument : expression.arguments) {
+    ListColumnsWithValues(argument, has_values || !expression.values.empty(), names);
+  }
+}
+
+std::vector<std::string> ListColumnsWithValues(const ScanOptions& options) {
+  std::vector<std::string> names;
+  for (const Filter& filter : options.filters) {
+    if (!filter.values.empty()) names.push_back(filter.column);
+  }
+  const auto add_columns = [&](const query::Expression& expression) {
+    ListColumnsWithValues(expression, /*has_values=*/false, names);
+  };
+  if (options.query.condition) add_columns(*options.query.condition);
+  std::ranges::for_each(options.query.group_by, add_columns, &query::GroupKey::expression);
+  std::ranges::for_each(options.query.order_by, add_columns, &query::SortKey::expression);
+  for (const query::Aggregate& aggregate : options.query.aggregates) {
+    std::ranges::for_each(aggregate.arguments, add_columns);
+    if (aggregate.condition) add_columns(*aggregate.condition);
+  }
+  return names;
+}
+
+absl::Status CheckValueUnits(const ScanOptions& options, const schema::Schema& schema) {
+  const schema::SchemaRef& value_schema = options.value_schema;
+  if (!value_schema || value_schema->version() == schema.version()) return absl::OkStatus();
+  for (const std::string& name : ListColumnsWithValues(options)) {
+    const std::optional<size_t> former_index = value_schema->FindColumnByName(name);
+    const std::optional<size_t> index = schema.FindColumnByName(name);
+    if (!former_index || !index) continue;
+    const DataType& former_type = value_schema->column(*former_index).type;
+    const DataType& type = schema.column(*index).type;
+    if ((HasUnit(former_type) || HasUnit(type)) &&
+        (former_type.kind != type.kind || former_type.scale != type.scale)) {
+      return schema::MakeColumnError(
+          schema.column(*index),
+          absl::StrCat("its type is now ", schema::FormatType(type),
+                       ", but the scan has values of its former type ",
+                       schema::FormatType(former_type), "; convert them, and scan again"));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status BindOptions(const ScanOptions& options, ScanPlan& plan) {
   const schema::Schema& schema = *plan.table->schema;
   schema::ScanSpec& spec = plan.spec;
+  NYALA_RETURN_IF_ERROR(CheckValueUnits(options, schema));
   if (options.query.IsReduction() && options.IsOrderedWithinTablets()) {
     return absl::InvalidArgumentError(
         "a scan with groups, aggregates or sort keys cannot be in primary key order");

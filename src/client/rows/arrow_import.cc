@@ -1,6 +1,7 @@
 // RowBatch from Arrow arrays and from bare buffers in Arrow's layout.
 #include "absl/cleanup/cleanup.h"
 #include "base/check.h"
+#include "client/rows/arrow_buffer_copier.h"
 #include "client/rows/arrow_column.h"
 #include "client/rows/row_encoder.h"
 #include "nyala/row_batch.h"
@@ -8,6 +9,7 @@
 namespace nyala {
 namespace {
 
+using client::ArrowBufferCopier;
 using client::ArrowBuffers;
 using client::ArrowColumn;
 using client::ArrowField;
@@ -106,6 +108,7 @@ class ArrowRowSource : public client::RowSource {
     }
     Chunk chunk{.row_count = static_cast<size_t>(array->length), .owner = array};
     chunk.rows.offset = array->offset;
+    chunk.rows.length = chunk.row_count;
     if (array->null_count != 0 && array->n_buffers > 0) {
       chunk.rows.validity = static_cast<const uint8_t*>(array->buffers[0]);
     }
@@ -158,6 +161,28 @@ class ArrowRowSource : public client::RowSource {
       }
     }
     return byte_count;
+  }
+
+  std::shared_ptr<const RowSource> CopyBorrowedBuffers() const override {
+    auto copy = std::make_shared<ArrowRowSource>(*this);
+    const auto copier = std::make_shared<ArrowBufferCopier>();
+    for (Chunk& chunk : copy->chunks_) {
+      chunk.rows = copier->CopyBuffers({.layout = ArrowType::Layout::kNull}, chunk.rows);
+      for (size_t index = 0; index < fields_.size(); ++index) {
+        const ArrowField& field = fields_[index];
+        ArrowColumn& column = chunk.columns[index];
+        column.values = copier->CopyBuffers(field.type, column.values);
+        for (size_t level = 0; level < column.indexes.size(); ++level) {
+          ArrowBuffers& buffers = column.indexes[level].buffers;
+          buffers = copier->CopyBuffers(field.encodings[level].index_type, buffers);
+        }
+      }
+      chunk.owner = copier;
+    }
+    for (ArrowField& field : copy->fields_) {
+      field.type.layout = ArrowBufferCopier::GetCopiedLayout(field.type.layout);
+    }
+    return copy;
   }
 
   void EmitRows(RowEncoder& encoder) const override {
@@ -270,6 +295,7 @@ RowBatch RowBatch::WrapColumns(size_t row_count, const std::vector<ColumnBuffers
   for (const ColumnBuffers& column : columns) {
     source->AddField(column.name, {.type = *ArrowType::Parse(client::GetArrowFormat(column.type))});
     ArrowBuffers& buffers = chunk.columns.emplace_back().values;
+    buffers.length = row_count;
     buffers.validity = column.validity;
     buffers.offsets = column.offsets;
     buffers.values = static_cast<const char*>(column.values);

@@ -1,6 +1,7 @@
 // Encodes a RowBatch for one version of a table.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -29,6 +30,9 @@ class RowSource {
   // Of all string contents; only an estimate.
   virtual size_t EstimateStringBytes() const = 0;
 
+  // Returns the same rows in memory of their own, or null if this source borrows none.
+  virtual std::shared_ptr<const RowSource> CopyBorrowedBuffers() const { return nullptr; }
+
   // Passes every row to `encoder`, in order.
   virtual void EmitRows(RowEncoder& encoder) const = 0;
 };
@@ -44,6 +48,9 @@ class EncodedRows {
   const absl::Status& status() const { return status_; }
   bool HasInvalidRows() const { return !status_.ok() || !problems_.empty(); }
   size_t byte_count() const { return bytes_.size(); }
+  size_t GetMemoryBytes() const {
+    return bytes_.capacity() + hashed_keys_.capacity() + offsets_.capacity() * sizeof(Offsets);
+  }
 
   // Empty for an invalid row.
   std::string_view GetRow(size_t row_index) const {

@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kStallCheckInterval = 20ms;
 
+void RejectRowWithoutRange(WriteOperation& operation, uint32_t row_index) {
+  const EncodedRows& rows = *operation.encoded_rows();
+  if (rows.GetRow(row_index).empty()) return operation.RecordInvalid(row_index);
+  operation.RecordRejected(row_index, RowError::Code::kNoRange,
+                           absl::StrCat("no range of the table holds the primary key ",
+                                        rows.FormatPrimaryKey(row_index)));
+}
+
 }  // namespace
 
 void TableWriter::Write(const WriteOperationRef& operation, Duration timeout,
@@ -33,7 +41,7 @@ void TableWriter::BindOperations() {
     const EncodedRows& rows = *operation->encoded_rows();
     if (rows.HasInvalidRows() && !operation->is_schema_checked) return CheckSchema();
     if (rows.status().ok()) {
-      operation->ReleaseCallerRows();
+      operation->BindRows();
       RouteOperation(operation);
     } else {
       services_.tracker.FinishWithError(operation, WriteOutcome::kNotApplied,
@@ -61,6 +69,9 @@ void TableWriter::CheckSchema() {
 // Without a master, the cached schema decides on values. An operation whose columns do not fit it
 // waits on, unless that would hold up one whose columns do.
 void TableWriter::HandleSchemaCheck(uint64_t last_order, const absl::Status& status) {
+  for (const WriteOperationRef& operation : unbound_operations_) {
+    if (!operation->is_finished()) operation->UpdateEncoding(table_.description());
+  }
   const auto has_known_columns = [](const WriteOperationRef& operation) {
     return !operation->is_finished() && operation->encoded_rows()->status().ok();
   };
@@ -88,7 +99,7 @@ void TableWriter::RouteOperation(const WriteOperationRef& operation) {
 }
 
 void TableWriter::RouteRow(const WriteOperationRef& operation, uint32_t row_index) {
-  const EncodedRows& rows = *operation->encoded_rows();
+  const EncodedRows& rows = operation->bound_rows();
   const size_t row_size = rows.GetRow(row_index).size();
   if (row_size == 0) return operation->RecordInvalid(row_index);
   const std::string_view partition_key = ComputePartitionKey(rows, row_index);
@@ -134,7 +145,6 @@ void TableWriter::RouteUnroutedRuns() {
   }
   for (const RowRun& run : std::exchange(unrouted_runs_, {})) {
     if (run.operation->is_finished()) continue;
-    run.operation->UpdateEncoding(table_.description());
     for (const uint32_t row_index : run.row_indexes) RouteRow(run.operation, row_index);
     services_.tracker.FinishIfResolved(run.operation);
   }
@@ -144,10 +154,9 @@ void TableWriter::StartLookup() {
   if (is_looking_up_) return;
   for (const RowRun& run : unrouted_runs_) {
     if (run.operation->is_finished()) continue;
-    const EncodedRows& rows = *run.operation->encoded_rows();
+    const EncodedRows& rows = run.operation->bound_rows();
     std::optional<std::string> lowest_key;
     for (const uint32_t row_index : run.row_indexes) {
-      if (rows.GetRow(row_index).empty()) continue;
       const std::string_view key = ComputePartitionKey(rows, row_index);
       if ((!lowest_key || key < *lowest_key) && !IsBlocked(key)) lowest_key = key;
     }
@@ -170,7 +179,7 @@ void TableWriter::HandleLookup(uint64_t last_order,
   for (RowRun& run : unrouted_runs_) {
     WriteOperation& operation = *run.operation;
     if (operation.order > last_order || IsTransient(coverage.status())) continue;
-    const EncodedRows& rows = *operation.encoded_rows();
+    const EncodedRows& rows = operation.bound_rows();
     const auto reject_row = [&](uint32_t row_index) {
       if (!coverage.ok()) {
         operation.RecordFailed(row_index, coverage.status());
@@ -180,9 +189,8 @@ void TableWriter::HandleLookup(uint64_t last_order,
       // In a newer schema, the range columns may have the names of other columns of the row.
       needs_description = table_.IsDescriptionOutdated();
       if (needs_description) return false;
-      operation.RecordRejected(row_index, RowError::Code::kNoRange,
-                               absl::StrCat("no range of the table holds the primary key ",
-                                            rows.FormatPrimaryKey(row_index)));
+      operation.UpdateEncoding(table_.description());
+      RejectRowWithoutRange(operation, row_index);
       return true;
     };
     auto& indexes = run.row_indexes;

@@ -57,7 +57,13 @@ struct TabletWriteQueue::ClockCall : TimestampCall {
     queue->clock_call_.reset();
     queue->HandleRefusal(std::exchange(queue->runs_, {}), failure);
   }
-  void OnConfirmed(const proto::GetTimestampResponse::TabletResult& /*result*/) override {
+  void OnConfirmed(const proto::GetTimestampResponse::TabletResult& result) override {
+    if (std::exchange(queue->needs_schema_confirmation_, false)) {
+      queue->confirmed_order_ = last_order;
+      if (result.schema_version() > queue->outdated_version_) {
+        queue->outdated_version_ = result.schema_version() - 1;
+      }
+    }
     queue->clock_call_.reset();
     queue->has_new_timestamp_ = true;
     table.ConfirmRange(*tablet);
@@ -65,6 +71,7 @@ struct TabletWriteQueue::ClockCall : TimestampCall {
   }
 
   TabletWriteQueue* queue;
+  const uint64_t last_order = queue->services_.tracker.last_order();
 };
 
 TabletWriteQueue::TabletWriteQueue(const WriteServices& services, Owner& owner, CachedTable& table,
@@ -94,8 +101,8 @@ void TabletWriteQueue::DropFinishedRuns() {
 // The replicas of a dropped tablet are deleted. If one is on a silent server, nobody can say what
 // has become of a batch that was sent to it, whereas a ClockCall has no effect.
 bool TabletWriteQueue::CanSkipClockCall() const {
-  return !needs_timestamp_ && services_.context.HasRecentTimestamp() &&
-         table_.IsRangeConfirmed(*tablet_);
+  return !needs_timestamp_ && !needs_schema_confirmation_ &&
+         services_.context.HasRecentTimestamp() && table_.IsRangeConfirmed(*tablet_);
 }
 
 void TabletWriteQueue::Advance() {
@@ -113,9 +120,13 @@ void TabletWriteQueue::Advance() {
     needs_timestamp_ = false;
     StartBatch();
   } else {
-    clock_call_ = std::make_shared<ClockCall>(*this);
-    services_.timestamps.Dispatch(clock_call_);
+    StartClockCall();
   }
+}
+
+void TabletWriteQueue::StartClockCall() {
+  clock_call_ = std::make_shared<ClockCall>(*this);
+  services_.timestamps.Dispatch(clock_call_);
 }
 
 void TabletWriteQueue::RefreshSchema() {
@@ -125,6 +136,15 @@ void TabletWriteQueue::RefreshSchema() {
     if (status.ok() || IsTransient(status)) return owner_.OnQueueReady(*this);
     HandleRefusal(std::exchange(runs_, {}), {.status = status});
   }));
+}
+
+// The cached description may precede an alteration that returned before `operation` began. So it
+// refuses rows only once the tablet, which has every such alteration, has shown that it does not.
+bool TabletWriteQueue::NeedsSchemaConfirmation(WriteOperation& operation) {
+  if (operation.is_finished() || operation.order <= confirmed_order_) return false;
+  if (!operation.table_handle()->CheckName(*table_.description()).ok()) return true;
+  operation.UpdateEncoding(table_.description());
+  return operation.was_encoded_again() && operation.encoded_rows()->HasInvalidRows();
 }
 
 // Fixes the encoding of `run`, and rejects the rows that it cannot hold. Returns whether any
@@ -176,6 +196,7 @@ void TabletWriteQueue::StartBatch() {
   auto batch = std::make_shared<Batch>(*this);
   size_t index = 0;
   for (; index < runs_.size(); ++index) {
+    if (NeedsSchemaConfirmation(*runs_[index].operation)) break;
     if (!PrepareRun(runs_[index])) continue;
     // A new encoding may have made the run larger than a batch.
     if (batch->byte_count + runs_[index].byte_count > max_batch_bytes_) {
@@ -186,7 +207,11 @@ void TabletWriteQueue::StartBatch() {
     batch->runs.push_back(std::move(runs_[index]));
   }
   runs_.erase(runs_.begin(), runs_.begin() + index);
-  if (batch->runs.empty()) return;
+  if (batch->runs.empty()) {
+    needs_schema_confirmation_ = !runs_.empty();
+    if (needs_schema_confirmation_) StartClockCall();
+    return;
+  }
   batch->schema_version = table_.description()->schema->version();
   services_.batches.IssueBatch(*batch);
   batch_ = batch;

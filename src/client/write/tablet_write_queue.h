@@ -77,8 +77,10 @@ class TabletWriteQueue {
 
   void StartRun(const WriteOperationRef& operation);
   void DropFinishedRuns();
+  bool NeedsSchemaConfirmation(WriteOperation& operation);
   bool PrepareRun(RowRun& run);
   bool CanSkipClockCall() const;
+  void StartClockCall();
   void SplitRun(size_t run_index);
   void StartBatch();
   void RefreshSchema();
@@ -99,7 +101,10 @@ class TabletWriteQueue {
   std::shared_ptr<ClockCall> clock_call_;
   bool needs_timestamp_ = false;
   bool has_new_timestamp_ = false;
-  schema::SchemaVersion outdated_version_ = 0;    // The tablet has refused it.
+  bool needs_schema_confirmation_ = false;
+  // `outdated_version_` covers each alteration that returned before the operation with this order.
+  uint64_t confirmed_order_ = 0;
+  schema::SchemaVersion outdated_version_ = 0;    // The tablet has a higher one.
   std::unique_ptr<CallbackGuard> refresh_guard_;  // Set during a refresh of the schema.
 };
 

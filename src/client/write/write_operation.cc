@@ -17,7 +17,16 @@ WriteOperation::WriteOperation(const TableHandle& table, Operation operation, Ro
       row_count_(rows_->GetRowCount()),
       encoded_rows_(EncodedRows::Encode(table.GetDescription(), operation, rows_->source())),
       byte_count_(encoded_rows_->byte_count()) {
-  if (!encoded_rows_->HasInvalidRows()) ReleaseCallerRows();
+  if (!encoded_rows_->HasInvalidRows()) {
+    ReleaseCallerRows();
+  } else if (std::shared_ptr<const RowSource> copy = rows_->source().CopyBorrowedBuffers()) {
+    rows_ = RowBatch(std::move(copy));
+  }
+}
+
+void WriteOperation::BindRows() {
+  ReleaseCallerRows();
+  bound_rows_ = encoded_rows_;
 }
 
 void WriteOperation::ReleaseCallerRows() {
@@ -94,6 +103,7 @@ void WriteOperation::SetResult(WriteResult result) {
   on_stalled = nullptr;
   rows_.reset();
   encoded_rows_.reset();
+  bound_rows_.reset();
   row_errors_ = {};
 }
 

@@ -19,6 +19,7 @@ class TableHandle;
 // WriteResult may keep it after the client has closed.
 class WriteOperation {
  public:
+  // Keeps no buffer that `rows` has borrowed.
   WriteOperation(const TableHandle& table, Operation operation, RowBatch rows);
 
   const std::shared_ptr<const TableHandle>& table_handle() const { return table_handle_; }
@@ -36,9 +37,10 @@ class WriteOperation {
   // be an earlier one.
   void UpdateEncoding(const TableDescriptionRef& table);
 
-  // Later encodings start from the current one, whose status is ok. The caller may change its
-  // buffers after an unknown outcome or an interrupt, while this write is still being sent.
-  void ReleaseCallerRows();
+  // Makes the current encoding, whose status is ok, the one by which the rows are routed.
+  void BindRows();
+  // A later encoding has the same keys, but may lack rows.
+  const EncodedRows& bound_rows() const { return *bound_rows_; }
 
   bool was_encoded_again() const { return was_encoded_again_; }
 
@@ -72,6 +74,8 @@ class WriteOperation {
   absl::InlinedVector<uint64_t, 1> waiter_ids;
 
  private:
+  // Later encodings start from the current one, whose status is ok.
+  void ReleaseCallerRows();
   void SetResult(WriteResult result);
 
   const std::shared_ptr<const TableHandle> table_handle_;
@@ -81,6 +85,7 @@ class WriteOperation {
   const size_t row_count_;
   std::shared_ptr<const EncodedRows> encoded_rows_;
   const size_t byte_count_;
+  std::shared_ptr<const EncodedRows> bound_rows_;
 
   bool has_caller_rows_ = true;
   bool was_encoded_again_ = false;

@@ -141,6 +141,50 @@ TEST_F(PublicApiTest, PreparedWriteGivesUpWhenAnotherHasTakenTheCapacity) {
   EXPECT_EQ(result.value().Get().outcome, WriteOutcome::kNotApplied);
 }
 
+TEST_F(PublicApiTest, ScanRefusesValuesInTheUnitsOfAReplacedColumn) {
+  const auto replace_column = [&](uint8_t scale) {
+    const Column column{.name = "amount", .type = {TypeKind::kDecimal128, 12, scale}};
+    return Client::Connect(master->address())
+        ->OpenTable("events")
+        ->Alter({.columns = {.drop_columns = {"amount"}, .add_columns = {column}}});
+  };
+  const std::vector<Value> values = {schema::Int128{5000}};
+  ScanOptions with_filter{.filters = {{"amount", PredicateKind::kGreater, values}}};
+  ScanOptions with_condition;
+  with_condition.query.condition =
+      query::MakePredicate(query::MakeColumn("amount"), PredicateKind::kGreater, values);
+  ASSERT_THAT(replace_column(2), IsOk());
+  ASSERT_THAT(table->RefreshAsync().Get(), IsOk());
+
+  const auto is_refused = HasError(StatusCode::kInvalidArgument, "its former type");
+  ASSERT_THAT(replace_column(4), IsOk());
+  EXPECT_THAT(table->OpenScan(with_filter), is_refused);
+  ASSERT_THAT(replace_column(6), IsOk());
+  EXPECT_THAT(table->CreateScanTokens(with_condition), is_refused);
+  ASSERT_THAT(replace_column(6), IsOk());
+  EXPECT_THAT(table->OpenScan(with_filter), IsOk());
+  ASSERT_THAT(replace_column(8), IsOk());
+  EXPECT_THAT(table->OpenScan({.filters = {{"amount", PredicateKind::kIsNull}}}), IsOk());
+}
+
+TEST_F(PublicApiTest, AsyncWritesBeyondTheMemoryLimitAreRefused) {
+  const Client other = Client::Connect(ClientOptions{.masters = master->address(),
+                                                     .max_async_write_bytes = 4 * kKiB})
+                           .value();
+  const Table other_table = other.OpenTable("events").value();
+  const RowBatch rows = MakeRows(MakePairs(0, 1000));
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_THAT(other_table.WriteAsync(Operation::kUpsert, rows).Get(), IsOk());
+  }
+  tserver.reset();
+  Future<WriteResult> pending = other_table.WriteAsync(Operation::kUpsert, rows);
+  const WriteResult refused = other_table.WriteAsync(Operation::kUpsert, rows).Get();
+  EXPECT_EQ(refused.outcome, WriteOutcome::kNotApplied);
+  EXPECT_THAT(refused, HasError(StatusCode::kResourceExhausted, "max_async_write_bytes is 4096"));
+  other.Close();
+  EXPECT_EQ(pending.Get().outcome, WriteOutcome::kUnknown);
+}
+
 TEST_F(PublicApiTest, CloseEndsPendingBatchReads) {
   ScanOptions options{.defers_read_ahead = true};
   const Scanner row_scanner = table->OpenScan(options).value();
