@@ -138,11 +138,15 @@ class Client {
   // Rebuilds a master group that has lost its majority for good, from the most recent copy of the
   // catalog on this client's masters and from the tablet servers' replicas. DDL may be lost. The
   // master with that copy becomes the only member; add the others with ChangeMasters().
+  // Fails with FailedPrecondition while a tablet server does not answer, unless `lost_servers` has
+  // its address or ID. Such a server is banned for good.
   Future<absl::StatusOr<MasterRecoveryResult>> RecoverMastersAsync(
-      bool is_dry_run, Duration timeout = kDefaultTimeout) const;
-  absl::StatusOr<MasterRecoveryResult> RecoverMasters(bool is_dry_run,
-                                                      Duration timeout = kDefaultTimeout) const {
-    return RecoverMastersAsync(is_dry_run, timeout).Get();
+      bool is_dry_run, Duration timeout = kDefaultTimeout,
+      const std::vector<std::string>& lost_servers = {}) const;
+  absl::StatusOr<MasterRecoveryResult> RecoverMasters(
+      bool is_dry_run, Duration timeout = kDefaultTimeout,
+      const std::vector<std::string>& lost_servers = {}) const {
+    return RecoverMastersAsync(is_dry_run, timeout, lost_servers).Get();
   }
 
   // The heaviest running scans and clients of the last few seconds.

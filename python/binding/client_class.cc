@@ -232,9 +232,10 @@ void DefineClientClass(nb::module_& module) {
                  self.get().RecoverTabletsAsync(addresses, is_dry_run, ConvertSeconds(timeout)))));
            })
       .def("recover_masters",
-           [](Self self, bool is_dry_run, double timeout) {
-             return ExportMasterRecovery(GetValueOrRaise(
-                 AwaitResult(self.get().RecoverMastersAsync(is_dry_run, ConvertSeconds(timeout)))));
+           [](Self self, const std::vector<std::string>& lost_servers, bool is_dry_run,
+              double timeout) {
+             return ExportMasterRecovery(GetValueOrRaise(AwaitResult(self.get().RecoverMastersAsync(
+                 is_dry_run, ConvertSeconds(timeout), lost_servers))));
            })
       .def("get_activity",
            [](Self self, double timeout) {

@@ -189,13 +189,19 @@ class Client:
         return self._native.recover_tablets(list(lost_addresses), dry_run, timeout)
 
     def recover_masters(
-        self, dry_run: bool = False, timeout: float = DEFAULT_TIMEOUT
+        self,
+        dry_run: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        lost_servers: Sequence[str] = (),
     ) -> dict[str, Any]:
         """Rebuilds a master group without a majority, with the "source" master as its only member.
 
-        DDL may be lost. Returns what `nyala master recover --json` prints.
+        It is refused while a tablet server does not answer, unless `lost_servers` has its address
+        or ID. Such a server is banned for good. DDL may be lost. Returns what
+        `nyala master recover --json` prints.
         """
-        return self._native.recover_masters(dry_run, timeout)
+        return self._native.recover_masters(list(lost_servers), dry_run, timeout)
 
     def get_activity(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, Any]:
         """Returns the heaviest running "scans" and "clients" of the whole cluster."""

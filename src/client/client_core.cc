@@ -270,11 +270,11 @@ void ClientCore::ChangeMasters(MasterChange change, const std::string& address, 
       });
 }
 
-void ClientCore::RecoverMasters(bool is_dry_run, Duration timeout,
-                                ResultCallback<MasterRecoveryResult> on_done) {
+void ClientCore::RecoverMasters(std::vector<std::string> lost_servers, bool is_dry_run,
+                                Duration timeout, ResultCallback<MasterRecoveryResult> on_done) {
   Components& core = *components_;
-  client::RecoverMasters(core.context, is_dry_run, core.ComputeDeadline(timeout),
-                         core.Defer(std::move(on_done)));
+  client::RecoverMasters(core.context, std::move(lost_servers), is_dry_run,
+                         core.ComputeDeadline(timeout), core.Defer(std::move(on_done)));
 }
 
 void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,

@@ -66,7 +66,7 @@ class ClientCore {
                      ResultCallback<ServerModeProgress> on_done);
   void ChangeMasters(MasterChange change, const std::string& address, Duration timeout,
                      ResultCallback<bool> on_done);
-  void RecoverMasters(bool is_dry_run, Duration timeout,
+  void RecoverMasters(std::vector<std::string> lost_servers, bool is_dry_run, Duration timeout,
                       ResultCallback<MasterRecoveryResult> on_done);
   void RecoverTablets(const std::vector<std::string>& lost_addresses, bool is_dry_run,
                       Duration timeout, ResultCallback<std::vector<TabletRecoveryResult>> on_done);

@@ -81,8 +81,7 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
      "Read the cause in its log, and check the disk. Delete any `discarded-*` directory that "
      "remains once the cluster is repaired."},
     {"omitted_replicas", kWarning,
-     "If a table or range is missing, keep this disk, start all tablet servers, and repeat "
-     "`nyala master recover` as docs/recovery.md describes. Otherwise run "
+     "If a table or range is missing, get its rows with `nyala replica export`. Then run "
      "`nyala cluster drain ADDRESS --discard-omitted-replicas`, and empty its data directory."},
     {"unfinished_upgrade", kWarning,
      "Bring all servers to one release. When no rollback is planned, run "

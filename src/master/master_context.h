@@ -74,8 +74,8 @@ struct MasterContext {
   LogIndex applied_index = 0;  // Of the last command that this process applied.
   // Set while this master leads and every tablet has a leader and all its voters on live servers.
   std::optional<Duration> healthy_since_time;
-  // Of the tablet servers that sent heartbeats while this master had no cluster.
-  absl::btree_set<std::string> unregistered_addresses;
+  // By address: the tablet servers that sent heartbeats while this master had no cluster.
+  std::map<std::string, ServerId> unregistered_servers;
   std::map<ServerId, proto::ServerStatus> master_statuses;  // From MasterMonitor, with this master.
 };
 

@@ -10,6 +10,7 @@
 #include "base/release.h"
 #include "proto/common.pb.h"
 #include "proto/health.pb.h"
+#include "proto/witness.pb.h"
 #include "replication/host_options.h"
 #include "replication/hybrid_clock.h"
 #include "replication/quarantine.h"
@@ -135,6 +136,8 @@ class Host {
   // Makes CheckBootHistory() and every handshake refuse `server_id` for good, so that it rejoins as
   // a new server if it returns.
   virtual void BanServer(ServerId server_id) = 0;
+
+  virtual proto::KnownServers ListKnownServers() const = 0;
 
   // Quarantine and forced recovery.
 

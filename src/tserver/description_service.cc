@@ -50,6 +50,13 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   response.set_server_id(host.GetServerId().value());
   response.set_timestamp(host.GetHybridClock().GetTimestamp());
   response.set_feature_level(host.GetFeatureLevel());
+  response.set_address(host.GetServerAddress(host.GetServerId()));
+  response.set_boot_id(host.GetBootId().value());
+  response.set_has_joined_cluster(static_cast<bool>(host.GetClusterId()));
+  *response.mutable_known_servers() = host.ListKnownServers();
+  const auto& directories = host.GetQuarantine().GetDirectories();
+  response.mutable_quarantined_directories()->Assign(directories.begin(), directories.end());
+  response.set_is_reading_quarantine(!host.GetQuarantine().IsLoaded());
   for (const std::string& address : reporter.ListReachableMasters()) {
     response.add_master_addresses(address);
   }
@@ -86,8 +93,7 @@ absl::StatusOr<proto::DescribeTabletsResponse> DescribeTablets(ServerContext& co
   }
   for (const ServerId member_id : member_ids) {
     const std::string address = host.GetServerAddress(member_id);
-    if (address.empty()) continue;
-    response.add_peer_addresses(address);
+    if (!address.empty()) response.add_peer_addresses(address);
     proto::ServerAddress& member = *response.add_members();
     member.set_server_id(member_id.value());
     member.set_address(address);

@@ -56,7 +56,7 @@ class TabletDirectory {
   }
 
   // Whether a recovery of the catalog has left the tablet out. No client could find a row that such
-  // a tablet stored. It is not sealed, because a later recovery may include it.
+  // a tablet stored. It is not sealed, because a seal permits its deletion.
   bool IsUnknownToCatalog(TabletId tablet_id) const {
     const std::vector<uint64_t>& bounds = unknown_tablet_id_bounds_;
     return (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 != 0;

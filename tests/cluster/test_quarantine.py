@@ -239,38 +239,56 @@ def test_recovered_catalog_refuses_a_scan_before_the_creation(start_cluster, run
         cluster.connect().open_table("rows").scan(timestamp=timestamp).to_arrow()
 
 
-def recover_masters_without_a_table(cluster, run_nyala, tmp_path):
-    """Return the address of the table's only server, which is down during the recovery."""
-    masters = cluster.list_processes("master")
+def back_up_master(cluster, tmp_path):
+    master = cluster.list_processes("master")[0]
     wait_until_healthy(cluster.connect())
-    cluster.kill(masters[0].name)
-    shutil.copytree(masters[0].data_directory, tmp_path / "backup")
-    cluster.restart(masters[0].name)
-    table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"], replication_factor=1)
-    silent_server = cluster.find_process(table.list_tablets()[0]["voters"][0])
-    kill_processes(cluster, [silent_server, *masters])
+    cluster.kill(master.name)
+    shutil.copytree(master.data_directory, tmp_path / "backup")
+    cluster.restart(master.name)
+
+
+def restart_masters_on_backup(cluster, tmp_path):
+    masters = cluster.list_processes("master")
+    kill_processes(cluster, masters)
     for master in masters:
         master.data_directory.rename(tmp_path / master.name)
     shutil.copytree(tmp_path / "backup", masters[0].data_directory)
     restart_processes(cluster, masters)
-    run_nyala("master", "recover", "--yes", masters=cluster.masters)
-
-    cluster.restart(silent_server.name)
-    client = cluster.connect()
-    wait_until(lambda: sum(each["live"] for each in client.get_cluster_status()["tservers"]) == 4)
-    return silent_server.address
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The recovery must be repeated")
-def test_table_returns_with_a_server_that_missed_the_recovery(start_cluster, run_nyala, tmp_path):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_master_recovery_needs_every_tablet_server(start_cluster, run_nyala, tmp_path, is_lost):
     cluster = start_cluster(tserver_count=4)
-    recover_masters_without_a_table(cluster, run_nyala, tmp_path)
-    assert len(cluster.connect().list_tables()) == 1
+    back_up_master(cluster, tmp_path)
+    table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"], replication_factor=1)
+    server = cluster.find_process(table.list_tablets()[0]["voters"][0])
+    cluster.kill(server.name)
+    restart_masters_on_backup(cluster, tmp_path)
+    refusal = run_nyala("master", "recover", "--yes", masters=cluster.masters, exit_code=1)
+    assert f"tablet server {server.address} " in refusal.stderr
+
+    if not is_lost:
+        cluster.restart(server.name)
+    arguments = ["--lost", server.address] if is_lost else []
+    result = run_nyala("master", "recover", "--yes", *arguments, masters=cluster.masters)
+    assert ("is banned for good" in result.stdout) == is_lost
+    assert cluster.connect().list_tables() == ([] if is_lost else ["recovered_1"])
 
 
 def test_drain_fails_while_the_server_has_omitted_replicas(start_cluster, run_nyala, tmp_path):
     cluster = start_cluster(tserver_count=4)
-    address = recover_masters_without_a_table(cluster, run_nyala, tmp_path)
+    back_up_master(cluster, tmp_path)
+    table = cluster.connect().create_table("rows", SIMPLE_SCHEMA, ["id"])
+    address = table.list_tablets()[0]["voters"][0]
+    stale_server = cluster.find_process(address)
+    cluster.kill(stale_server.name)
+    client = cluster.connect()
+    client.drop_table("rows")
+    time.sleep(3)  # The other servers delete their replicas.
+    restart_masters_on_backup(cluster, tmp_path)
+    cluster.restart(stale_server.name)
+    run_nyala("master", "recover", "--yes", masters=cluster.masters)
+
     findings = cluster.connect().check_cluster()["findings"]
     assert "omitted_replicas" in [finding["kind"] for finding in findings]
     result = run_nyala("cluster", "drain", address, masters=cluster.masters, exit_code=1)

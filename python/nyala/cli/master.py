@@ -77,6 +77,13 @@ def _describe_recovery(recovery: dict[str, Any]) -> str:
 @certs_dir_option
 @json_option
 @make_wait_option(60)
+@click.option(
+    "--lost",
+    "lost_lists",
+    metavar="ADDRESS_OR_ID,...",
+    multiple=True,
+    help="Tablet servers to ban for good if they do not answer.",
+)
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only say what would be lost.")
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_masters(
@@ -84,6 +91,7 @@ def recover_masters(
     certs_dir: str | None,
     as_json: bool,
     wait_seconds: float,
+    lost_lists: tuple[str, ...],
     is_dry_run: bool,
     is_confirmed: bool,
 ) -> None:
@@ -91,12 +99,17 @@ def recover_masters(
 
     The new group consists of --masters, which must all run, with whatever data they have. Its
     catalog comes from their most recent copy, quarantined or not, and from the tablet servers.
+    Each tablet server must answer, or be named in --lost.
     """
+    lost_servers = " ".join(lost_lists).replace(",", " ").split()
     with connect(masters, certs_dir) as client:
+        run_recovery = partial(
+            client.recover_masters, timeout=wait_seconds, lost_servers=lost_servers
+        )
         if not is_dry_run and not is_confirmed:
-            plan = _describe_recovery(client.recover_masters(dry_run=True, timeout=wait_seconds))
+            plan = _describe_recovery(run_recovery(dry_run=True))
             click.confirm(f"{plan}\nGive up all other masters for good?", abort=True, err=True)
-        recovery = client.recover_masters(dry_run=is_dry_run, timeout=wait_seconds)
+        recovery = run_recovery(dry_run=is_dry_run)
         if as_json:
             print_json(recovery)
         else:

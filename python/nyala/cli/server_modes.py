@@ -106,8 +106,8 @@ def drain_server(
     if omitted_count and not discard_omitted_replicas:
         raise click.ClickException(
             f"{address} still has {omitted_count} replicas that a recovery of the masters has "
-            "omitted, and they may be the only copies of their rows; repeat `nyala master recover` "
-            "as docs/recovery.md describes, or pass --discard-omitted-replicas"
+            "omitted, and they may be the only copies of their rows; save any that you need with "
+            "`nyala replica export`, and pass --discard-omitted-replicas"
         )
     click.echo(f"{address} is drained; its process can be stopped and its disk removed.")
 

@@ -16,10 +16,11 @@ using Response = proto::RecoverCatalogResponse;
 // for. So an interrupted recovery continues where it stopped.
 class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
  public:
-  MasterRecovery(CoreContext& context, bool is_dry_run, MonotonicTime deadline,
-                 ResultCallback<MasterRecoveryResult> on_done)
+  MasterRecovery(CoreContext& context, std::vector<std::string> lost_servers, bool is_dry_run,
+                 MonotonicTime deadline, ResultCallback<MasterRecoveryResult> on_done)
       : context_(context),
         addresses_(context.options().master_addresses),
+        lost_servers_(std::move(lost_servers)),
         is_dry_run_(is_dry_run),
         deadline_(deadline),
         on_done_(std::move(on_done)) {}
@@ -36,6 +37,7 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
   void SendStep(size_t index, Request::Step step, std::function<void(const Response&)> on_done) {
     Request request;
     request.set_step(step);
+    request.mutable_lost_servers()->Assign(lost_servers_.begin(), lost_servers_.end());
     for (const Response& survey : surveys_) {
       request.add_listed_master_ids(survey.server_id());
       request.mutable_former_master_ids()->MergeFrom(survey.former_master_ids());
@@ -84,6 +86,10 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
   absl::StatusOr<size_t> ChooseSource() const {
     std::set<uint64_t> cluster_ids;
     for (const Response& survey : surveys_) {
+      if (!survey.requires_all_servers()) {
+        return absl::FailedPreconditionError(
+            "a master runs a release before 0.5.0; upgrade all servers, and repeat the command");
+      }
       if (survey.cluster_id() != 0) cluster_ids.insert(survey.cluster_id());
       if (survey.has_leader() || HasMajority(survey.configuration())) {
         return absl::FailedPreconditionError(
@@ -125,6 +131,7 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
 
   CoreContext& context_;
   const std::vector<std::string> addresses_;
+  const std::vector<std::string> lost_servers_;
   const bool is_dry_run_;
   const MonotonicTime deadline_;
   ResultCallback<MasterRecoveryResult> on_done_;
@@ -134,9 +141,10 @@ class MasterRecovery : public std::enable_shared_from_this<MasterRecovery> {
 
 }  // namespace
 
-void RecoverMasters(CoreContext& context, bool is_dry_run, MonotonicTime deadline,
-                    ResultCallback<MasterRecoveryResult> on_done) {
-  std::make_shared<MasterRecovery>(context, is_dry_run, deadline, std::move(on_done))
+void RecoverMasters(CoreContext& context, std::vector<std::string> lost_servers, bool is_dry_run,
+                    MonotonicTime deadline, ResultCallback<MasterRecoveryResult> on_done) {
+  std::make_shared<MasterRecovery>(context, std::move(lost_servers), is_dry_run, deadline,
+                                   std::move(on_done))
       ->SurveyNextMaster();
 }
 

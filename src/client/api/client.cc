@@ -147,11 +147,11 @@ Future<absl::StatusOr<std::vector<TabletRecoveryResult>>> Client::RecoverTablets
       });
 }
 
-Future<absl::StatusOr<MasterRecoveryResult>> Client::RecoverMastersAsync(bool is_dry_run,
-                                                                         Duration timeout) const {
+Future<absl::StatusOr<MasterRecoveryResult>> Client::RecoverMastersAsync(
+    bool is_dry_run, Duration timeout, const std::vector<std::string>& lost_servers) const {
   return host_->StartOperation<absl::StatusOr<MasterRecoveryResult>>(
-      [is_dry_run, timeout](ClientCore& core, auto promise) {
-        core.RecoverMasters(is_dry_run, timeout, std::move(promise));
+      [is_dry_run, timeout, lost_servers](ClientCore& core, auto promise) {
+        core.RecoverMasters(lost_servers, is_dry_run, timeout, std::move(promise));
       });
 }
 

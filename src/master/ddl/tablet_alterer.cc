@@ -8,14 +8,8 @@
 namespace nyala::master {
 namespace {
 
-size_t GetVoterMajority(const Configuration& configuration) {
-  return GetMajority(std::ranges::count_if(configuration.members, [](const Member& member) {
-    return member.role == Role::kVoter || member.role == Role::kIncoming;
-  }));
-}
-
-// Whether a recovery of the catalog may have kept the tablet although it was dropped, and no silent
-// server can have its replicas.
+// Whether a recovery of the catalog by a release before 0.5.0 may have kept the tablet although it
+// was dropped, and no silent server can have its replicas.
 bool AreAllReplicasReported(const Catalog& catalog, const ClusterView& view, TabletId tablet_id) {
   const std::vector<uint64_t>& bounds = catalog.unknown_tablet_id_bounds();
   return !bounds.empty() && tablet_id.value() < bounds.back() && !HasSilentServer(view);
@@ -30,7 +24,7 @@ bool IsTabletLost(const Catalog& catalog, const ClusterView& view, TabletId tabl
     return false;
   }
   const Configuration& configuration = catalog.tablets().Find(tablet_id)->configuration;
-  size_t remaining_count = 0;
+  ServerIds remaining_ids;
   for (const Member& member : configuration.members) {
     if (catalog.lost_server_ids().contains(member.id.server_id)) continue;
     // A silent member may have a newer configuration.
@@ -42,10 +36,12 @@ bool IsTabletLost(const Catalog& catalog, const ClusterView& view, TabletId tabl
     if (has_replica && catalog.CountLostMembers(configuration) > 0) return false;
     if (has_replica || !AreAllReplicasReported(catalog, view, tablet_id) ||
         std::ranges::binary_search(server->info.absent_tablet_ids(), tablet_id.value())) {
-      ++remaining_count;
+      remaining_ids.push_back(member.id.server_id);
     }
   }
-  return remaining_count < GetVoterMajority(configuration);
+  return !configuration.HasQuorum([&](size_t index) {
+    return std::ranges::count(remaining_ids, configuration.members[index].id.server_id) != 0;
+  });
 }
 
 }  // namespace
@@ -59,10 +55,8 @@ bool HasSilentServer(const ClusterView& view) {
 bool WouldTabletBlockChange(const Catalog& catalog, const ClusterView& view, TabletId tablet_id) {
   if (!view.FindLiveLeader(tablet_id)) return !IsTabletLost(catalog, view, tablet_id);
   const Configuration& configuration = catalog.tablets().Find(tablet_id)->configuration;
-  const size_t live_count = std::ranges::count_if(configuration.members, [&](const Member& member) {
-    return member.can_vote() && view.IsServerLive(member.id.server_id);
-  });
-  return live_count < GetVoterMajority(configuration);
+  return !configuration.HasQuorum(
+      [&](size_t index) { return view.IsServerLive(configuration.members[index].id.server_id); });
 }
 
 bool TabletAlterer::RunStep(const Table& table) {

@@ -1,7 +1,6 @@
 #include "master/recovery/catalog_reconciliation.h"
 
 #include <algorithm>
-#include <functional>
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -14,8 +13,7 @@ namespace nyala::master {
 namespace {
 
 using Operation = proto::TableOperation;
-using TableState = TabletInventory::TableState;
-using EvidenceMap = std::map<TabletId, TabletEvidence>;
+using State = TabletEvidence::State;
 
 // The placements of an unfinished operation may never have committed, and a later leader may have
 // assigned the same IDs to other tablets. Returns the first ID that may be affected.
@@ -37,24 +35,33 @@ bool IsCreationCommitted(const Table& table) {
          std::ranges::any_of(table.operation->tablet_ids(), [](uint64_t id) { return id != 0; });
 }
 
-// The columns of `schema` that `other` has dropped, or can no longer add.
-std::set<std::string> ListDroppedColumns(const schema::Schema& schema,
-                                         const schema::Schema& other) {
-  std::set<std::string> names;
-  for (const schema::Column& column : schema.columns()) {
-    if (column.id < other.next_column_id() && !other.FindColumnById(column.id)) {
-      names.insert(column.name);
+size_t CountTabletsWithoutMajority(const RangeMap& ranges) {
+  size_t tablet_count = 0;
+  for (const auto& [bounds, tablets] : ranges) {
+    tablet_count += std::ranges::count_if(tablets, [](const TabletEvidence* tablet) {
+      return tablet != nullptr && tablet->state != State::kMajority;
+    });
+  }
+  return tablet_count;
+}
+
+// A replication factor is odd, and a tablet may be short of a member.
+uint32_t InferReplicationFactor(const RangeMap& ranges) {
+  size_t max_member_count = 0;
+  for (const auto& [bounds, tablets] : ranges) {
+    for (const TabletEvidence* tablet : tablets) {
+      if (tablet == nullptr) continue;
+      max_member_count = std::max(max_member_count, ListFinalServers(tablet->configuration).size());
     }
   }
-  return names;
+  return static_cast<uint32_t>(max_member_count | 1);
 }
 
 class Reconciler {
  public:
-  Reconciler(const Catalog& copy, Timestamp copy_timestamp, const TabletInventory& inventory,
-             Timestamp timestamp, uint64_t first_unused_number)
+  Reconciler(const Catalog& copy, const TabletInventory& inventory, Timestamp timestamp,
+             uint64_t first_unused_number)
       : copy_(copy),
-        copy_timestamp_(copy_timestamp),
         inventory_(inventory),
         timestamp_(timestamp),
         first_unused_number_(first_unused_number) {}
@@ -64,11 +71,17 @@ class Reconciler {
     NYALA_CHECK(snapshot.ParseFromString(copy_.EncodeSnapshot()));
     first_uncertain_tablet_id_ = FindFirstUncertainTabletId(snapshot);
     snapshot.clear_tables();
+    UpdateServers();
+    uint64_t max_tablet_id = snapshot.next_tablet_id();
+    for (const auto& [table_id, tablets] : inventory_.tables) {
+      max_tablet_id = std::max(max_tablet_id, tablets.rbegin()->first.value());
+    }
+    snapshot.set_next_tablet_id(ComputeUnusedNumber(max_tablet_id));
     std::set<TableId> table_ids;
     for (const auto& [table_id, table] : copy_.tables()) table_ids.insert(table_id);
-    for (const auto& [table_id, state] : inventory_.tables) table_ids.insert(table_id);
+    for (const auto& [table_id, tablets] : inventory_.tables) table_ids.insert(table_id);
     const Table unknown_table;
-    const TableState unreported_table;
+    const ReportedTablets unreported_table;
     for (const TableId id : table_ids) {
       NYALA_RETURN_IF_ERROR(
           AddTable(id, copy_.tables().contains(id) ? copy_.GetTable(id) : unknown_table,
@@ -79,10 +92,8 @@ class Reconciler {
     snapshot.set_tablets(EncodeTablets(TabletMap<Tablet>::Snapshot(tablets_)));
     snapshot.set_feature_level(std::max(snapshot.feature_level(), inventory_.feature_level));
     snapshot.set_recovery_timestamp(timestamp_);
-    ReserveTabletIds();
-    ReportOmittedAbsentTablets();
-    NYALA_RETURN_IF_ERROR(ReserveSchemaNumbers());
-    UpdateServers();
+    RecordUnknownTabletIds();
+    NYALA_RETURN_IF_ERROR(SkipSchemaNumbers());
     return std::move(result_);
   }
 
@@ -99,142 +110,7 @@ class Reconciler {
     result_.findings.push_back(absl::StrFormat("table '%s' %s", info.name(), text));
   }
 
-  EvidenceMap CollectEvidence(const Table& table, const TableState& state) const {
-    EvidenceMap tablets;
-    for (int index = 0; index < table.info.ranges_size(); ++index) {
-      const proto::KeyRange& range = table.info.ranges(index);
-      uint32_t bucket = 0;
-      for (const TabletId id : table.GetRangeTablets(index)) {
-        tablets[id] = {.id = id,
-                       .bounds = {range.lower(), range.upper()},
-                       .bucket = bucket++,
-                       .bucket_count = range.bucket_count(),
-                       .configuration = copy_.tablets().Find(id)->configuration,
-                       .is_listed = true};
-      }
-    }
-    for (const auto& [id, reported] : state.tablets) {
-      const proto::DescribeTabletsResponse::Tablet& description = reported.description;
-      const uint32_t bucket = schema::PartitionSchema::GetBucket(description.partition_start());
-      if (IsDroppedInCopy(id) || bucket >= description.bucket_count()) continue;
-      const schema::KeyRange range = schema::PartitionSchema::GetRange(
-          description.partition_start(), description.partition_end());
-      TabletEvidence& tablet =
-          tablets.insert({id, {id, {range.lower, range.upper}, bucket, description.bucket_count()}})
-              .first->second;
-      tablet.is_sealed = description.is_sealed();
-      tablet.has_rows = description.has_rows();
-      if (description.configuration().index() >= tablet.configuration.index) {
-        tablet.configuration =
-            replication::FromProto(description.configuration()).value_or(tablet.configuration);
-      }
-    }
-    for (auto& [id, tablet] : tablets) {
-      const auto reported = state.tablets.find(id);
-      CountReplicas(reported == state.tablets.end() ? ServerIds() : reported->second.server_ids,
-                    tablet);
-    }
-    return tablets;
-  }
-
-  // An omitted range may have an alteration that the table has lost. If that dropped a column, the
-  // range would refuse the table's schema, and so block all scans and DDL of the table.
-  void RemoveDivergedRanges(const proto::TableInfo& info, const schema::Schema& schema,
-                            const TableState& state, EvidenceMap& evidence) {
-    std::set<std::string> column_names;
-    std::map<RangeBounds, schema::SchemaVersion> diverged_versions;
-    const auto find_schema = [&](const TabletEvidence& tablet) {
-      return tablet.is_listed || tablet.is_sealed || tablet.is_deleted
-                 ? nullptr
-                 : state.tablets.at(tablet.id).schema.get();
-    };
-    for (const auto& [id, tablet] : evidence) {
-      const schema::Schema* tablet_schema = find_schema(tablet);
-      if (tablet_schema == nullptr || tablet_schema->version() == schema.version()) continue;
-      std::set<std::string> names = ListDroppedColumns(schema, *tablet_schema);
-      if (!names.empty()) diverged_versions[tablet.bounds] = tablet_schema->version();
-      column_names.merge(names);
-    }
-    // The range's other buckets must not complete a later generation.
-    std::erase_if(evidence, [&](const auto& entry) {
-      const schema::Schema* tablet_schema = find_schema(entry.second);
-      return tablet_schema != nullptr &&
-             tablet_schema->version() <= diverged_versions[entry.second.bounds];
-    });
-    for (const std::string& name : column_names) {
-      AddFinding(info, absl::StrFormat("has an omitted range that has dropped column '%s'; to get "
-                                       "it back, drop that column and repeat the recovery",
-                                       name));
-    }
-  }
-
-  // Reports the rows and values of unlisted tablets that the table will not show.
-  void ReportOmittedData(const proto::TableInfo& info, const schema::Schema& schema,
-                         const TableState& state, const EvidenceMap& evidence,
-                         const RangeMap& ranges) {
-    std::set<std::string> column_names;
-    size_t omitted_count = 0;
-    for (const auto& [id, tablet] : evidence) {
-      if (tablet.is_listed || tablet.is_sealed || !tablet.has_rows) continue;
-      const auto range = ranges.find(tablet.bounds);
-      const schema::SchemaRef& tablet_schema = state.tablets.at(id).schema;
-      if (range == ranges.end() || range->second.size() != tablet.bucket_count ||
-          range->second[tablet.bucket] != &tablet) {
-        if (tablet.has_majority && !tablet.has_missing_replica) ++omitted_count;
-      } else if (tablet_schema != nullptr && tablet_schema->version() != schema.version()) {
-        column_names.merge(ListDroppedColumns(*tablet_schema, schema));
-      }
-    }
-    for (const std::string& name : column_names) {
-      AddFinding(info, absl::StrFormat(
-                           "lacks column '%s', whose values in an added range are dropped", name));
-    }
-    if (omitted_count == 0) return;
-    AddFinding(info,
-               absl::StrFormat("has %d intact tablets with rows that are left out; to get them "
-                               "back, start the servers of their range's other buckets, export "
-                               "and drop any range that overlaps it, and repeat the recovery",
-                               omitted_count));
-  }
-
-  // A server that was down during a drop still has its replica, unsealed.
-  void CountReplicas(const ServerIds& reporter_ids, TabletEvidence& tablet) const {
-    size_t voter_count = 0;
-    size_t present_count = 0;
-    size_t missing_count = 0;
-    size_t silent_count = 0;
-    // A server with an absent replica counts as silent for that tablet.
-    const auto absent = inventory_.absent_replicas.find(tablet.id);
-    const ServerIds absent_ids =
-        absent == inventory_.absent_replicas.end() ? ServerIds() : absent->second;
-    size_t max_replica_count =
-        reporter_ids.size() + absent_ids.size() + inventory_.silent_server_count;
-    for (const Member& member : tablet.configuration.members) {
-      if (member.role == Role::kLearner) continue;
-      ++voter_count;
-      if (std::ranges::count(reporter_ids, member.id.server_id) != 0) {
-        ++present_count;
-      } else if (std::ranges::count(absent_ids, member.id.server_id) != 0) {
-        ++silent_count;
-      } else if (inventory_.server_ids.contains(member.id.server_id)) {
-        ++missing_count;
-      } else if (inventory_.replaced_server_ids.contains(member.id.server_id)) {
-        ++max_replica_count;
-      } else if (!copy_.lost_server_ids().contains(member.id.server_id)) {
-        ++silent_count;
-      }
-    }
-    tablet.has_majority = present_count >= GetMajority(voter_count);
-    tablet.has_missing_replica = missing_count > 0;
-    // The other members of an old configuration may have been replaced since.
-    const size_t min_missing_count = reporter_ids.empty() ? 1 : GetMajority(voter_count);
-    // A silent majority may have replaced the missing voter by a server that the copy lacks.
-    tablet.is_deleted = missing_count >= min_missing_count &&
-                        silent_count < GetMajority(voter_count) &&
-                        max_replica_count < ListFinalServers(tablet.configuration).size();
-  }
-
-  absl::Status AddTable(TableId table_id, const Table& table, const TableState& state) {
+  absl::Status AddTable(TableId table_id, const Table& table, const ReportedTablets& reported) {
     const bool is_new = table.info.version() == 0;
     const bool is_name_lost = is_new && !IsCreationCommitted(table);
     proto::CatalogSnapshot::Table output;
@@ -243,23 +119,22 @@ class Reconciler {
     info.set_table_id(table_id.value());
     if (is_name_lost) info.set_name(ChooseName(table_id));
     output.set_bucket_count(table.initial_bucket_count);
-    EvidenceMap evidence = CollectEvidence(table, state);
-    NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(state, evidence, info));
+    const EvidenceMap evidence =
+        CollectEvidence(copy_, table, TabletId(first_uncertain_tablet_id_), reported, inventory_);
+    NYALA_ASSIGN_OR_RETURN(const bool has_new_schema, AdoptSchema(reported, evidence, info));
 
-    schema::SchemaRef schema;  // Null if the table has no tablet.
-    if (!info.schema().empty()) {
-      NYALA_ASSIGN_OR_RETURN(schema, schema::Schema::Decode(info.schema()));
-    }
-    if (schema) RemoveDivergedRanges(info, *schema, state, evidence);
-    RemoveEmptyReplacements(evidence);
-    const RangeMap ranges = SelectRanges(evidence);
-    if (schema) ReportOmittedData(info, *schema, state, evidence, ranges);
+    const RangeMap ranges = SelectRanges(evidence, lost_server_count_ > 0);
     const size_t kept_count = std::ranges::count_if(ranges, [](const auto& range) {
-      return std::ranges::all_of(range.second, &TabletEvidence::is_listed);
+      return std::ranges::all_of(range.second, [](const TabletEvidence* tablet) {
+        return tablet == nullptr || tablet->is_listed;
+      });
     });
     const size_t dropped_count = table.info.ranges_size() - kept_count;
     if (is_new && table.operation && (is_name_lost || ranges.empty())) {
       AddFinding(table.operation->target(), "was being created, and is not in the new catalog");
+    }
+    if (dropped_count > 0 && table.IsVisible() && lost_server_count_ >= info.replication_factor()) {
+      AddFinding(info, "has ranges that count as dropped, but may have moved to the lost servers");
     }
     if (ranges.empty() && (dropped_count > 0 || !table.IsVisible())) {
       if (table.IsVisible()) AddFinding(info, "was dropped");
@@ -281,14 +156,14 @@ class Reconciler {
     if (info.version() == 1) info.set_min_scan_timestamp(info.timestamp());
     info.set_version(ComputeUnusedNumber(info.version()));
     info.set_timestamp(timestamp_);
-    AddRanges(ranges, output);
-    if (has_new_schema || has_new_ranges) {
-      // The times of these changes are unknown, so an earlier snapshot could give other rows now.
+    NYALA_ASSIGN_OR_RETURN(const bool has_empty_tablets, AddRanges(ranges, output));
+    if (has_new_schema || has_new_ranges || has_empty_tablets) {
+      // An earlier snapshot could give other rows now.
       info.set_min_scan_timestamp(timestamp_);
-    } else if (HasRecordOfLaterDrop(state)) {
+    } else if (HasRecordOfLaterDrop(reported)) {
       AddFinding(info, "had a range that was added and dropped again");
       RecordGapsAsDropped(info);
-    } else if (!AreAllDropsRecorded(info, ranges, state)) {
+    } else if (!AreAllDropsRecorded(info, ranges, reported)) {
       RecordGapsAsDropped(info);
     }
     // The sealed tablets will be deleted, and a later recovery may start from the same copy.
@@ -299,17 +174,14 @@ class Reconciler {
     }
     SuspendExpiry(info);
     NYALA_RETURN_IF_ERROR(CheckDefaultBucketCount(ranges, is_name_lost, info));
-    // A tablet without a majority may be the only one that has committed an unfinished alteration.
-    // The operation keeps other DDL from reusing that version until it has reported its schema.
-    const bool is_schema_uncertain = std::ranges::any_of(ranges, [](const auto& range) {
-      return !std::ranges::all_of(range.second, &TabletEvidence::has_majority);
-    });
-    // A range that an earlier recovery omitted has missed the alterations since then.
-    const bool has_outdated_range =
-        ranges.size() > kept_count && state.min_schema_version < schema->version();
-    if (has_new_schema || table.operation || is_schema_uncertain || has_outdated_range) {
-      SendSchemaAgain(output);
+    const size_t unavailable_count = CountTabletsWithoutMajority(ranges);
+    if (unavailable_count > 0) {
+      AddFinding(info, absl::StrFormat("has %d tablets without a majority; rebuild them with "
+                                       "'nyala cluster recover'",
+                                       unavailable_count));
     }
+    // The operation also defers other DDL until those tablets have reported their schemas.
+    if (has_new_schema || table.operation || unavailable_count > 0) SendSchemaAgain(output);
     *result_.snapshot.add_tables() = std::move(output);
     return absl::OkStatus();
   }
@@ -320,97 +192,81 @@ class Reconciler {
     return name;
   }
 
-  // Whether an earlier recovery, which the copy may precede, has left the tablet out.
-  bool WasOmitted(TabletId tablet_id) const {
-    const auto contains_tablet = [&](const std::vector<uint64_t>& bounds) {
-      return (std::ranges::upper_bound(bounds, tablet_id.value()) - bounds.begin()) % 2 != 0;
-    };
-    return copy_.tablets().Find(tablet_id) == nullptr &&
-           (contains_tablet(copy_.unknown_tablet_id_bounds()) ||
-            std::ranges::any_of(inventory_.unknown_tablet_id_bounds, contains_tablet));
-  }
-
-  bool MayHaveRowsOutsideOmittedRanges(EvidenceMap evidence) const {
-    std::erase_if(evidence, [&](const auto& entry) { return WasOmitted(entry.first); });
-    return std::ranges::any_of(SelectRanges(evidence), [](const auto& range) {
-      return std::ranges::any_of(range.second, [](const TabletEvidence* tablet) {
-        return tablet->has_rows || !tablet->has_majority;
-      });
-    });
-  }
-
-  // Returns the newest schema, unless only omitted tablets have it, and it drops a column that the
-  // other ranges may have been written with since. `known_schema` is the copy's, or null.
-  schema::SchemaRef SelectSchema(const schema::SchemaRef& known_schema, const TableState& state,
-                                 const EvidenceMap& evidence) const {
-    schema::SchemaRef served_schema = known_schema;
-    std::map<schema::SchemaVersion, schema::SchemaRef, std::greater<>> omitted_schemas;
-    for (const auto& [id, tablet] : state.tablets) {
-      if (tablet.schema == nullptr) return state.schema;
-      if (WasOmitted(id)) {
-        omitted_schemas[tablet.schema->version()] = tablet.schema;
-      } else if (served_schema == nullptr || tablet.schema->version() > served_schema->version()) {
-        served_schema = tablet.schema;
+  // Takes the highest schema of the replicas. Returns whether that is newer than the one in `info`.
+  static absl::StatusOr<bool> AdoptSchema(const ReportedTablets& reported,
+                                          const EvidenceMap& evidence, proto::TableInfo& info) {
+    const ReportedDefinition* newest = nullptr;
+    for (const auto& [id, tablet] : reported) {
+      if (evidence.contains(id) &&
+          (newest == nullptr || tablet.definition->schema->version() > newest->schema->version())) {
+        newest = tablet.definition.get();
       }
     }
-    if (omitted_schemas.empty() || !MayHaveRowsOutsideOmittedRanges(evidence)) return state.schema;
-    for (const auto& [version, omitted_schema] : omitted_schemas) {
-      if (version > served_schema->version() &&
-          ListDroppedColumns(*served_schema, *omitted_schema).empty()) {
-        return omitted_schema;
-      }
-    }
-    return served_schema;
-  }
-
-  // Returns whether `info` has taken a newer schema from the replicas.
-  absl::StatusOr<bool> AdoptSchema(const TableState& state, const EvidenceMap& evidence,
-                                   proto::TableInfo& info) const {
-    if (state.schema == nullptr) return false;
-    schema::SchemaRef known_schema;
+    if (newest == nullptr) return false;
     if (info.schema().empty()) {
       NYALA_RETURN_IF_ERROR(
-          schema::PartitionSchema::Decode(*state.schema, state.description.partition_schema())
-              .status());
-      info.set_partition_schema(state.description.partition_schema());
+          schema::PartitionSchema::Decode(*newest->schema, newest->partition_schema).status());
+      info.set_partition_schema(newest->partition_schema);
     } else {
-      NYALA_ASSIGN_OR_RETURN(known_schema, schema::Schema::Decode(info.schema()));
+      NYALA_ASSIGN_OR_RETURN(const auto known_schema, schema::Schema::Decode(info.schema()));
+      if (newest->schema->version() <= known_schema->version()) return false;
     }
-    const schema::SchemaRef schema = SelectSchema(known_schema, state, evidence);
-    if (known_schema != nullptr && schema->version() <= known_schema->version()) return false;
-    info.set_schema(schema->encoded());
-    info.set_history_retention_ms(state.history_retentions_ms.at(schema->version()));
+    info.set_schema(newest->schema->encoded());
+    info.set_history_retention_ms(newest->history_retention_ms);
     return true;
   }
 
-  void AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
+  // Returns whether a bucket gets an empty tablet.
+  absl::StatusOr<bool> AddRanges(const RangeMap& ranges, proto::CatalogSnapshot::Table& output) {
     proto::TableInfo& info = *output.mutable_info();
+    if (info.replication_factor() == 0) info.set_replication_factor(InferReplicationFactor(ranges));
     info.clear_ranges();
-    size_t max_member_count = 0;
-    size_t unavailable_count = 0;
+    size_t empty_count = 0;
     for (const auto& [bounds, tablets] : ranges) {
       proto::KeyRange& range = *info.add_ranges();
       range.set_lower(bounds.first);
       range.set_upper(bounds.second);
       range.set_bucket_count(static_cast<uint32_t>(tablets.size()));
-      for (const TabletEvidence* tablet : tablets) {
-        output.add_tablet_ids(tablet->id.value());
-        tablets_.FindOrInsert(tablet->id) = {TableId(info.table_id()), tablet->configuration};
-        max_member_count =
-            std::max(max_member_count, ListFinalServers(tablet->configuration).size());
-        if (!tablet->has_majority) ++unavailable_count;
+      const auto add_tablet = [&](const auto& tablet) {
+        output.add_tablet_ids(tablet.id.value());
+        tablets_.FindOrInsert(tablet.id) = {TableId(info.table_id()), tablet.configuration};
+      };
+      for (uint32_t bucket = 0; bucket < tablets.size(); ++bucket) {
+        if (tablets[bucket] != nullptr) {
+          add_tablet(*tablets[bucket]);
+        } else if (live_server_ids_.empty()) {
+          return absl::FailedPreconditionError("all tablet servers are lost; start a new one");
+        } else {
+          add_tablet(PlanEmptyTablet(info, bucket));
+          ++empty_count;
+        }
       }
     }
-    // A replication factor is odd, and a tablet may be short of a member.
-    if (info.replication_factor() == 0) info.set_replication_factor(max_member_count | 1);
-    if (unavailable_count == 0) return;
-    AddFinding(info, absl::StrFormat("has %d tablets without a majority on the servers that "
-                                     "answered; they are kept, but may have been dropped",
-                                     unavailable_count));
+    if (empty_count == 0) return false;
+    AddFinding(info,
+               absl::StrFormat("has lost all rows of %d of its %d tablets, which are replaced "
+                               "by empty ones",
+                               empty_count, output.tablet_ids_size()));
+    return true;
   }
 
-  bool HasRecordOfLaterDrop(const TableState& state) const {
-    return std::ranges::any_of(state.tablets, [&](const auto& entry) {
+  // For the last range of `info`. The new masters repair and balance the tablet like any other.
+  const EmptyTablet& PlanEmptyTablet(const proto::TableInfo& info, uint32_t bucket) {
+    proto::CatalogSnapshot& snapshot = result_.snapshot;
+    EmptyTablet tablet{TabletId(snapshot.next_tablet_id()), snapshot.tables_size(),
+                       info.ranges_size() - 1, bucket};
+    snapshot.set_next_tablet_id(tablet.id.value() + 1);
+    const size_t server_count = live_server_ids_.size();
+    for (size_t index = 0; index < std::min<size_t>(info.replication_factor(), server_count);
+         ++index) {
+      tablet.configuration.members.push_back(
+          {{live_server_ids_[(tablet.id.value() + index) % server_count]}});
+    }
+    return result_.empty_tablets.emplace_back(std::move(tablet));
+  }
+
+  bool HasRecordOfLaterDrop(const ReportedTablets& reported) const {
+    return std::ranges::any_of(reported, [&](const auto& entry) {
       const proto::DescribeTabletsResponse::Tablet& tablet = entry.second.description;
       return tablet.max_dropped_tablet_id() >= first_uncertain_tablet_id_ ||
              (tablet.is_sealed() && tablet.tablet_id() >= first_uncertain_tablet_id_);
@@ -418,16 +274,12 @@ class Reconciler {
   }
 
   // Any one tablet may have the record, or only the dropped tablet may remain; see DropRecorder.
-  // A sole replica may be on a silent server that nobody names.
   bool AreAllDropsRecorded(const proto::TableInfo& info, const RangeMap& ranges,
-                           const TableState& state) const {
+                           const ReportedTablets& reported) const {
     return copy_.feature_level() >= kFencingFeatureLevel && !ranges.empty() &&
-           info.replication_factor() > 1 &&
-           inventory_.silent_server_count < info.replication_factor() &&
-           state.tablets.lower_bound(TabletId(first_uncertain_tablet_id_)) == state.tablets.end() &&
-           std::ranges::all_of(ranges, [](const auto& range) {
-             return std::ranges::all_of(range.second, &TabletEvidence::has_majority);
-           });
+           lost_server_count_ < info.replication_factor() &&
+           reported.lower_bound(TabletId(first_uncertain_tablet_id_)) == reported.end() &&
+           CountTabletsWithoutMajority(ranges) == 0;
   }
 
   // A range that was added and dropped after the copy may have been in any gap between the ranges.
@@ -464,10 +316,14 @@ class Reconciler {
   // default.
   absl::Status CheckDefaultBucketCount(const RangeMap& ranges, bool is_default_lost,
                                        proto::TableInfo& info) {
-    const auto newest = std::ranges::max_element(
-        ranges, {}, [](const auto& range) { return range.second.front()->id; });
-    if (newest == ranges.end() || newest->second.front()->is_listed) return absl::OkStatus();
-    const uint32_t bucket_count = newest->second.front()->bucket_count;
+    const TabletEvidence* newest = nullptr;
+    for (const auto& [bounds, tablets] : ranges) {
+      for (const TabletEvidence* tablet : tablets) {
+        if (tablet != nullptr && (newest == nullptr || tablet->id > newest->id)) newest = tablet;
+      }
+    }
+    if (newest == nullptr || newest->is_listed) return absl::OkStatus();
+    const uint32_t bucket_count = newest->bucket_count;
     NYALA_ASSIGN_OR_RETURN(const schema::SchemaRef schema, schema::Schema::Decode(info.schema()));
     NYALA_ASSIGN_OR_RETURN(auto partition_schema,
                            schema::PartitionSchema::Decode(*schema, info.partition_schema()));
@@ -493,7 +349,7 @@ class Reconciler {
   }
 
   // Every ID is unknown, unless its tablet is in the result, is sealed, or is dropped in the copy.
-  void ReserveTabletIds() {
+  void RecordUnknownTabletIds() {
     proto::CatalogSnapshot& snapshot = result_.snapshot;
     std::set<uint64_t> bounds(snapshot.unknown_tablet_id_bounds().begin(),
                               snapshot.unknown_tablet_id_bounds().end());
@@ -504,12 +360,10 @@ class Reconciler {
     };
     std::set<TabletId> decided_ids;
     tablets_.VisitAll([&](TabletId id, const Tablet& /*tablet*/) { decided_ids.insert(id); });
-    uint64_t max_id = snapshot.next_tablet_id();
     size_t orphan_count = 0;
     size_t nonempty_orphan_count = 0;
-    for (const auto& [table_id, state] : inventory_.tables) {
-      for (const auto& [id, tablet] : state.tablets) {
-        max_id = std::max(max_id, id.value());
+    for (const auto& [table_id, tablets] : inventory_.tables) {
+      for (const auto& [id, tablet] : tablets) {
         if (IsDroppedInCopy(id)) continue;
         if (tablet.description.is_sealed()) decided_ids.insert(id);
         if (decided_ids.contains(id)) continue;
@@ -517,7 +371,6 @@ class Reconciler {
         if (tablet.description.has_rows()) ++nonempty_orphan_count;
       }
     }
-    snapshot.set_next_tablet_id(ComputeUnusedNumber(max_id));
     invert_range(first_uncertain_tablet_id_, snapshot.next_tablet_id());
     copy_.tablets().VisitAll([&](TabletId id, const Tablet& /*tablet*/) {
       if (id.value() < first_uncertain_tablet_id_) invert_range(id.value(), id.value() + 1);
@@ -526,46 +379,28 @@ class Reconciler {
     snapshot.mutable_unknown_tablet_id_bounds()->Assign(bounds.begin(), bounds.end());
     if (orphan_count == 0) return;
     result_.findings.push_back(absl::StrFormat(
-        "%d tablets, %d of them with rows, were dropped or form no complete range; they belong to "
-        "no table, stop serving, and stay on their servers",
+        "%d tablets, %d of them with rows, remain from a drop, an unfinished operation or an "
+        "earlier recovery; they belong to no table, stop serving, and stay on their servers",
         orphan_count, nonempty_orphan_count));
   }
 
-  void ReportOmittedAbsentTablets() {
-    const auto omitted_count =
-        std::ranges::count_if(inventory_.absent_replicas, [&](const auto& entry) {
-          return tablets_.Find(entry.first) == nullptr && !IsDroppedInCopy(entry.first);
-        });
-    if (omitted_count == 0) return;
-    result_.findings.push_back(absl::StrFormat(
-        "%d tablets with replicas in damaged logs belong to no table; unless they were dropped, "
-        "restart their servers once their disks give no read errors, and repeat the recovery",
-        omitted_count));
-  }
-
-  // Schema versions and column IDs have 32 bits, so they continue from the time in seconds. The
-  // reservation is ahead of the time only if a known number is, because a later recovery from an
-  // older copy would reserve a lower one. Then a lost alteration has added at most kMaxColumnCount
-  // to the known numbers, and the copy's age separates the recoveries from one copy.
-  absl::Status ReserveSchemaNumbers() {
-    // Prevents an overflow: a copy without a timestamp has the age of the epoch.
-    constexpr uint64_t kCopyAgeModulus = 1'000'000;
+  // A client may have seen an alteration that reached no tablet, and that has added up to
+  // kMaxColumnCount columns. Schema versions and column IDs have only 32 bits, so the length of the
+  // gap is pseudorandom, which separates recoveries from the same copy.
+  absl::Status SkipSchemaNumbers() {
+    constexpr uint64_t kGapLengthCount = 1021;
     uint64_t max_known_number = copy_.GetFirstUnusedSchemaNumber();
     for (const proto::CatalogSnapshot::Table& table : result_.snapshot.tables()) {
       NYALA_ASSIGN_OR_RETURN(const auto schema, schema::Schema::Decode(table.info().schema()));
       max_known_number =
           std::max<uint64_t>({max_known_number, schema->version(), schema->next_column_id()});
     }
-    const uint64_t seconds = first_unused_number_ / 1'000'000;
-    const uint64_t copy_age =
-        (seconds - std::min<uint64_t>(seconds, copy_timestamp_ / 1'000'000'000)) % kCopyAgeModulus;
-    result_.snapshot.set_first_unused_schema_number(static_cast<uint32_t>(
-        max_known_number < seconds ? seconds
-                                   : max_known_number + schema::kMaxColumnCount + copy_age));
+    const uint64_t gap = (1 + first_unused_number_ % kGapLengthCount) * schema::kMaxColumnCount;
+    result_.snapshot.set_first_unused_schema_number(static_cast<uint32_t>(max_known_number + gap));
     return absl::OkStatus();
   }
 
-  // Ends the modes, and adds the members that joined after the copy, so that they can be named.
+  // Ends the modes, and adds the servers that joined or were lost after the copy.
   void UpdateServers() {
     for (proto::ServerRecord& record : *result_.snapshot.mutable_servers()) {
       if (record.mode() == proto::SERVER_MODE_NORMAL) continue;
@@ -574,10 +409,15 @@ class Reconciler {
           record.mode() == proto::SERVER_MODE_DRAINING ? "draining" : "in maintenance"));
       record.set_mode(proto::SERVER_MODE_NORMAL);
     }
-    for (const auto& [server_id, address] : inventory_.member_addresses) {
-      if (copy_.servers().contains(server_id) || copy_.lost_server_ids().contains(server_id)) {
-        continue;
+    for (const auto& [server_id, address] : inventory_.server_addresses) {
+      if (copy_.lost_server_ids().contains(server_id)) continue;
+      if (inventory_.lost_server_ids.contains(server_id)) {
+        result_.snapshot.mutable_losses()->add_server_ids(server_id.value());
+        ++lost_server_count_;
+      } else {
+        live_server_ids_.push_back(server_id);
       }
+      if (copy_.servers().contains(server_id)) continue;
       proto::ServerRecord& record = *result_.snapshot.add_servers();
       record.set_server_id(server_id.value());
       record.set_address(address);
@@ -586,72 +426,23 @@ class Reconciler {
   }
 
   const Catalog& copy_;
-  const Timestamp copy_timestamp_;
   const TabletInventory& inventory_;
   const Timestamp timestamp_;
   const uint64_t first_unused_number_;
   uint64_t first_uncertain_tablet_id_ = 0;
+  std::vector<ServerId> live_server_ids_;
+  size_t lost_server_count_ = 0;  // Without those that are lost in the copy.
   TabletMap<Tablet> tablets_;
   ReconciledCatalog result_;
 };
 
 }  // namespace
 
-absl::Status TabletInventory::AddResponse(const proto::DescribeTabletsResponse& response) {
-  const ServerId server_id(response.server_id());
-  if (!server_ids.insert(server_id).second) return absl::OkStatus();  // It has two addresses.
-  feature_level = std::max(feature_level, response.feature_level());
-  unknown_tablet_id_bounds.emplace(response.unknown_tablet_id_bounds().begin(),
-                                   response.unknown_tablet_id_bounds().end());
-  for (const uint64_t tablet_id : response.absent_tablet_ids()) {
-    absent_replicas[TabletId(tablet_id)].push_back(server_id);
-  }
-  for (const proto::ServerAddress& member : response.members()) {
-    member_addresses.try_emplace(ServerId(member.server_id()), member.address());
-  }
-  std::map<std::pair<uint64_t, schema::SchemaVersion>, schema::SchemaRef> schemas;  // By table ID.
-  for (const auto& table : response.tables()) {
-    NYALA_ASSIGN_OR_RETURN(schema::SchemaRef schema, schema::Schema::Decode(table.schema()));
-    schemas[{table.table_id(), schema->version()}] = schema;
-    TableState& state = tables[TableId(table.table_id())];
-    state.history_retentions_ms.try_emplace(schema->version(), table.history_retention_ms());
-    if (state.schema == nullptr || schema->version() < state.min_schema_version) {
-      state.min_schema_version = schema->version();
-    }
-    if (state.schema != nullptr && state.schema->version() >= schema->version()) continue;
-    state.description = table;
-    state.schema = std::move(schema);
-  }
-  for (const auto& tablet : response.tablets()) {
-    const auto table = tables.find(TableId(tablet.table_id()));
-    if (table == tables.end() || tablet.partition_start().size() < schema::kBucketBytes ||
-        tablet.configuration().members().empty()) {
-      return absl::UnavailableError(
-          absl::StrCat("the description of tablet ", tablet.tablet_id(), " is incomplete"));
-    }
-    TabletState& state =
-        table->second.tablets.insert({TabletId(tablet.tablet_id()), {tablet}}).first->second;
-    state.server_ids.push_back(server_id);
-    if (state.schema == nullptr || tablet.schema_version() > state.schema->version()) {
-      state.schema = schemas[{tablet.table_id(), tablet.schema_version()}];
-    }
-    proto::DescribeTabletsResponse::Tablet& merged = state.description;
-    merged.set_is_sealed(merged.is_sealed() || tablet.is_sealed());
-    merged.set_max_dropped_tablet_id(
-        std::max(merged.max_dropped_tablet_id(), tablet.max_dropped_tablet_id()));
-    merged.set_has_rows(merged.has_rows() || tablet.has_rows());
-    if (tablet.configuration().index() > merged.configuration().index()) {
-      *merged.mutable_configuration() = tablet.configuration();
-    }
-  }
-  return absl::OkStatus();
-}
-
-absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy, Timestamp copy_timestamp,
+absl::StatusOr<ReconciledCatalog> ReconcileCatalog(const Catalog& copy,
                                                    const TabletInventory& inventory,
                                                    Timestamp timestamp,
                                                    uint64_t first_unused_number) {
-  return Reconciler(copy, copy_timestamp, inventory, timestamp, first_unused_number).Reconcile();
+  return Reconciler(copy, inventory, timestamp, first_unused_number).Reconcile();
 }
 
 }  // namespace nyala::master

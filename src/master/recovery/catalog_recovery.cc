@@ -1,13 +1,16 @@
 #include "master/recovery/catalog_recovery.h"
 
-#include <map>
+#include <array>
 #include <memory>
 #include <set>
 
 #include "absl/strings/str_format.h"
 #include "base/check.h"
+#include "base/coding.h"
 #include "master/audit_log.h"
 #include "master/recovery/catalog_reconciliation.h"
+#include "master/recovery/server_survey.h"
+#include "proto/tserver.pb.h"
 #include "replication/quarantine.h"
 
 namespace nyala::master {
@@ -21,6 +24,7 @@ absl::StatusOr<Response> SurveyCopies(replication::Host& host) {
     return absl::UnavailableError("the quarantined logs are being read");
   }
   Response response;
+  response.set_requires_all_servers(true);
   response.set_server_id(host.GetServerId().value());
   response.set_cluster_id(host.GetClusterId().value());
   if (const replication::Replica* replica = host.FindReplica(kCatalogTabletId)) {
@@ -49,7 +53,32 @@ absl::StatusOr<Response> SurveyCopies(replication::Host& host) {
   return response;
 }
 
-// The steps PLAN and FOUND.
+proto::CreateReplicasRequest MakeCreationRequest(const proto::TableInfo& info,
+                                                 const EmptyTablet& tablet,
+                                                 const TabletInventory& inventory) {
+  proto::CreateReplicasRequest request;
+  request.set_table_id(info.table_id());
+  request.set_schema(info.schema());
+  request.set_partition_schema(info.partition_schema());
+  request.set_history_retention_ms(info.history_retention_ms());
+  const proto::KeyRange& range = info.ranges(tablet.range_index);
+  proto::CreateReplicasRequest::TabletGroup& group = *request.add_groups();
+  group.set_range_start(range.lower());
+  group.set_range_end(range.upper());
+  group.set_bucket_count(range.bucket_count());
+  const auto& members = tablet.configuration.members;
+  AppendVarint(*group.mutable_tablets(), tablet.id.value(), tablet.bucket, members.size());
+  for (size_t index = 0; index < members.size(); ++index) {
+    const ServerId server_id = members[index].id.server_id;
+    AppendVarint(*group.mutable_tablets(), index);
+    *request.add_servers() =
+        replication::MakeServerAddress(server_id, inventory.server_addresses.at(server_id));
+  }
+  return request;
+}
+
+// The steps PLAN and FOUND. Each stage may start calls, and the next one runs once all have
+// succeeded.
 class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
  public:
   CatalogRebuild(MasterContext& context, Request request, Response survey, rpc::ServerCallPtr call)
@@ -62,9 +91,8 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
 
   void ReadCopy() {
     auto on_done = [self = shared_from_this()](const auto& contents) {
-      self->status_ = contents.ok() ? self->RestoreCopy(*contents) : contents.status();
-      if (self->status_.ok()) self->AskServers();
-      self->FinishCall();
+      const absl::Status status = contents.ok() ? self->RestoreCopy(*contents) : contents.status();
+      status.ok() ? self->SurveyServers() : self->call_->RespondWithError(status);
     };
     if (response_.directory_name().empty()) return on_done(ReadCurrentReplica());
     context_.host.GetQuarantine().ReadReplica(response_.directory_name(), kCatalogTabletId,
@@ -85,107 +113,152 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
     return absl::OkStatus();
   }
 
-  void AskServers() {
-    for (const std::string& address : context_.options.master_addresses) CheckOtherMaster(address);
-    for (const ClusterView* view : {&copy_view_, &context_.view}) {
-      for (const auto& [server_id, server] : view->servers()) {
-        if (!IsLost(server_id)) DescribeTablets(server.address);
-      }
+  void SurveyServers() {
+    SurveyTabletServers(context_, ClusterId(response_.cluster_id()), copy_,
+                        [this, self = shared_from_this()](absl::StatusOr<ServerSurvey> survey) {
+                          if (!survey.ok()) return call_->RespondWithError(survey.status());
+                          survey_ = *std::move(survey);
+                          RunNextStage();
+                        });
+  }
+
+  void RunNextStage() {
+    static constexpr std::array kStages = {
+        &CatalogRebuild::CheckOtherMasters,  &CatalogRebuild::PlanCatalog,
+        &CatalogRebuild::JoinCluster,        &CatalogRebuild::BanLostServers,
+        &CatalogRebuild::CreateEmptyTablets, &CatalogRebuild::BootstrapGroup};
+    constexpr size_t kReadOnlyStageCount = 2;
+    if (stage_index_ == (request_.step() == Request::PLAN ? kReadOnlyStageCount : kStages.size())) {
+      return context_.host.RunAfterSync(
+          [self = shared_from_this()] { self->call_->Respond(self->response_); });
     }
-    for (const std::string& address : context_.unregistered_addresses) DescribeTablets(address);
+    ++open_call_count_;
+    FinishCall((this->*kStages[stage_index_++])());
+  }
+
+  void FinishCall(const absl::Status& status) {
+    status_.Update(status);
+    if (--open_call_count_ > 0) return;
+    status_.ok() ? RunNextStage() : call_->RespondWithError(status_);
+  }
+
+  template <typename ServerResponse>
+  void CallTabletServer(ServerId server_id, proto::Method method,
+                        const google::protobuf::MessageLite& request) {
+    ++open_call_count_;
+    context_.rpc_client.Call<ServerResponse>(
+        {inventory_.server_addresses.at(server_id), ClusterId(response_.cluster_id()), server_id,
+         context_.options.rpc_timeout},
+        method, request, {},
+        [self = shared_from_this()](const auto& reply) { self->FinishCall(reply.status()); });
   }
 
   // The operator may have listed only some of the masters that run.
-  void CheckOtherMaster(const std::string& address) {
-    if (!checked_master_addresses_.insert(address).second) return;
-    ++open_call_count_;
-    context_.IdentifyServer(address, [this, self = shared_from_this(), address](const auto& reply) {
-      if (reply.ok() && reply->message.cluster_id() == response_.cluster_id() &&
-          !reply->message.replicas().empty() &&
-          std::ranges::count(request_.listed_master_ids(), reply->message.server_id()) == 0) {
-        status_.Update(absl::FailedPreconditionError(absl::StrFormat(
-            "master %s has a replica of the catalog too; add it to --masters", address)));
-      }
-      FinishCall();
-    });
-  }
-
-  void DescribeTablets(const std::string& address) {
-    if (address.empty() || !asked_addresses_.insert(address).second) return;
-    ++open_call_count_;
-    context_.rpc_client.Call<proto::DescribeTabletsResponse>(
-        {.address = address,
-         .cluster_id = ClusterId(response_.cluster_id()),
-         .timeout = context_.options.rpc_timeout},
-        proto::METHOD_DESCRIBE_TABLETS, proto::DescribeTabletsRequest(), {},
-        [this, self = shared_from_this(), address](const auto& reply) {
-          if (!reply.ok()) {
-            silent_addresses_.insert(address);
-          } else if (!IsLost(ServerId(reply->message.server_id()))) {
-            status_.Update(inventory_.AddResponse(reply->message));
-            context_.host.GetHybridClock().ObserveTimestamp(reply->message.timestamp());
-            for (const std::string& peer : reply->message.peer_addresses()) DescribeTablets(peer);
-            for (const std::string& master : reply->message.master_addresses()) {
-              CheckOtherMaster(master);
-            }
-          }
-          FinishCall();
-        });
-  }
-
-  // The replicas of such a server are outdated, and it quarantines them when it reaches a master.
-  bool IsLost(ServerId server_id) const { return copy_.lost_server_ids().contains(server_id); }
-
-  // Leaves out an address if each server that had it is lost, or has answered at another one.
-  void CountSilentServers() {
-    std::map<std::string, bool> has_silent_server;
-    const auto add_server = [&](ServerId server_id, const std::string& address) {
-      const bool is_silent = !inventory_.server_ids.contains(server_id) && !IsLost(server_id);
-      has_silent_server[address] |= is_silent;
-      if (is_silent && !silent_addresses_.contains(address)) {
-        inventory_.replaced_server_ids.insert(server_id);
-      }
-    };
-    for (const auto& [id, server] : copy_view_.servers()) add_server(id, server.address);
-    for (const auto& [id, address] : inventory_.member_addresses) add_server(id, address);
-    for (const std::string& address : silent_addresses_) {
-      if (!has_silent_server.try_emplace(address, true).first->second) continue;
-      ++inventory_.silent_server_count;
-      response_.add_findings(absl::StrFormat(
-          "tablet server %s does not answer; DDL that only its replicas know is lost", address));
+  absl::Status CheckOtherMasters() {
+    const auto& configured_addresses = context_.options.master_addresses;
+    std::set<std::string> addresses(configured_addresses.begin(), configured_addresses.end());
+    for (const auto& [server_id, server] : survey_.descriptions) {
+      addresses.insert(server.master_addresses().begin(), server.master_addresses().end());
     }
+    for (const std::string& address : addresses) {
+      ++open_call_count_;
+      context_.IdentifyServer(
+          address, [this, self = shared_from_this(), address](const auto& reply) {
+            const bool is_unlisted =
+                reply.ok() && reply->message.cluster_id() == response_.cluster_id() &&
+                !reply->message.replicas().empty() &&
+                std::ranges::count(request_.listed_master_ids(), reply->message.server_id()) == 0;
+            if (!is_unlisted) return FinishCall(absl::OkStatus());
+            FinishCall(absl::FailedPreconditionError(absl::StrFormat(
+                "master %s has a replica of the catalog too; add it to --masters", address)));
+          });
+    }
+    return absl::OkStatus();
   }
 
-  void FinishCall() {
-    if (--open_call_count_ > 0) return;
-    if (status_.ok()) status_ = RebuildCatalog();
-    if (!status_.ok()) return call_->RespondWithError(status_);
-    context_.host.RunAfterSync(
-        [self = shared_from_this()] { self->call_->Respond(self->response_); });
+  absl::Status BuildInventory() {
+    for (const auto& [server_id, description] : survey_.descriptions) {
+      NYALA_RETURN_IF_ERROR(inventory_.AddResponse(description, ClusterId(response_.cluster_id())));
+      inventory_.server_addresses[server_id] = description.address();
+    }
+    NYALA_ASSIGN_OR_RETURN(
+        const auto ban_findings,
+        SelectServersToBan(survey_, inventory_.ListUndescribedTablets(copy_),
+                           {request_.lost_servers().begin(), request_.lost_servers().end()}));
+    for (const auto& [server_id, finding] : ban_findings) response_.add_findings(finding);
+    inventory_.lost_server_ids = copy_.lost_server_ids();
+    for (const auto& [server_id, addresses] : survey_.addresses) {
+      inventory_.server_addresses.try_emplace(
+          server_id, addresses.empty() ? FormatServerId(server_id) : *addresses.begin());
+      if (survey_.banned_ids.contains(server_id) || ban_findings.contains(server_id)) {
+        inventory_.lost_server_ids.insert(server_id);
+      }
+    }
+    return absl::OkStatus();
   }
 
-  absl::Status RebuildCatalog() {
+  absl::Status PlanCatalog() {
+    NYALA_RETURN_IF_ERROR(BuildInventory());
     replication::HybridClock& clock = context_.host.GetHybridClock();
     clock.ObserveTimestamp(response_.copy().last_timestamp());
-    CountSilentServers();
     const Timestamp timestamp = clock.IssueTimestamp();
     // Other recoveries may have started from the same copy, but no ID, version, term or index rises
     // once per microsecond. The number is below 2^53, so it is exact in JSON. The hybrid clock
     // stands still if no tablet server answers.
     first_unused_number_ =
         std::max<Timestamp>(timestamp, context_.runtime.clock.GetWallTimeNanos()) / 1000;
-    NYALA_ASSIGN_OR_RETURN(ReconciledCatalog rebuilt,
-                           ReconcileCatalog(copy_, response_.copy().last_timestamp(), inventory_,
-                                            timestamp, first_unused_number_));
-    for (std::string& finding : rebuilt.findings) response_.add_findings(std::move(finding));
-    return request_.step() == Request::FOUND ? FoundGroup(rebuilt.snapshot) : absl::OkStatus();
+    NYALA_ASSIGN_OR_RETURN(plan_,
+                           ReconcileCatalog(copy_, inventory_, timestamp, first_unused_number_));
+    for (const std::string& finding : plan_.findings) response_.add_findings(finding);
+    return absl::OkStatus();
   }
 
-  absl::Status FoundGroup(proto::CatalogSnapshot& snapshot) {
-    replication::Host& host = context_.host;
+  // Every server stores the bans before the new group exists. So no lost replica can return, and a
+  // later recovery finds the bans whichever copy it starts from.
+  absl::Status BanLostServers() {
+    proto::RecoverReplicasRequest request;
+    for (const ServerId id : inventory_.lost_server_ids) request.add_lost_server_ids(id.value());
+    if (request.lost_server_ids().empty()) return absl::OkStatus();
+    for (const auto& [server_id, description] : survey_.descriptions) {
+      if (inventory_.lost_server_ids.contains(server_id)) continue;
+      CallTabletServer<proto::RecoverReplicasResponse>(server_id, proto::METHOD_RECOVER_REPLICAS,
+                                                       request);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CreateEmptyTablets() {
+    for (const EmptyTablet& tablet : plan_.empty_tablets) {
+      proto::CreateReplicasRequest request =
+          MakeCreationRequest(plan_.snapshot.tables(tablet.table_index).info(), tablet, inventory_);
+      for (const Member& member : tablet.configuration.members) {
+        request.set_boot_id(survey_.descriptions.at(member.id.server_id).boot_id());
+        CallTabletServer<proto::CreateReplicasResponse>(member.id.server_id,
+                                                        proto::METHOD_CREATE_REPLICAS, request);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // A new tablet server takes no replica until a master has told it the cluster's ID.
+  absl::Status JoinCluster() {
     const ClusterId cluster_id(response_.cluster_id());
-    if (context_.FindCatalogReplica() != nullptr ||
-        (host.GetClusterId() && host.GetClusterId() != cluster_id)) {
+    if (context_.host.GetClusterId() && context_.host.GetClusterId() != cluster_id) {
+      return absl::FailedPreconditionError("the master has joined another cluster meanwhile");
+    }
+    context_.host.JoinCluster(cluster_id);
+    for (const auto& [server_id, description] : survey_.descriptions) {
+      if (description.has_joined_cluster() || plan_.empty_tablets.empty()) continue;
+      return absl::UnavailableError(
+          absl::StrFormat("tablet server %s has not joined the cluster", description.address()));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status BootstrapGroup() {
+    proto::CatalogSnapshot& snapshot = plan_.snapshot;
+    replication::Host& host = context_.host;
+    if (context_.FindCatalogReplica() != nullptr) {
       return absl::FailedPreconditionError("the master has joined another group meanwhile");
     }
     std::set<uint64_t> retired_ids(request_.former_master_ids().begin(),
@@ -195,7 +268,6 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
       retired_ids.insert(member.server_id());
     }
     snapshot.mutable_retired_master_ids()->Assign(retired_ids.begin(), retired_ids.end());
-    host.JoinCluster(cluster_id);
     context_.runtime.metrics.CountEvent("master_catalog_recoveries_total");
     context_.runtime.logger.LogWarning(
         "An operator rebuilt the master group from %s. DDL after its index %d may be lost",
@@ -214,12 +286,12 @@ class CatalogRebuild : public std::enable_shared_from_this<CatalogRebuild> {
   const rpc::ServerCallPtr call_;
   Catalog copy_;
   ClusterView copy_view_{copy_, context_.options};
+  ServerSurvey survey_;
   TabletInventory inventory_;
-  std::set<std::string> asked_addresses_;
-  std::set<std::string> silent_addresses_;
-  std::set<std::string> checked_master_addresses_;
+  ReconciledCatalog plan_;
   uint64_t first_unused_number_ = 0;
-  size_t open_call_count_ = 1;
+  size_t stage_index_ = 0;
+  size_t open_call_count_ = 0;
   absl::Status status_;
 };
 

@@ -11,6 +11,7 @@
 namespace nyala::master {
 namespace {
 
+using State = TabletEvidence::State;
 using Tablets = std::vector<const TabletEvidence*>;
 
 struct Candidate {
@@ -27,11 +28,16 @@ bool OverlapsAnyRange(const RangeMap& ranges, const RangeBounds& bounds) {
          (next != ranges.begin() && reaches(std::prev(next)->first, bounds));
 }
 
+// An earlier recovery may have replaced a lost or quarantined tablet by an empty one.
+State RankReplicas(const TabletEvidence& tablet) {
+  return std::min(tablet.state, State::kMinority);
+}
+
 // A tablet becomes visible only after its predecessor has ended. An empty successor may belong to
 // an unfinished operation, and a tablet that lacks a replica to an abandoned attempt.
 auto RankTablet(const TabletEvidence* tablet) {
   const uint64_t id = tablet->id.value();
-  return std::tuple(!tablet->is_deleted, tablet->WasVisible(),
+  return std::tuple(RankReplicas(*tablet), tablet->WasVisible(),
                     tablet->WasVisible() || !tablet->has_missing_replica,
                     tablet->WasVisible() ? id : UINT64_MAX - id);
 }
@@ -48,12 +54,17 @@ void RemoveDroppedTablets(Tablets& tablets) {
   for (const TabletEvidence* tablet : Tablets(tablets.rbegin(), tablets.rend())) {
     if (tablet->is_sealed) RemoveGeneration(*tablet, tablets);
   }
-  // Deletion starts when all buckets are sealed. So beside an intact bucket, a tablet that seems
-  // deleted has moved to servers that nobody knows.
-  const bool is_listed_range_intact = std::ranges::any_of(
-      tablets, [](const auto* tablet) { return tablet->is_listed && tablet->has_majority; });
+  // Deletion starts when all buckets are sealed. So beside an unsealed replica, a tablet that seems
+  // deleted has moved to lost servers. Otherwise the lost tablets were dropped with it.
+  const auto has_listed_tablet = [&](State state) {
+    return std::ranges::any_of(
+        tablets, [&](const auto* tablet) { return tablet->is_listed && tablet->state == state; });
+  };
+  const bool is_listed_range_dropped = has_listed_tablet(State::kDeleted) &&
+                                       !has_listed_tablet(State::kMinority) &&
+                                       !has_listed_tablet(State::kMajority);
   std::erase_if(tablets, [&](const TabletEvidence* tablet) {
-    return tablet->is_deleted && !(tablet->is_listed && is_listed_range_intact);
+    return tablet->state == State::kDeleted || (tablet->is_listed && is_listed_range_dropped);
   });
 }
 
@@ -70,7 +81,7 @@ void RemoveOtherGenerations(const TabletEvidence& visible, Tablets& tablets) {
 }
 
 // All of `tablets` have the same bounds and bucket count.
-std::optional<Candidate> AssembleRange(Tablets tablets) {
+std::optional<Candidate> AssembleRange(Tablets tablets, bool has_lost_servers) {
   RemoveDroppedTablets(tablets);
   if (tablets.empty()) return std::nullopt;
   const TabletEvidence& best = *std::ranges::max(tablets, {}, RankTablet);
@@ -78,27 +89,32 @@ std::optional<Candidate> AssembleRange(Tablets tablets) {
   const auto rank_in_bucket = [&](const TabletEvidence* tablet) {
     const bool is_consecutive =
         tablet->id.value() + best.bucket == best.id.value() + tablet->bucket;
-    return std::tuple(!tablet->is_deleted, is_consecutive, RankTablet(tablet));
+    return std::tuple(RankReplicas(*tablet), is_consecutive, RankTablet(tablet));
   };
   Candidate candidate{&best, Tablets(best.bucket_count)};
   for (const TabletEvidence* tablet : tablets) {
     const TabletEvidence*& selected = candidate.tablets[tablet->bucket];
     if (selected == nullptr || rank_in_bucket(tablet) > rank_in_bucket(selected)) selected = tablet;
   }
-  if (std::ranges::count(candidate.tablets, nullptr) != 0) return std::nullopt;
+  if (std::ranges::count(candidate.tablets, nullptr) != 0 && !has_lost_servers && !best.is_listed) {
+    return std::nullopt;
+  }
+  for (const TabletEvidence*& tablet : candidate.tablets) {
+    if (tablet != nullptr && tablet->state == State::kLost) tablet = nullptr;
+  }
   return candidate;
 }
 
 }  // namespace
 
-RangeMap SelectRanges(const std::map<TabletId, TabletEvidence>& tablets) {
+RangeMap SelectRanges(const EvidenceMap& tablets, bool has_lost_servers) {
   std::map<std::pair<RangeBounds, uint32_t>, Tablets> groups;
   for (const auto& [id, tablet] : tablets) {
     groups[{tablet.bounds, tablet.bucket_count}].push_back(&tablet);
   }
   std::vector<Candidate> candidates;
   for (auto& [key, group] : groups) {
-    if (auto candidate = AssembleRange(std::move(group))) {
+    if (auto candidate = AssembleRange(std::move(group), has_lost_servers)) {
       candidates.push_back(*std::move(candidate));
     }
   }
@@ -110,30 +126,6 @@ RangeMap SelectRanges(const std::map<TabletId, TabletEvidence>& tablets) {
     if (!OverlapsAnyRange(ranges, bounds)) ranges[bounds] = std::move(candidate.tablets);
   }
   return ranges;
-}
-
-void RemoveEmptyReplacements(std::map<TabletId, TabletEvidence>& tablets) {
-  std::map<TabletId, TabletEvidence> unlisted_tablets = tablets;
-  std::erase_if(unlisted_tablets, [](const auto& entry) { return entry.second.is_listed; });
-  RangeMap omitted_ranges = SelectRanges(unlisted_tablets);
-  // The stale replicas of a dropped range are a minority, or a voter has deleted its replica.
-  std::erase_if(omitted_ranges, [](const auto& range) {
-    return std::ranges::none_of(range.second, &TabletEvidence::has_rows) ||
-           std::ranges::any_of(range.second, [](const TabletEvidence* tablet) {
-             return !tablet->has_majority || tablet->has_missing_replica;
-           });
-  });
-  RangeMap retained_ranges;  // The listed ones that may have rows, or whose drop has begun.
-  for (const auto& [id, tablet] : tablets) {
-    if (tablet.is_listed && (tablet.has_rows || !tablet.has_majority || tablet.is_sealed)) {
-      retained_ranges.try_emplace(tablet.bounds);
-    }
-  }
-  std::erase_if(omitted_ranges,
-                [&](const auto& range) { return OverlapsAnyRange(retained_ranges, range.first); });
-  std::erase_if(tablets, [&](const auto& entry) {
-    return entry.second.is_listed && OverlapsAnyRange(omitted_ranges, entry.second.bounds);
-  });
 }
 
 }  // namespace nyala::master

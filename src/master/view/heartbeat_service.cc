@@ -87,7 +87,7 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
   proto::HeartbeatResponse response;
   const ClusterId cluster_id = context_.host.GetClusterId();
   if (!cluster_id) {
-    context_.unregistered_addresses.insert(request.server().address());
+    context_.unregistered_servers[request.server().address()] = server_id;
     return response;
   }
   if (request.cluster_id() != 0 && request.cluster_id() != cluster_id.value()) {
@@ -158,14 +158,14 @@ absl::StatusOr<proto::HeartbeatResponse> HeartbeatService::HandleHeartbeat(
 
 size_t HeartbeatService::CountMachines() {
   const size_t address_count =
-      context_.catalog.servers().size() + context_.unregistered_addresses.size();
+      context_.catalog.servers().size() + context_.unregistered_servers.size();
   if (std::exchange(counted_address_count_, address_count) == address_count) return machine_count_;
   HostValues<int> registered_hosts;
   for (const auto& [server_id, server] : context_.catalog.servers()) {
     registered_hosts.emplace_back(GetHostName(server.address()), 0);
   }
   HostValues<int> unregistered_hosts;
-  for (const std::string& address : context_.unregistered_addresses) {
+  for (const auto& [address, server_id] : context_.unregistered_servers) {
     unregistered_hosts.emplace_back(GetHostName(address), 0);
   }
   machine_count_ = std::max(SelectValuePerMachine(std::move(registered_hosts)).size(),

@@ -202,6 +202,9 @@ class AssembledHost final : public Host {
     history_checker_.BanServer(server_id);
   }
   void BanServer(ServerId server_id) override { history_checker_.BanServer(server_id); }
+  proto::KnownServers ListKnownServers() const override {
+    return witness_service_.ListKnownServers();
+  }
 
   Quarantine& GetQuarantine() override { return quarantine_; }
   void OnClusterHealthy() override { damage_cleaner_.OnClusterHealthy(); }

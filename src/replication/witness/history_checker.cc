@@ -86,6 +86,14 @@ bool HistoryChecker::IsBanned(ServerId server_id) const {
   return known != positions_.end() && known->second.position().offset() == kBannedOffset;
 }
 
+absl::btree_set<ServerId> HistoryChecker::ListBannedServers() const {
+  absl::btree_set<ServerId> server_ids;
+  for (const auto& [server_id, record] : positions_) {
+    if (IsBanned(server_id)) server_ids.insert(server_id);
+  }
+  return server_ids;
+}
+
 void HistoryChecker::RecordPosition(ServerId server_id, BootId boot_id, uint64_t offset) {
   proto::WitnessRecord& known = positions_[server_id];
   // Witnessed offsets rise across boots, so a late message from an earlier boot changes nothing.

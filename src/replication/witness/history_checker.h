@@ -26,6 +26,7 @@ class HistoryChecker {
   // See Host::BanServer().
   void BanServer(ServerId server_id);
   bool IsBanned(ServerId server_id) const;
+  absl::btree_set<ServerId> ListBannedServers() const;
 
   // See Host::DeclareServerLost().
   void DeclareServerLost(ServerId server_id) { lost_server_ids_.insert(server_id); }

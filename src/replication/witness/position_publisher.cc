@@ -271,6 +271,9 @@ void PositionPublisher::CallWitness(ServerId witness_id, Link& link) {
   proto::WitnessRequest request;
   request.set_sender_id(server_state_.server_id().value());
   request.set_witness_id(witness_id.value());
+  if (!server_state_.is_master()) {
+    request.set_tablet_server_address(environment_.options.advertised_address);
+  }
   *request.mutable_boot_history() = server_state_.GetBootHistory();
   int& open_count = link.sent_offset < GetPosition() ? link.open_call_count : link.open_check_count;
   link.sent_offset = GetPosition();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "replication/proto_conversion.h"
 #include "replication/witness/witness_record.h"
 
 namespace nyala::replication {
@@ -38,7 +39,7 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   const ServerId sender_id(request.sender_id());
   if (!sender_id || sender_id == server_state_.server_id()) return call->Respond(response);
 
-  response.set_verdict(RecordPosition(sender_id, request.boot_history()));
+  response.set_verdict(RecordPosition(request));
   if (response.verdict() != proto::HISTORY_ACCEPTED ||
       request.witness_id() != response.server_id()) {
     response.set_is_at_first_address(server_state_.first_address() ==
@@ -59,8 +60,9 @@ void WitnessService::HandleRequest(const proto::WitnessRequest& request, rpc::Se
   pending_calls_.push_back({end_offset_, std::move(call), std::move(response)});
 }
 
-proto::HistoryVerdict WitnessService::RecordPosition(ServerId server_id,
-                                                     const proto::BootHistory& history) {
+proto::HistoryVerdict WitnessService::RecordPosition(const proto::WitnessRequest& request) {
+  const ServerId server_id(request.sender_id());
+  const proto::BootHistory& history = request.boot_history();
   const proto::HistoryVerdict verdict = history_checker_.CheckBootHistory(server_id, history);
   if (verdict != proto::HISTORY_ACCEPTED) return verdict;
   proto::WitnessRecord& record = records_[server_id];
@@ -75,6 +77,7 @@ proto::HistoryVerdict WitnessService::RecordPosition(ServerId server_id,
     return proto::HISTORY_ACCEPTED;
   }
   record = MakeWitnessRecord(server_id.value(), history);
+  record.set_tablet_server_address(request.tablet_server_address());
   proto::HostRecord host_record;
   *host_record.add_witness_records() = record;
   log_.AppendWitnessRecord(host_record);
@@ -102,6 +105,20 @@ void WitnessService::AppendFullRecord() {
   proto::HostRecord host_record;
   for (const auto& [server_id, record] : records_) *host_record.add_witness_records() = record;
   log_.AppendServerRecord(host_record);
+}
+
+proto::KnownServers WitnessService::ListKnownServers() const {
+  proto::KnownServers servers;
+  for (const auto& [server_id, record] : records_) {
+    if (record.tablet_server_address().empty()) continue;
+    *servers.add_tablet_servers() = MakeServerAddress(server_id, record.tablet_server_address());
+  }
+  for (const auto& witness : server_state_.witness_configuration().members()) {
+    if (witness.is_master()) continue;
+    *servers.add_tablet_servers() = server_state_.EncodeAddress(ServerId(witness.server_id()));
+  }
+  for (const ServerId id : history_checker_.ListBannedServers()) servers.add_banned_ids(id.value());
+  return servers;
 }
 
 }  // namespace nyala::replication

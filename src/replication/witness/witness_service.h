@@ -24,6 +24,8 @@ class WitnessService {
   // released.
   void AppendFullRecord();
 
+  proto::KnownServers ListKnownServers() const;
+
  private:
   struct PendingCall {
     wal::LogOffset end_offset = 0;
@@ -32,7 +34,7 @@ class WitnessService {
   };
 
   void HandleRequest(const proto::WitnessRequest& request, rpc::ServerCallPtr call);
-  proto::HistoryVerdict RecordPosition(ServerId server_id, const proto::BootHistory& history);
+  proto::HistoryVerdict RecordPosition(const proto::WitnessRequest& request);
 
   HostEnvironment& environment_;
   SharedLog& log_;

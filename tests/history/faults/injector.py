@@ -300,7 +300,9 @@ class Injector:
             quarantine_data_directory(cluster.get_data_directory(survivor_name))
         for name in cluster.master_names:
             cluster.start_server(name)
-        self._run_nyala("master", "recover", "--yes")
+        drained_names = set(cluster.tserver_hosts) - set(cluster.tserver_names)
+        lost_addresses = ",".join(cluster.get_address(name) for name in sorted(drained_names))
+        self._run_nyala("master", "recover", "--yes", "--lost", lost_addresses)
         return [survivor_name]
 
     def restart_one_by_one(self):

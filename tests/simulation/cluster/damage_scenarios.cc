@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "master/catalog/configuration.h"
 #include "replication/proto_conversion.h"
 #include "simulation/cluster/forced_recovery.h"
 #include "simulation/cluster/log_damage.h"
@@ -34,6 +35,20 @@ bool HoldMajorityOfATablet(replication::Host& first, replication::Host& second) 
     return has_settled_peer(first, tablet_id, second.GetServerId()) &&
            has_settled_peer(second, tablet_id, first.GetServerId());
   });
+}
+
+// The IDs of the tablet servers that can never return, without those that only restart.
+std::vector<std::string> ListLostIdentities(const SimulatedCluster& cluster) {
+  std::vector<std::string> lost_ids;
+  for (SimulatedServer* server : cluster.tservers()) {
+    const replication::Host* host = server->GetHost();
+    for (const ServerId server_id : server->server_ids) {
+      if (server->is_lost || (host != nullptr && host->GetServerId() != server_id)) {
+        lost_ids.push_back(master::FormatServerId(server_id));
+      }
+    }
+  }
+  return lost_ids;
 }
 
 int64_t CountQuarantines(const SimulatedCluster& cluster) {
@@ -140,7 +155,10 @@ absl::Status DamageScenarios::LoseMasterMajority() {
   const size_t master_count = cluster_.masters().size();
   const size_t victim_count = context_.random().GenerateInRange(master_count / 2 + 1, master_count);
   NYALA_RETURN_IF_ERROR(context_.RunFor(5s));
-  cluster_.AddLostWitnesses(/*victims=*/{});
+  // No repair replaces this server, so the operator must name it.
+  const std::vector<SimulatedServer*> wiped_servers =
+      ChooseServers(cluster_.tservers(), context_.random().GenerateBelow(2));
+  cluster_.AddLostWitnesses(wiped_servers);
   std::vector<SimulatedServer*> copy_holders = cluster_.masters();
   for (SimulatedServer* server : ChooseServers(cluster_.masters(), victim_count)) {
     server->node.Crash(CrashKind::kKill);
@@ -152,8 +170,13 @@ absl::Status DamageScenarios::LoseMasterMajority() {
   }
   context_.logger().LogInfo("rebuilding the master group after damage to %d masters", victim_count);
   for (SimulatedServer* server : cluster_.masters()) server->has_lost_data = true;
-  if (context_.random().GenerateBool()) {
-    for (SimulatedServer* server : cluster_.tservers()) server->node.Crash(CrashKind::kPowerLoss);
+  const bool is_power_lost = context_.random().GenerateBool();
+  for (SimulatedServer* server : is_power_lost ? cluster_.tservers() : wiped_servers) {
+    server->node.Crash(CrashKind::kPowerLoss);
+  }
+  for (SimulatedServer* server : wiped_servers) {
+    server->has_lost_data = true;
+    server->node.disk().Wipe();
   }
   NYALA_RETURN_IF_ERROR(context_.RunFor(5s));
   NYALA_RETURN_IF_ERROR(RebuildMasterGroup());
@@ -172,10 +195,20 @@ absl::Status DamageScenarios::LoseMasterMajority() {
 
 absl::Status DamageScenarios::RebuildMasterGroup() {
   client::ClientCore& core = workloads_.GetFirstCore();
-  const auto recovery = context_.WaitForResult<absl::StatusOr<MasterRecoveryResult>>(
-      "RecoverMasters",
-      [&](auto on_done) { core.RecoverMasters(/*is_dry_run=*/false, 2min, on_done); });
-  NYALA_RETURN_IF_ERROR(recovery.status());
+  const auto recover_masters = [&] {
+    absl::Status fault_status;
+    const auto recovery = context_.WaitForResult<absl::StatusOr<MasterRecoveryResult>>(
+        "RecoverMasters", [&](auto on_done) {
+          core.RecoverMasters(ListLostIdentities(cluster_), /*is_dry_run=*/false, 2min, on_done);
+          // A tablet server restarts during the survey or the bans, so the operator repeats them.
+          if (!context_.random().GenerateBool()) return;
+          fault_status = context_.RunFor(context_.random().GenerateDuration(100us, 100ms));
+          ChooseServers(cluster_.tservers(), 1).front()->node.Crash(CrashKind::kPowerLoss);
+        });
+    NYALA_RETURN_IF_ERROR(fault_status);
+    return recovery.status();
+  };
+  NYALA_RETURN_IF_ERROR(context_.PollUntilOk(recover_masters, 1s, 2min));
   for (const std::string& address : cluster_.GetMasterAddresses()) {
     const auto add_master = [&]() -> absl::Status {
       const auto is_added = context_.WaitForResult<absl::StatusOr<bool>>(

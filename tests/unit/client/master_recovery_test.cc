@@ -1,5 +1,6 @@
 // What clients see after the masters were rebuilt from an old copy of the catalog.
 #include "gtest/gtest-spi.h"
+#include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -11,6 +12,11 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 using Findings = std::vector<std::string>;
+using Names = std::vector<std::string>;
+
+auto IsRefusalFor(const std::string& address) {
+  return HasError(absl::StatusCode::kFailedPrecondition, "tablet server " + address);
+}
 
 class MasterRecoveryTest : public SimulatedClusterFixture {
  protected:
@@ -31,28 +37,36 @@ class MasterRecoveryTest : public SimulatedClusterFixture {
   }
 
   // Leaves a group of one master.
-  Findings RecoverMasters() {
+  absl::StatusOr<MasterRecoveryResult> RunRecovery(const Names& lost_servers = {}) {
     world().RunFor(4s);
-    const auto result = client().Run<absl::StatusOr<MasterRecoveryResult>>(
-        [&](auto on_done) { client().core().RecoverMasters(false, 2min, on_done); });
+    auto result = client().Run<absl::StatusOr<MasterRecoveryResult>>(
+        [&](auto on_done) { client().core().RecoverMasters(lost_servers, false, 2min, on_done); });
     world().RunFor(4s);
-    return result.value().findings;
+    return result;
   }
 
-  Findings RecoverFromBackup(const DiskImage& backup) {
+  Findings RecoverMasters(const Names& lost_servers = {}) {
+    return RunRecovery(lost_servers).value().findings;
+  }
+
+  Findings RecoverFromBackup(const DiskImage& backup, const Names& lost_servers = {}) {
     StartMastersOnBackup(backup);
-    return RecoverMasters();
+    return RecoverMasters(lost_servers);
   }
 
-  DiskImage QuarantineCatalog() {
-    world().RunFor(2s);
-    simulation::SimulatedDisk& disk = GetNode(master_addresses()[0]).disk();
-    const std::string path = absl::StrCat("/data/discarded-", world().now() / 1s);
-    EXPECT_THAT(disk.Rename("/data/current", path), IsOk());
-    return disk.SaveImage();
+  static TableDefinition DefineUnreplicatedTable(uint32_t bucket_count = 0) {
+    TableDefinition definition = DefineRangeTable();
+    if (bucket_count == 0) definition.hash_columns.clear();
+    definition.hash_bucket_count = bucket_count;
+    definition.replication_factor = 1;
+    return definition;
   }
 
-  Findings RepeatRecovery() { return RecoverFromBackup(QuarantineCatalog()); }
+  void RestartWithEmptyDisk(const std::string& address) {
+    GetNode(address).Crash(CrashKind::kKill);
+    GetNode(address).disk().Wipe();
+    GetNode(address).Start();
+  }
 
   absl::StatusOr<Pairs> ScanByName(const std::string& name, ScanOptions options = {}) {
     TestClient& reader = AddClient();
@@ -211,346 +225,220 @@ TEST_F(ThreeServerRecoveryTest, TabletsOfAnUnfinishedAdditionServeAtOnce) {
   EXPECT_THAT(OpenOtherClient().Write(Operation::kInsert, MakePairs(200, 300), 5s), IsOk());
 }
 
-TEST_F(MasterRecoveryTest, IncompleteRangeStopsServingUntilALaterRecoveryFindsAllOfIt) {
-  TableDefinition definition = DefineRangeTable();
-  definition.hash_bucket_count = 4;
-  definition.replication_factor = 1;
-  CreateTable(definition);
-  const DiskImage backup = BackUpMaster();
-  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-  TestClient& writer = OpenOtherClient();
-  ASSERT_THAT(writer.Write(Operation::kInsert, MakePairs(200, 300)), IsOk());
-  const std::string silent_address = LocateId(200).leader_address;
-  int64_t id = 200;
-  while (LocateId(id).leader_address == silent_address) ++id;
-  GetNode(silent_address).Crash(CrashKind::kKill);
-
-  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("form no complete range")));
-  const WriteResult result = writer.Write(Operation::kUpdate, {{id, 1}}, 10s);
-  EXPECT_FALSE(result.status.ok() && result.row_errors.empty());
-  GetNode(silent_address).Start();
-  world().RunFor(1min);
-  RecoverFromBackup(backup);
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(200, 300));
-  EXPECT_THAT(writer.Write(Operation::kUpdate, {{id, 1}}, 10s), IsOk());
-}
-
-// The first recovery omits the range [200, 300), whose only server is down.
-class RepeatedRecoveryTest : public MasterRecoveryTest {
+// Each range has one unreplicated bucket on each server. [200, 300) is added after the copy.
+class LostBucketTest : public MasterRecoveryTest {
  protected:
   void SetUp() override {
     MasterRecoveryTest::SetUp();
-    TableDefinition definition = DefineRangeTable();
-    definition.hash_columns.clear();
-    definition.hash_bucket_count = 0;
-    definition.replication_factor = 1;
-    CreateTable(definition);
-    const DiskImage backup = BackUpMaster();
-    EXPECT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-    EXPECT_THAT(client().Write(Operation::kInsert, MakePairs(190, 210)), IsOk());
-    simulation::SimulatedNode& node = GetNode(LocateId(200).leader_address);
-    node.Crash(CrashKind::kKill);
-    RecoverFromBackup(backup);
-    node.Start();
-    world().RunFor(5s);
-    EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
+    CreateTable(DefineUnreplicatedTable(4));
+    backup_ = BackUpMaster();
+    ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+    timestamp_ = client().Write(Operation::kInsert, MakePairs(0, 300)).timestamp;
+    address_ = LocateId(200).leader_address;
+    for (const auto& row : MakePairs(0, 300)) {
+      (LocateId(row.first).leader_address == address_ ? lost_rows_ : other_rows_).push_back(row);
+    }
   }
+
+  DiskImage backup_;
+  Timestamp timestamp_ = 0;
+  std::string address_;
+  Pairs lost_rows_;  // Those on `address_`.
+  Pairs other_rows_;
 };
 
-TEST_F(RepeatedRecoveryTest, OmittedRangeGetsTheCurrentSchema) {
-  ASSERT_THAT(OpenOtherClient().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}),
-              IsOk());
-  RepeatRecovery();
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+TEST_F(LostBucketTest, RecoveryIsRefusedUntilTheServerAnswers) {
+  GetNode(address_).Crash(CrashKind::kKill);
+  StartMastersOnBackup(backup_);
+  EXPECT_THAT(RunRecovery(), IsRefusalFor(address_));
+  EXPECT_THAT(RunRecovery({"tserver9:7051"}), IsRefusalFor(address_));
+  GetNode(address_).Start();
+  EXPECT_THAT(RecoverMasters({address_}), Not(Contains(HasSubstr("banned"))));
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 300));
 }
 
-TEST_F(RepeatedRecoveryTest, OmittedRangeReplacesAnEmptyRange) {
-  ASSERT_THAT(OpenOtherClient().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-  RepeatRecovery();
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+TEST_F(LostBucketTest, WriteBehindAPartitionSurvivesTheRefusedRecovery) {
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(writer.Write(Operation::kUpsert, {{200, 1}}), IsOk());
+  world().network().Partition({"tserver0", "tserver1", "tserver2", "tserver3", writer.name()});
+  StartMastersOnBackup(backup_);
+  EXPECT_THAT(RunRecovery(), IsRefusalFor(address_));
+  ASSERT_THAT(writer.Write(Operation::kUpsert, {{200, 2}}), IsOk());
+  world().network().Heal();
+  world().RunFor(10s);
+  RecoverMasters();
+  EXPECT_EQ(OpenOtherClient().GetAmount(200), 2);
 }
 
-TEST_F(RepeatedRecoveryTest, OmittedRangeDoesNotReplaceARangeWithRows) {
-  TestClient& other = OpenOtherClient();
-  ASSERT_THAT(other.AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-  ASSERT_THAT(other.Write(Operation::kInsert, MakePairs(200, 205)), IsOk());
-  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 of them with rows")));
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 205));
+TEST_F(LostBucketTest, BucketsOfANamedServerBecomeEmptyAndTheOthersKeepTheirRows) {
+  GetNode(address_).Crash(CrashKind::kKill);
+  const Findings findings = RecoverFromBackup(backup_, {address_});
+  EXPECT_THAT(findings, Contains(HasSubstr("is banned for good")).Times(1));
+  EXPECT_THAT(findings, Contains(HasSubstr("has lost all rows of 3 of its 12 tablets")));
+  EXPECT_EQ(ScanByName("events").value(), other_rows_);
+  ASSERT_THAT(client().Write(Operation::kInsert, lost_rows_), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 300));
 }
 
-TEST_F(RepeatedRecoveryTest, OmittedRangeReturnsOnceTheOverlappingRangeIsDropped) {
-  TestClient& other = OpenOtherClient();
-  ASSERT_THAT(other.AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-  ASSERT_THAT(other.Write(Operation::kInsert, MakePairs(200, 205)), IsOk());
-  const auto has_instruction = Contains(HasSubstr("'events' has 1 intact tablets with rows"));
-  EXPECT_THAT(RepeatRecovery(), has_instruction);
-  ASSERT_THAT(OpenOtherClient().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
-  EXPECT_THAT(RepeatRecovery(), Not(has_instruction));
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
+TEST_F(LostBucketTest, EarlierSnapshotOfAnUnalteredTableIsRefused) {
+  const DiskImage backup = BackUpMaster();
+  GetNode(address_).Crash(CrashKind::kKill);
+  RecoverFromBackup(backup, {address_});
+  EXPECT_THAT(ScanByName("events", {.timestamp = timestamp_}), Not(IsOk()));
+  EXPECT_EQ(ScanByName("events").value(), other_rows_);
+}
+
+TEST_F(LostBucketTest, BanOutlivesTheRecoveredCatalog) {
+  GetNode(address_).Crash(CrashKind::kKill);
+  RecoverFromBackup(backup_, {address_});
+  ASSERT_THAT(client().Write(Operation::kInsert, {{200, 7}}), IsOk());
+  CrashMasters();
+  for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
+    if (GetNode(name).is_running()) GetNode(name).Crash(CrashKind::kPowerLoss);
+    GetNode(name).Start();
+  }
+  RecoverFromBackup(backup_);
+  other_rows_.emplace_back(200, 7);
+  std::ranges::sort(other_rows_);
+  EXPECT_EQ(ScanByName("events").value(), other_rows_);
+  world().RunFor(4 * kRepairDelay);
+  EXPECT_THAT(GetNode(address_).disk().ListDirectory("/data").value(),
+              Contains(HasSubstr("discarded-")));
+}
+
+TEST_F(LostBucketTest, LostBucketRevivesNoDroppedRange) {
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 200)}}), IsOk());
+  world().RunFor(10s);
+  GetNode(address_).Crash(CrashKind::kKill);
+  EXPECT_THAT(RecoverFromBackup(backup_, {address_}),
+              Contains(HasSubstr("1 added and 2 dropped ranges")));
+}
+
+TEST_F(LostBucketTest, QuarantinedReplicaIsKeptForAForcedRecovery) {
+  StartMastersOnBackup(BackUpMaster());
+  GetNode(address_).Crash(CrashKind::kKill);
+  simulation::QuarantineManually(GetNode(address_).disk(), world().random());
+  GetNode(address_).Start();
+  EXPECT_THAT(RunRecovery(), IsRefusalFor(address_));
+  EXPECT_THAT(RecoverMasters({address_}), Contains(HasSubstr("3 tablets without a majority")));
+  ASSERT_THAT(DeclareLost({address_}), IsOk());
+  EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 300));
+}
+
+TEST_F(MasterRecoveryTest, ServerThatOnlyItsWitnessesKnowIsAwaited) {
+  const DiskImage backup = BackUpMaster();
+  RestartWithEmptyDisk("tserver0");
+  world().RunFor(10s);
+  CreateTable(DefineUnreplicatedTable(4), MakePairs(0, 200));
+  CrashMasters();
+  for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
+    GetNode(name).Crash(CrashKind::kPowerLoss);
+  }
+  for (const char* name : {"tserver1", "tserver2", "tserver3"}) GetNode(name).Start();
+  StartMastersOnBackup(backup);
+  EXPECT_THAT(RunRecovery(), IsRefusalFor("tserver0:7051"));
+  GetNode("tserver0").Start();
+  RecoverMasters();
+  EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 200));
 }
 
 // The range [200, 300) is added after the copy, and is the only one on its server.
-class OmittedRangeTest : public MasterRecoveryTest {
+class UnfinishedAlterationTest : public MasterRecoveryTest {
  protected:
   void SetUp() override {
     MasterRecoveryTest::SetUp();
-    TableDefinition definition = DefineRangeTable();
-    definition.hash_columns.clear();
-    definition.hash_bucket_count = 0;
-    definition.replication_factor = 1;
-    CreateTable(definition);
+    CreateTable(DefineUnreplicatedTable());
     backup_ = BackUpMaster();
     ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
     ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(190, 210)), IsOk());
-    omitted_address_ = LocateId(200).leader_address;
+    altered_address_ = LocateId(200).leader_address;
   }
 
-  void OmitRange() {
-    GetNode(omitted_address_).Crash(CrashKind::kKill);
-    RecoverFromBackup(backup_);
-    GetNode(omitted_address_).Start();
-    world().RunFor(5s);
-  }
-
-  // Only the added range gets `alteration`, and the masters crash. Returns that range's schema.
+  // Only the added range gets `alteration`. Then its server and the masters crash. Returns that
+  // range's schema.
   schema::SchemaRef InterruptAlteration(const schema::SchemaAlteration& alteration) {
-    const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
+    const Names kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
     for (const std::string& address : kept_addresses) GetNode(address).Crash(CrashKind::kKill);
     EXPECT_THAT(client().AlterTable({.columns = alteration}), Not(IsOk()));
     schema::SchemaRef schema = OpenOtherClient().table().GetDescription()->schema;
     CrashMasters();
+    GetNode(altered_address_).Crash(CrashKind::kKill);
     for (const std::string& address : kept_addresses) GetNode(address).Start();
     return schema;
   }
 
-  schema::SchemaRef OmitRangeDuringAlteration(const schema::SchemaAlteration& alteration) {
-    schema::SchemaRef schema = InterruptAlteration(alteration);
-    OmitRange();
-    return schema;
-  }
-
-  // Only the added range drops the column `amount`. Its server is down from then on.
-  void WriteColumnAfterLostDrop(const DiskImage& backup) {
-    const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
-    world().network().Partition(
-        {GetNode(kept_addresses[0]).name(), GetNode(kept_addresses[1]).name()});
-    ASSERT_THAT(client().AlterTable({.columns = {.drop_columns = {"amount"}}}), Not(IsOk()));
-    CrashMasters();
-    GetNode(omitted_address_).Crash(CrashKind::kKill);
-    world().RunFor(5min);  // The connections time out, with the requests that they hold.
-    world().network().Heal();
-    RecoverFromBackup(backup);
+  void ExpectLostDropTakesNoEffect(const DiskImage& backup) {
+    InterruptAlteration({.drop_columns = {"amount"}});
+    RecoverFromBackup(backup, {altered_address_});
     ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
-  }
-
-  schema::SchemaRef AlterColumns(const schema::SchemaAlteration& alteration) {
-    TestClient& other = OpenOtherClient();
-    EXPECT_THAT(other.AlterTable({.columns = alteration}), IsOk());
-    return other.table().GetDescription()->schema;
+    GetNode(altered_address_).Start();
+    world().RunFor(10s);
+    EXPECT_EQ(OpenOtherClient().GetAmount(190), 7);
+    RecoverFromBackup(backup);
+    EXPECT_EQ(OpenOtherClient().GetAmount(190), 7);
   }
 
   DiskImage backup_;
-  std::string omitted_address_;
+  std::string altered_address_;
 };
 
-TEST_F(OmittedRangeTest, LaterAlterationReusesNoSchemaVersionOrColumnId) {
-  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
-  const auto new_schema = AlterColumns({.add_columns = {MakeColumn("price")}});
-  EXPECT_GT(new_schema->version(), lost_schema->version());
-  EXPECT_GT(new_schema->column(2).id, lost_schema->column(2).id);
-  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("lacks column 'count'")));
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
-}
-
-TEST_F(OmittedRangeTest, ReassignmentOfANameReusesNoSchemaVersion) {
-  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
-  ASSERT_THAT(OpenOtherClient().AlterTable({.new_name = "renamed"}), IsOk());
-  CreateNamedTable("events", {});
-  TestClient& reader = AddClient();
-  ASSERT_THAT(reader.OpenTable("renamed"), IsOk());
-  EXPECT_GT(reader.table().GetDescription()->schema->version(), lost_schema->version());
-  RepeatRecovery();
-  EXPECT_EQ(ScanByName("renamed").value(), MakePairs(190, 210));
-}
-
-TEST_F(OmittedRangeTest, RangeThatDroppedAColumnReturnsOnceTheTableDropsIt) {
-  AlterColumns({.add_columns = {MakeColumn("count")}});
-  OmitRangeDuringAlteration({.drop_columns = {"count"}});
-  AlterColumns({.add_columns = {MakeColumn("price")}});
-  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("has dropped column 'count'")));
-  EXPECT_EQ(ScanByName("events").value_or(Pairs()), MakePairs(190, 200));
-  AlterColumns({.drop_columns = {"count"}});
-  RepeatRecovery();
-  EXPECT_EQ(ScanByName("events").value_or(Pairs()), MakePairs(190, 210));
-}
-
-TEST_F(OmittedRangeTest, SecondRecoverySoonAfterManyAlterationsReusesNoNumber) {
-  RecoverFromBackup(backup_);
-  for (int index = 0; index < 200; ++index) {
-    const schema::SchemaAlteration columns{.add_columns = {MakeColumn(absl::StrCat("c", index))}};
-    ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
-  }
-  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
-  ASSERT_EQ(lost_schema->columns().back().name, "count");
-  const auto new_schema = AlterColumns({.add_columns = {MakeColumn("price")}});
-  EXPECT_GT(new_schema->version(), lost_schema->version());
-  EXPECT_GT(new_schema->columns().back().id, lost_schema->columns().back().id);
-}
-
-TEST_F(OmittedRangeTest, RecoveryFromTheBackupAfterARepetitionReservesHigherNumbers) {
-  RecoverFromBackup(backup_);
-  RepeatRecovery();
-  const auto lost_schema = OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
-  ASSERT_EQ(lost_schema->columns().back().name, "count");
-  const auto new_schema = AlterColumns({.add_columns = {MakeColumn("price")}});
-  EXPECT_GT(new_schema->version(), lost_schema->version());
-  EXPECT_GT(new_schema->columns().back().id, lost_schema->columns().back().id);
-  RepeatRecovery();
-  EXPECT_EQ(ScanByName("events").value_or(Pairs()), MakePairs(190, 210));
-}
-
-TEST_F(OmittedRangeTest, KnownIssueRecoverySoonAfterAnotherReusesIdsOfManyLostColumns) {
-  RecoverFromBackup(backup_);
-  schema::SchemaAlteration alteration;
-  for (int index = 0; index < 500; ++index) {
-    alteration.add_columns.push_back(MakeColumn(absl::StrCat("c", index)));
-  }
-  const auto lost_schema = OmitRangeDuringAlteration(alteration);
-  ASSERT_EQ(lost_schema->columns().back().name, "c499");
-  const auto new_id = AlterColumns({.add_columns = {MakeColumn("price")}})->columns().back().id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(new_id, lost_schema->columns().back().id), "new_id");
-}
-
-TEST_F(OmittedRangeTest, ReturningRangeBringsTheColumnThatItAdded) {
-  OmitRangeDuringAlteration({.add_columns = {MakeColumn("count")}});
-  RepeatRecovery();
-  EXPECT_TRUE(OpenOtherClient().table().GetDescription()->schema->FindColumnByName("count"));
-  EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
-}
-
-TEST_F(OmittedRangeTest, FirstRecoveryCompletesAnUnfinishedDropOfAColumn) {
-  AlterColumns({.add_columns = {MakeColumn("count")}});
+TEST_F(UnfinishedAlterationTest, RecoveryWaitsForTheAlteredTabletAndCompletesTheDrop) {
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}), IsOk());
   InterruptAlteration({.drop_columns = {"count"}});
-  RecoverFromBackup(backup_);
+  StartMastersOnBackup(backup_);
+  EXPECT_THAT(RunRecovery(), IsRefusalFor(altered_address_));
+  GetNode(altered_address_).Start();
+  RecoverMasters();
   EXPECT_FALSE(OpenOtherClient().table().GetDescription()->schema->FindColumnByName("count"));
   EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 210));
 }
 
-class LostColumnDropTest : public OmittedRangeTest {
- protected:
-  void SetUp() override {
-    OmittedRangeTest::SetUp();
-    WriteColumnAfterLostDrop(backup_);
-  }
-
-  void RestartServersWithoutMasters() {
-    CrashMasters();
-    for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
-      if (GetNode(name).is_running()) GetNode(name).Crash(CrashKind::kKill);
-      GetNode(name).Start();
-    }
-  }
-
-  size_t CountColumns() {
-    return OpenOtherClient().table().GetDescription()->schema->column_count();
-  }
-
-  void ExpectColumnIsKept(const Findings& findings) {
-    ASSERT_THAT(findings, Contains(HasSubstr("has dropped column 'amount'")));
-    Pairs expected_rows = MakePairs(190, 200);
-    expected_rows.front().second = 7;
-    EXPECT_EQ(ScanByName("events").value(), expected_rows);
-  }
-};
-
-TEST_F(LostColumnDropTest, RangeStaysOutUntilTheTableDropsTheColumn) {
-  const DiskImage recovered_copy = QuarantineCatalog();
-  RestartServersWithoutMasters();
-  ExpectColumnIsKept(RecoverFromBackup(recovered_copy));
-  ExpectColumnIsKept(RepeatRecovery());
-  AlterColumns({.drop_columns = {"amount"}});
-  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 added and 0 dropped ranges")));
+TEST_F(UnfinishedAlterationTest, DropInANewRangeOfANamedServerNeverTakesEffect) {
+  ExpectLostDropTakesNoEffect(backup_);
 }
 
-TEST_F(LostColumnDropTest, RangeServerRecordsTheOmissionForARecoveryFromTheSameCopy) {
-  GetNode(omitted_address_).Start();
-  world().RunFor(5s);
-  RestartServersWithoutMasters();
-  ExpectColumnIsKept(RecoverFromBackup(backup_));
+TEST_F(UnfinishedAlterationTest, DropInAKnownRangeOfANamedServerNeverTakesEffect) {
+  ExpectLostDropTakesNoEffect(BackUpMaster());
 }
 
-TEST_F(LostColumnDropTest, OtherServersReportTheOmissionToARecoveryFromTheSameCopy) {
-  CrashMasters();
-  GetNode(omitted_address_).Start();
-  ExpectColumnIsKept(RecoverFromBackup(backup_));
-}
-
-TEST_F(LostColumnDropTest, ColumnIsKeptIfItsServersAreSilent) {
-  GetNode(omitted_address_).Start();
-  const Findings kept_addresses = {LocateId(0).leader_address, LocateId(100).leader_address};
-  for (const std::string& address : kept_addresses) GetNode(address).Crash(CrashKind::kKill);
-  const Findings findings = RepeatRecovery();
-  for (const std::string& address : kept_addresses) GetNode(address).Start();
-  world().RunFor(5s);
-  ExpectColumnIsKept(findings);
-}
-
-TEST_F(LostColumnDropTest, RangeReturnsToATableWithoutRows) {
-  GetNode(omitted_address_).Start();
-  ASSERT_THAT(OpenOtherClient().AlterTable({.drop_ranges = {MakeRange(100, 200)}}), IsOk());
-  EXPECT_THAT(RepeatRecovery(), Contains(HasSubstr("1 added and 0 dropped ranges")));
-  EXPECT_EQ(CountColumns(), 1);
-}
-
-TEST_F(LostColumnDropTest, KnownIssueDropTakesEffectIfNothingRecordsTheOmission) {
-  RestartServersWithoutMasters();
-  RecoverFromBackup(backup_);
-  const size_t column_count = CountColumns();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(column_count, 2), "column_count");
-}
-
-TEST_F(OmittedRangeTest, KnownIssueSilentTabletOfAKnownRangeDropsAColumnThatWasWrittenSince) {
-  WriteColumnAfterLostDrop(BackUpMaster());
-  GetNode(omitted_address_).Start();
+// An expected failure: see journal/decisions/master-recovery-needs-every-server.md.
+TEST_F(UnfinishedAlterationTest, KnownIssueForcedRecoveryFromQuarantineCompletesTheDrop) {
+  const DiskImage backup = BackUpMaster();
+  InterruptAlteration({.drop_columns = {"amount"}});
+  simulation::QuarantineManually(GetNode(altered_address_).disk(), world().random());
+  GetNode(altered_address_).Start();
+  RecoverFromBackup(backup, {altered_address_});
+  ASSERT_THAT(OpenOtherClient().Write(Operation::kUpsert, {{190, 7}}), IsOk());
+  EXPECT_EQ(DeclareLost({altered_address_}).value().at(0).refusal, "");
   world().RunFor(10s);
   const size_t column_count = OpenOtherClient().table().GetDescription()->schema->column_count();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(column_count, 2), "column_count");
 }
 
-TEST_F(OmittedRangeTest, ServerThatRestartsWithoutMastersDoesNotServeIt) {
-  TestClient& writer = OpenOtherClient();
-  ASSERT_THAT(writer.Write(Operation::kUpsert, {{200, 1}}), IsOk());
-  GetNode(writer.name()).Pause();
-  OmitRange();
-  const auto restart_without_masters = [&] {
-    CrashMasters();
-    GetNode(omitted_address_).Crash(CrashKind::kPowerLoss);
-    GetNode(omitted_address_).Start();
-    world().RunFor(10s);
-  };
-  restart_without_masters();
-  GetNode(writer.name()).Resume();
-  EXPECT_THAT(writer.Write(Operation::kUpsert, {{200, 2}}, 5s), Not(IsOk()));
-
+TEST_F(UnfinishedAlterationTest, RecoverySoonAfterAnotherReusesNoSchemaVersionOrColumnId) {
   RecoverFromBackup(backup_);
-  TestClient& reader = OpenOtherClient();
-  EXPECT_EQ(reader.GetAmount(200), 1);
-  restart_without_masters();
-  EXPECT_EQ(reader.GetAmount(200), 1);
+  schema::SchemaAlteration alteration;
+  for (int index = 0; index < 500; ++index) {
+    alteration.add_columns.push_back(MakeColumn(absl::StrCat("c", index)));
+  }
+  const schema::SchemaRef lost_schema = InterruptAlteration(alteration);
+  ASSERT_EQ(lost_schema->columns().back().name, "c499");
+  RecoverFromBackup(backup_, {altered_address_});
+  TestClient& other = OpenOtherClient();
+  ASSERT_THAT(other.AlterTable({.columns = {.add_columns = {MakeColumn("price")}}}), IsOk());
+  const schema::SchemaRef new_schema = other.table().GetDescription()->schema;
+  EXPECT_NE(new_schema->version(), lost_schema->version());
+  EXPECT_FALSE(lost_schema->FindColumnById(new_schema->columns().back().id));
 }
 
-// A known issue: the server cannot distinguish this from an outage of the masters.
-TEST_F(OmittedRangeTest, ServerThatIsCutOffSinceBeforeTheRecoveryDoesNotServeIt) {
-  TestClient& writer = OpenOtherClient();
-  ASSERT_THAT(writer.Write(Operation::kUpsert, {{200, 1}}), IsOk());
-  world().network().Partition({"tserver0", "tserver1", "tserver2", "tserver3", writer.name()});
-  RecoverFromBackup(backup_);
-  const WriteResult result = writer.Write(Operation::kUpsert, {{200, 2}}, 5s);
-  world().network().Heal();
-  world().RunFor(10s);
-  const bool is_write_hidden = result.status.ok() && result.row_errors.empty() &&
-                               ScanByName("events").value() == MakePairs(190, 200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_write_hidden), "is_write_hidden");
+TEST_F(UnfinishedAlterationTest, ReassignmentOfANameReusesNoSchemaVersion) {
+  const auto lost_schema = InterruptAlteration({.add_columns = {MakeColumn("count")}});
+  RecoverFromBackup(backup_, {altered_address_});
+  ASSERT_THAT(OpenOtherClient().AlterTable({.new_name = "renamed"}), IsOk());
+  CreateNamedTable("events", {});
+  TestClient& reader = AddClient();
+  ASSERT_THAT(reader.OpenTable("renamed"), IsOk());
+  EXPECT_GT(reader.table().GetDescription()->schema->version(), lost_schema->version());
 }
 
 // `client()` has seen an alteration that reached no tablet, and that the recovery has lost.
@@ -594,21 +482,6 @@ TEST_F(LostAlterationTest, ClientAdoptsTheRecoveredSchema) {
   EXPECT_THAT(client().GetRows({1}).status(), IsOk());
 }
 
-// A known issue: a range needs a tablet for each bucket.
-TEST_F(MasterRecoveryTest, NewRangeWithALostBucketKeepsItsOtherBuckets) {
-  TableDefinition definition = DefineRangeTable();
-  definition.hash_bucket_count = 4;
-  definition.replication_factor = 1;
-  CreateTable(definition);
-  const DiskImage backup = BackUpMaster();
-  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
-  ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(200, 300)), IsOk());
-  GetNode(LocateId(200).leader_address).Crash(CrashKind::kKill);
-  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("intact tablets with rows")));
-  const size_t range_count = OpenOtherClient().table().GetDescription()->ranges.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(range_count, 3), "range_count");
-}
-
 TEST_F(MasterRecoveryTest, TabletThatMovedToASilentServerIsKept) {
   TableDefinition definition = DefineHashTable(0);
   definition.hash_columns.clear();
@@ -622,22 +495,11 @@ TEST_F(MasterRecoveryTest, TabletThatMovedToASilentServerIsKept) {
   ASSERT_NE(new_address, old_address);
   GetNode(new_address).Crash(CrashKind::kKill);
 
-  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("they are kept")));
+  StartMastersOnBackup(backup);
+  EXPECT_THAT(RunRecovery(), IsRefusalFor(new_address));
   GetNode(new_address).Start();
-  world().RunFor(5s);
+  RecoverMasters();
   EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
-}
-
-TEST_F(MasterRecoveryTest, DroppedTableThatWasKeptInDoubtCanBeDropped) {
-  CreateTable(DefineHashTable(2), MakePairs(0, 10));
-  const DiskImage backup = BackUpMaster();
-  ASSERT_THAT(client().DropTable(), IsOk());
-  world().RunFor(3s);
-  const Findings silent_names = {"tserver0", "tserver1", "tserver2"};
-  for (const std::string& name : silent_names) GetNode(name).Crash(CrashKind::kKill);
-  EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("they are kept")));
-  for (const std::string& name : silent_names) GetNode(name).Start();
-  EXPECT_THAT(client().DropTable(), IsOk());
 }
 
 TEST_F(MasterRecoveryTest, SecondRecoveryFromTheSameCopyReusesNoIdOrVersion) {
@@ -663,20 +525,13 @@ TEST_F(MasterRecoveryTest, SecondRecoveryFromTheSameCopyReusesNoIdOrVersion) {
 TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails) {
   CreateTable(DefineRangeTable());
   const Timestamp hash_timestamp = CreateNamedTable("hashed", MakePairs(0, 10)).second;
-  TestClient& other = AddClient();
-  TableDefinition definition = DefineRangeTable();
-  definition.name = "unaltered";
-  ASSERT_THAT(other.CreateTable(definition), IsOk());
-  const Timestamp other_timestamp = other.Write(Operation::kInsert, MakePairs(0, 10)).timestamp;
   const DiskImage backup = BackUpMaster();
   ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
   const Timestamp timestamp = client().Write(Operation::kInsert, MakePairs(190, 210)).timestamp;
   ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
   // The replacements get the record of the drop with a snapshot.
   for (const char* name : {"tserver0", "tserver1", "tserver2", "tserver3"}) {
-    GetNode(name).Crash(CrashKind::kKill);
-    GetNode(name).disk().Wipe();
-    GetNode(name).Start();
+    RestartWithEmptyDisk(name);
     world().RunFor(20s);
   }
   EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("added and dropped again")).Times(1));
@@ -686,7 +541,22 @@ TEST_F(MasterRecoveryTest, ScanOverARangeThatWasAddedAndDroppedAfterTheCopyFails
   EXPECT_THAT(ScanByName("events", {.change_start_timestamp = timestamp}), is_refused);
   EXPECT_EQ(ScanByName("events").value(), MakePairs(190, 200));
   EXPECT_EQ(ScanByName("hashed", {.timestamp = hash_timestamp}).value(), MakePairs(0, 10));
-  EXPECT_EQ(ScanByName("unaltered", {.timestamp = other_timestamp}).value(), MakePairs(0, 10));
+}
+
+TEST_F(MasterRecoveryTest, UnalteredTableKeepsItsHistoryBesideADropAndOneLostServer) {
+  CreateTable(DefineRangeTable());
+  TestClient& other = AddClient();
+  TableDefinition definition = DefineRangeTable();
+  definition.name = "unaltered";
+  ASSERT_THAT(other.CreateTable(definition), IsOk());
+  const Timestamp timestamp = other.Write(Operation::kInsert, MakePairs(0, 10)).timestamp;
+  const DiskImage backup = BackUpMaster();
+  ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
+  ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(200, 300)}}), IsOk());
+  RestartWithEmptyDisk("tserver0");
+  world().RunFor(20s);
+  RecoverFromBackup(backup);
+  EXPECT_EQ(ScanByName("unaltered", {.timestamp = timestamp}).value(), MakePairs(0, 10));
 }
 
 TEST_F(MasterRecoveryTest, NameThatPassedToAnotherTableAfterTheCopyIsRefused) {
@@ -743,7 +613,7 @@ TEST_F(MasterRecoveryTest, ServersThatJoinedAfterTheCopyCanBeDeclaredLost) {
   CreateTable(DefineHashTable(), MakePairs(0, 100));
   world().RunFor(1s);
   for (const std::string& address : new_addresses) GetNode(address).Crash(CrashKind::kKill);
-  RecoverFromBackup(backup);
+  RecoverFromBackup(backup, new_addresses);
   world().RunFor(kRepairDelay);
   EXPECT_THAT(DeclareLost(new_addresses).value(), Not(testing::IsEmpty()));
   EXPECT_EQ(ScanByName("recovered_1").value(), MakePairs(0, 100));
@@ -754,26 +624,27 @@ TEST_F(ThreeServerRecoveryTest, DropStaysAfterTwoOfItsServersWereReplaced) {
   const DiskImage backup = BackUpMaster();
   ASSERT_THAT(client().AlterTable({.drop_ranges = {MakeRange(0, 100)}}), IsOk());
   for (const char* name : {"tserver0", "tserver1"}) {
-    GetNode(name).Crash(CrashKind::kKill);
-    GetNode(name).disk().Wipe();
-    GetNode(name).Start();
+    RestartWithEmptyDisk(name);
     world().RunFor(20s);
   }
   EXPECT_THAT(RecoverFromBackup(backup), Contains(HasSubstr("0 added and 1 dropped ranges")));
   EXPECT_EQ(ScanByName("events").value(), MakePairs(100, 200));
 }
 
-TEST_F(MasterRecoveryTest, AlterationThatOnlyASilentServerKnewReturnsWithIt) {
+TEST_F(MasterRecoveryTest, AlterationThatOnlyAQuarantinedReplicaHasReturnsWithIt) {
   TableDefinition definition = DefineHashTable(0);
   definition.hash_columns.clear();
   definition.replication_factor = 1;
   CreateTable(definition, MakePairs(0, 10));
   const DiskImage backup = BackUpMaster();
   ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("count")}}}), IsOk());
-  simulation::SimulatedNode& node = GetNode(LocateId(0).leader_address);
-  node.Crash(CrashKind::kKill);
-  RecoverFromBackup(backup);
-  node.Start();
+  const std::string address = LocateId(0).leader_address;
+  StartMastersOnBackup(backup);
+  GetNode(address).Crash(CrashKind::kKill);
+  simulation::QuarantineManually(GetNode(address).disk(), world().random());
+  GetNode(address).Start();
+  RecoverMasters({address});
+  ASSERT_THAT(DeclareLost({address}), IsOk());
 
   TestClient& other = OpenOtherClient();
   ASSERT_THAT(other.AlterTable({.columns = {.add_columns = {MakeColumn("price")}}}), IsOk());
@@ -799,12 +670,12 @@ TEST_F(MasterRecoveryTest, DropOfTheTabletWithTheRecordOfADropIsRecordedAgain) {
               HasError(absl::StatusCode::kFailedPrecondition, "was dropped"));
 }
 
-TEST_F(MasterRecoveryTest, SoleReplicaOfADroppedRangeMayBeOnAnUnknownServer) {
-  TableDefinition definition = DefineRangeTable();
-  definition.replication_factor = 1;
-  CreateTable(definition);
+TEST_F(MasterRecoveryTest, SoleReplicaOfADroppedRangeMayBeOnALostServer) {
+  GetNode("tserver0").Crash(CrashKind::kKill);
+  world().RunFor(5s);
+  CreateTable(DefineUnreplicatedTable(2));
   const Timestamp timestamp = client().Write(Operation::kInsert, MakePairs(0, 10)).timestamp;
-  RecoverFromBackup(BackUpMaster());
+  RecoverFromBackup(BackUpMaster(), {"tserver0:7051"});
   EXPECT_THAT(ScanByName("events", {.timestamp = timestamp}),
               HasError(absl::StatusCode::kFailedPrecondition, "was dropped"));
   EXPECT_EQ(ScanByName("events").value(), MakePairs(0, 10));
@@ -847,11 +718,7 @@ class UnrecordedDropTest : public MasterRecoveryTest {
  protected:
   void SetUp() override {
     MasterRecoveryTest::SetUp();
-    TableDefinition definition = DefineRangeTable();
-    definition.hash_columns.clear();
-    definition.hash_bucket_count = 0;
-    definition.replication_factor = 1;
-    CreateTable(definition);
+    CreateTable(DefineUnreplicatedTable());
     backup_ = BackUpMaster();
     ASSERT_THAT(client().AlterTable({.add_ranges = {MakeRange(200, 300)}}), IsOk());
     timestamp_ = client().Write(Operation::kInsert, MakePairs(190, 210)).timestamp;
@@ -867,7 +734,7 @@ class UnrecordedDropTest : public MasterRecoveryTest {
   }
 
   void ExpectRefusalAfterRecovery() {
-    RecoverFromBackup(backup_);
+    RecoverFromBackup(backup_, {dropped_address_});
     if (!GetNode(dropped_address_).is_running()) GetNode(dropped_address_).Start();
     EXPECT_THAT(ScanByName("events", {.timestamp = timestamp_}),
                 HasError(absl::StatusCode::kFailedPrecondition, "was dropped"));
@@ -895,7 +762,7 @@ TEST_F(UnrecordedDropTest, SealedReplicaIsTheEvidence) {
   ExpectRefusalAfterRecovery();
 }
 
-TEST_F(UnrecordedDropTest, SilentServerMayHaveTheEvidence) {
+TEST_F(UnrecordedDropTest, LostServerMayHaveTheEvidence) {
   CrashMasters();
   StartKeptServers();
   GetNode(dropped_address_).Crash(CrashKind::kKill);

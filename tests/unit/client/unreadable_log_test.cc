@@ -115,8 +115,9 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     return refusal;
   }
 
-  // Returns the findings, after the cluster has had the time to remove unneeded files.
-  std::vector<std::string> RecoverMasters(const simulation::DiskImage& backup) {
+  // Returns after the cluster has had the time to remove unneeded files.
+  absl::Status RecoverMasters(const simulation::DiskImage& backup,
+                              const std::vector<std::string>& lost_servers = {}) {
     CrashMasters();
     for (const std::string& address : master_addresses()) GetNode(address).disk().Wipe();
     GetNode(master_addresses()[0]).disk().RestoreImage(backup);
@@ -124,9 +125,9 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     for (const int index : {1, 2}) GetNode(master_addresses()[index]).Start();
     world().RunFor(4s);
     const auto result = client().Run<absl::StatusOr<MasterRecoveryResult>>(
-        [&](auto on_done) { client().core().RecoverMasters(false, 2min, on_done); });
+        [&](auto on_done) { client().core().RecoverMasters(lost_servers, false, 2min, on_done); });
     world().RunFor(2 * kRepairDelay);
-    return result.value().findings;
+    return result.status();
   }
 
   simulation::DiskImage BackUpMaster() { return GetNode(master_addresses()[0]).disk().SaveImage(); }
@@ -193,7 +194,7 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     world().RunFor(2 * kRepairDelay);
     ASSERT_FALSE(HasDamagedLog());
     EndReadErrors();
-    RecoverMasters(backup);
+    ASSERT_THAT(RecoverMasters(backup), IsOk());
     RestartDamagedServer();
   }
 
@@ -207,39 +208,40 @@ class UnreadableLogTest : public SimulatedClusterFixture {
   size_t fault_end_offset_ = 0;
 };
 
-TEST_F(UnreadableLogTest, MasterRecoveryKeepsATableWhoseReplicaIsAbsent) {
+TEST_F(UnreadableLogTest, MasterRecoveryWaitsForAnAbsentReplica) {
+  const simulation::DiskImage older_backup = BackUpMaster();
   FailReadsOfRecords([&] { CreateTablet("events", 1); });
   AppendReadableRecords();
   RestartDamagedServer();
-  EXPECT_THAT(RecoverMasters(BackUpMaster()), Contains(HasSubstr("1 tablets without a majority")));
+  for (const simulation::DiskImage& backup : {BackUpMaster(), older_backup}) {
+    EXPECT_THAT(RecoverMasters(backup),
+                HasError(absl::StatusCode::kFailedPrecondition, "in an unreadable log"));
+  }
   EndReadErrors();
+  ASSERT_THAT(RecoverMasters(older_backup), IsOk());
+  ExpectRows("recovered_2", MakePairs(0, 10));
+}
+
+TEST_F(UnreadableLogTest, MasterRecoveryNeedsNoAbsentReplicaOfATabletWithAMajority) {
+  FailReadsOfRecords([&] { CreateTablet("events", 3); });
+  AppendReadableRecords();
+  const simulation::DiskImage backup = BackUpMaster();
+  world().network().Partition({"master0", "master1", "master2"});
+  RestartDamagedServer();
+  world().network().Heal();
+  ASSERT_THAT(RecoverMasters(backup), IsOk());
   ExpectRows("events", MakePairs(0, 10));
 }
 
-TEST_F(UnreadableLogTest, DropAfterAMasterRecoveryWaitsForAnAbsentReplicaUntilItsServerIsNamed) {
+TEST_F(UnreadableLogTest, MasterRecoveryBansANamedServerWithAnAbsentReplicaAndKeepsItsFiles) {
   FailReadsOfRecords([&] { CreateTablet("events", 1); });
   AppendReadableRecords();
   RestartDamagedServer();
-  RecoverMasters(BackUpMaster());
-  EXPECT_TRUE(absl::IsUnavailable(AddClient().DropTable()));
-  QuarantineServer(damaged_address_);
-  addresses_ = {damaged_address_};
-  RecoverTablets(1);
-  AddClient().DropTable().IgnoreError();  // The first call may have taken effect.
-  EXPECT_TRUE(absl::IsNotFound(AddClient().OpenTable()));
-}
-
-TEST_F(UnreadableLogTest, AbsentReplicaThatTheRecoveredCatalogLacksKeepsItsFiles) {
-  const simulation::DiskImage backup = BackUpMaster();
-  FailReadsOfRecords([&] { CreateTablet("events", 1); });
-  AppendReadableRecords();
-  RestartDamagedServer();
-  EXPECT_THAT(RecoverMasters(backup), Contains(HasSubstr("replicas in damaged logs")));
-  EXPECT_THAT(client().CheckCluster().status.tservers,
-              Contains(testing::Field(&TabletServerStatus::omitted_replica_count, 1)));
-  EndReadErrors();
-  RecoverMasters(BackUpMaster());
-  ExpectRows("recovered_2", MakePairs(0, 10));
+  ASSERT_THAT(RecoverMasters(BackUpMaster(), {damaged_address_}), IsOk());
+  ExpectRows("other", MakePairs(0, 200));
+  EXPECT_THAT(AddClient().DropTable(), IsOk());
+  EXPECT_THAT(GetNode(damaged_address_).disk().SaveImage().directories,
+              Contains(testing::ContainsRegex("discarded-.*/damaged-log-")));
 }
 
 TEST_F(UnreadableLogTest, AdviceForAnUnreadableCheckpointKeepsTheReadableRows) {

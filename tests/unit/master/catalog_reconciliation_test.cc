@@ -15,9 +15,8 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr Timestamp kRecoveryTimestamp = 1'800'000'000'000'000'000;
-constexpr Timestamp kCopyTimestamp = kRecoveryTimestamp - 1;
 
-struct ReportedTablet {
+struct TabletSpec {
   uint64_t id = 0;
   uint32_t bucket = 0;
   bool has_rows = false;
@@ -42,13 +41,13 @@ class CatalogReconciliationTest : public ::testing::Test {
   }
 
   // All three servers have the copy's tablets and `tablets`.
-  void Reconcile(std::vector<ReportedTablet> tablets, FeatureLevel feature_level = 0) {
+  void Reconcile(std::vector<TabletSpec> tablets, FeatureLevel feature_level = 0) {
     tablets.push_back({.id = 2, .bucket = 0, .lower_bound = 0});
     tablets.push_back({.id = 3, .bucket = 1, .lower_bound = 0});
     const proto::TableInfo& info = copy_.catalog.GetTable(TableId(1)).info;
     proto::DescribeTabletsResponse response;
     response.set_feature_level(feature_level);
-    for (const ReportedTablet& tablet : tablets) {
+    for (const TabletSpec& tablet : tablets) {
       auto& table = *response.add_tables();
       table.set_table_id(tablet.table_id);
       table.set_schema(info.schema());
@@ -61,6 +60,7 @@ class CatalogReconciliationTest : public ::testing::Test {
       output.set_partition_start(partition.lower);
       output.set_partition_end(partition.upper);
       output.set_bucket_count(2);
+      output.set_schema_version(schema::Schema::Decode(info.schema()).value()->version());
       output.set_has_rows(tablet.has_rows);
       output.set_is_sealed(tablet.is_sealed);
       *output.mutable_configuration() = ToProto(copy_.GetConfiguration(TabletId(2)));
@@ -68,11 +68,10 @@ class CatalogReconciliationTest : public ::testing::Test {
     TabletInventory inventory;
     for (const uint64_t server_id : {1, 2, 3}) {
       response.set_server_id(server_id);
-      ASSERT_EQ(inventory.AddResponse(response), absl::OkStatus());
+      ASSERT_EQ(inventory.AddResponse(response, ClusterId(1)), absl::OkStatus());
     }
-    const auto reconciled =
-        ReconcileCatalog(copy_.catalog, kCopyTimestamp, inventory, kRecoveryTimestamp,
-                         /*first_unused_number=*/1000);
+    const auto reconciled = ReconcileCatalog(copy_.catalog, inventory, kRecoveryTimestamp,
+                                             /*first_unused_number=*/1000);
     ASSERT_EQ(result_.RestoreSnapshot(reconciled.value().snapshot.SerializeAsString()),
               absl::OkStatus());
   }
@@ -151,30 +150,15 @@ TEST_F(CatalogReconciliationTest, CopyFromBeforeDropsWereRecordedMayLackARangeIn
   EXPECT_EQ(result_.GetTable(TableId(1)).info.dropped_ranges_size(), 2);
 }
 
-// Server 1 may have been drained to a silent server that the copy does not know.
-TEST_F(CatalogReconciliationTest, CopyWithoutATimestampDoesNotOverflowTheSchemaNumbers) {
-  TabletInventory inventory;
-  inventory.silent_server_count = 3;
-  // The time does not advance, so each recovery after the first reserves numbers ahead of it.
-  for (int index = 0; index < 10; ++index) {
-    const auto reconciled = ReconcileCatalog(copy_.catalog, /*copy_timestamp=*/0, inventory,
-                                             kRecoveryTimestamp, kRecoveryTimestamp / 1000);
-    ASSERT_GT(reconciled.value().snapshot.first_unused_schema_number(),
-              copy_.catalog.GetFirstUnusedSchemaNumber());
-    ASSERT_EQ(copy_.catalog.RestoreSnapshot(reconciled->snapshot.SerializeAsString()),
-              absl::OkStatus());
-  }
-}
-
-TEST_F(CatalogReconciliationTest, TableWithASilentMajorityIsKeptThoughOneVoterLacksIt) {
-  TabletInventory inventory;
-  inventory.server_ids = {ServerId(1)};
-  inventory.silent_server_count = 2;
-  const auto reconciled =
-      ReconcileCatalog(copy_.catalog, kCopyTimestamp, inventory, kRecoveryTimestamp,
-                       /*first_unused_number=*/1000);
-  ASSERT_EQ(reconciled.value().snapshot.tables_size(), 1);
-  EXPECT_THAT(reconciled->snapshot.tables(0).tablet_ids(), ElementsAre(2, 3));
+TEST_F(CatalogReconciliationTest, RangeThatAnEarlierReleaseOmittedIsNeitherAdoptedNorDeleted) {
+  proto::CatalogSnapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(copy_.catalog.EncodeSnapshot()));
+  snapshot.set_next_tablet_id(500);
+  for (const uint64_t bound : {4, 500}) snapshot.add_unknown_tablet_id_bounds(bound);
+  ASSERT_EQ(copy_.catalog.RestoreSnapshot(snapshot.SerializeAsString()), absl::OkStatus());
+  Reconcile({{.id = 4, .has_rows = true}, {.id = 5, .bucket = 1, .has_rows = true}});
+  EXPECT_THAT(ListAddedTablets(), IsEmpty());
+  for (const uint64_t id : {4, 5, 6}) EXPECT_FALSE(result_.IsTabletDropped(TabletId(id))) << id;
 }
 
 TEST(NameHistoryTest, ExpiredColumnNameDoesNotLowerTheMinimumScanTimestamp) {

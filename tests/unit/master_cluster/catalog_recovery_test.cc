@@ -19,11 +19,12 @@ absl::StatusOr<proto::RecoverCatalogResponse> RunStep(TestCluster& cluster, Requ
   cluster.world.RunFor(5s);
   Request request;
   request.set_step(step);
+  for (const TestServer& server : cluster.tservers) request.add_lost_servers(server.GetAddress());
   return cluster.CallServer<proto::RecoverCatalogResponse>(
       cluster.masters[0], proto::METHOD_RECOVER_CATALOG, request, 1min);
 }
 
-// Leaves only master 0, on `backup`.
+// Leaves only master 0, on `backup`, and bans the tablet servers that do not answer.
 proto::RecoverCatalogResponse RebuildFromBackup(TestCluster& cluster,
                                                 const simulation::DiskImage& backup) {
   for (TestServer& master : cluster.masters) master.node.Crash(CrashKind::kKill);
@@ -43,9 +44,13 @@ size_t CountReplicas(TestCluster& cluster) {
 TEST(CatalogRecoveryTest, TabletsThatNobodyReportedAreNeverDeletedAndTheirIdsNeverReused) {
   TestCluster cluster(3);
   cluster.InitializeCluster();
-  ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("known", 2)).ok());
   cluster.world.RunFor(1s);
   const auto backup = cluster.masters[0].node.disk().SaveImage();
+  // The copy knows none of the new identities.
+  for (TestServer& server : cluster.tservers) {
+    server.RestartWithEmptyDisk();
+    cluster.world.RunFor(10s);
+  }
   ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("unknown", 4)).ok());
   cluster.world.RunFor(1s);
   for (TestServer& server : cluster.tservers) server.node.Crash(CrashKind::kKill);
@@ -57,37 +62,11 @@ TEST(CatalogRecoveryTest, TabletsThatNobodyReportedAreNeverDeletedAndTheirIdsNev
   ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("later", 8)).ok());
   cluster.masters[0].node.Crash(CrashKind::kPowerLoss);
   cluster.masters[0].node.Start();
-  EXPECT_EQ(cluster.DropTable("known"), absl::OkStatus());
   EXPECT_EQ(cluster.DropTable("later"), absl::OkStatus());
   cluster.world.RunFor(2min);
   EXPECT_EQ(CountReplicas(cluster), 4 * 3);
   const proto::GetClusterStatusResponse status = cluster.GetClusterStatus();
   EXPECT_THAT(status.tservers(), Each(Property(&proto::ServerStatus::omitted_replica_count, 4)));
-}
-
-TEST(CatalogRecoveryTest, UnfinishedAlterationInASilentTabletKeepsItsSchemaVersion) {
-  TestCluster cluster(2);
-  cluster.InitializeCluster();
-  const proto::TableInfo table = cluster.CreateTable(MakeCreateRequest("a", 2, 1, 1)).value();
-  cluster.world.RunFor(1s);
-  const auto backup = cluster.masters[0].node.disk().SaveImage();
-  const auto add_column = [&](const std::string& name) {
-    proto::AlterTableRequest alteration;
-    alteration.set_table_id(table.table_id());
-    alteration.set_schema_alteration(EncodeColumnAddition(name));
-    return cluster.AlterTable(alteration);
-  };
-  cluster.tservers[0].node.Crash(CrashKind::kKill);
-  ASSERT_FALSE(add_column("weight").ok());
-  for (TestServer& master : cluster.masters) master.node.Crash(CrashKind::kKill);
-  cluster.tservers[1].node.Crash(CrashKind::kKill);
-  cluster.tservers[0].node.Start();
-  RebuildFromBackup(cluster, backup);
-
-  ASSERT_FALSE(add_column("price").ok());
-  cluster.tservers[1].node.Start();
-  cluster.world.RunFor(10s);
-  EXPECT_THAT(cluster.GetTable("a").value().schema(), HasSubstr("weight"));
 }
 
 TEST(CatalogRecoveryTest, AdoptedTableIsRepairedAlteredAndDroppedLikeAnyOther) {

@@ -1,0 +1,86 @@
+#include "master/recovery/tablet_evidence.h"
+
+#include <algorithm>
+
+#include "schema/partition_schema.h"
+
+namespace nyala::master {
+namespace {
+
+using State = TabletEvidence::State;
+
+// A server that was down during a drop still has its replica, unsealed.
+void ClassifyTablet(const ServerIds& holder_ids, const TabletInventory& inventory,
+                    TabletEvidence& tablet) {
+  const auto& members = tablet.configuration.members;
+  const auto has_replica = [&](const Member& member) {
+    return std::ranges::count(holder_ids, member.id.server_id) != 0;
+  };
+  const auto is_lost = [&](const Member& member) {
+    return inventory.lost_server_ids.contains(member.id.server_id);
+  };
+  // The voter that a pending change replaces may delete its replica before the other members learn
+  // that the change is complete.
+  const ServerIds final_ids = ListFinalServers(tablet.configuration);
+  tablet.has_missing_replica = std::ranges::any_of(members, [&](const Member& member) {
+    return member.can_vote() && !has_replica(member) && !is_lost(member) &&
+           (holder_ids.empty() || std::ranges::count(final_ids, member.id.server_id) != 0);
+  });
+  if (tablet.configuration.HasQuorum(
+          [&](size_t index) { return has_replica(members[index]) && !is_lost(members[index]); })) {
+    tablet.state = State::kMajority;
+  } else if (tablet.has_missing_replica && holder_ids.size() < GetMajority(final_ids.size())) {
+    tablet.state = State::kDeleted;
+  } else if (!holder_ids.empty()) {
+    tablet.state = State::kMinority;
+  } else {
+    tablet.state =
+        inventory.quarantined_tablet_ids.contains(tablet.id) ? State::kQuarantined : State::kLost;
+  }
+}
+
+}  // namespace
+
+EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId first_uncertain_id,
+                            const ReportedTablets& reported_tablets,
+                            const TabletInventory& inventory) {
+  EvidenceMap tablets;
+  for (int index = 0; index < table.info.ranges_size(); ++index) {
+    const proto::KeyRange& range = table.info.ranges(index);
+    uint32_t bucket = 0;
+    for (const TabletId id : table.GetRangeTablets(index)) {
+      tablets[id] = {.id = id,
+                     .bounds = {range.lower(), range.upper()},
+                     .bucket = bucket++,
+                     .bucket_count = range.bucket_count(),
+                     .configuration = copy.tablets().Find(id)->configuration,
+                     .is_listed = true};
+    }
+  }
+  for (const auto& [id, reported] : reported_tablets) {
+    if (!tablets.contains(id) && reported.is_omitted) continue;
+    if (id < first_uncertain_id && copy.tablets().Find(id) == nullptr) continue;
+    const proto::DescribeTabletsResponse::Tablet& description = reported.description;
+    const uint32_t bucket = schema::PartitionSchema::GetBucket(description.partition_start());
+    if (bucket >= description.bucket_count()) continue;
+    const schema::KeyRange range = schema::PartitionSchema::GetRange(description.partition_start(),
+                                                                     description.partition_end());
+    TabletEvidence& tablet =
+        tablets.insert({id, {id, {range.lower, range.upper}, bucket, description.bucket_count()}})
+            .first->second;
+    tablet.is_sealed = description.is_sealed();
+    tablet.has_rows = description.has_rows();
+    if (description.configuration().index() >= tablet.configuration.index) {
+      tablet.configuration =
+          replication::FromProto(description.configuration()).value_or(tablet.configuration);
+    }
+  }
+  for (auto& [id, tablet] : tablets) {
+    const auto reported = reported_tablets.find(id);
+    ClassifyTablet(reported == reported_tablets.end() ? ServerIds() : reported->second.server_ids,
+                   inventory, tablet);
+  }
+  return tablets;
+}
+
+}  // namespace nyala::master

@@ -1,0 +1,49 @@
+// What the copy of the catalog and the tablet servers together say about each tablet of a table.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "master/catalog/catalog.h"
+#include "master/recovery/tablet_inventory.h"
+
+namespace nyala::master {
+
+using RangeBounds = std::pair<std::string, std::string>;  // An empty upper bound is unbounded.
+
+struct TabletEvidence {
+  enum class State : uint8_t {
+    // A voter has deleted its replica, and no majority is left. The tablet was dropped, was never
+    // completely created, or has moved to lost servers.
+    kDeleted,
+    kLost,         // All voters are lost, and no replica is left.
+    kQuarantined,  // Likewise, but a forced recovery can import a quarantined replica.
+    kMinority,     // A forced recovery can rebuild the tablet from a survivor.
+    kMajority,
+  };
+
+  // Clients may have known the tablet.
+  bool WasVisible() const { return is_listed || has_rows; }
+
+  TabletId id;
+  RangeBounds bounds;
+  uint32_t bucket = 0;
+  uint32_t bucket_count = 0;
+  Configuration configuration;  // The most recent one.
+  State state = State::kMajority;
+  bool is_listed = false;  // In a visible range of the copy.
+  bool is_sealed = false;
+  bool has_rows = false;
+  bool has_missing_replica = false;  // A voter has answered without one.
+};
+
+using EvidenceMap = std::map<TabletId, TabletEvidence>;
+
+// Covers the tablets that `table` lists in `copy`, and those of `reported_tablets` from
+// `first_uncertain_id` on. The copy is right about lower IDs.
+EvidenceMap CollectEvidence(const Catalog& copy, const Table& table, TabletId first_uncertain_id,
+                            const ReportedTablets& reported_tablets,
+                            const TabletInventory& inventory);
+
+}  // namespace nyala::master

@@ -1,0 +1,49 @@
+// The tablet servers' descriptions of their replicas, merged by table and tablet.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "absl/container/btree_set.h"
+#include "absl/status/status.h"
+#include "master/catalog/catalog.h"
+#include "proto/quarantine.pb.h"
+#include "schema/schema.h"
+
+namespace nyala::master {
+
+// What a replica stores about its table.
+struct ReportedDefinition {
+  schema::SchemaRef schema;
+  std::string partition_schema;
+  uint64_t history_retention_ms = 0;
+};
+
+// The most recent state that any replica has.
+struct ReportedTablet {
+  proto::DescribeTabletsResponse::Tablet description;
+  std::shared_ptr<const ReportedDefinition> definition;
+  ServerIds server_ids;    // Those that have a replica.
+  bool is_omitted = true;  // An earlier recovery has stopped all of these replicas from serving.
+};
+
+using ReportedTablets = std::map<TabletId, ReportedTablet>;
+
+struct TabletInventory {
+  absl::Status AddResponse(const proto::DescribeTabletsResponse& response, ClusterId cluster_id);
+
+  // The tablets with an absent replica whose state no majority of other replicas has described.
+  absl::btree_set<TabletId> ListUndescribedTablets(const Catalog& copy) const;
+
+  std::map<TableId, ReportedTablets> tables;
+  absl::btree_set<TabletId> absent_tablet_ids;
+  absl::btree_set<TabletId> quarantined_tablet_ids;
+  FeatureLevel feature_level = 0;
+
+  // Every tablet server. Each has either answered, or is in `lost_server_ids`.
+  std::map<ServerId, std::string> server_addresses;
+  absl::btree_set<ServerId> lost_server_ids;
+};
+
+}  // namespace nyala::master
