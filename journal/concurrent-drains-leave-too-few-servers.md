@@ -7,9 +7,12 @@ the code.
 
 **Cause.** The leader validated a drain against the applied catalog, which lacked the drain that it had just proposed.
 
-**Fix.** A change of mode, also the drain of a degraded server, waits until the previous one is applied. A drain that is
-concurrent with the creation of a table with a higher replication factor is still not ordered with it.
+**Fix.** A change of mode, also the drain of a degraded server, waits until the previous one is applied.
 
-**Test.** `test_one_of_two_concurrent_drains_is_refused` in tests/cluster/test_refused_requests.py.
+A drain was still not ordered with the creation of a table that needs every server. In six of nine simulated offsets, both were
+accepted, and the creation or the drain could never finish. DDL decisions and changes of mode now share `Leader::decision_index`,
+and a drain also counts the tables whose tablets are still being placed.
 
-**Cost.** Concurrent changes of mode take one commit each.
+**Test.** `test_one_of_two_concurrent_drains_is_refused` in tests/cluster/test_refused_requests.py, and `DrainOrderingTest`.
+
+**Cost.** Concurrent changes of mode and DDL decisions take one commit each.

@@ -20,3 +20,5 @@ And if alterations have passed the time, a recovery still reserves numbers ahead
 **Not tried.** Both need a reservation that outlives the catalog, such as one that the tablet servers store. That is a new format.
 Two smaller changes were rejected by arithmetic. Advancing the numbers by 1,000 per second would exhaust their 32 bits within a month.
 Making each alteration wait until the time has reached its numbers would delay one of 500 columns by up to 500 s.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

@@ -24,3 +24,5 @@ and `DropAfterAMasterRecoveryWaitsForAnAbsentReplicaUntilItsServerIsNamed`.
 
 **Cost.** If the damage is permanent, the table takes no DDL until that server is quarantined and named to `nyala cluster recover`, as without
 a recovery of the catalog. The damaged log of a tablet that was dropped after the copy can stay. Release 0.3.0 neither sends nor reads the lists.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

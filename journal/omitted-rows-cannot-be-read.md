@@ -18,3 +18,5 @@ them. Both ranges can have a row for one key, so only the operator can merge the
 
 **Open.** A range that is newer than the copy, and has lost every replica of one bucket for good, never returns.
 `MasterRecoveryTest.NewRangeWithALostBucketKeepsItsOtherBuckets` is the expected failure.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

@@ -17,3 +17,5 @@ It receives the same messages as in an outage of the masters, during which its t
 that promise, and a recovery that waits for every server could not know those that joined after the copy. The rows stay on
 disk, and a repeated recovery brings them back. `OmittedRangeTest.ServerThatIsCutOffSinceBeforeTheRecoveryDoesNotServeIt` is the
 expected failure.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

@@ -39,3 +39,5 @@ of its voters is silent. A dropped tablet whose servers were retired gives the s
 `CatalogReconciliationTest.TableWithASilentMajorityIsKeptThoughOneVoterLacksIt` shows it. A tablet still counts as dropped
 if a majority has moved to unknown, silent servers. Keeping it for any silent voter would revive every dropped range
 whenever one server is down.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

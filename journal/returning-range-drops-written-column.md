@@ -36,3 +36,5 @@ the column and repeats the recovery.
   `LostColumnDropTest.KnownIssueDropTakesEffectIfNothingRecordsTheOmission` is the expected failure.
 - A silent tablet of a known range cannot stay out, so its drop takes effect when it returns. Refusing the table's writes until then
   would let one silent tablet stop all others. `KnownIssueSilentTabletOfAKnownRangeDropsAColumnThatWasWrittenSince` is the expected failure.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

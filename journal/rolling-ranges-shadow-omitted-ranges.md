@@ -17,3 +17,5 @@ overlapping range with rows is complete and unsealed. Its tablets stay on their 
 
 **Open.** If both ranges have rows, the listed one stays, and the command reports the other's tablets. Nothing can merge
 them. A first write to the empty range during the repetition is left out with it.
+
+**Superseded** by `master-recovery-needs-every-server.md`, which removes the open cases and replaces the tests.

@@ -1,5 +1,7 @@
 #include "master/admin_service.h"
 
+#include <functional>
+
 #include "absl/strings/str_format.h"
 #include "master/status/master_monitor.h"
 #include "rpc/degradation.h"
@@ -103,43 +105,32 @@ proto::GetClusterStatusResponse AdminService::DescribeCluster() const {
 
 void AdminService::HandleSetServerMode(const proto::SetServerModeRequest& request,
                                        rpc::ServerCallPtr call) {
+  context_.FindCatalogReplica()->ConfirmRead(AnswerOnSuccess<proto::SetServerModeResponse>(
+      std::move(call), std::bind_front(&AdminService::ChangeServerMode, this, request)));
+}
+
+void AdminService::ChangeServerMode(const proto::SetServerModeRequest& request,
+                                    rpc::ServerCallPtr call) {
   using Response = proto::SetServerModeResponse;
-  const auto change_mode = [this, request](rpc::ServerCallPtr confirmed) {
-    // The validation must see the previous change of a mode.
-    if (mode_change_index_ > context_.applied_index) {
-      return context_.FindCatalogReplica()->WaitUntilApplied(
-          mode_change_index_,
-          AnswerOnSuccess<Response>(std::move(confirmed),
-                                    [this, request](rpc::ServerCallPtr retried) {
-                                      HandleSetServerMode(request, std::move(retried));
-                                    }));
-    }
-    const absl::StatusOr<const ServerView*> server = ValidateModeChange(request);
-    if (!server.ok()) {
-      confirmed->RespondWithError(server.status());
-      return;
-    }
-    const ServerId server_id = (*server)->id;
-    if ((*server)->mode == request.mode()) {
-      confirmed->Respond(DescribeProgress(server_id));
-      return;
-    }
-    const LogIndex index = catalog_writer_.WriteServerMode(**server, request.mode());
-    if (index == 0) {
-      context_.RedirectCall<Response>(*confirmed);
-      return;
-    }
-    mode_change_index_ = index;
-    context_.runtime.logger.LogInfo("Tablet server %s changes to mode %s", request.address(),
-                                    proto::ServerMode_Name(request.mode()));
-    context_.FindCatalogReplica()->WaitUntilApplied(
-        index, AnswerOnSuccess<Response>(std::move(confirmed),
-                                         [this, server_id](const rpc::ServerCallPtr& applied) {
-                                           applied->Respond(DescribeProgress(server_id));
-                                         }));
-  };
-  context_.FindCatalogReplica()->ConfirmRead(
-      AnswerOnSuccess<Response>(std::move(call), change_mode));
+  if (decision_index_ > context_.applied_index) {
+    auto change_mode = std::bind_front(&AdminService::ChangeServerMode, this, request);
+    return context_.FindCatalogReplica()->WaitUntilApplied(
+        decision_index_, AnswerOnSuccess<Response>(std::move(call), std::move(change_mode)));
+  }
+  const absl::StatusOr<const ServerView*> server = ValidateModeChange(request);
+  if (!server.ok()) return call->RespondWithError(server.status());
+  const ServerId server_id = (*server)->id;
+  if ((*server)->mode == request.mode()) return call->Respond(DescribeProgress(server_id));
+  const LogIndex index = catalog_writer_.WriteServerMode(**server, request.mode());
+  if (index == 0) return context_.RedirectCall<Response>(*call);
+  decision_index_ = index;
+  context_.runtime.logger.LogInfo("Tablet server %s changes to mode %s", request.address(),
+                                  proto::ServerMode_Name(request.mode()));
+  context_.FindCatalogReplica()->WaitUntilApplied(
+      index, AnswerOnSuccess<Response>(std::move(call),
+                                       [this, server_id](const rpc::ServerCallPtr& applied) {
+                                         applied->Respond(DescribeProgress(server_id));
+                                       }));
 }
 
 void AdminService::DrainDegradedServer() {
@@ -166,9 +157,9 @@ void AdminService::DrainDegradedServer() {
   proto::SetServerModeRequest request;
   request.set_address(candidate->address);
   request.set_mode(proto::SERVER_MODE_DRAINING);
-  if (mode_change_index_ > context_.applied_index || !ValidateModeChange(request).ok()) return;
-  mode_change_index_ = catalog_writer_.WriteServerMode(*candidate, request.mode());
-  if (mode_change_index_ == 0) return;
+  if (decision_index_ > context_.applied_index || !ValidateModeChange(request).ok()) return;
+  decision_index_ = catalog_writer_.WriteServerMode(*candidate, request.mode());
+  if (decision_index_ == 0) return;
   context_.runtime.metrics.CountEvent("master_degraded_drains_total");
   context_.runtime.logger.LogWarning("Draining tablet server %s, which stays degraded: %s",
                                      candidate->address,
@@ -202,8 +193,10 @@ absl::StatusOr<const ServerView*> AdminService::ValidateModeChange(
   for (const auto& [table_id, table] : context_.catalog.tables()) {
     const ReplicaLoad::TableLoad& load = context_.catalog.load().GetTableLoad(table_id);
     const auto counts = load.find(server->id);
-    if (counts != load.end() && counts->second.replica_count != 0 &&
-        table.GetReplicationFactor() > other_count) {
+    const bool has_replicas = counts != load.end() && counts->second.replica_count != 0;
+    const bool may_get_replicas = server->AcceptsReplicas() && table.operation &&
+                                  table.operation->stage() == proto::TableOperation::CREATING;
+    if ((has_replicas || may_get_replicas) && table.GetReplicationFactor() > other_count) {
       return absl::FailedPreconditionError(
           absl::StrFormat("cannot drain %s: table '%s' has replication factor %d, but %s",
                           request.address(), table.info.name(), table.GetReplicationFactor(),

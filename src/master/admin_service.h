@@ -14,12 +14,13 @@ class AdminService {
  public:
   AdminService(MasterContext& context, const OperationDriver& operation_driver,
                const RangeRoller& range_roller, CatalogWriter& catalog_writer,
-               const RepairPlanner& repair_planner)
+               const RepairPlanner& repair_planner, LogIndex& decision_index)
       : context_(context),
         operation_driver_(operation_driver),
         range_roller_(range_roller),
         catalog_writer_(catalog_writer),
-        repair_planner_(repair_planner) {}
+        repair_planner_(repair_planner),
+        decision_index_(decision_index) {}
 
   proto::GetClusterStatusResponse DescribeCluster() const;
 
@@ -35,6 +36,7 @@ class AdminService {
   template <typename Response, typename Answer>
   replication::Replica::IndexCallback AnswerOnSuccess(rpc::ServerCallPtr call, Answer answer);
 
+  void ChangeServerMode(const proto::SetServerModeRequest& request, rpc::ServerCallPtr call);
   proto::SetServerModeResponse DescribeProgress(ServerId server_id) const;
   absl::StatusOr<const ServerView*> ValidateModeChange(
       const proto::SetServerModeRequest& request) const;
@@ -45,7 +47,7 @@ class AdminService {
   CatalogWriter& catalog_writer_;
   const RepairPlanner& repair_planner_;
   Duration next_drain_check_time_{};
-  LogIndex mode_change_index_ = 0;  // Of the last command that changes a server's mode.
+  LogIndex& decision_index_;  // See Leader.
   CallbackGuard guard_;
 };
 

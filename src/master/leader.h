@@ -21,7 +21,7 @@ struct Leader {
       : term(leader_term),
         rollback_detector(context),
         catalog_writer(context),
-        ddl_service(context),
+        ddl_service(context, decision_index),
         operation_driver(context),
         replica_manager(context),
         garbage_collector(context),
@@ -29,7 +29,7 @@ struct Leader {
         upgrade_service(context),
         tablet_recovery(context, replica_manager.repair_planner()),
         admin_service(context, operation_driver, ddl_service.range_roller(), catalog_writer,
-                      replica_manager.repair_planner()) {}
+                      replica_manager.repair_planner(), decision_index) {}
 
   // Each component does a bounded amount of work, and requests another step if it has more.
   void RunStep(const ClusterChanges& changes) {
@@ -49,6 +49,9 @@ struct Leader {
   }
 
   Term term;
+  // Of the last DDL decision or change of a server's mode. The next one is validated only once that
+  // is applied.
+  LogIndex decision_index = 0;
   RollbackDetector rollback_detector;
   CatalogWriter catalog_writer;
   DdlService ddl_service;

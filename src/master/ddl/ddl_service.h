@@ -16,10 +16,11 @@ using DdlRequest =
 // Every outcome, a refusal included, is committed under the request's ID before it is returned. A
 // delayed attempt of a request that was refused therefore never succeeds later, and a deposed
 // leader refuses nothing. One decision is in flight at a time, so each sees the effect of the
-// previous.
+// previous; see Leader::decision_index.
 class DdlService {
  public:
-  explicit DdlService(MasterContext& context) : context_(context), range_roller_(context.runtime) {}
+  DdlService(MasterContext& context, LogIndex& decision_index)
+      : context_(context), range_roller_(context.runtime), decision_index_(decision_index) {}
 
   void AddCall(DdlRequest request, rpc::ServerCallPtr call);
   void RunStep();
@@ -44,7 +45,7 @@ class DdlService {
   MasterContext& context_;
   RangeRoller range_roller_;
   std::list<WaitingCall> waiting_calls_;
-  LogIndex decision_index_ = 0;
+  LogIndex& decision_index_;
 };
 
 }  // namespace nyala::master
