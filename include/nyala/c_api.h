@@ -181,6 +181,8 @@ typedef struct NyalaTaskAttempt {
 void NyalaSetTaskAttempt(const NyalaClient* client, const NyalaTaskAttempt* attempt);
 
 NyalaWriter* NyalaCreateWriter(const NyalaTable* table);
+// Sets WriterOptions::deletable_columns.
+NyalaWriter* NyalaCreateRestrictedWriter(const NyalaTable* table, NyalaNames deletable_columns);
 void NyalaFreeWriter(NyalaWriter* writer);  // Does not wait for its writes.
 
 // Both start a write, and block only while the writer has too many bytes in flight. The first

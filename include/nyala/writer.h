@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "nyala/table.h"
 
@@ -23,6 +25,9 @@ struct WriterOptions {
   // writes to other tablets continue. It keeps all of its rows in memory, up to this many bytes in
   // all.
   uint64_t max_stalled_bytes = 512 * kMiB;
+  // If not empty, a delete is applied only while its tablet has no other columns than these, and
+  // otherwise fails with FailedPrecondition. So it cannot erase a concurrently added column.
+  std::vector<std::string> deletable_columns;
 };
 
 // Thread-safe. Keeps the order per key, like Table::WriteAsync(). Destroying a writer does not wait

@@ -54,6 +54,11 @@ NyalaWriter* NyalaCreateWriter(const NyalaTable* table) {
   return CreateHandle<NyalaWriter>(table->table, Writer(table->table));
 }
 
+NyalaWriter* NyalaCreateRestrictedWriter(const NyalaTable* table, NyalaNames deletable_columns) {
+  return CreateHandle<NyalaWriter>(
+      table->table, Writer(table->table, {.deletable_columns = ImportNames(deletable_columns)}));
+}
+
 void NyalaFreeWriter(NyalaWriter* writer) { FreeHandle(writer); }
 
 NyalaError* NyalaWriteArrow(NyalaWriter* writer, int32_t operation, ArrowSchema* schema,

@@ -101,7 +101,9 @@ Future<WriteResult> Writer::WriteAsync(Operation operation, RowBatch rows, Durat
 }
 
 Writer::PreparedWrite Writer::PrepareWrite(Operation operation, RowBatch rows) const {
-  return client::PrepareWrite(*table_.handle_, operation, std::move(rows));
+  PreparedWrite write = client::PrepareWrite(*table_.handle_, operation, std::move(rows));
+  if (operation == Operation::kDelete) write->deletable_columns = state_->options.deletable_columns;
+  return write;
 }
 
 std::optional<Future<WriteResult>> Writer::TryWriteAsync(const PreparedWrite& write,

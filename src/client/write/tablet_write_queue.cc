@@ -152,8 +152,9 @@ bool TabletWriteQueue::NeedsSchemaConfirmation(WriteOperation& operation) {
 bool TabletWriteQueue::PrepareRun(RowRun& run) {
   WriteOperation& operation = *run.operation;
   if (operation.is_finished()) return false;
-  // A reassignment raises the schema version, so no tablet accepts a batch that missed this check.
-  if (const absl::Status status = operation.table_handle()->CheckName(*table_.description());
+  // An alteration and the reassignment of a name both raise the schema version, so no tablet
+  // accepts a batch that passed this check with an outdated description.
+  if (const absl::Status status = operation.CheckPreconditions(*table_.description());
       !status.ok()) {
     for (const uint32_t row_index : run.row_indexes) operation.RecordFailed(row_index, status);
     services_.tracker.FinishIfResolved(run.operation);

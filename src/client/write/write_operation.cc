@@ -40,6 +40,18 @@ void WriteOperation::UpdateEncoding(const TableDescriptionRef& table) {
   was_encoded_again_ = true;
 }
 
+absl::Status WriteOperation::CheckPreconditions(const TableDescription& table) const {
+  if (!deletable_columns.empty()) {
+    for (const Column& column : table.schema->columns()) {
+      if (std::ranges::find(deletable_columns, column.name) != deletable_columns.end()) continue;
+      return absl::FailedPreconditionError(
+          absl::StrCat("a delete would erase column '", column.name, "' of table '", table.name,
+                       "', which is not among the writer's deletable columns"));
+    }
+  }
+  return table_handle_->CheckName(table);
+}
+
 void WriteOperation::RecordApplied(size_t row_count, Timestamp timestamp) {
   resolved_row_count_ += row_count;
   has_applied_rows_ |= row_count > 0;

@@ -44,6 +44,9 @@ class WriteOperation {
 
   bool was_encoded_again() const { return was_encoded_again_; }
 
+  // Fails if the rows must not be sent with the schema version of `table`.
+  absl::Status CheckPreconditions(const TableDescription& table) const;
+
   // Every row gets exactly one of these.
   void RecordApplied(size_t row_count, Timestamp timestamp);
   void RecordRejected(size_t row_index, RowError::Code code, const std::string& problem);
@@ -65,6 +68,8 @@ class WriteOperation {
   // Optional. Runs at most once, before the result, when all unresolved rows wait for tablets
   // without a leader. Gets their share of byte_count().
   absl::AnyInvocable<void(uint64_t)> on_stalled;
+
+  std::vector<std::string> deletable_columns;  // As in WriterOptions.
 
   // TableWriter and WriteTracker maintain these.
   uint64_t order = 0;  // Rises with each operation that a core starts; 0 before that.

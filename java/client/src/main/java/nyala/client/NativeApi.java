@@ -87,6 +87,8 @@ final class NativeApi {
 
   static native long createWriter(long table);
 
+  static native long createRestrictedWriter(long table, long deletableColumns);
+
   static native void freeWriter(long writer);
 
   static native long writeArrow(

@@ -92,6 +92,21 @@ public final class Table {
     return new Writer(this, dependents.addHandle(createWriterHandle()), isTolerated);
   }
 
+  /**
+   * A delete of this writer fails if its tablet has another column than {@code deletableColumns},
+   * also one that is added while the delete is in flight.
+   */
+  public Writer createWriter(Predicate<RowError> isTolerated, List<String> deletableColumns) {
+    NativeApi.checkMinimum("the size of deletableColumns", deletableColumns.size(), 1);
+    try (Arena arena = new Arena()) {
+      long writer =
+          NativeApi.createRestrictedWriter(
+              arena.addHandle(handle), arena.addNames(deletableColumns));
+      return new Writer(
+          this, dependents.addHandle(new Handle(writer, NativeApi::freeWriter)), isTolerated);
+    }
+  }
+
   /** Reads the row with these values of the key columns, linearizably. */
   public Optional<Map<String, Object>> getRow(Object... key) {
     try (Arena arena = new Arena()) {

@@ -373,6 +373,24 @@ class ClientTest {
   }
 
   @Test
+  void restrictedWriterDoesNotDeleteAnAddedColumn() {
+    Table table = client.createTable(definition);
+    try (Writer writer = table.createWriter(error -> true, COLUMNS);
+        Client otherClient = Client.connect(CLUSTER.getMasters())) {
+      writer.writeRow(Operation.INSERT, COLUMNS, 1, 1);
+      writer.writeRow(Operation.DELETE, List.of("id"), 1);
+      writer.flush();
+      otherClient.openTable(name).alter(new TableAlteration().addColumn("note", INT64));
+      otherClient.openTable(name).writeRow(Operation.INSERT, List.of("id", "note"), 1, 7);
+      writer.writeRow(Operation.DELETE, List.of("id"), 1);
+      assertThat(assertThrows(NyalaException.class, writer::flush))
+          .hasMessageContaining("would erase column 'note'");
+      writer.writeRow(Operation.UPSERT, COLUMNS, 1, 2);
+    }
+    assertThat(table.getRow(1)).contains(Map.of("id", 1L, "amount", 2L, "note", 7L));
+  }
+
+  @Test
   void tokensAndChangesReadTheirSnapshots() throws IOException {
     Table table = client.createTable(definition.setVersionColumn("amount"));
     long timestamp = table.writeRow(Operation.UPSERT, COLUMNS, 1, 5);
