@@ -25,6 +25,14 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
       ConfigOptions.key("sink.max-buffer-delay").durationType().noDefaultValue();
   private static final ConfigOption<Boolean> SKIP_REJECTED_ROWS =
       ConfigOptions.key("sink.skip-rejected-rows").booleanType().defaultValue(false);
+  private static final ConfigOption<RetractionMode> RETRACTION_MODE =
+      ConfigOptions.key("sink.retraction-mode")
+          .enumType(RetractionMode.class)
+          .defaultValue(RetractionMode.DELETE_IF_SAFE);
+  private static final ConfigOption<String> WRITER_NAME =
+      ConfigOptions.key("sink.writer-name").stringType().noDefaultValue();
+  static final ConfigOption<Boolean> DEFER_UNTIL_CHECKPOINT =
+      ConfigOptions.key("sink.defer-until-checkpoint").booleanType().defaultValue(true);
 
   @Override
   public String factoryIdentifier() {
@@ -39,17 +47,21 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
   @Override
   public Set<ConfigOption<?>> optionalOptions() {
     return Set.of(
-        CERTIFICATES, TIMEOUT, MAX_BUFFER_DELAY, SKIP_REJECTED_ROWS, FactoryUtil.SINK_PARALLELISM);
+        CERTIFICATES,
+        TIMEOUT,
+        MAX_BUFFER_DELAY,
+        SKIP_REJECTED_ROWS,
+        RETRACTION_MODE,
+        WRITER_NAME,
+        DEFER_UNTIL_CHECKPOINT,
+        FactoryUtil.SINK_PARALLELISM);
   }
 
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
     FactoryUtil.TableFactoryHelper helper = FactoryUtil.createTableFactoryHelper(this, context);
     helper.validate();
-    return new NyalaTableSink(
-        helper.getOptions(),
-        context.getCatalogTable().getResolvedSchema(),
-        context.getConfiguration());
+    return new NyalaTableSink(helper.getOptions(), context.getCatalogTable().getResolvedSchema());
   }
 
   /** Returns a sink without columns. */
@@ -58,6 +70,8 @@ public final class NyalaTableFactory implements DynamicTableSinkFactory {
         new ClientOptions(options.get(MASTERS), options.get(CERTIFICATES), options.get(TIMEOUT));
     NyalaSink<RowData> sink = new NyalaSink<>(clientOptions, options.get(TABLE));
     options.getOptional(MAX_BUFFER_DELAY).ifPresent(sink::setMaxBufferDelay);
+    options.getOptional(WRITER_NAME).ifPresent(sink::setWriterName);
+    sink.retractionMode = options.get(RETRACTION_MODE);
     return sink.setSkipsRejectedRows(options.get(SKIP_REJECTED_ROWS));
   }
 }

@@ -2,15 +2,18 @@ package nyala.flink;
 
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.table.api.ValidationException;
-import org.apache.flink.table.api.config.ExecutionConfigOptions;
 import org.apache.flink.table.catalog.ResolvedSchema;
 import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.ProviderContext;
+import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
-import org.apache.flink.table.connector.sink.SinkV2Provider;
 import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.RowData;
@@ -25,28 +28,30 @@ import org.apache.flink.util.function.SerializableFunction;
 final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
   private final ReadableConfig options;
   private final ResolvedSchema schema;
-  private final ReadableConfig jobConfiguration;
   private List<String> targetColumns;
-  private Boolean isInsertOnly; // Null until the planner has described the query.
 
-  NyalaTableSink(ReadableConfig options, ResolvedSchema schema, ReadableConfig jobConfiguration) {
+  NyalaTableSink(ReadableConfig options, ResolvedSchema schema) {
     this.options = options;
     this.schema = schema;
-    this.jobConfiguration = jobConfiguration;
     targetColumns = schema.getColumnNames();
   }
 
+  /**
+   * This is an upsert sink, so that the planner accepts ON CONFLICT and materializes a changelog
+   * whose key differs from the table's. But without UPDATE_BEFORE, an outer join of Flink 2.3.0
+   * counts an update as a second match, and later loses its null-padded row. So the one step of the
+   * planner that drops UPDATE_BEFORE is asked to keep it, for every query that can contain such a
+   * join.
+   */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     if (!requestedMode.containsOnly(RowKind.INSERT) && schema.getPrimaryKey().isEmpty()) {
       throw new ValidationException("a Nyala sink needs a PRIMARY KEY to take updates and deletes");
     }
-    // The planner also probes with ChangelogMode.all(), after the calls that describe the query.
-    if (isInsertOnly == null) {
-      isInsertOnly = requestedMode.containsOnly(RowKind.INSERT);
-    }
     // A delete needs its value of the version column, and so the whole row.
-    return ChangelogMode.upsert(false);
+    return requestedMode.contains(RowKind.DELETE) && PlannerInternals.isInferringRequiredTraits()
+        ? ChangelogMode.all()
+        : ChangelogMode.upsert(false);
   }
 
   @Override
@@ -57,15 +62,8 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
-    if (jobConfiguration.get(ExecutionConfigOptions.TABLE_EXEC_MINIBATCH_ENABLED)
-        && Boolean.FALSE.equals(isInsertOnly)) {
-      throw new ValidationException(NyalaSink.MINI_BATCH_ERROR_MESSAGE);
-    }
     NyalaSink<RowData> sink = NyalaTableFactory.createSink(options);
     schema.getPrimaryKey().ifPresent(key -> sink.declaredPrimaryKey = Set.copyOf(key.getColumns()));
-    // A restored plan never calls getChangelogMode, and its settings override jobConfiguration.
-    sink.refusesMiniBatchOperators =
-        schema.getPrimaryKey().isPresent() && !Boolean.TRUE.equals(isInsertOnly);
     sink.rowKindGetter = RowData::getRowKind;
     RowType rowType = (RowType) schema.toPhysicalRowDataType().getLogicalType();
     for (int index = 0; index < rowType.getFieldCount(); index++) {
@@ -82,14 +80,41 @@ final class NyalaTableSink implements DynamicTableSink, SupportsTargetColumnWrit
             return value == null ? null : convertValue.apply(value);
           });
     }
-    return SinkV2Provider.of(sink, options.get(FactoryUtil.SINK_PARALLELISM));
+    boolean mayDefer =
+        options.get(NyalaTableFactory.DEFER_UNTIL_CHECKPOINT) && schema.getPrimaryKey().isPresent();
+    return new Provider(sink, mayDefer, options.get(FactoryUtil.SINK_PARALLELISM));
+  }
+
+  /** Adds the sink as SinkV2Provider does, but defers it if its input can retract a row. */
+  private record Provider(NyalaSink<RowData> sink, boolean mayDefer, Integer parallelism)
+      implements DataStreamSinkProvider {
+    @Override
+    public DataStreamSink<?> consumeDataStream(ProviderContext context, DataStream<RowData> input) {
+      ChangelogMode mode = PlannerInternals.findInputMode(context).orElse(ChangelogMode.all());
+      boolean isDeferred =
+          mayDefer && mode.getContainedKinds().stream().anyMatch(RetractionMode::isRetraction);
+      DataStreamSink<RowData> operator =
+          input
+              .sinkTo(isDeferred ? new DeferredSink<>(sink) : sink)
+              .name(context.getName())
+              .setDescription(context.getDescription());
+      context.generateUid("sink").ifPresent(operator::uid);
+      operator
+          .getTransformation()
+          .setParallelism(getParallelism().orElse(input.getParallelism()), parallelism != null);
+      return operator;
+    }
+
+    @Override
+    public Optional<Integer> getParallelism() {
+      return Optional.ofNullable(parallelism);
+    }
   }
 
   @Override
   public DynamicTableSink copy() {
-    NyalaTableSink copy = new NyalaTableSink(options, schema, jobConfiguration);
+    NyalaTableSink copy = new NyalaTableSink(options, schema);
     copy.targetColumns = targetColumns;
-    copy.isInsertOnly = isInsertOnly;
     return copy;
   }
 

@@ -1,0 +1,88 @@
+package nyala.flink;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.flink.types.RowKind;
+
+/**
+ * Merges a changelog by primary key. A retraction is a delete, except that one with a new row in
+ * the same buffer is only that row's upsert.
+ */
+final class ChangeBuffer {
+  private static final int MAX_KEYS_PER_BATCH = 20_000;
+  // Estimates of the heap that the objects occupy.
+  private static final int BYTES_PER_KEY = 160;
+  private static final int BYTES_PER_VALUE = 32;
+
+  private final RowLayout layout;
+  private final boolean skipsRejectedRows;
+  private final Map<List<Object>, KeyChanges> changesByKey = new LinkedHashMap<>();
+  private long byteCount;
+
+  ChangeBuffer(RowLayout layout, boolean skipsRejectedRows) {
+    this.layout = layout;
+    this.skipsRejectedRows = skipsRejectedRows;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  void addChange(RowKind kind, Object[] row) {
+    int keyCount = changesByKey.size();
+    KeyChanges changes =
+        changesByKey.computeIfAbsent(layout.extractKey(row), key -> new KeyChanges());
+    byteCount += changesByKey.size() > keyCount ? BYTES_PER_KEY : 0;
+    if (!RetractionMode.isRetraction(kind)) {
+      if (!skipsRejectedRows) { // A skipped row must leave its predecessor.
+        removeSupersededRows(changes, row);
+      }
+      changes.rows.add(row);
+      byteCount += estimateBytes(row);
+      return;
+    }
+    removeSupersededRows(changes, row);
+    if (changes.retraction == null || !layout.hasLowerVersion(row, changes.retraction)) {
+      byteCount += estimateBytes(row) - estimateBytes(changes.retraction);
+      changes.retraction = row;
+      changes.retractionKind = kind;
+    }
+  }
+
+  /** Empties the buffer. The batches have disjoint keys, so their order is irrelevant. */
+  void drainBatches(Consumer<ChangeBatch> consumer) {
+    Iterator<KeyChanges> iterator = changesByKey.values().iterator();
+    while (iterator.hasNext()) {
+      List<KeyChanges> keys = new ArrayList<>();
+      while (iterator.hasNext() && keys.size() < MAX_KEYS_PER_BATCH) {
+        keys.add(iterator.next());
+        iterator.remove();
+      }
+      consumer.accept(new ChangeBatch(layout, keys));
+    }
+    byteCount = 0;
+  }
+
+  private void removeSupersededRows(KeyChanges changes, Object[] newRow) {
+    for (int index = changes.rows.size() - 1; index >= 0; index--) {
+      if (!layout.hasLowerVersion(newRow, changes.rows.get(index))) {
+        byteCount -= estimateBytes(changes.rows.remove(index));
+      }
+    }
+  }
+
+  private static long estimateBytes(Object[] row) {
+    if (row == null) {
+      return 0;
+    }
+    long rowBytes = (row.length + 1L) * BYTES_PER_VALUE;
+    for (Object value : row) {
+      rowBytes += value instanceof byte[] bytes ? bytes.length : 0;
+    }
+    return rowBytes;
+  }
+}

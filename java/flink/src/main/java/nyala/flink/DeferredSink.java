@@ -1,0 +1,136 @@
+package nyala.flink;
+
+import java.io.IOException;
+import java.util.Collection;
+import org.apache.flink.api.connector.sink2.Committer;
+import org.apache.flink.api.connector.sink2.CommitterInitContext;
+import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.api.connector.sink2.SupportsCommitter;
+import org.apache.flink.api.connector.sink2.WriterInitContext;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.core.execution.CheckpointingMode;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.CheckpointConfig;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.source.legacy.InputFormatSourceFunction;
+import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
+import org.apache.flink.streaming.api.transformations.WithBoundedness;
+import org.apache.flink.util.InstantiationUtil;
+
+/**
+ * Stores a changelog in each checkpoint, and writes it once that checkpoint has completed.
+ *
+ * <p>A replay can emit other intermediate results than the failed attempt, and then never retracts
+ * those of that attempt. So only changes that no restart can revoke may reach the table. A
+ * committable is a serialized {@link ChangeBatch}.
+ */
+record DeferredSink<T>(NyalaSink<T> sink)
+    implements Sink<T>, SupportsCommitter<byte[]>, SupportsPreWriteTopology<T> {
+  /** Adds no operator. Flink calls this with the job's final configuration. */
+  @Override
+  public DataStream<T> addPreWriteTopology(DataStream<T> input) {
+    StreamExecutionEnvironment job = input.getExecutionEnvironment();
+    CheckpointConfig checkpoints = job.getCheckpointConfig();
+    if (checkpoints.isCheckpointingEnabled()) {
+      requireSetting(
+          checkpoints.getCheckpointingConsistencyMode() == CheckpointingMode.EXACTLY_ONCE,
+          "execution.checkpointing.mode=EXACTLY_ONCE");
+      // Without a final checkpoint, Flink drops the last committables.
+      requireSetting(
+          job.getConfiguration().get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH),
+          CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH.key() + "=true");
+    } else {
+      requireSetting(
+          input.getTransformation().getTransitivePredecessors().stream()
+              .noneMatch(DeferredSink::isUnboundedSource),
+          "execution.checkpointing.interval");
+    }
+    return input;
+  }
+
+  @Override
+  public SinkWriter<T> createWriter(WriterInitContext context) {
+    return new DeferredSinkWriter<>(sink);
+  }
+
+  @Override
+  public Committer<byte[]> createCommitter(CommitterInitContext context) {
+    return new BatchCommitter(new TableConnection(sink, context, context.metricGroup()));
+  }
+
+  @Override
+  public SimpleVersionedSerializer<byte[]> getCommittableSerializer() {
+    return new BytesSerializer();
+  }
+
+  private void requireSetting(boolean isSatisfied, String setting) {
+    if (!isSatisfied) {
+      throw new IllegalArgumentException(
+          "the query can retract rows, so table '"
+              + sink.tableName
+              + "' is written when a checkpoint completes; set "
+              + setting
+              + ", or 'sink.defer-until-checkpoint'='false' if every replay emits the same keys");
+    }
+  }
+
+  @SuppressWarnings("deprecation") // The planner still uses InputFormatSourceFunction.
+  private static boolean isUnboundedSource(Transformation<?> transformation) {
+    if (transformation instanceof LegacySourceTransformation<?> source
+        && source.getOperator().getUserFunction() instanceof InputFormatSourceFunction) {
+      return false; // Such as VALUES, which Flink marks as unbounded.
+    }
+    return transformation instanceof WithBoundedness source
+        && source.getBoundedness() != Boundedness.BOUNDED;
+  }
+
+  /**
+   * Flink commits restored batches before their subtask joins another checkpoint. So they precede
+   * all newer changes of their keys, even if a rescaling has moved those to another subtask.
+   */
+  private record BatchCommitter(TableConnection connection) implements Committer<byte[]> {
+    @Override
+    public void commit(Collection<CommitRequest<byte[]>> requests) throws IOException {
+      ClassLoader loader = ChangeBatch.class.getClassLoader();
+      for (CommitRequest<byte[]> request : requests) {
+        try {
+          connection.writeBatch(
+              InstantiationUtil.deserializeObject(request.getCommittable(), loader));
+        } catch (ClassNotFoundException error) {
+          throw new IOException("the checkpoint is from an incompatible Nyala sink", error);
+        }
+      }
+      connection.flushRows();
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+
+  private static final class BytesSerializer implements SimpleVersionedSerializer<byte[]> {
+    @Override
+    public int getVersion() {
+      return 1;
+    }
+
+    @Override
+    public byte[] serialize(byte[] committable) {
+      return committable;
+    }
+
+    @Override
+    public byte[] deserialize(int version, byte[] bytes) throws IOException {
+      if (version != getVersion()) {
+        throw new IOException("the Nyala sink cannot read its state of version " + version);
+      }
+      return bytes;
+    }
+  }
+}
