@@ -14,7 +14,7 @@ from pyarrow import flight
 
 from nyala.client import Client
 from nyala.errors import Error, InvalidArgument, PermissionDenied, Unavailable
-from nyala.flight.jdbc_integers import JdbcDetector, restore_integer, widen_integers
+from nyala.flight.jdbc_driver import JdbcDetector, restore_integer
 from nyala.flight.messages import Message, create_message, pack_message, unpack_message
 from nyala.flight.metadata import read_metadata
 from nyala.flight.worker import bind_parameter_columns
@@ -185,8 +185,12 @@ class FlightSqlServer(flight.FlightServerBase):
         result_schema = pa.schema(map(_decode_field, result_schema))
         parameter_schema = pa.schema(map(_convert_parameter_field, parameter_schema))
         handle = StatementHandle(statement=request.query)
-        if context.get_middleware("jdbc") is not None:
-            parameter_schema, handle.widened_parameter_indexes = widen_integers(parameter_schema)
+        if jdbc := context.get_middleware("jdbc"):
+            jdbc.check_time_zone("column", result_schema)
+            jdbc.check_time_zone("parameter", parameter_schema)
+            parameter_schema, handle.widened_parameter_indexes = jdbc.widen_integers(
+                parameter_schema
+            )
         result = create_message(
             "ActionCreatePreparedStatementResult",
             prepared_statement_handle=handle.to_bytes(),
@@ -200,5 +204,7 @@ class FlightSqlServer(flight.FlightServerBase):
             schema, _ = self._workers.call_function(
                 describe_statement, command.query, is_cancelled=context.is_cancelled
             )
+            if jdbc := context.get_middleware("jdbc"):  # A parameter's value can change a type.
+                jdbc.check_time_zone("column", schema)
             return pa.schema(map(_decode_field, schema))
         return read_metadata(self._client, command).schema

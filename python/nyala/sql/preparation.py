@@ -28,6 +28,7 @@ UNUSED_TIMESTAMP = 1
 # DuckDB names the type of an expression within its scope only in the error of a call like this.
 TYPE_PROBE_TEMPLATE = "pi(a, NULL)"
 TYPE_PROBE_PATTERN = re.compile(r"""argument types 'pi\((.*), "NULL"\)'""")
+INFERRED_TYPE_METADATA = {b"nyala:type_origin": b"column"}
 
 
 def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Schema]:
@@ -41,12 +42,18 @@ def describe_statement(client: Client, statement: str) -> tuple[pa.Schema, pa.Sc
         if root and not explain_prefix:
             register_tables(session, client, statement, root)
             names = _list_parameter_names(root)
-            types = dict(_infer_parameter_types(session, root))
-            parameter_schema = pa.schema((name, types.get(name, pa.string())) for name in names)
+            fields = {field.name: field for field in _infer_parameter_fields(session, root)}
+            types = {name: field.type for name, field in fields.items()}
+            parameter_schema = pa.schema(fields.get(name, (name, pa.string())) for name in names)
             if not names:
                 return _describe_query(session, query), parameter_schema
             return _describe_parameterized_query(session, root, types), parameter_schema
     return open_result(client, statement)[0], pa.schema([])
+
+
+def has_inferred_type(parameter: pa.Field) -> bool:
+    """Whether `parameter` has the type of a column, instead of one that the statement states."""
+    return bool(parameter.metadata == INFERRED_TYPE_METADATA)
 
 
 def bind_parameters(client: Client, statement: str, values: Sequence[pa.Scalar]) -> str:
@@ -121,9 +128,10 @@ def _list_operands(node: Node) -> list[Node]:
     return []
 
 
-def _infer_parameter_types(session: Session, root: Node) -> Iterator[tuple[str, pa.DataType]]:
+def _infer_parameter_fields(session: Session, root: Node) -> Iterator[pa.Field]:
     """JDBC converts values to these types, which DuckDB does not report."""
     for node in walk_tree(root):
+        metadata = None
         if node.get("type") == "LIMIT_MODIFIER":
             operands, types = [node["limit"], node["offset"]], {pa.int64()}
         elif node.get("class") == "CAST" and _is_parameter(node["child"]):
@@ -136,8 +144,10 @@ def _infer_parameter_types(session: Session, root: Node) -> Iterator[tuple[str, 
             if not any(map(_is_parameter, operands)):
                 continue
             types = {_find_column_type(session, root, node, each) for each in columns}
+            metadata = INFERRED_TYPE_METADATA
         if len(types) == 1 and (data_type := types.pop()) is not None:
-            yield from ((each["identifier"], data_type) for each in operands if _is_parameter(each))
+            for parameter in filter(_is_parameter, operands):
+                yield pa.field(parameter["identifier"], data_type, metadata=metadata)
 
 
 def _find_column_type(

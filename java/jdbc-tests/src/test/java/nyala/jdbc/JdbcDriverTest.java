@@ -45,6 +45,7 @@ class JdbcDriverTest {
 
   @BeforeAll
   static void startServer() throws IOException {
+    TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
     CLUSTER.runScript(
         """
         nyala table create depots --primary-key id --column=id:int64 --column=city:string \
@@ -72,7 +73,7 @@ class JdbcDriverTest {
 
   @BeforeEach
   void openConnection() throws SQLException {
-    connection = DriverManager.getConnection(url);
+    connection = DriverManager.getConnection(url + "&jvm-time-zone=UTC");
   }
 
   private static List<String> readColumn(ResultSet rows, String name) throws SQLException {
@@ -117,34 +118,77 @@ class JdbcDriverTest {
     }
   }
 
-  /** Returns what the server received for {@code instant}, and what the driver read for it. */
-  private static List<Instant> exchangeTimestamp(Instant instant, String zone) throws SQLException {
-    TimeZone originalZone = TimeZone.getDefault();
-    TimeZone.setDefault(TimeZone.getTimeZone(zone));
-    String query = "SELECT epoch_ms(CAST(? AS TIMESTAMPTZ)), TIMESTAMPTZ '%s'".formatted(instant);
-    try (Connection zoneConnection = DriverManager.getConnection(url);
-        PreparedStatement statement = zoneConnection.prepareStatement(query)) {
-      statement.setTimestamp(1, Timestamp.from(instant));
-      ResultSet rows = statement.executeQuery();
+  @Test
+  void timestampsAreExactInUtc() throws SQLException {
+    Instant noon = Instant.parse("2027-01-02T12:00:00Z");
+    assertThat(runQuery("SELECT epoch_ms(CAST(? AS TIMESTAMPTZ))", Timestamp.from(noon)))
+        .isEqualTo(noon.toEpochMilli());
+    try (Statement statement = connection.createStatement()) {
+      ResultSet rows = statement.executeQuery("SELECT TIMESTAMPTZ '%s'".formatted(noon));
       assertThat(rows.next()).isTrue();
-      return List.of(Instant.ofEpochMilli(rows.getLong(1)), rows.getTimestamp(2).toInstant());
-    } finally {
-      TimeZone.setDefault(originalZone);
+      assertThat(rows.getTimestamp(1).toInstant()).isEqualTo(noon);
     }
   }
 
-  /** An expected failure: once the driver is fixed, the last check must pass as the first does. */
-  @Test
-  void knownIssueTimestampsShiftOutsideUtc() throws SQLException {
-    Instant noon = Instant.parse("2027-01-02T12:00:00Z");
-    assertThat(exchangeTimestamp(noon, "UTC")).containsExactly(noon, noon);
-    List<Instant> instants = exchangeTimestamp(noon, "Africa/Johannesburg");
-    assertThrows(AssertionError.class, () -> assertThat(instants).containsExactly(noon, noon));
+  private void reconnect(String properties) throws SQLException {
+    connection.close();
+    connection = DriverManager.getConnection(url + properties);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"int8", "int16", "int32"})
-  void narrowIntegerColumnIsComparedWithExactNumber(String type) throws SQLException {
+  @ValueSource(strings = {"", "&jvm-time-zone=Africa/Johannesburg"})
+  void timesAreRefusedUnlessUtcIsDeclared(String properties) throws SQLException {
+    reconnect(properties);
+    for (String query :
+        List.of(
+            "SELECT * FROM depots",
+            "SELECT now()",
+            "SELECT TIME '12:00:00'",
+            "SELECT [{'nested': seen}] FROM depots",
+            "SELECT id FROM depots WHERE seen = ?")) {
+      assertThatThrownBy(() -> runQuery(query), "%s", query)
+          .hasStackTraceContaining("jvm-time-zone=UTC");
+    }
+    try (Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.executeQuery("SELECT seen FROM depots"))
+          .hasMessageContaining("column 'seen'");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/New_York", "Asia/Tokyo"})
+  void datesAndTextAreExactOutsideUtc(String zone) {
+    String command =
+        """
+        '%s/bin/java' -Duser.timezone=%s --add-opens=java.base/java.nio=ALL-UNNAMED \
+          -cp '%s' '%s' '%s'
+        """
+            .formatted(
+                System.getProperty("java.home"),
+                zone,
+                System.getProperty("java.class.path"),
+                DateQuery.class.getName(),
+                url);
+    assertThat(CLUSTER.runScript(command)).isEqualTo("2027-01-02, 2027-01-02 03:04:05.678");
+  }
+
+  /** Runs in a JVM of its own, because the driver keeps the time zone in a static field. */
+  static final class DateQuery {
+    public static void main(String[] arguments) throws SQLException {
+      String query = "SELECT opened, CAST(seen AS VARCHAR) FROM depots WHERE opened = ?";
+      try (Connection connection = DriverManager.getConnection(arguments[0]);
+          PreparedStatement statement = connection.prepareStatement(query)) {
+        statement.setDate(1, Date.valueOf("2027-01-02"));
+        ResultSet rows = statement.executeQuery();
+        rows.next();
+        System.out.println(rows.getDate(1) + ", " + rows.getString(2));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int8", "int16", "int32", "int64"})
+  void integerColumnIsComparedWithExactNumber(String type) throws SQLException {
     CLUSTER.runScript(
         """
         nyala table create %1$s_ids --primary-key id --column=id:%1$s
@@ -180,11 +224,32 @@ class JdbcDriverTest {
         .hasMessageContaining("CAST(? AS BIGINT)");
   }
 
-  /** An expected failure: see journal/jdbc-truncates-integer-parameters.md. */
   @Test
-  void knownIssueBigintParameterTruncatesFraction() throws SQLException {
-    // Must be 0.
-    assertThat(runQuery("SELECT count(*) FROM depots WHERE id = ?", 2.5)).isEqualTo(1L);
+  void longAboveThePrecisionOfDoubleIsExactOrRefused() throws SQLException {
+    long id = (1L << 53) + 1;
+    String query =
+        "SELECT max(id) FROM range(%d, %d) AS t(id) WHERE id = ".formatted(id - 1, id + 2);
+    assertThatThrownBy(() -> runQuery(query + "?", id)).hasMessageContaining("CAST(? AS BIGINT)");
+    assertThatThrownBy(
+            () ->
+                runQuery(
+                    "SELECT id = ? FROM (SELECT 1::UBIGINT AS id)",
+                    new BigDecimal("18446744073709551615")))
+        .hasMessageContaining("may have rounded");
+    assertThat(runQuery(query + "CAST(? AS BIGINT) LIMIT ?", id, (1L << 60) + 1)).isEqualTo(id);
+    reconnect("&bigint-parameters=true");
+    assertThat(runQuery(query + "?", id)).isEqualTo(id);
+  }
+
+  /** An expected failure: see journal/bugs/jdbc-truncates-integer-parameters.md. */
+  @Test
+  void knownIssueBigDecimalIsRoundedToDouble() throws SQLException {
+    BigDecimal number = new BigDecimal("2.00000000000000000001");
+    assertThat(runQuery("SELECT count(*) FROM depots WHERE id = ?", number))
+        .isEqualTo(1L); // Not 0.
+    assertThat(
+            runQuery("SELECT count(*) FROM depots WHERE id = CAST(? AS DECIMAL(21, 20))", number))
+        .isEqualTo(0L);
   }
 
   /** Returns the first value of the result. */
