@@ -27,6 +27,10 @@ final class ExtensionInstaller {
           extensions.buildPostHocResolutionRules(session).head());
       appendRule(
           analyzer, "hintResolutionRules", extensions.buildHintResolutionRules(session).head());
+      appendRule(
+          session.sessionState(),
+          "planNormalizationRules",
+          extensions.buildPlanNormalizationRules(session).head());
       if (!ViewOptionsCheck.containsHintRule(
           session.extensions().buildHintResolutionRules(session))) {
         // For new and cloned sessions. No temporary view can refer to a Nyala table yet.
@@ -41,12 +45,12 @@ final class ExtensionInstaller {
     }
   }
 
-  /** An analyzer copies the extensions into final fields, and has no method that adds a rule. */
-  private static void appendRule(Analyzer analyzer, String fieldName, Object rule) {
+  /** A session copies the extensions into final fields, and has no method that adds a rule. */
+  private static void appendRule(Object owner, String fieldName, Object rule) {
     try {
-      Field field = analyzer.getClass().getDeclaredField(fieldName);
+      Field field = owner.getClass().getDeclaredField(fieldName);
       field.setAccessible(true);
-      field.set(analyzer, ((Seq<?>) field.get(analyzer)).appended(rule));
+      field.set(owner, ((Seq<?>) field.get(owner)).appended(rule));
     } catch (ReflectiveOperationException error) {
       throw new IllegalStateException(
           "the connector cannot be added to a session that has started; use --jars", error);

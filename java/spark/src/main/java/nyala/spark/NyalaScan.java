@@ -14,7 +14,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** Plans one task per tablet, or one task for an aggregation, at the snapshot of its query. */
 final class NyalaScan implements Scan, Batch {
-  /** The {@code operands} are the columns of the pushed filters and aggregates. */
+  /** The {@code operands} are the columns whose types the query depends on. */
   record Pushdown(
       ScanOptions options,
       Condition condition,
@@ -80,7 +80,8 @@ final class NyalaScan implements Scan, Batch {
     }
     ScanOptions options = pushdown.options();
     options.setTimestamp(requestedTimestamp != null ? requestedTimestamp : snapshot.getTimestamp());
-    checkOperandTypes();
+    // The snapshot is fixed, so the scan itself fails if a column is replaced after this check.
+    table.checkCurrentTypes(pushdown.operands());
     if (pushdown.isAggregated()) {
       return new Partition[] {address -> address.openTable().openScan(options)};
     }
@@ -92,24 +93,6 @@ final class NyalaScan implements Scan, Batch {
   @Override
   public PartitionReaderFactory createReaderFactory() {
     return new BatchReader.Factory(table, readSchema());
-  }
-
-  /**
-   * Spark has fitted the filters to its own types: for an INT, {@code > 1.5} becomes {@code > 1}.
-   * The snapshot must be fixed, so that the scan itself fails if a column is replaced afterwards.
-   */
-  private void checkOperandTypes() {
-    if (pushdown.operands().isEmpty()) {
-      return;
-    }
-    StructType currentType = table.readSchema();
-    for (StructField expected : pushdown.operands()) {
-      if (currentType.getFieldIndex(expected.name()).isDefined()) {
-        table.checkColumnTypes(
-            new StructType().add(currentType.apply(expected.name())),
-            new StructType().add(expected));
-      }
-    }
   }
 
   private long readLatestTimestamp() {

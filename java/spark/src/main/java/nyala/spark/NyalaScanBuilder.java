@@ -32,13 +32,14 @@ final class NyalaScanBuilder
   private final ScanOptions scanOptions = new ScanOptions();
   private final List<Filter> pushedFilters = new ArrayList<>();
   private final FilterBudget budget = new FilterBudget();
-  private final Set<String> operandNames = new HashSet<>();
+  private final Set<String> operandNames;
   private Condition condition;
   private StructType resultType;
   private boolean isAggregated;
   private String pushedLimit = "none";
 
-  NyalaScanBuilder(StructType rowType, CaseInsensitiveStringMap options) {
+  NyalaScanBuilder(StructType rowType, CaseInsensitiveStringMap options, Set<String> usedColumns) {
+    operandNames = new HashSet<>(usedColumns);
     this.rowType = CharVarcharUtils.replaceCharVarcharWithStringInSchema(rowType);
     this.options = options;
     resultType = this.rowType;

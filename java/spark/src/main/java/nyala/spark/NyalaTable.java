@@ -28,6 +28,10 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
   private final CaseInsensitiveStringMap options;
   private final boolean isInCatalog;
 
+  // Of the query that the thread is planning. Its scans check them again at their snapshot.
+  @SuppressWarnings("ThreadLocalUsage") // Each table has its own columns.
+  private final ThreadLocal<Set<String>> usedColumns = ThreadLocal.withInitial(Set::of);
+
   NyalaTable(StructType rowType, CaseInsensitiveStringMap options, boolean isInCatalog) {
     this.rowType = rowType;
     this.options = options;
@@ -72,7 +76,14 @@ final class NyalaTable implements SupportsRead, SupportsWrite {
 
   @Override
   public ScanBuilder newScanBuilder(CaseInsensitiveStringMap scanOptions) {
-    return new NyalaScanBuilder(rowType, mergeOptions(scanOptions));
+    return new NyalaScanBuilder(rowType, mergeOptions(scanOptions), usedColumns.get());
+  }
+
+  void checkUsedColumns(CaseInsensitiveStringMap scanOptions, Set<String> names) {
+    TableAddress.parseOptions(mergeOptions(scanOptions))
+        .checkCurrentTypes(
+            Stream.of(rowType.fields()).filter(field -> names.contains(field.name())).toList());
+    usedColumns.set(names);
   }
 
   @Override

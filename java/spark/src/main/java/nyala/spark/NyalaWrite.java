@@ -1,5 +1,7 @@
 package nyala.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,12 +38,15 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   private final TableAddress table;
   private final StructType rowType;
   private final Operation operation;
+  private final String writerName; // May be null.
   private BitSet omittedIndexes;
 
-  private NyalaWrite(TableAddress table, StructType rowType, Operation operation) {
+  private NyalaWrite(
+      TableAddress table, StructType rowType, Operation operation, String writerName) {
     this.table = table;
     this.rowType = rowType;
     this.operation = operation;
+    this.writerName = writerName;
   }
 
   static String getOperationName(CaseInsensitiveStringMap options) {
@@ -58,7 +63,8 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
               + "', but must be one of "
               + new TreeSet<>(OPERATIONS.keySet()));
     }
-    return new NyalaWrite(TableAddress.parseOptions(options), rowType, operation);
+    return new NyalaWrite(
+        TableAddress.parseOptions(options), rowType, operation, options.get("writerName"));
   }
 
   /** The fields at {@code indexes} are not written. A batch write needs this call. */
@@ -106,7 +112,6 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
   @Override
   public void abort(long epochId, WriterCommitMessage[] messages) {}
 
-  /** A speculative attempt runs beside the original one, so neither may fence the other. */
   private RowWriter.Factory createFactory(BitSet skippedIndexes) {
     boolean isSpeculative = SparkEnv.get().conf().getBoolean("spark.speculation", false);
     List<Integer> fieldIndexes =
@@ -114,11 +119,34 @@ final class NyalaWrite implements Write, BatchWrite, StreamingWrite {
             .filter(index -> !skippedIndexes.get(index))
             .boxed()
             .toList();
+    if (isSpeculative && writerName == null && !includesVersionColumn(fieldIndexes)) {
+      throw new IllegalArgumentException(
+          "with spark.speculation, the slower attempt of a task can overwrite the rows"
+              + " of a later job in table '"
+              + table.name()
+              + "'; give the jobs the same option writerName, write a version column,"
+              + " or set spark.speculation=false");
+    }
     return new RowWriter.Factory(
-        table,
-        rowType,
-        fieldIndexes,
-        operation,
-        isSpeculative ? 0 : UUID.randomUUID().getLeastSignificantBits());
+        table, rowType, fieldIndexes, operation, createJobToken(isSpeculative));
+  }
+
+  private boolean includesVersionColumn(List<Integer> fieldIndexes) {
+    String versionColumn = table.openTable().getVersionColumn().orElse(null);
+    return fieldIndexes.stream()
+        .anyMatch(index -> rowType.fields()[index].name().equalsIgnoreCase(versionColumn));
+  }
+
+  /** For the tablets, the writes with one name are one job, and each is a new scheduler of it. */
+  private RowWriter.JobToken createJobToken(boolean isSpeculative) {
+    long writeId = UUID.randomUUID().getLeastSignificantBits();
+    if (writerName == null) {
+      return new RowWriter.JobToken(writeId, 0, 0, isSpeculative);
+    }
+    return new RowWriter.JobToken(
+        UUID.nameUUIDFromBytes(writerName.getBytes(UTF_8)).getLeastSignificantBits(),
+        writeId,
+        table.openTable().readLatestTimestamp(null),
+        isSpeculative);
   }
 }

@@ -14,9 +14,11 @@ import org.apache.spark.sql.connector.expressions.aggregate.CountStar;
 import org.apache.spark.sql.connector.expressions.aggregate.Max;
 import org.apache.spark.sql.connector.expressions.aggregate.Min;
 import org.apache.spark.sql.connector.expressions.aggregate.Sum;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
@@ -106,10 +108,12 @@ record PushedAggregation(
 
   /**
    * Spark pushes down sum and try_sum alike, although they differ on overflow. Its result type for
-   * any narrower column holds the sum of 2^32 values.
+   * any narrower column holds the sum of 2^32 values. Beyond that, its cast of an integer sum fails
+   * in the ANSI mode, and otherwise wraps around.
    */
   private static boolean maySumOverflow(DataType type) {
     return type.equals(DataTypes.LongType)
+        || (type instanceof IntegralType && !SQLConf.get().ansiEnabled())
         || (type instanceof DecimalType decimal && decimal.precision() > MAX_SUMMED_PRECISION);
   }
 

@@ -21,7 +21,7 @@ import scala.runtime.BoxedUnit;
 final class ResolvedOptionsCheck extends Rule<LogicalPlan> {
   // The options that determine which rows are read or written.
   private static final List<String> CHECKED_OPTIONS =
-      List.of("masters", "table", "timestamp", "operation");
+      List.of("masters", "table", "timestamp", "operation", "writerName");
 
   static boolean hasCheckedOption(CaseInsensitiveStringMap options) {
     return CHECKED_OPTIONS.stream().anyMatch(options::containsKey);
@@ -110,7 +110,7 @@ final class ResolvedOptionsCheck extends Rule<LogicalPlan> {
         .equals(List.of(SqlBaseLexer.WITH, SqlBaseLexer.LEFT_PAREN));
   }
 
-  private static <T> List<T> findNodes(LogicalPlan plan, Class<T> nodeClass) {
+  static <T> List<T> findNodes(LogicalPlan plan, Class<T> nodeClass) {
     List<T> nodes = new ArrayList<>();
     plan.foreachWithSubqueries(
         node -> {

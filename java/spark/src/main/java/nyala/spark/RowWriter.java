@@ -1,5 +1,6 @@
 package nyala.spark;
 
+import java.io.Serializable;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -34,13 +35,27 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** Writes the rows of one task. Has its own client, whose closing ends a failed task's retries. */
 final class RowWriter implements DataWriter<InternalRow> {
-  /** Writes the fields at {@code fieldIndexes}. With a {@code jobId} of 0, nothing is fenced. */
+  /** The part of a {@link TaskAttempt} that all tasks of a write share. */
+  record JobToken(long jobId, long schedulerId, long startTimestamp, boolean isSpeculative)
+      implements Serializable {
+    /** A speculative attempt runs beside the original one, so neither may fence the other. */
+    TaskAttempt createAttempt(int partitionId) {
+      // Each attempt of a stage numbers the attempts of its tasks from 0.
+      TaskContext task = TaskContext.get();
+      long attemptNumber =
+          ((long) task.stageAttemptNumber() << Integer.SIZE) + task.attemptNumber();
+      return new TaskAttempt(
+          jobId, schedulerId, startTimestamp, partitionId, isSpeculative ? 0 : attemptNumber);
+    }
+  }
+
+  /** Writes the fields at {@code fieldIndexes}. */
   record Factory(
       TableAddress table,
       StructType rowType,
       List<Integer> fieldIndexes,
       Operation operation,
-      long jobId)
+      JobToken jobToken)
       implements DataWriterFactory, StreamingDataWriterFactory {
     Factory {
       Stream.of(rowType.fields()).forEach(RowWriter::createConverter); // Fails on the driver.
@@ -69,16 +84,7 @@ final class RowWriter implements DataWriter<InternalRow> {
 
   private RowWriter(Factory factory, int partitionId) {
     this.factory = factory;
-    // Each attempt of a stage numbers the attempts of its tasks from 0.
-    TaskContext task = TaskContext.get();
-    long attemptNumber = ((long) task.stageAttemptNumber() << Integer.SIZE) + task.attemptNumber();
-    attempt =
-        new TaskAttempt(
-            factory.jobId(),
-            /* schedulerId= */ 0,
-            /* startTimestamp= */ 0,
-            partitionId,
-            attemptNumber);
+    attempt = factory.jobToken().createAttempt(partitionId);
     fields =
         factory.fieldIndexes().stream()
             .map(index -> factory.rowType().fields()[index])

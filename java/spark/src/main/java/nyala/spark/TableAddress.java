@@ -2,6 +2,7 @@ package nyala.spark;
 
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -10,7 +11,9 @@ import nyala.client.ClientOptions;
 import nyala.client.NyalaException;
 import nyala.client.Scanner;
 import nyala.client.Table;
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.ArrowUtils;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -65,6 +68,23 @@ record TableAddress(ClientOptions clientOptions, String name) implements Seriali
       throw new IllegalArgumentException(
           "table '%s' has the columns %s, but the query expects %s"
               .formatted(name, actualType.toDDL(), expectedType.toDDL()));
+    }
+  }
+
+  /**
+   * Spark fits a filter to the type that it knows: for an INT, {@code > 1.5} becomes {@code > 1}.
+   */
+  void checkCurrentTypes(List<StructField> expectedFields) {
+    if (expectedFields.isEmpty()) {
+      return;
+    }
+    StructType currentType = readSchema();
+    for (StructField expected : expectedFields) {
+      if (currentType.getFieldIndex(expected.name()).isDefined()) {
+        checkColumnTypes(
+            new StructType().add(currentType.apply(expected.name())),
+            CharVarcharUtils.replaceCharVarcharWithStringInSchema(new StructType().add(expected)));
+      }
     }
   }
 

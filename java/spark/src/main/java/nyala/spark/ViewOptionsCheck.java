@@ -21,7 +21,7 @@ import scala.runtime.BoxedUnit;
 /**
  * Refuses the options that Spark would discard in a read or a write of a view, and shows {@link
  * AppendRule} a query before the analyzer projects it. Spark loads this extension as a service when
- * it creates a session.
+ * it creates a session. It also installs {@link ColumnTypeCheck}.
  */
 public final class ViewOptionsCheck implements SparkSessionExtensionsProvider {
   /** The rules for hints are the only ones that run before the analyzer resolves views. */
@@ -30,6 +30,7 @@ public final class ViewOptionsCheck implements SparkSessionExtensionsProvider {
     extensions.injectHintResolutionRule(AnalyzerRule::new);
     extensions.injectPostHocResolutionRule(session -> new ResolvedOptionsCheck());
     extensions.injectCheckRule(session -> ResolvedOptionsCheck::checkAnalyzedPlan);
+    extensions.injectPlanNormalizationRule(ColumnTypeCheck::new);
     return BoxedUnit.UNIT;
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,7 @@ import nyala.testing.LocalCluster;
 import nyala.testing.Manual;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.ForeachPartitionFunction;
 import org.apache.spark.api.java.function.MapFunction;
@@ -57,6 +59,7 @@ import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.apache.spark.sql.vectorized.ArrowColumnVector;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -669,12 +672,16 @@ class NyalaDataSourceTest {
   /** The view has an INT column amount, and the table a DOUBLE one with the value 1.25. */
   private Table createViewWithReplacedColumn(String name) {
     Table table = createView(name, "--column amount:int32");
+    replaceAmountColumn(table);
+    return table;
+  }
+
+  private static void replaceAmountColumn(Table table) {
     table.alter(
         new TableAlteration()
             .dropColumn("amount")
             .addColumn("amount", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)));
     table.writeRow(Operation.INSERT, List.of("id", "amount"), 1, 1.25);
-    return table;
   }
 
   @Test
@@ -699,12 +706,42 @@ class NyalaDataSourceTest {
     assertThat(spark.sql("SELECT id FROM replaced WHERE amount > 1.5").count()).isOne();
   }
 
-  /** An expected failure: see journal/spark-filters-replaced-column.md. */
   @Test
-  void knownIssueSparkEliminatesFilterOnColumnWithAnotherType() {
+  void filterThatTheOldTypeDecidesIsRefused() {
     createViewWithReplacedColumn("eliminated");
-    long rowCount = spark.sql("SELECT id FROM eliminated WHERE amount = 1.25").count();
-    assertThatThrownBy(() -> assertThat(rowCount).isOne()).isInstanceOf(AssertionError.class);
+    for (String query :
+        List.of(
+            "SELECT id FROM eliminated WHERE amount = 1.25",
+            "SELECT id FROM eliminated WHERE amount = 1.25 OR id = 2",
+            "SELECT id FROM (SELECT id, amount AS other FROM eliminated) WHERE other = 1.25",
+            "SELECT id FROM (SELECT 2L id, 2 other UNION ALL TABLE eliminated) WHERE other = 1.25",
+            "WITH t AS (TABLE eliminated) SELECT id FROM t WHERE amount = 1.25",
+            "SELECT (SELECT count(*) FROM eliminated WHERE amount = 1.25)",
+            "INSERT INTO eliminated (id) SELECT id + 1 FROM eliminated WHERE amount = 1.25",
+            "CACHE TABLE eliminated_ids AS SELECT id FROM eliminated WHERE amount = 1.25")) {
+      assertThatThrownBy(() -> spark.sql(query).collectAsList(), "%s", query)
+          .hasStackTraceContaining("expects amount INT");
+    }
+    spark.sql("DROP VIEW eliminated");
+    DataFrameReader reader =
+        createUnextendedSession().read().format("nyala").options(getOptions("eliminated"));
+    assertThatThrownBy(
+            () -> reader.schema("id BIGINT, amount INT").load().where("amount = 1.25").count())
+        .hasStackTraceContaining("expects amount INT");
+  }
+
+  @Test
+  void replacedColumnFailsAnOptimizedQueryButNotCachedData() {
+    Table table = createView("optimized", "--column amount:int32");
+    table.writeRow(Operation.INSERT, List.of("id", "amount"), 2, 2);
+    Dataset<Row> cached = prepareRead("optimized").load().cache();
+    assertThat(cached.count()).isOne();
+    Dataset<Row> query = spark.sql("SELECT id FROM optimized WHERE amount = 1.25 OR id = 2");
+    query.queryExecution().optimizedPlan();
+    replaceAmountColumn(table);
+    assertThatThrownBy(query::collectAsList).hasStackTraceContaining("expects amount INT");
+    assertThat(cached.where("amount > 1.5").count()).isOne();
+    cached.unpersist();
   }
 
   @Test
@@ -746,6 +783,48 @@ class NyalaDataSourceTest {
     assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterJobFencesTheWriterWithItsName(boolean isSpeculative) {
+    String name = "named_" + isSpeculative;
+    final Table table = createView(name, "--column amount:int64");
+    var options = Map.of("masters", CLUSTER.getMasters(), "table", name, "writerName", "loader");
+    NyalaWrite write =
+        NyalaWrite.create(spark.table(name).schema(), new CaseInsensitiveStringMap(options));
+    write.setOmittedColumns(new BitSet());
+    SparkEnv.get().conf().set("spark.speculation", String.valueOf(isSpeculative));
+    DataWriterFactory factory = write.createBatchWriterFactory(() -> 1);
+    ForeachPartitionFunction<Long> abandonTask =
+        ids -> {
+          ABANDONED_WRITER.set(factory.createWriter(0, 0));
+          ABANDONED_WRITER.get().write(new GenericInternalRow(new Object[] {1L, -1L}));
+        };
+    spark.range(0, 1, 1, 1).foreachPartition(abandonTask);
+    prepareWrite(spark.sql("SELECT 1L id, 7L amount"), name).options(options).save();
+    assertThatThrownBy(ABANDONED_WRITER.get()::commit).hasMessageContaining("is superseded");
+    assertThat(table.getRow(1).orElseThrow()).containsEntry("amount", 7L);
+  }
+
+  @Test
+  void speculationNeedsWriterNameOrVersionColumn() {
+    createView("speculated", "");
+    final Table table =
+        createView("speculated_versions", "--column revision:int64 --version-column revision");
+    SparkEnv.get().conf().set("spark.speculation", "true");
+    assertThatThrownBy(() -> spark.sql("INSERT INTO speculated VALUES 1"))
+        .hasStackTraceContaining("spark.speculation=false");
+    spark.sql("INSERT INTO speculated_versions VALUES (1, 1)");
+    assertThat(table.getRow(1)).isPresent();
+    assertThatThrownBy(() -> spark.sql("INSERT INTO speculated_versions (id) VALUES 1"))
+        .hasStackTraceContaining("spark.speculation=false");
+  }
+
+  @AfterEach
+  void resetSettings() {
+    SparkEnv.get().conf().remove("spark.speculation");
+    spark.conf().unset("spark.sql.ansi.enabled");
+  }
+
   private static String joinTerms(int count, String format, String separator) {
     return IntStream.range(0, count)
         .mapToObj(format::formatted)
@@ -776,7 +855,9 @@ class NyalaDataSourceTest {
     }
     var builder =
         new NyalaScanBuilder(
-            spark.table("stored").schema(), new CaseInsensitiveStringMap(getOptions("stored")));
+            spark.table("stored").schema(),
+            new CaseInsensitiveStringMap(getOptions("stored")),
+            Set.of());
     assertThat(builder.pushFilters(new Filter[] {list, tree, list, tree}).length).isEqualTo(2);
     NyalaScan scan = (NyalaScan) builder.build();
     scan.shareSnapshot();
@@ -791,6 +872,14 @@ class NyalaDataSourceTest {
             .formatted("9".repeat(38)));
     assertThat(spark.sql("SELECT try_sum(amount) FROM summed").first().isNullAt(0)).isTrue();
     assertThat(spark.sql("SELECT try_sum(price) FROM summed").first().isNullAt(0)).isTrue();
+  }
+
+  /** Spark would wrap the try_sum of over 2^32 rows around. */
+  @Test
+  void integerSumIsNotPushedDownWithoutAnsiMode() {
+    spark.conf().set("spark.sql.ansi.enabled", false);
+    assertThat(compareWithSpark("SELECT try_sum(tiny) FROM $table"))
+        .contains("PushedAggregation: false");
   }
 
   @Test
