@@ -26,3 +26,8 @@ entries: a commit index names no term, timestamps rise in both, and later votes 
 wrong in the second history, and omitting it is wrong in the first. The size of the gap would decide only if it were too small for any
 entry, and a lost sector is not. So the recovery ends the log there and prints that time. The later entries stay in the quarantined directory.
 `LogSalvageTest.NoOpWithoutATermStartContinuesTheLogIfItsPredecessorIsProven` has the case.
+
+**Limiting the exposure.** An idle server kept such a log for ever. A start that replays the first entry of a term without its `TermStart` now
+checkpoints all replicas and releases the log. The first plan was to do that when an upgrade is finalized, which misses the clusters that 0.4.0 has
+already finalized, and a crash in between. The cost is one flush per upgraded server, and a copy for a follower that lags behind all of its peers then.
+Damage that precedes that start remains as above. The test is `LogRebuildTest.StartReleasesALogWithoutTermStarts`.

@@ -1,18 +1,33 @@
-# Open: damage to the last second of a log quarantines intact tablets
+# Damage to the last second of a log quarantined intact tablets
 
-**Found by** a model that tested durability and wrote none of the code. `durability/recent_log_damage_stops_other_tablets` is the
-expected failure.
+**Found by** a model that tested durability and wrote none of the code.
 
-**Symptom.** Two servers each lose a record of one table, beyond what the parity restores, and the third is down. Both quarantine
-everything, so another table, whose records are intact, waits for `nyala cluster recover`.
+**Symptom.** Two servers each lose a record of one table, beyond what the parity restores, and the third is down. Both quarantined
+everything, so another table, whose records were intact, waited for `nyala cluster recover`.
 
-**Cause.** Only a later [summary](log-repair.md#wider-damage-summaries) proves which replicas lost nothing, and none follows the last second.
-
-No option was built. Each was weighed on paper.
+**Cause.** Only a later [summary](log-repair.md#wider-damage-summaries) proved which replicas lost nothing, and none follows the last second.
+An idle server's log ends with a summary, so damage to that had the same effect at any time.
 
 | Option | Verdict |
 |---|---|
 | Attribute the gap to the tablet whose indexes skip | Unsafe. The gap may also have held another tablet's last entry or vote, which leaves no skip. That replica would then vote without an acknowledged write. |
 | Mark every replica as damaged instead of quarantining | A damaged replica votes by its former log end, which is what is unknown. It would have to abstain, as it does in quarantine. |
 | Take the log ends from the witnesses | They store an offset of the server's log, and no tablet's position. |
-| A summary with each batch | It is lost with the last batch unless it has a page of its own, which each small sync would pay for. It also changes the format. |
+| A whole summary with each batch | It is lost with the last batch unless it has a page of its own, which each small sync would pay for. |
+| Describe each batch in the next one | Damage that the parity cannot restore exceeds 4 KiB, and so usually covers two small batches. |
+| Only the replicas' log ends, after the sync marker | Unsafe. Nearly every batch also has positions that the server has witnessed for its peers. |
+| A cumulative *tail summary* after the sync marker | Built. The markers and parities leave 2,976 bytes of their last page unused. |
+
+The tail summary has the latest state of each replica and of each witnessed position that changed since its start offset. Of rarer records
+it has only the offsets, and counts only if all of those are intact. It is derived from the appended records, not from the Raft groups, since a sync
+can start in the middle of a task. Earlier releases ignore its bytes, so it needs no feature level.
+
+**Cost**, at `-O1`: 17 ns per entry and 0.6 µs per sync with 8 active tablets; 33 ns and 2.7 µs with 110. It adds no page.
+
+**What still quarantines.** Damage that includes the tail summary or a recent checkpoint, deletion or change of the server's state; a crash before the
+unsynced summary reached the disk; and a server with over 128 active tablets and peers, whose summary covers only its last few batches. A
+quarantine loses no data, and a larger summary would cost each sync a page.
+
+**Tests.** `LogRebuildTest.DamageAfterTheLastSummaryCostsOnlyItsReplica`, and `TailSummaryTest`, which compares 300 salvages with those of the intact
+logs: 282 needed no quarantine. In 120 simulator seeds with only lost log records, salvages used a tail summary 443 times, and no seed failed.
+The simulator's `DestroyLastSummary`, which must cause a quarantine, now destroys the tail summary too: six of its seeds rebuilt the log instead.

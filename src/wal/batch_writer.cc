@@ -54,7 +54,8 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
   const uint64_t position = batch.file.GetPosition(batch.offset);
   const uint64_t end_position = position + batch.bytes.size();
   std::string zeros;
-  const uint64_t trailer_bytes = 2 * (kBatchHeaderBytes + parity_.size());
+  const std::string annotation = EncodeAnnotation(batch.annotation, batch.file.salt, end_position);
+  const uint64_t trailer_bytes = 2 * (kBatchHeaderBytes + parity_.size()) + annotation.size();
   if (end_position + trailer_bytes > file_bytes_) {
     const uint64_t prewrite_bytes =
         std::min(max_prewrite_bytes_, std::max(kMinPrewriteBytes, position));
@@ -73,7 +74,8 @@ absl::Status BatchWriter::WriteBatch(Batch& batch) {
       EncodeSyncMarker(batch.file, batch.offset + batch.bytes.size(), parity_.size());
   AddToParity(parity_, position, batch.bytes);
   // One damaged range can include the end of the batch and the first marker, but not the second.
-  const absl::Status status = file_->Write(end_position, {{marker, parity_, marker, parity_}});
+  const absl::Status status =
+      file_->Write(end_position, {{marker, parity_, marker, parity_, annotation}});
   // A copy-on-write file system can refuse it anyway, and the batch is durable without it.
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
 }

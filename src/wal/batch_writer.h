@@ -15,7 +15,8 @@ struct Batch {
   LogFile file;
   LogOffset offset = 0;
   uint64_t retained_sequence = 0;
-  std::string bytes;  // See SealBatch().
+  std::string bytes;       // See SealBatch().
+  std::string annotation;  // May be empty.
 
   // Appends the concatenation of `pieces`, which must not be empty, and returns its size.
   uint32_t AppendRecord(std::initializer_list<std::string_view> pieces);
@@ -28,6 +29,10 @@ class BatchWriter {
   // Extends `batch` to the end of a sector, so that no later write touches a sector with one of its
   // records. Returns the number of added bytes. May run on any thread.
   uint64_t PadBatch(Batch& batch) const;
+
+  // With the default parity, this fits in the last page that the sync markers occupy anyway. May
+  // run on any thread.
+  size_t GetMaxAnnotationBytes() const { return parity_.size() * 5 / 8; }
 
   // Seals `batch`, and returns when it is durable.
   absl::Status WriteBatch(Batch& batch);

@@ -106,15 +106,35 @@ absl::StatusOr<std::optional<Region>> ReadRegion(FileScanner& scanner, const Sur
   return Region{.position = position, .bytes = bytes, .is_synced = end_position != 0};
 }
 
-// Empty unless a sync marker with parity is at `end_position`.
-absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
-                                            uint64_t end_position) {
+// Finds either copy of the sync marker at `end_position`.
+absl::StatusOr<std::optional<FileScanner::FoundHeader>> FindSyncMarker(FileScanner& scanner,
+                                                                       uint64_t salt,
+                                                                       uint64_t end_position) {
   NYALA_ASSIGN_OR_RETURN(const auto marker,
                          scanner.FindHeader(end_position, salt, FileScanner::kReadAheadBytes));
   if (!marker || marker->position != end_position ||
       marker->header.payload_bytes != BatchHeader::kSyncMarker) {
-    return "";
+    return std::nullopt;
   }
+  return marker;
+}
+
+// Empty unless a sync marker with an annotation is at `end_position`.
+absl::StatusOr<std::string_view> ReadAnnotation(FileScanner& scanner, uint64_t salt,
+                                                uint64_t end_position) {
+  NYALA_ASSIGN_OR_RETURN(const auto marker, FindSyncMarker(scanner, salt, end_position));
+  if (!marker) return "";
+  const uint64_t copy_bytes = kBatchHeaderBytes + marker->header.retained_sequence;
+  NYALA_ASSIGN_OR_RETURN(const auto bytes,
+                         scanner.ReadRange(end_position + 2 * copy_bytes, copy_bytes));
+  return DecodeAnnotation(bytes, salt, end_position);
+}
+
+// Empty unless a sync marker with parity is at `end_position`.
+absl::StatusOr<std::string> ComputeSyndrome(FileScanner& scanner, uint64_t salt,
+                                            uint64_t end_position) {
+  NYALA_ASSIGN_OR_RETURN(const auto marker, FindSyncMarker(scanner, salt, end_position));
+  if (!marker) return "";
   NYALA_ASSIGN_OR_RETURN(std::string_view bytes,
                          scanner.ReadRange(end_position + marker->copy_distance + kBatchHeaderBytes,
                                            marker->header.retained_sequence));
@@ -256,6 +276,8 @@ class LogSalvager {
     const bool has_marker = header && header->payload_bytes == BatchHeader::kSyncMarker;
     result_.is_end_unreadable = !has_marker && scanner.HasUnreadableBlock(position, UINT64_MAX);
     result_.unreadable_block_count += scanner.CountUnreadableBlocks();
+    NYALA_ASSIGN_OR_RETURN(result_.annotation,
+                           ReadAnnotation(scanner, file.identity.salt, position));
     return absl::OkStatus();
   }
 

@@ -27,6 +27,7 @@ struct SalvageResult {
   bool lacks_oldest_file = false;
   size_t unreadable_block_count = 0;
   bool is_end_unreadable = false;  // An unreadable block may hold batches after `end_offset`.
+  std::string annotation;          // Of the batch that ends at `end_offset`, or empty.
 };
 
 // Visits every record that passes its checksum or can be corrected, in append order, and

@@ -108,6 +108,22 @@ std::string EncodeSyncMarker(const LogFile& file, LogOffset offset, uint64_t par
   return bytes;
 }
 
+std::string EncodeAnnotation(std::string_view contents, uint64_t salt, uint64_t marker_position) {
+  std::string bytes;
+  if (contents.empty()) return bytes;
+  AppendFixed(bytes, ComputeChecksum(contents, salt + marker_position));
+  AppendLengthPrefixed(bytes, contents);
+  return bytes;
+}
+
+std::string_view DecodeAnnotation(std::string_view bytes, uint64_t salt, uint64_t marker_position) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  const std::string_view contents = reader.ReadLengthPrefixed();
+  return reader.ok() && checksum == ComputeChecksum(contents, salt + marker_position) ? contents
+                                                                                      : "";
+}
+
 std::optional<BatchHeader> DecodeBatchHeader(std::string_view bytes, uint64_t salt,
                                              uint64_t position) {
   if (bytes.size() < kBatchHeaderBytes) return std::nullopt;

@@ -57,6 +57,11 @@ void SealBatch(const LogFile& file, LogOffset offset, uint64_t retained_sequence
 
 std::string EncodeSyncMarker(const LogFile& file, LogOffset offset, uint64_t parity_bytes);
 
+// An annotation follows both copies of the marker at `marker_position`. An empty one has no bytes.
+std::string EncodeAnnotation(std::string_view contents, uint64_t salt, uint64_t marker_position);
+// Returns an empty string unless `bytes` starts with a valid annotation.
+std::string_view DecodeAnnotation(std::string_view bytes, uint64_t salt, uint64_t marker_position);
+
 // `bytes` starts at `position` of a file with `salt`.
 std::optional<BatchHeader> DecodeBatchHeader(std::string_view bytes, uint64_t salt,
                                              uint64_t position);

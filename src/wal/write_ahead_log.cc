@@ -41,6 +41,9 @@ class FileLog final : public WriteAheadLog {
 
   RecordLocation Append(std::initializer_list<std::string_view> pieces) override;
   void RequestSync() override;
+  void SetAnnotationEncoder(AnnotationEncoder encoder) override {
+    encode_annotation_ = std::move(encoder);
+  }
   void ReadRecords(std::vector<RecordLocation> locations, ReadCallback on_done) override;
   void ReleaseBefore(LogOffset offset) override;
   void EndFile() override { ended_sequence_ = files_.back().sequence; }
@@ -85,6 +88,7 @@ class FileLog final : public WriteAheadLog {
   const Runtime runtime_;
   LogOptions options_;
   Task on_synced_;
+  AnnotationEncoder encode_annotation_;
   const LogDirectory directory_;
   BatchWriter writer_;  // Writes on the log thread only.
 
@@ -132,7 +136,7 @@ absl::Status FileLog::Recover(RecordVisitor visit_record) {
   file.start_offset = appended_offset_;
   if (spare_files_.empty()) {
     const absl::Status status = directory_.CreateFile(file);
-    if (absl::IsResourceExhausted(status) && !files_.empty()) {
+    if (absl::IsResourceExhausted(status)) {
       runtime_.logger.LogWarning("The log waits for disk space: %s", status.message());
       is_file_missing_ = true;
     } else {
@@ -184,6 +188,9 @@ void FileLog::StartSync() {
   is_sync_requested_ = false;
   sync_start_time_ = runtime_.clock.GetMonotonicTime();
   appended_offset_ += writer_.PadBatch(unsynced_batches_.back());
+  if (encode_annotation_) {
+    unsynced_batches_.back().annotation = encode_annotation_(writer_.GetMaxAnnotationBytes());
+  }
   syncing_batches_ = std::exchange(unsynced_batches_, {});
   WriteSyncingBatches();
 }

@@ -48,6 +48,7 @@ class WriteAheadLog {
  public:
   using RecordVisitor = absl::FunctionRef<absl::Status(RecordLocation, std::string_view record)>;
   using ReadCallback = absl::AnyInvocable<void(absl::StatusOr<std::vector<SharedBuffer>>)>;
+  using AnnotationEncoder = absl::AnyInvocable<std::string(size_t max_bytes)>;
 
   // Creates or replays the log, blocking. `visit_record` gets a gap-free sequence of records in
   // append order: it includes every record that was synced and not released, and it may start with
@@ -68,6 +69,10 @@ class WriteAheadLog {
   // Makes everything appended so far durable. If a sync is running, the next one starts as soon as
   // it ends and includes the records appended in the meantime.
   virtual void RequestSync() = 0;
+
+  // `encoder` runs as each sync starts, after its last record. Its result is written behind the
+  // sync marker, unsynced, and SalvageLog() returns that of the last batch.
+  virtual void SetAnnotationEncoder(AnnotationEncoder encoder) = 0;
 
   // Greater than the offset of every appended record, and at most that of the next one. The records
   // appended so far are durable once GetSyncedOffset() reaches this value.

@@ -48,9 +48,11 @@ void LogSummarizer::AppendSummary() {
     state.set_last_index(group.log().last_index());
     state.set_last_term(group.log().last_term().value());
   }
-  dependencies_.server_state.AppendFullRecord();
-  dependencies_.witness_service.AppendFullRecord();
-  log.AppendServerRecord(record);
+  log.AppendRedundantRecords([&] {
+    dependencies_.server_state.AppendFullRecord();
+    dependencies_.witness_service.AppendFullRecord();
+    log.AppendServerRecord(record);
+  });
   summary_ticket_ = log.GetSyncTicket();
   summary_bytes_ = log.file_log().GetAppendedOffset() - summary.start_offset();
   dependencies_.environment.runtime.metrics.GetMetric("log_summaries_bytes_total")

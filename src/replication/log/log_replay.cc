@@ -16,16 +16,6 @@ void ReadMessage(ByteReader& reader, google::protobuf::MessageLite& message) {
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) reader.MarkFailed();
 }
 
-void MergeWitnessRecord(const proto::WitnessRecord& update, WitnessRecordMap& records) {
-  proto::WitnessRecord& record = records[ServerId(update.server_id())];
-  if (record.has_position() && record.position().boot_id() == update.position().boot_id() &&
-      update.earlier_boot_ids().empty()) {
-    *record.mutable_position() = update.position();
-  } else {
-    record = update;
-  }
-}
-
 // Keeps only the entries in [first_index, last_index].
 void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_index) {
   std::vector<raft::Entry>& entries = replica.entries;
@@ -41,6 +31,16 @@ void KeepEntries(RecoveredReplica& replica, LogIndex first_index, LogIndex last_
 }
 
 }  // namespace
+
+void MergeWitnessRecord(const proto::WitnessRecord& update, WitnessRecordMap& records) {
+  proto::WitnessRecord& record = records[ServerId(update.server_id())];
+  if (record.has_position() && record.position().boot_id() == update.position().boot_id() &&
+      update.earlier_boot_ids().empty()) {
+    *record.mutable_position() = update.position();
+  } else {
+    record = update;
+  }
+}
 
 std::optional<uint64_t> RecoveredReplica::FindTerm(LogIndex index) const {
   if (index - first_index < entries.size()) return entries[index - first_index].term.value();
@@ -120,6 +120,9 @@ absl::Status LogReplay::AddServerRecord(ByteReader& reader) {
   for (const proto::VotingState& state : record.damaged_replicas()) {
     server_.damaged_replicas[TabletId(state.tablet_id())] = state;
   }
+  if (const proto::TermStart& start = record.term_start(); record.has_term_start()) {
+    missing_term_starts_.erase({TabletId(start.tablet_id()), Term(start.term())});
+  }
   if (record.has_summary()) server_.summary = std::move(*record.mutable_summary());
   server_.clock_bound = std::max(server_.clock_bound, record.clock_bound());
   server_.clock = std::max(server_.clock, record.clock_bound());
@@ -167,6 +170,10 @@ void LogReplay::AddEntry(wal::RecordLocation location, ByteReader& reader) {
 
   RecoveredReplica& replica = replicas_[record.tablet_id];
   replica.commit_index = std::max(replica.commit_index, record.commit_index);
+  const std::optional<uint64_t> previous_term = replica.FindTerm(record.index - 1);
+  if (previous_term && Term(*previous_term) != entry.term) {
+    missing_term_starts_.emplace(record.tablet_id, entry.term);
+  }
   const std::vector<raft::Entry>& entries = replica.entries;
   const size_t position = record.index - replica.first_index;
   // An entry that was rewritten forward removes no later one: a crash may have ended the rewrite.

@@ -3,8 +3,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/btree_map.h"
@@ -19,6 +21,9 @@ namespace nyala::replication {
 
 using WitnessRecordMap = absl::btree_map<ServerId, proto::WitnessRecord>;
 using VotingStateMap = absl::btree_map<TabletId, proto::VotingState>;
+
+// An update without boot IDs keeps those of the same boot.
+void MergeWitnessRecord(const proto::WitnessRecord& update, WitnessRecordMap& records);
 
 struct RecoveredServer {
   std::optional<proto::HostRecord::Identity> identity;
@@ -77,6 +82,9 @@ class LogReplay {
   // Gives DataLoss unless every replica has a checkpoint, and entries that continue it.
   absl::Status CheckComplete() const;
 
+  // Whether no TermStart follows the first entry of some term, as in a log of release 0.3.0.
+  bool LacksTermStart() const { return !missing_term_starts_.empty(); }
+
   RecoveredServer& server() { return server_; }
   std::map<TabletId, RecoveredReplica>& replicas() { return replicas_; }
 
@@ -87,6 +95,7 @@ class LogReplay {
 
   RecoveredServer server_;
   std::map<TabletId, RecoveredReplica> replicas_;
+  std::set<std::pair<TabletId, Term>> missing_term_starts_;
 };
 
 }  // namespace nyala::replication

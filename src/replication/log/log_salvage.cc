@@ -7,6 +7,8 @@
 #include "base/check.h"
 #include "replication/entry_coding.h"
 #include "replication/log/log_record.h"
+#include "replication/log/tail_summary.h"
+#include "wal/log_format.h"
 
 namespace nyala::replication {
 namespace {
@@ -47,6 +49,7 @@ class GapTolerantReplay {
   explicit GapTolerantReplay(SalvageMode mode) : mode_(mode) {}
 
   void AddGap() {
+    if (!has_gap_ || has_summary_after_gap_) unknown_offset_ = end_offset_;
     has_gap_ = has_gap_after_shared_state_ = true;
     has_summary_after_gap_ = false;
     contiguous_offset_ = UINT64_MAX;
@@ -56,8 +59,11 @@ class GapTolerantReplay {
 
   absl::Status AddRecord(wal::RecordLocation location, std::string_view record) {
     contiguous_offset_ = std::min(contiguous_offset_, location.offset);
+    end_offset_ = location.offset + wal::kRecordHeaderBytes + location.size;
     ByteReader reader(record);
-    switch (reader.ReadFixed<RecordType>()) {
+    const auto type = reader.ReadFixed<RecordType>();
+    if (has_gap_ && type != RecordType::kEntry) offsets_after_gap_.push_back(location.offset);
+    switch (type) {
       case RecordType::kServer:
         return AddServerRecord(location, record);
       case RecordType::kEntry:
@@ -83,6 +89,30 @@ class GapTolerantReplay {
         break;
     }
     return log_.replay.AddRecord(location, record);
+  }
+
+  // Uses the tail summary in place of a LogSummary, if none follows the last gap.
+  absl::Status AddTailSummary(const wal::SalvageResult& files) {
+    const std::optional<TailSummary> tail = TailSummary::Decode(files.annotation);
+    if (!has_gap_ || has_summary_after_gap_ || !tail || !CoversAllGaps(*tail, files)) {
+      return absl::OkStatus();
+    }
+    proto::LogSummary summary;
+    summary.set_start_offset(UINT64_MAX);
+    summary.set_clock(tail->clock);
+    for (const auto& [tablet_id, known_state] : voting_states_) {
+      proto::VotingState& state = *summary.add_replicas() = known_state;
+      state.set_tablet_id(tablet_id.value());
+      state.set_term(replicas_[tablet_id].hard_state.term.value());
+      const auto latest = tail->replicas.find(tablet_id);
+      if (latest == tail->replicas.end()) continue;
+      state.set_term(std::max(state.term(), latest->second.term));
+      state.set_last_term(latest->second.last_entry_id.term);
+      state.set_last_index(latest->second.last_entry_id.index);
+    }
+    AddSummary(summary);
+    return AddServerRecord(
+        {}, EncodeRecordType(RecordType::kServer) + tail->MakeServerRecord().SerializeAsString());
   }
 
   void DiscardCheckpointsBeforeLastGap(const CheckpointPredicate& should_discard) {
@@ -123,6 +153,19 @@ class GapTolerantReplay {
     if (id <= GetLastEntryId(state)) return;
     state.set_last_term(id.term);
     state.set_last_index(id.index);
+  }
+
+  bool CoversAllGaps(const TailSummary& tail, const wal::SalvageResult& files) const {
+    const auto is_known = [&](wal::LogOffset offset) {
+      return offset < unknown_offset_ || std::ranges::binary_search(offsets_after_gap_, offset);
+    };
+    // The records of a torn batch follow `files.end_offset`.
+    return tail.start_offset <= unknown_offset_ && end_offset_ <= files.end_offset &&
+           (has_complete_summary_ || !files.lacks_oldest_file) &&
+           std::ranges::all_of(tail.required_offsets, is_known) &&
+           std::ranges::all_of(tail.replicas, [&](const auto& entry) {
+             return voting_states_.contains(entry.first);
+           });
   }
 
   bool IsUsable(const RecoveredReplica& replica) const {
@@ -251,6 +294,7 @@ class GapTolerantReplay {
 
   void AddSummary(const proto::LogSummary& summary) {
     has_summary_after_gap_ |= summary.start_offset() >= contiguous_offset_;
+    has_complete_summary_ |= has_summary_after_gap_;
     server_.clock = std::max(server_.clock, summary.clock());
     std::set<TabletId> deleted_ids;
     for (const auto& [tablet_id, replica] : replicas_) deleted_ids.insert(tablet_id);
@@ -279,6 +323,10 @@ class GapTolerantReplay {
   LogReplay detached_;  // The entries that do not continue their replica's log.
   VotingStateMap voting_states_;
   wal::LogOffset contiguous_offset_ = UINT64_MAX;  // Of the first record since the last gap.
+  wal::LogOffset end_offset_ = 0;                  // Of the last record.
+  wal::LogOffset unknown_offset_ = 0;  // The start of the first gap that no summary follows.
+  std::vector<wal::LogOffset> offsets_after_gap_;  // Of the records other than entries.
+  bool has_complete_summary_ = false;
   bool has_gap_ = false;
   bool has_gap_after_shared_state_ = false;
   bool has_summary_after_gap_ = false;
@@ -295,6 +343,7 @@ absl::StatusOr<SalvagedLog> SalvageReplicas(FileSystem& file_system,
                                          std::bind_front(&GapTolerantReplay::AddRecord, &replay),
                                          {.includes_torn_batch = mode == SalvageMode::kAllEntries,
                                           .on_gap = [&] { replay.AddGap(); }}));
+  NYALA_RETURN_IF_ERROR(replay.AddTailSummary(files));
   if (has_missing_extent && files.unreadable_block_count > 0) {
     replay.DiscardCheckpointsBeforeLastGap(has_missing_extent);
   }

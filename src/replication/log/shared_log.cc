@@ -29,6 +29,12 @@ absl::Status SharedLog::Open(const std::string& directory, LogReplay& replay) {
                                return replay.AddRecord(location, record);
                              },
                              [this] { OnSynced(); }));
+  if (replay.LacksTermStart()) outdated_end_offset_ = log_->GetAppendedOffset();
+  tail_.Restart(log_->GetAppendedOffset());
+  log_->SetAnnotationEncoder([this](size_t max_bytes) {
+    return tail_.EncodeSummary(log_->GetAppendedOffset(),
+                               environment_.hybrid_clock.GetLatestTimestamp(), max_bytes);
+  });
   return replay.CheckComplete();
 }
 
@@ -57,6 +63,7 @@ void SharedLog::AppendEntry(TabletId tablet_id, LogIndex index, LogIndex commit_
   const wal::RecordLocation location = Append(record.EncodePrefix(buffer), entry.payload.view());
   entry.stored_offset = location.offset;
   entry.stored_size = location.size;
+  tail_.AddReplicaState(location.offset, tablet_id, entry.term, {entry.term.value(), index});
 }
 
 void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state,
@@ -65,24 +72,39 @@ void SharedLog::AppendHardState(TabletId tablet_id, raft::HardState hard_state,
   AppendVarint(body, tablet_id.value(), hard_state.term.value(), hard_state.has_voted,
                log.last_term().value(), log.last_index());
   Append(EncodeRecordType(RecordType::kHardState), body);
+  tail_.AddReplicaState(last_record_offset_, tablet_id, hard_state.term,
+                        {log.last_term().value(), log.last_index()});
 }
 
 wal::RecordLocation SharedLog::AppendCheckpoint(const proto::Checkpoint& checkpoint) {
-  return AppendMessage(RecordType::kCheckpoint, checkpoint);
+  const wal::RecordLocation location = AppendMessage(RecordType::kCheckpoint, checkpoint);
+  tail_.AddCheckpoint(location.offset, checkpoint);
+  return location;
 }
 
 void SharedLog::AppendDeletion(TabletId tablet_id) {
   std::string body;
   AppendVarint(body, tablet_id.value());
   Append(EncodeRecordType(RecordType::kDeletion), body);
+  tail_.AddDeletion(last_record_offset_, tablet_id);
 }
 
 void SharedLog::AppendServerRecord(const proto::HostRecord& record) {
   AppendMessage(RecordType::kServer, record);
+  if (are_records_redundant_) return tail_.AddRedundantRecord(record);
+  tail_.AddServerRecord(last_record_offset_, record);
 }
 
 void SharedLog::AppendWitnessRecord(const proto::HostRecord& record) {
-  log_->Append({EncodeRecordType(RecordType::kServer), record.SerializeAsString()});
+  const wal::RecordLocation location =
+      log_->Append({EncodeRecordType(RecordType::kServer), record.SerializeAsString()});
+  tail_.AddWitnessRecord(location.offset, record);
+}
+
+void SharedLog::AppendRedundantRecords(absl::FunctionRef<void()> append_records) {
+  are_records_redundant_ = true;
+  append_records();
+  are_records_redundant_ = false;
 }
 
 void SharedLog::RunAfterSync(Task task) {

@@ -5,12 +5,14 @@
 #include <memory>
 #include <utility>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "proto/replica_storage.pb.h"
 #include "raft/environment.h"
 #include "replication/host_environment.h"
 #include "replication/log/log_record.h"
 #include "replication/log/log_replay.h"
+#include "replication/log/tail_summary.h"
 #include "wal/write_ahead_log.h"
 
 namespace nyala::replication {
@@ -42,6 +44,9 @@ class SharedLog {
   // written with the next sync.
   void AppendWitnessRecord(const proto::HostRecord& record);
 
+  // The server records of `append_records` only repeat earlier ones, so their loss is harmless.
+  void AppendRedundantRecords(absl::FunctionRef<void()> append_records);
+
   // Identifies the records appended so far, apart from witness records.
   wal::LogOffset GetSyncTicket() const { return last_record_offset_; }
   bool IsSynced(wal::LogOffset ticket) const { return ticket < log_->GetSyncedOffset(); }
@@ -65,6 +70,10 @@ class SharedLog {
   // Follows a change of the options' log limits.
   void UpdateFileLimits();
 
+  // The records before this offset should be released: they lack TermStart records, so damage near
+  // an election could cost all later entries. Usually zero.
+  wal::LogOffset outdated_end_offset() const { return outdated_end_offset_; }
+
   wal::WriteAheadLog& file_log() { return *log_; }
 
  private:
@@ -75,6 +84,9 @@ class SharedLog {
   const HostEnvironment& environment_;
   Callbacks callbacks_;
   std::unique_ptr<wal::WriteAheadLog> log_;
+  TailSummaryBuilder tail_;
+  bool are_records_redundant_ = false;
+  wal::LogOffset outdated_end_offset_ = 0;
   wal::LogOffset last_record_offset_ = 0;
   wal::LogOffset requested_ticket_ = 0;
   wal::LogOffset position_ = 0;

@@ -164,7 +164,7 @@ bool Checkpointer::IsPlanDue() const {
 // Each restart leaves a partly filled file, whose unused space the offsets do not show.
 bool Checkpointer::NeedsFullRelease() const {
   const wal::WriteAheadLog& log = log_.file_log();
-  if (log.GetStartOffset() < damage_end_offset_) return true;
+  if (log.GetStartOffset() < std::max(damage_end_offset_, log_.outdated_end_offset())) return true;
   const uint64_t used_bytes = log.GetAppendedOffset() - log.GetStartOffset();
   return (log.GetFileCount() - 1) * environment_.options.log_file_bytes >
          used_bytes + environment_.options.max_log_bytes;

@@ -71,14 +71,18 @@ std::string OverwriteRandomRange(SimulatedDisk& disk, const LogFileSizes& files,
                                  SeededRandom& random) {
   if (files.empty()) return "nothing";
   DiskImage image = disk.SaveImage();
-  const auto& [path, used_bytes] = random.ChooseElement(files);
+  const bool is_in_last_batches = random.GenerateBool(30);
+  const auto& [path, used_bytes] =
+      is_in_last_batches ? *files.rbegin() : random.ChooseElement(files);
   if (!image.files.contains(path)) return "nothing";
   std::string description = path;
   if (random.GenerateBool(10)) {
     image.files.erase(path);
   } else {
-    const size_t position = random.GenerateBelow(used_bytes);
     const size_t size = random.GenerateLogUniform(256, 64 * kKiB);
+    const size_t position =
+        is_in_last_batches ? used_bytes - std::min(used_bytes, size + random.GenerateBelow(size))
+                           : random.GenerateBelow(used_bytes);
     FillRange(image.files.at(path), position, size, random.GenerateBool() ? '\0' : 'x');
     description = absl::StrCat(size, " bytes at ", position, " of ", path);
   }
@@ -91,14 +95,15 @@ void DestroyLastSummary(SimulatedDisk& disk, SeededRandom& random) {
   for (auto file = image.files.rbegin(); file != image.files.rend(); ++file) {
     auto& [path, bytes] = *file;
     const auto [records, end_position, synced_position] = ReadBatches(path, bytes);
+    if (records.empty()) continue;
+    // The parity and the tail summary follow the sync marker.
+    FillRange(bytes, end_position + wal::kBatchHeaderBytes, SIZE_MAX, '\0');
     const auto summary = std::find_if(records.rbegin(), records.rend(), IsSummary);
     if (summary == records.rend()) continue;
     const size_t position = summary->data() - bytes.data();
     // Without a header or marker after it, recovery rightly takes the damage for a torn write.
     if (position > synced_position) break;
     FillRange(bytes, position, summary->size(), '\0');
-    // The parity follows the sync marker.
-    FillRange(bytes, end_position + wal::kBatchHeaderBytes, SIZE_MAX, '\0');
     return disk.RestoreImage(image);
   }
   QuarantineManually(disk, random);

@@ -1,7 +1,10 @@
 // Lost log records cost only the replicas that they belong to.
 #include <gtest/gtest.h>
 
+#include "replication/log/log_record.h"
 #include "unit/replication/scenario_steps.h"
+#include "wal/damaged_log.h"
+#include "wal/log_builder.h"
 
 namespace nyala::replication {
 namespace {
@@ -9,6 +12,7 @@ namespace {
 using simulation::CrashKind;
 using simulation::DiskImage;
 
+constexpr const char* kLogDirectory = "/data/current/log";
 constexpr const char* kFirstLogPath = "/data/current/log/000000000001.wal";
 constexpr TabletId kOtherTablet{2};
 constexpr size_t kCommandBytes = 16 * kKiB;  // More than parity restores.
@@ -29,10 +33,10 @@ class LogRebuildTest : public testing::Test {
     server_id_ = cluster_.GetHost(1).GetServerId();
   }
 
-  // A summary follows the command.
-  void AppendLargeCommand() {
+  // By default, a summary follows the command.
+  void AppendLargeCommand(Duration wait_duration = 2s) {
     ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer(std::string(command_))).ok());
-    cluster_.world().RunFor(2s);
+    cluster_.world().RunFor(wait_duration);
   }
 
   size_t FindLargeCommand() {
@@ -141,12 +145,82 @@ TEST_F(LogRebuildTest, UnreadableBlockCostsNoReplica) {
   EXPECT_FALSE(HasDamagedLog());
 }
 
-TEST_F(LogRebuildTest, DamageAfterTheLastSummaryQuarantinesTheServer) {
-  ASSERT_TRUE(cluster_.GetLeader(kTablet).Propose(SharedBuffer(std::string(command_))).ok());
-  cluster_.world().RunFor(100ms);
+TEST_F(LogRebuildTest, DamageAfterTheLastSummaryCostsOnlyItsReplica) {
+  cluster_.GetNode(2).Crash(CrashKind::kKill);
+  cluster_.world().RunFor(5s);
+  AppendLargeCommand(/*wait_duration=*/100ms);
+  cluster_.GetNode(0).Crash(CrashKind::kKill);
   DestroyLargeCommand();
   node_.Start();
+  cluster_.GetNode(2).Start();
+  cluster_.world().RunFor(10s);
+  EXPECT_TRUE(HasDamagedLog());
+  EXPECT_FALSE(cluster_.FindLeader(kTablet));
+  EXPECT_TRUE(cluster_.FindLeader(kOtherTablet));
+
+  cluster_.GetNode(0).Start();
+  ASSERT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_EQ(cluster_.FindList(2, kTablet)->commands(), std::vector{command_});
+}
+
+TEST_F(LogRebuildTest, DamageThatIncludesTheTailSummaryQuarantinesTheServer) {
+  AppendLargeCommand(/*wait_duration=*/100ms);
+  const auto ignore_record = [](wal::RecordLocation, std::string_view) { return absl::OkStatus(); };
+  const std::string annotation =
+      wal::SalvageLog(node_.disk(), kLogDirectory, ignore_record)->annotation;
+  DestroyLargeCommand();
+  node_.disk().FlipBit(kFirstLogPath,
+                       8 * node_.disk().SaveImage().files.at(kFirstLogPath).rfind(annotation));
+  node_.Start();
   EXPECT_TRUE(cluster_.GetHost(1).HasQuarantinedData());
+}
+
+TEST_F(LogRebuildTest, QuarantineOnAFullDiskWaitsForSpace) {
+  AppendLargeCommand();
+  DestroyLargeCommand();
+  node_.disk().SetCapacity(1);
+  node_.Start();
+  cluster_.world().RunFor(2s);
+  ASSERT_TRUE(node_.is_running());
+  const ServerId new_server_id = cluster_.GetHost(1).GetServerId();
+  EXPECT_NE(new_server_id, server_id_);
+
+  node_.disk().SetCapacity(simulation::SimulatedDisk::kDefaultCapacityBytes);
+  cluster_.world().RunFor(2s);
+  RestartAfterPowerLoss(cluster_, {1});
+  EXPECT_EQ(cluster_.GetHost(1).GetServerId(), new_server_id);
+}
+
+// Release 0.3.0 wrote such logs.
+TEST_F(LogRebuildTest, StartReleasesALogWithoutTermStarts) {
+  AppendLargeCommand();
+  RestartAfterPowerLoss(cluster_, {1});
+  cluster_.world().RunFor(2s);
+  ASSERT_NE(FindLargeCommand(), std::string::npos);
+
+  {
+    const std::string directory = "/data/current/rebuilt-log";
+    ASSERT_EQ(node_.disk().CreateDirectories(directory), absl::OkStatus());
+    wal::LogBuilder builder(node_.runtime(), {directory}, /*start_offset=*/1 * kMiB);
+    const auto copy_record = [&](wal::RecordLocation, std::string_view record) {
+      proto::HostRecord message;
+      const bool is_term_start = record.starts_with(EncodeRecordType(RecordType::kServer)) &&
+                                 message.ParseFromString(std::string(record.substr(1))) &&
+                                 message.has_term_start();
+      return is_term_start ? absl::OkStatus() : builder.AppendRecord({record});
+    };
+    ASSERT_TRUE(wal::SalvageLog(node_.disk(), kLogDirectory, copy_record).ok());
+    ASSERT_EQ(builder.SyncRecords(), absl::OkStatus());
+  }
+  ASSERT_EQ(node_.disk().Rename(kLogDirectory, "/data/original-log"), absl::OkStatus());
+  node_.Crash(CrashKind::kKill);
+  node_.Start();
+  cluster_.world().RunFor(2s);
+  EXPECT_FALSE(node_.disk().SaveImage().files.contains(kFirstLogPath));
+
+  RestartAfterPowerLoss(cluster_, {1});
+  EXPECT_TRUE(WaitForConvergence(cluster_));
+  EXPECT_EQ(cluster_.GetHost(1).GetServerId(), server_id_);
 }
 
 TEST_F(LogRebuildTest, RebuildDoesNotHideARollback) {

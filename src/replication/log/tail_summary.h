@@ -1,0 +1,68 @@
+// Summarizes the latest records with each sync, for damage that no LogSummary follows.
+// See docs/formats/replication.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/container/btree_map.h"
+#include "proto/replica_storage.pb.h"
+#include "replication/log/log_replay.h"
+
+namespace nyala::replication {
+
+// What a salvage needs to know of the records from `start_offset` to the end of the log.
+struct TailSummary {
+  // The highest values in these records. An ignored truncation only makes a replica refuse more
+  // votes.
+  struct ReplicaState {
+    uint64_t term = 0;
+    EntryId last_entry_id;
+  };
+
+  std::string Encode() const;
+  static std::optional<TailSummary> Decode(std::string_view bytes);
+
+  // Returns a record with the clock bound and the positions.
+  proto::HostRecord MakeServerRecord() const;
+
+  wal::LogOffset start_offset = 0;
+  Timestamp clock = 0;
+  // Of the records that the other fields cannot replace: checkpoints, deletions and rare server
+  // records. The summary is void if one of them is lost.
+  std::vector<wal::LogOffset> required_offsets;
+  absl::btree_map<TabletId, ReplicaState> replicas;  // Those with an entry or a hard state.
+  Timestamp clock_bound = 0;
+  WitnessRecordMap announced_positions;
+  WitnessRecordMap witness_records;
+};
+
+// Is told of each appended record. A summary that outgrows its limit starts again, empty.
+class TailSummaryBuilder {
+ public:
+  // Covers only the records from `offset` on.
+  void Restart(wal::LogOffset offset) { summary_ = {.start_offset = offset}; }
+
+  // For an entry or a hard state.
+  void AddReplicaState(wal::LogOffset offset, TabletId tablet_id, Term term, EntryId last_entry_id);
+  void AddCheckpoint(wal::LogOffset offset, const proto::Checkpoint& checkpoint);
+  void AddDeletion(wal::LogOffset offset, TabletId tablet_id);
+  void AddServerRecord(wal::LogOffset offset, const proto::HostRecord& record);
+  // For a record that has only positions.
+  void AddWitnessRecord(wal::LogOffset offset, const proto::HostRecord& record);
+  // For a server record that only repeats earlier ones.
+  void AddRedundantRecord(const proto::HostRecord& record);
+
+  // Returns an empty string instead of one above `max_bytes`.
+  std::string EncodeSummary(wal::LogOffset end_offset, Timestamp clock, size_t max_bytes);
+
+ private:
+  void RequireRecord(wal::LogOffset offset);
+  void RestartIfFull(wal::LogOffset last_offset);
+
+  TailSummary summary_;
+};
+
+}  // namespace nyala::replication
