@@ -24,7 +24,10 @@ namespace {
 
 constexpr uint64_t kMinMemoryLimitBytes = 64 * kKiB;
 constexpr Duration kMaxMaintenanceInterval = 2s;
-// While the retry records exceed their budget, the lifetime of the largest is divided by this.
+// Each maintenance compacts the packed retry records of one in this many tablets.
+constexpr uint64_t kPackedCompactionPeriod = 17;
+// While even packed retry records exceed their budget, the lifetime of the largest is divided by
+// this.
 constexpr int kLifetimeDivisorOverBudget = 20;
 
 class TabletServerImpl final : public TabletServer, private replication::HostDelegate {
@@ -48,6 +51,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     NYALA_ASSIGN_OR_RETURN(
         host_, replication::Host::Open(runtime, context_.options.host, *rpc_server_, *rpc_client_));
     context_.host = host_.get();
+    context_.writers.SetBudgetBytes(GetRetryRecordBudgetBytes(context_.options));
     context_.tablets.SetServerId(host_->GetServerId());
     storage::StorageOptions storage_options = context_.options.storage;
     storage_options.get_feature_level = [this] { return host_->GetFeatureLevel(); };
@@ -133,11 +137,27 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
     context_.tablets.VisitTablets([](Tablet& tablet) { tablet.retry_records().Compact(); });
   }
 
+  void PackRetryRecords() {
+    const bool should_pack =
+        context_.writers.GetExcessBytes() > 0 || context_.options.always_packs_retry_records;
+    ++maintenance_count_;
+    std::vector<Tablet*> tablets;
+    context_.tablets.VisitTablets([&](Tablet& tablet) {
+      if ((tablet.id().value() + maintenance_count_) % kPackedCompactionPeriod == 0) {
+        tablet.retry_records().CompactPackedRecords();
+      }
+      if (should_pack) tablets.push_back(&tablet);
+    });
+    std::ranges::sort(tablets, {}, &Tablet::id);  // The simulator needs a deterministic order.
+    for (Tablet* tablet : tablets) tablet->retry_records().PackRecords();
+  }
+
   void ExpireRetryRecords(MonotonicTime now, Duration short_lifetime) {
     WriterRegistry& writers = context_.writers;
     CompactRetryRecords();
+    PackRetryRecords();
     const int64_t budget_bytes = GetRetryRecordBudgetBytes(context_.options);
-    const int64_t excess_bytes = writers.GetMemoryBytes() - budget_bytes;
+    const int64_t excess_bytes = writers.GetExcessBytes();
     // Only the retry floor, which applies to all writers, frees the writers' own entries.
     const bool has_excess_writers = excess_bytes > 0 && writers.GetWriterBytes() > budget_bytes / 2;
     if (excess_bytes > 0) {
@@ -145,7 +165,8 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
       WriterRegistry::RecordTotalsByWriter totals;
       context_.tablets.VisitTablets(
           [&](Tablet& tablet) { tablet.retry_records().AddToTotals(totals); });
-      writers.ExpireLargestRecords(totals, excess_bytes, now,
+      const int64_t expired_bytes = writers.AddPackedTotals(totals);
+      writers.ExpireLargestRecords(totals, excess_bytes - expired_bytes, now,
                                    host_->GetHybridClock().GetTimestamp(), short_lifetime);
       CompactRetryRecords();
     }
@@ -196,6 +217,7 @@ class TabletServerImpl final : public TabletServer, private replication::HostDel
   RetentionChecker retention_checker_;
   Timer maintenance_timer_;
   uint64_t compacted_change_count_ = 0;
+  uint64_t maintenance_count_ = 0;
   std::unique_ptr<replication::Host> host_;  // Last, because its tablets use the members above.
 };
 

@@ -40,6 +40,9 @@ struct TabletServerOptions {
   Duration election_hold_timeout = 1s;
   // The retry record of a writer that has vanished is dropped after this long.
   Duration retry_record_lifetime = 10min;
+  // Packs retry records even within their budget. That makes lookups slower, so it is only for the
+  // simulator. See journal/bugs/short-lived-clients-fill-retry-records.md.
+  bool always_packs_retry_records = false;
   // Bounds the existing cells that one request's partial rows and increments read and log. Past it
   // the remaining rows are deferred, and the client sends them again.
   uint64_t max_merged_bytes = 32 * kMiB;

@@ -12,6 +12,8 @@
 
 namespace nyala::tserver {
 
+class PackedRetryRecords;
+
 struct RetryRecord {
   uint64_t sequence_number = 0;
   Timestamp issue_timestamp = 0;
@@ -25,11 +27,12 @@ struct RetryRecord {
 // number, or `writers` reports it as expired.
 class RetryRecords {
  public:
-  explicit RetryRecords(WriterRegistry& writers) : writers_(writers) {}
+  explicit RetryRecords(WriterRegistry& writers);
   RetryRecords(const RetryRecords&) = delete;
   RetryRecords& operator=(const RetryRecords&) = delete;
   ~RetryRecords();
 
+  // The result is valid until the next call of any method.
   const RetryRecord* FindRecord(WriterId writer_id) const;
   void PrefetchRecord(WriterId writer_id) const { records_.prefetch(writer_id); }
 
@@ -39,12 +42,18 @@ class RetryRecords {
   // Drops the records of expired writes, and returns the memory if none is left.
   void Compact();
 
+  // Packs the records without row errors. Compact() leaves packed records to the slower method
+  // below.
+  void PackRecords();
+  void CompactPackedRecords();
+
+  // Leaves out the packed records, which the WriterRegistry counts itself.
   void AddToTotals(WriterRegistry::RecordTotalsByWriter& totals) const;
 
   void AppendTo(std::string& output) const;
   void ReadFrom(ByteReader& reader);
 
-  size_t size() const { return records_.size(); }
+  size_t size() const;
 
  private:
   static constexpr size_t kMinPruneSize = 7;  // The capacity of a small hash table.
@@ -53,6 +62,7 @@ class RetryRecords {
 
   WriterRegistry& writers_;
   absl::flat_hash_map<WriterId, RetryRecord> records_;
+  std::unique_ptr<PackedRetryRecords> packed_records_;  // Older than `records_`. Usually null.
   size_t prune_size_ = kMinPruneSize;  // Twice the live size, so pruning is amortized O(1).
 };
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 constexpr int64_t kBytesPerWriter = 64;  // With the hash table's unused slots.
+constexpr int64_t kBytesPerPackedWriter = 48;
+constexpr int64_t kBytesPerPackedRecord = 8;  // An estimate.
 
 }  // namespace
 
@@ -36,10 +38,14 @@ void WriterRegistry::ExpireWriters(MonotonicTime now, Duration lifetime) {
       retry_floor_ = std::max(retry_floor_, writer.max_issue_timestamp + 1);
     }
   }
-  const size_t erased_count = absl::erase_if(
-      writers_, [&](const auto& entry) { return entry.second.max_issue_timestamp < retry_floor_; });
+  const size_t erased_count = absl::erase_if(writers_, [&](const auto& entry) {
+    if (entry.second.max_issue_timestamp >= retry_floor_) return false;
+    packed_writers_.erase(entry.second.number);
+    return true;
+  });
   if (erased_count == 0) return;
   writers_.rehash(0);
+  packed_writers_.rehash(0);
   ++change_count_;
 }
 
@@ -68,6 +74,55 @@ void WriterRegistry::ExpireLargestRecords(const RecordTotalsByWriter& totals, in
     byte_count -= total.byte_count;
     ++change_count_;
   }
+}
+
+uint64_t WriterRegistry::AddPackedRecord(WriterId writer_id, uint64_t sequence_number) {
+  ++packed_record_count_;
+  const auto writer = writers_.find(writer_id);
+  if (writer == writers_.end()) return 0;
+  uint64_t& number = writer->second.number;
+  if (number == 0) number = ++last_writer_number_;
+  PackedWriter& packed = packed_writers_[number];
+  packed = {writer_id, packed.record_count + 1,
+            std::max(packed.max_sequence_number, sequence_number)};
+  return number;
+}
+
+void WriterRegistry::RemovePackedRecord(uint64_t writer_number) {
+  --packed_record_count_;
+  const auto packed = packed_writers_.find(writer_number);
+  if (packed == packed_writers_.end() || --packed->second.record_count > 0) return;
+  writers_.at(packed->second.writer_id).number = 0;
+  packed_writers_.erase(packed);
+}
+
+uint64_t WriterRegistry::FindWriterNumber(WriterId writer_id) const {
+  const auto entry = writers_.find(writer_id);
+  if (entry == writers_.end() || entry->second.number == 0) return 0;
+  const Writer& writer = entry->second;
+  return packed_writers_.at(writer.number).max_sequence_number < writer.watermark ? 0
+                                                                                  : writer.number;
+}
+
+WriteIdentity WriterRegistry::FindPackedWriter(uint64_t writer_number) const {
+  const auto packed = packed_writers_.find(writer_number);
+  if (packed == packed_writers_.end()) return {};
+  const Writer& writer = writers_.at(packed->second.writer_id);
+  return {.writer_id = packed->second.writer_id,
+          .watermark = writer.watermark,
+          .issue_timestamp = writer.max_issue_timestamp};
+}
+
+int64_t WriterRegistry::AddPackedTotals(RecordTotalsByWriter& totals) const {
+  int64_t expired_count = packed_record_count_;
+  for (const auto& [number, packed] : packed_writers_) {
+    if (FindWriterNumber(packed.writer_id) == 0) continue;
+    expired_count -= packed.record_count;
+    RecordTotals& total = totals[packed.writer_id];
+    total.byte_count += packed.record_count * kBytesPerPackedRecord;
+    total.max_sequence_number = std::max(total.max_sequence_number, packed.max_sequence_number);
+  }
+  return expired_count * kBytesPerPackedRecord;
 }
 
 void WriterRegistry::RaiseRetryFloor(Timestamp timestamp) {
@@ -106,6 +161,10 @@ absl::Status WriterRegistry::Merge(std::string_view bytes) {
   for (const WriteIdentity& identity : identities) NoteWrite(identity);
   ++change_count_;
   return absl::OkStatus();
+}
+
+int64_t WriterRegistry::GetMemoryBytes() const {
+  return record_bytes_ + GetWriterBytes() + std::ssize(packed_writers_) * kBytesPerPackedWriter;
 }
 
 int64_t WriterRegistry::GetWriterBytes() const {

@@ -1,6 +1,7 @@
 // The server-wide half of exactly-once writes: each writer's watermark, and the retry floor.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -43,6 +44,17 @@ class WriterRegistry {
   void ExpireLargestRecords(const RecordTotalsByWriter& totals, int64_t byte_count,
                             MonotonicTime now, Timestamp timestamp, Duration min_age);
 
+  // A packed record names its writer by a small number, which is never reused. It is 0 for a writer
+  // that has been forgotten.
+  uint64_t AddPackedRecord(WriterId writer_id, uint64_t sequence_number);
+  void RemovePackedRecord(uint64_t writer_number);
+  // Returns 0 if the writer has no packed record at or above its watermark.
+  uint64_t FindWriterNumber(WriterId writer_id) const;
+  // Returns the writer's ID, watermark and highest issue timestamp, or zeros if it was forgotten.
+  WriteIdentity FindPackedWriter(uint64_t writer_number) const;
+  // Adds the packed records to `totals`. Returns the bytes of those that only await a compaction.
+  int64_t AddPackedTotals(RecordTotalsByWriter& totals) const;
+
   std::string Encode() const;
   absl::Status Merge(std::string_view bytes);
 
@@ -53,7 +65,9 @@ class WriterRegistry {
   uint64_t change_count() const { return change_count_; }
 
   // Of the writers, and of the retry records of all tablets.
-  int64_t GetMemoryBytes() const { return record_bytes_ + GetWriterBytes(); }
+  int64_t GetMemoryBytes() const;
+  int64_t GetExcessBytes() const { return GetMemoryBytes() - budget_bytes_; }
+  void SetBudgetBytes(int64_t byte_count) { budget_bytes_ = byte_count; }
   int64_t GetWriterBytes() const;
   void AddRecordBytes(int64_t byte_count) { record_bytes_ += byte_count; }
   size_t GetWriterCount() const { return writers_.size(); }
@@ -64,9 +78,20 @@ class WriterRegistry {
     // At least the issue timestamp of every record, and of every write below `watermark`.
     Timestamp max_issue_timestamp = 0;
     MonotonicTime idle_since = MonotonicTime::max();
+    uint64_t number = 0;  // Nonzero while it has packed records.
+  };
+
+  struct PackedWriter {
+    WriterId writer_id;
+    int64_t record_count = 0;
+    uint64_t max_sequence_number = 0;
   };
 
   absl::flat_hash_map<WriterId, Writer> writers_;
+  absl::flat_hash_map<uint64_t, PackedWriter> packed_writers_;  // By number. All are in `writers_`.
+  uint64_t last_writer_number_ = 0;
+  int64_t packed_record_count_ = 0;
+  int64_t budget_bytes_ = INT64_MAX;
   Timestamp retry_floor_ = 0;
   uint64_t change_count_ = 0;
   int64_t record_bytes_ = 0;

@@ -83,6 +83,7 @@ void ShrinkLimits(LimitShrinker& shrinker, tserver::TabletServerOptions& options
   shrinker.Shrink(options.report_count_without_credit, 1, 16);
   shrinker.Shrink(options.election_hold_timeout, 20ms, 1s);
   shrinker.Shrink(options.retry_record_lifetime, 4s, 30s);
+  options.always_packs_retry_records = options.memory_limit_bytes <= 16 * kMiB;
   shrinker.Shrink(options.max_merged_bytes, 1, 256);
   shrinker.Shrink(options.max_get_response_bytes, 1, 256);
   shrinker.Shrink(options.max_scan_response_bytes, 128, 16 * kKiB);

@@ -1,4 +1,6 @@
 // Retries, across every event that could lose a retry record.
+#include <numeric>
+
 #include "base/release.h"
 #include "schema/schema_alteration.h"
 #include "unit/tserver/tserver_fixture.h"
@@ -206,6 +208,64 @@ TEST_F(ExactlyOnceTest, RecordsOverTheBudgetExpireOnlyForTheLargestWriters) {
   RestartAllServers();
   EXPECT_EQ(SendWrite(large_write).error().code(), TabletError::RETRY_RECORD_EXPIRED);
   EXPECT_EQ(GetRow(2), "1,none");
+}
+
+// 40 writers leave a record in each of 60 tablets: at full size, almost four times the budget.
+TEST_F(ExactlyOnceTest, RecordsOfVanishedWritersArePackedAndLastTheirLifetime) {
+  options_.memory_limit_bytes = 2 * kMiB;
+  StartCluster();
+  std::vector<uint64_t> tablet_ids(60);
+  std::iota(tablet_ids.begin(), tablet_ids.end(), 100);
+  for (const uint64_t tablet_id : tablet_ids) {
+    for (int server = 0; server < kServerCount; ++server) {
+      WaitForCall(StartCall<proto::CreateReplicasResponse>(
+          server, proto::METHOD_CREATE_REPLICAS, MakeCreateRequest(server, TabletId(tablet_id))));
+    }
+  }
+  const auto send_to_leader = [&](const WriteMessage& write) {
+    WriteResult result;
+    for (int server = 0; server < kServerCount; ++server) {
+      result = WaitForResult(StartWrite(server, write));
+      if (!result.has_error() || result.error().code() != TabletError::NOT_LEADER) break;
+    }
+    return result;
+  };
+  std::vector<std::pair<WriteMessage, Timestamp>> writes;
+  for (uint64_t writer_id = 1; writer_id <= 40; ++writer_id) {
+    world_.RunFor(500ms);
+    for (const uint64_t tablet_id : tablet_ids) {
+      WriteMessage write = MakeWrite(EncodeRow(Operation::kUpsert, 1, 0), writer_id);
+      write.request.set_watermark(1);
+      write.request.mutable_writes(0)->set_tablet_id(tablet_id);
+      const WriteResult result = send_to_leader(write);
+      ASSERT_FALSE(result.has_error()) << result.error().message();
+      writes.emplace_back(std::move(write), result.timestamp());
+    }
+  }
+  const auto expect_original_outcomes = [&] {
+    world_.RunFor(2min);
+    for (const auto& [write, timestamp] : writes) {
+      ASSERT_EQ(send_to_leader(write).timestamp(), timestamp);
+    }
+  };
+  expect_original_outcomes();
+  RestartAllServers();
+  expect_original_outcomes();
+
+  // A later write of a writer supersedes its packed record.
+  const WriteMessage superseded = writes.back().first;
+  WriteMessage& later = writes.back().first;
+  later.request.mutable_writes(0)->set_sequence_number(1'000'000);
+  writes.back().second = send_to_leader(later).timestamp();
+  CheckpointAllReplicas();
+  RestartAllServers();
+  expect_original_outcomes();
+  EXPECT_EQ(send_to_leader(superseded).error().code(), TabletError::RETRY_RECORD_EXPIRED);
+  EXPECT_EQ(GetMetric(0, "retry_budget_exceeded_total"), 0);
+
+  world_.RunFor(10min);
+  EXPECT_EQ(GetMetric(0, "retry_records"), 0);
+  EXPECT_EQ(send_to_leader(writes[0].first).error().code(), TabletError::RETRY_RECORD_EXPIRED);
 }
 
 TEST_F(ExactlyOnceTest, WatermarkWithoutAWriteReplacesTheRecordDurably) {
