@@ -13,6 +13,10 @@ version fetches its description at once.
 **Rejected.** Taking only the schema from the tablet's refusal. It does not say that another table has taken the handle's name, so a stale
 handle would write to the renamed table.
 
-**Limit.** If all masters are down, and every server that led a tablet during the alteration has restarted, the client still gets `Unavailable`.
+**After restarts** the descriptions were gone. Every server with a replica now gets one, and keeps its cache in a file. Logging it
+in each tablet would be exact, but multiplies its size by the tablet count, and needs a feature level. A lost or old file costs only
+availability, so nothing waits for its write. The first version never removed it, which the simulator reported in 23 of 34 seeds.
+
+**Limit.** A server that got its replicas after the alteration has no description. One that has it is enough.
 
 **Tests.** `MasterOutageTest`. **Cost.** Up to 16 MiB of encoded descriptions per tablet server, and larger `AlterTablets` requests.

@@ -9,5 +9,6 @@ be checked against it, and asked only the leader master for a newer one.
 
 **Test.** `MasterOutageTest.ScanAtATimestampLearnsOfAReusedColumnNameFromAFollowerMaster` fails without it.
 
-**Open.** Without any master, no server has that timestamp. Sending it would add a stage to each alteration, which was not
-attempted. The script in `tests/known_bugs` kills all masters, and is the expected failure.
+**Without any master,** no server had that timestamp. The leader now sends the final description to the table's servers when
+the alteration ends (`MasterOutageTest.IdleClientScansAReusedColumnNameAtATimestamp`). A stage that waits for them would delay
+every alteration while a server is silent. So if the leader dies at that moment, the scan needs one master until the next alteration.

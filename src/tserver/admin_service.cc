@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "proto/tserver.pb.h"
+#include "replication/host/data_directory.h"
 #include "tserver/table_info_cache.h"
 #include "tserver/tablet.h"
 #include "tserver/tablet_call.h"
@@ -182,7 +183,8 @@ void RegisterAdminService(ServerContext& context, rpc::RpcServer& rpc_server) {
         context.host->RunAfterSync(
             [call = std::move(call)] { call->Respond(proto::DeleteReplicasResponse()); });
       });
-  const auto tables = std::make_shared<TableInfoCache>();
+  const auto tables = std::make_shared<TableInfoCache>(
+      context.runtime, replication::GetStateDirectory(context.options.host), context.tablets);
   rpc_server.RegisterMethod<proto::GetTableRequest>(
       proto::METHOD_GET_TABLE,
       [tables](const proto::GetTableRequest& request, const rpc::ServerCallPtr& call) {

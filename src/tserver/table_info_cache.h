@@ -5,16 +5,28 @@
 #include <cstdint>
 #include <list>
 #include <string>
+#include <string_view>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+#include "base/callback_guard.h"
 #include "base/units.h"
 #include "proto/master.pb.h"
+#include "runtime/executor.h"
+#include "runtime/runtime.h"
+#include "tserver/tablet_directory.h"
 
 namespace nyala::tserver {
 
 // Keeps the latest version of each table, and forgets the least recently altered tables first.
+// A file keeps the cache across restarts. It may be outdated or lost, which costs only
+// availability: a tablet accepts a description only if it has the same schema version.
 class TableInfoCache {
  public:
+  // Reads the file in `directory`, which blocks. Forgets the tables that have no tablet in
+  // `tablets`.
+  TableInfoCache(const Runtime& runtime, std::string directory, const TabletDirectory& tablets);
+
   // Ignores malformed bytes, and a version that is older than the cached one.
   void AddTable(const std::string& encoded_info);
 
@@ -24,11 +36,23 @@ class TableInfoCache {
  private:
   static constexpr uint64_t kMaxBytes = 16 * kMiB;
 
+  bool InsertTable(std::string_view encoded_info);  // Returns whether the cache has changed.
   void RemoveTable(uint64_t table_id);
+  void ScheduleCleanup();
+  absl::Status ReadFile();
+  void StartFileWrite();
 
+  const Runtime runtime_;
+  const std::string directory_;
+  const TabletDirectory& tablets_;
   std::list<proto::TableInfo> tables_;  // Oldest first.
   absl::flat_hash_map<uint64_t, std::list<proto::TableInfo>::iterator> tables_by_id_;
   uint64_t byte_count_ = 0;
+  bool is_file_outdated_ = false;
+  bool is_writing_ = false;  // Until the end of the pause that follows a write.
+  Timer pause_timer_;
+  Timer cleanup_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace nyala::tserver

@@ -32,8 +32,38 @@ std::vector<std::string> OperationDriver::DescribeDelayedOperations() const {
   return lines;
 }
 
+// The ALTERING stage reaches only leaders, and its description has pending timestamps. Clients need
+// the final one from a tablet server only while no master answers, so this is sent once.
+void OperationDriver::SendFinalDescriptions() {
+  std::erase_if(altered_table_ids_, [&](TableId table_id) {
+    const Table* table = context_.catalog.FindVisibleTable(table_id);
+    if (table == nullptr) return true;
+    if (table->operation &&
+        table->GetOldestOperation().stage() == proto::TableOperation::ALTERING) {
+      return false;
+    }
+    std::set<ServerId> server_ids;
+    for (const TabletId tablet_id : table->tablet_ids) {
+      for (const Member& member :
+           context_.catalog.tablets().Find(tablet_id)->configuration.members) {
+        server_ids.insert(member.id.server_id);
+      }
+    }
+    proto::AlterTabletsRequest request;
+    request.set_seal(true);  // Of no tablets.
+    request.set_table_info(table->info.SerializeAsString());
+    for (const ServerId server_id : server_ids) {
+      if (!context_.view.IsServerLive(server_id)) continue;
+      context_.CallTabletServer<proto::AlterTabletsResponse>(server_id, proto::METHOD_ALTER_TABLETS,
+                                                             request, [](const auto& /*reply*/) {});
+    }
+    return true;
+  });
+}
+
 void OperationDriver::RunStep() {
   const Catalog& catalog = context_.catalog;
+  SendFinalDescriptions();
   std::erase_if(due_times_, [&](const auto& entry) {
     const auto& [table_id, request_id] = entry.first;
     return !catalog.changing_table_ids().contains(table_id) ||
@@ -123,6 +153,7 @@ std::unique_ptr<StageTask> OperationDriver::CreateTask(const Table& table) {
     if (table.operation->is_drop()) return sealer;
     return std::make_unique<RangeSealer>(context_, std::move(sealer));
   }
+  altered_table_ids_.emplace(table.info.table_id());
   change.set_schema(table.info.schema());
   change.set_history_retention_ms(table.info.history_retention_ms());
   change.set_table_info(table.info.SerializeAsString());

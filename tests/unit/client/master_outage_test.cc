@@ -1,5 +1,4 @@
 // Clients whose cached description is outdated, or unconfirmed, while the masters have no leader.
-#include "gtest/gtest-spi.h"
 #include "schema/pending_timestamp.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
@@ -9,8 +8,10 @@ namespace {
 using absl::StatusCode;
 using simulation::CrashKind;
 
-// The parameter says whether one master survives. The tablet servers then restart, so that only it
-// has the description.
+constexpr const char* kDescriptionPath = "/data/current/table-descriptions";
+
+// The parameter says whether one master survives. The tablet servers then lose their descriptions,
+// so that only it has one.
 class MasterOutageTest : public SimulatedClusterFixture, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
@@ -18,15 +19,20 @@ class MasterOutageTest : public SimulatedClusterFixture, public testing::WithPar
     CreateTable(DefineHashTable(), {{1, 1}, {2, 2}});
   }
 
-  void StartOutage() {
-    world().RunFor(1s);
-    if (!GetParam()) return CrashMasters();
+  void RestartTabletServers(bool keeps_descriptions) {
     for (int index = 0; index < 5; ++index) {
       simulation::SimulatedNode& node = GetNode("tserver" + std::to_string(index));
-      node.Crash(CrashKind::kKill);
+      node.Crash(keeps_descriptions ? CrashKind::kPowerLoss : CrashKind::kKill);
+      if (!keeps_descriptions) node.disk().Remove(kDescriptionPath).IgnoreError();
       node.Start();
       world().RunFor(3s);
     }
+  }
+
+  void StartOutage() {
+    world().RunFor(1s);
+    if (!GetParam()) return CrashMasters();
+    RestartTabletServers(/*keeps_descriptions=*/false);
     GetNode("master0").Crash(CrashKind::kKill);
     GetNode("master1").Crash(CrashKind::kKill);
     world().RunFor(3s);
@@ -52,18 +58,45 @@ TEST_P(MasterOutageTest, IdleClientsLearnOfAlterations) {
   EXPECT_EQ(scanner.ScanSorted({.timeout = 3s}).value(), (Pairs{{1, 1}, {2, 2}, {3, 3}}));
 }
 
-using TotalMasterOutageTest = MasterOutageTest;
-INSTANTIATE_TEST_SUITE_P(Masters, TotalMasterOutageTest, testing::Values(true));
-
-// An expected failure, for one of the README's known issues.
-TEST_P(TotalMasterOutageTest, IdleClientLearnsOfAnAlterationFromRestartedServers) {
+TEST_F(MasterOutageTest, IdleClientLearnsOfAnAlterationFromRestartedServers) {
   TestClient& writer = OpenOtherClient();
   ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("extra")}}}), IsOk());
-  StartOutage();
-  GetNode("master2").Crash(CrashKind::kKill);
-  const absl::Status status = writer.Write(Operation::kUpsert, {{3, 3}}, 3s).status;
-  const bool is_unavailable = absl::IsUnavailable(status);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unavailable), "is_unavailable");
+  RestartTabletServers(/*keeps_descriptions=*/true);
+  CrashMasters();
+  EXPECT_THAT(writer.Write(Operation::kUpsert, {{3, 3}}, 3s), IsOk());
+}
+
+TEST_F(MasterOutageTest, ServersStartWithDamagedDescriptionsAndDoNotServeThem) {
+  TestClient& writer = OpenOtherClient();
+  ASSERT_THAT(client().AlterTable({.columns = {.add_columns = {MakeColumn("extra")}}}), IsOk());
+  world().RunFor(1s);
+  for (int index = 0; index < 5; ++index) {
+    FileSystem& disk = GetNode("tserver" + std::to_string(index)).disk();
+    const std::unique_ptr<File> file =
+        disk.OpenFile(kDescriptionPath, OpenMode::kReadWrite).value();
+    std::string bytes(file->GetSize().value(), '\0');
+    ASSERT_THAT(file->Read(0, bytes), IsOk());
+    const std::string_view damage = "other";
+    ASSERT_THAT(file->Write(bytes.find("extra"), {&damage, 1}), IsOk());
+    ASSERT_THAT(file->Sync(), IsOk());
+  }
+  RestartTabletServers(/*keeps_descriptions=*/true);
+  CrashMasters();
+  EXPECT_THAT(writer.Write(Operation::kUpsert, {{3, 3}}, 3s),
+              HasError(StatusCode::kUnavailable, ""));
+  EXPECT_EQ(client().GetAmount(1), 1);
+}
+
+TEST_F(MasterOutageTest, IdleClientScansAReusedColumnNameAtATimestamp) {
+  TestClient& reader = OpenOtherClient();
+  const schema::SchemaAlteration columns{.drop_columns = {"amount"},
+                                         .add_columns = {MakeColumn("amount")}};
+  ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  CrashMasters();
+  const WriteResult write = reader.Write(Operation::kUpsert, {{1, 5}, {2, 6}}, 3s);
+  const auto rows = reader.ScanSorted({.timestamp = write.timestamp, .timeout = 3s});
+  ASSERT_THAT(rows, IsOk());
+  EXPECT_EQ(*rows, (Pairs{{1, 5}, {2, 6}}));
 }
 
 TEST_P(MasterOutageTest, HandleWhoseNameAnotherTableHasTakenWritesNothing) {
@@ -93,13 +126,22 @@ TEST_P(MasterOutageTest, ScansWithoutPagesTakeTheSchemaFromATablet) {
   EXPECT_THAT(client().OpenScan({.limit = 0, .timeout = 10s}), IsOk());
 }
 
-// The tablet servers' description lacks the timestamp at which the name has passed.
+// The reader's description lacks the timestamp at which the name has passed.
 TEST_F(MasterOutageTest, ScanAtATimestampLearnsOfAReusedColumnNameFromAFollowerMaster) {
   TestClient& reader = OpenOtherClient();
   const schema::SchemaAlteration columns{.drop_columns = {"amount"},
                                          .add_columns = {MakeColumn("amount")}};
-  ASSERT_THAT(client().AlterTable({.columns = columns}), IsOk());
+  const std::vector<std::string> voters = LocateId(1).voter_addresses;
+  for (const std::string& address : {voters[0], voters[1]}) GetNode(address).Pause();
+  const Pending<absl::Status> alteration;
+  client().core().AlterTable(client().table(), {.columns = columns}, 60s,
+                             alteration.MakeCallback());
+  world().RunFor(100ms);
+  ASSERT_THAT(reader.OpenTable(), IsOk());
+  for (const std::string& address : {voters[0], voters[1]}) GetNode(address).Resume();
+  ASSERT_THAT(alteration.Await(world()), IsOk());
   world().RunFor(1s);
+  RestartTabletServers(/*keeps_descriptions=*/false);
   GetNode("master0").Crash(CrashKind::kKill);
   GetNode("master1").Crash(CrashKind::kKill);
   GetNode("master2").Pause();
