@@ -246,6 +246,8 @@ struct TabletRecoveryResult {
   // Log entries that were not known to be committed, and are now applied.
   uint64_t uncommitted_entry_count = 0;
   bool is_corrupt = false;  // The survivor has damage that no other survivor has repaired.
+  // A server whose log has unreadable blocks that may hold later writes. Usually empty.
+  std::string unreadable_log_address;
 };
 
 struct MasterRecoveryResult {

@@ -75,6 +75,7 @@ nb::list ExportRecoveryResults(const std::vector<TabletRecoveryResult>& results)
     tablet["last_timestamp"] = result.last_timestamp;
     tablet["uncommitted_entry_count"] = result.uncommitted_entry_count;
     tablet["corrupt"] = result.is_corrupt;
+    tablet["unreadable_log_server"] = result.unreadable_log_address;
     tablets.append(tablet);
   }
   return tablets;

@@ -292,7 +292,8 @@ void ClientCore::RecoverTablets(const std::vector<std::string>& lost_addresses, 
         for (const auto& tablet : response->tablets()) {
           results.push_back({tablet.tablet_id(), tablet.table_name(), tablet.survivor_address(),
                              tablet.refusal(), tablet.last_timestamp(),
-                             tablet.uncommitted_entry_count(), tablet.is_corrupt()});
+                             tablet.uncommitted_entry_count(), tablet.is_corrupt(),
+                             tablet.unreadable_log_address()});
         }
         on_done(std::move(results));
       });

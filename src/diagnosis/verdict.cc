@@ -80,6 +80,9 @@ constexpr std::array<KindDescription, kFindingKindCount> kDescriptions = {{
     {"quarantined_data", kWarning,
      "Read the cause in its log, and check the disk. Delete any `discarded-*` directory that "
      "remains once the cluster is repaired."},
+    {"retained_data", kWarning,
+     "If a rebuilt tablet lacks rows, run `nyala replica export` on each `retained-*` directory in "
+     "the server's data directory. Then delete it with `nyala replica delete`."},
     {"omitted_replicas", kWarning,
      "If a table or range is missing, get its rows with `nyala replica export`. Then run "
      "`nyala cluster drain ADDRESS --discard-omitted-replicas`, and empty its data directory."},
@@ -128,6 +131,10 @@ void AssessServer(const char* role, const proto::ServerStatus& server, int64_t w
   }
   if (server.info().has_quarantined_data()) {
     add_finding(kQuarantinedData, "", "has quarantined the data of a damaged or outdated disk");
+  }
+  if (server.info().retained_directory_count() != 0) {
+    add_finding(kRetainedData, "", "retains ", server.info().retained_directory_count(),
+                " directories with data that `nyala cluster recover` did not use");
   }
   if (server.omitted_replica_count() != 0) {
     add_finding(kOmittedReplicas, "", "holds ", server.omitted_replica_count(),

@@ -31,6 +31,7 @@ enum class FindingKind : uint8_t {
   kDiskLow,
   kCertificateExpiring,
   kQuarantinedData,
+  kRetainedData,
   kOmittedReplicas,
   kUnfinishedUpgrade,
 };

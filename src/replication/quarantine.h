@@ -8,24 +8,19 @@
 
 #include "absl/functional/any_invocable.h"
 #include "absl/status/statusor.h"
-#include "absl/strings/str_format.h"
 #include "proto/quarantine.pb.h"
 #include "replication/state_machine.h"
 
 namespace nyala::replication {
 
-// A stopped server gives no tablet a candidate or log entries, but a quarantined one does, except
-// for its damaged replicas. A rebuilt tablet has no other replica until it is copied.
-inline std::string FormatQuarantineAdvice(std::string_view server) {
-  return absl::StrFormat(
-      "stop %s once any rebuilt tablets have been copied from it, quarantine its data by hand, "
-      "start it, and name it too",
-      server);
-}
-
 // A forced recovery starts its group this far ahead in index and term, so that it supersedes
 // whatever the lost members did, in the catalog and in clients' caches.
 inline constexpr uint64_t kRecoveryGap = uint64_t{1} << 32;
+
+// Whether a forced recovery lies between two indexes, or two terms, of one tablet.
+inline bool HasRecoveryGap(uint64_t earlier, uint64_t later) {
+  return later >= earlier + kRecoveryGap / 2;
+}
 
 // Raft's order of logs, for any two messages with `last_term` and `last_index`.
 bool IsMoreRecent(const auto& left, const auto& right) {

@@ -44,7 +44,7 @@ struct CommittedCommand {
 class StateMachine {
  public:
   using SnapshotCallback = absl::AnyInvocable<void(Snapshot)>;
-  using JoinTask = absl::AnyInvocable<absl::StatusOr<Snapshot>()>;
+  using ReconstructionTask = absl::AnyInvocable<absl::StatusOr<Snapshot>()>;
 
   virtual ~StateMachine() = default;
 
@@ -84,7 +84,7 @@ class StateMachine {
   // `snapshots` are the last one of this state machine, and then those of other replicas at the
   // same or earlier indexes. All may have damaged extents. The task blocks, and returns an intact
   // equivalent of the first, or DataLoss.
-  virtual JoinTask PrepareJoin(const std::vector<Snapshot>& /*snapshots*/) {
+  virtual ReconstructionTask PrepareReconstruction(const std::vector<Snapshot>& /*snapshots*/) {
     return [] { return absl::DataLossError("the state machine cannot join snapshots"); };
   }
 

@@ -75,6 +75,9 @@ class FileSystem {
   // Renames a file or a directory atomically.
   virtual absl::Status Rename(const std::string& old_path, const std::string& new_path) = 0;
 
+  // Gives an existing file a second path, which must not exist.
+  virtual absl::Status CreateHardLink(const std::string& path, const std::string& link_path) = 0;
+
   // Removes a file, or a directory with its contents. Open files stay readable.
   virtual absl::Status Remove(const std::string& path) = 0;
 

@@ -36,6 +36,9 @@ class ReserveFileSystem final : public FileSystem {
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override {
     return RunWithReserve(0, [&] { return file_system_.Rename(old_path, new_path); });
   }
+  absl::Status CreateHardLink(const std::string& path, const std::string& link_path) override {
+    return RunWithReserve(0, [&] { return file_system_.CreateHardLink(path, link_path); });
+  }
 
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override {
     return file_system_.ListDirectory(path);

@@ -318,7 +318,8 @@ void SegmentedStore::DeliverSnapshot(SnapshotCallback on_done) {
   on_done(EncodeSnapshot(snapshot_timestamp_, history_floor_, *segments_));
 }
 
-TabletStore::JoinTask SegmentedStore::PrepareJoin(std::vector<StoreSnapshot> snapshots) {
+TabletStore::ReconstructionTask SegmentedStore::PrepareReconstruction(
+    std::vector<StoreSnapshot> snapshots) {
   const SegmentMerger::Settings settings{
       .schema = *snapshot_schema_,
       .keeps_tombstones = snapshot_schema_->version_column_index().has_value(),

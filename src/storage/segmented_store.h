@@ -36,7 +36,7 @@ class SegmentedStore final : public TabletStore {
   void SetScansExpected(bool are_scans_expected) override;
   Timestamp GetHistoryFloor() const override { return history_floor_; }
   void CreateSnapshot(SnapshotCallback on_done) override;
-  JoinTask PrepareJoin(std::vector<StoreSnapshot> snapshots) override;
+  ReconstructionTask PrepareReconstruction(std::vector<StoreSnapshot> snapshots) override;
   void PrefetchState() const override;
   void PrefetchForStaging(int depth) const override;
   TabletStoreStatistics GetStatistics() const override;

@@ -62,7 +62,7 @@ struct TabletStoreStatistics {
 class TabletStore {
  public:
   using SnapshotCallback = absl::AnyInvocable<void(StoreSnapshot)>;
-  using JoinTask = absl::AnyInvocable<absl::StatusOr<StoreSnapshot>()>;
+  using ReconstructionTask = absl::AnyInvocable<absl::StatusOr<StoreSnapshot>()>;
 
   virtual ~TabletStore() = default;
 
@@ -117,7 +117,7 @@ class TabletStore {
   // `snapshots` are the last one of this store, and then those of other replicas with a prefix of
   // its writes. The task blocks. It rewrites the first with the others' rows in place of its
   // damaged ones, or gives DataLoss if they lack some.
-  virtual JoinTask PrepareJoin(std::vector<StoreSnapshot> snapshots) = 0;
+  virtual ReconstructionTask PrepareReconstruction(std::vector<StoreSnapshot> snapshots) = 0;
 
   // Starts to load what CreateScanView() reads into the processor's cache.
   virtual void PrefetchState() const = 0;

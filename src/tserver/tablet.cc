@@ -239,7 +239,8 @@ void Tablet::CreateSnapshot(SnapshotCallback on_done) {
   });
 }
 
-Tablet::JoinTask Tablet::PrepareJoin(const std::vector<replication::Snapshot>& snapshots) {
+Tablet::ReconstructionTask Tablet::PrepareReconstruction(
+    const std::vector<replication::Snapshot>& snapshots) {
   std::vector<storage::StoreSnapshot> store_snapshots;
   for (const replication::Snapshot& snapshot : snapshots) {
     RetryRecords retry_records(context_.writers);
@@ -251,7 +252,7 @@ Tablet::JoinTask Tablet::PrepareJoin(const std::vector<replication::Snapshot>& s
   replication::Snapshot base = snapshots[0];
   base.state.resize(base.state.size() - store_snapshots[0].state.size());
   return [base = std::move(base),
-          join_stores = store_->PrepareJoin(
+          join_stores = store_->PrepareReconstruction(
               std::move(store_snapshots))]() mutable -> absl::StatusOr<replication::Snapshot> {
     NYALA_ASSIGN_OR_RETURN(storage::StoreSnapshot joined, join_stores());
     return replication::Snapshot{base.state + joined.state, std::move(joined.extents),

@@ -43,7 +43,8 @@ class Tablet final : public replication::StateMachine, private storage::TabletSt
   Task StageCommand(const replication::CommittedCommand& command) override;
   void OnLeadershipChanged() override;
   void CreateSnapshot(SnapshotCallback on_done) override;
-  JoinTask PrepareJoin(const std::vector<replication::Snapshot>& snapshots) override;
+  ReconstructionTask PrepareReconstruction(
+      const std::vector<replication::Snapshot>& snapshots) override;
   void OnCorruptionCleared() override { store_->ClearCorruption(); }
   uint64_t GetDataBytes() const override { return data_bytes_; }
 

@@ -4,10 +4,11 @@
 
 namespace nyala::wal {
 
-LogBuilder::LogBuilder(const Runtime& runtime, const LogOptions& options, LogOffset start_offset)
-    : random_(runtime.random),
+LogBuilder::LogBuilder(FileSystem& file_system, Random& random, const LogOptions& options,
+                       LogOffset start_offset)
+    : random_(random),
       file_bytes_(options.file_bytes),
-      directory_(runtime.file_system, options.directory),
+      directory_(file_system, options.directory),
       writer_(directory_, options),
       batch_{.offset = start_offset, .retained_sequence = kFirstFileSequence} {}
 

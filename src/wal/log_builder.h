@@ -12,7 +12,10 @@ namespace nyala::wal {
 class LogBuilder {
  public:
   // `options.directory` must be empty. The log's offsets begin at `start_offset`.
-  LogBuilder(const Runtime& runtime, const LogOptions& options, LogOffset start_offset);
+  LogBuilder(FileSystem& file_system, Random& random, const LogOptions& options,
+             LogOffset start_offset);
+  LogBuilder(const Runtime& runtime, const LogOptions& options, LogOffset start_offset)
+      : LogBuilder(runtime.file_system, runtime.random, options, start_offset) {}
 
   absl::Status AppendRecord(std::initializer_list<std::string_view> pieces);
 

@@ -1,11 +1,11 @@
-"""A forced recovery verifies its candidates before the masters delete all but one."""
+"""A forced recovery verifies its candidates, and retains those that it does not use."""
 
+import json
 from random import Random
 
 import pyarrow as pa
-import pytest
+import pyarrow.parquet
 
-import nyala
 from support.damage import overwrite_bytes
 from support.load import wait_until, wait_until_healthy
 
@@ -87,17 +87,64 @@ def test_recovery_joins_survivors_whose_damage_differs(start_cluster):
     assert table.scan(ordered=True).to_arrow()["payload"].to_pylist() == payloads
 
 
-@pytest.mark.xfail(strict=True, raises=nyala.Error, reason="A join repairs all rows or none")
-def test_recovery_joins_survivors_whose_damage_partly_overlaps(start_cluster):
+def rebuild_tablet(cluster, client, lost_addresses):
+    """Returns the tablet ID, the source's process, and the other survivor's retained directory."""
+    (tablet,) = wait_until(
+        lambda: [each for each in client.recover_tablets(lost_addresses) if not each["refusal"]]
+    )
+    source = cluster.find_process(tablet["survivor"])
+    (other,) = [p for p in cluster.list_processes("tserver")[3:] if p.address != source.address]
+    (directory,) = wait_until(lambda: list(other.data_directory.glob("retained-*")))
+    return tablet["tablet_id"], source, directory
+
+
+def read_payloads(path):
+    return {row["id"]: row["payload"] for row in pyarrow.parquet.read_table(path).to_pylist()}
+
+
+def test_exports_have_the_rows_of_survivors_whose_damage_partly_overlaps(
+    start_cluster, run_nyala, tmp_path
+):
     cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
     client = cluster.connect()
-    table, payloads, lost_addresses = create_table_with_two_survivors(cluster, client)
+    _, payloads, lost_addresses = create_table_with_two_survivors(cluster, client)
     survivors = cluster.list_processes("tserver")[3:]
     for process, offset in zip(survivors, [500_000, 900_000], strict=True):
         for path in list_large_extent_files(process):
             overwrite_bytes(path, 50_000, bytes(512))
             overwrite_bytes(path, offset, bytes(512))
 
-    wait_until(lambda: not any(each["refusal"] for each in client.recover_tablets(lost_addresses)))
-    for id in range(40, 100):
-        assert table.get({"id": id}, timeout=2)["payload"] == payloads[id]
+    tablet_id, source, retained_directory = rebuild_tablet(cluster, client, lost_addresses)
+    cluster.kill(source.address)
+    exported = {}
+    output_path = tmp_path / "rows.parquet"
+    for directory in (source.data_directory / "current", retained_directory):
+        arguments = ["replica", "export", directory, tablet_id, output_path, "--json"]
+        assert json.loads(run_nyala(*arguments, masters="", exit_code=1).stdout)["skipped_ranges"]
+        exported |= read_payloads(output_path)
+    assert exported.keys() >= set(range(40, 100))
+    assert all(payload == payloads[id] for id, payload in exported.items())
+
+
+def test_retained_replica_has_all_rows_until_the_operator_deletes_it(
+    start_cluster, run_nyala, tmp_path
+):
+    cluster = start_cluster(tserver_count=5, memory_limit="64MiB")
+    client = cluster.connect()
+    table, payloads, lost_addresses = create_table_with_two_survivors(cluster, client)
+    tablet_id, _, directory = rebuild_tablet(cluster, client, lost_addresses)
+
+    def has_warning():
+        return "retained_data" in [each["kind"] for each in client.check_cluster()["findings"]]
+
+    wait_until(has_warning)
+    current_directory = directory.with_name("current")
+    run_nyala("replica", "delete", directory, current_directory, "--yes", masters="", exit_code=1)
+    run_nyala("replica", "delete", directory, masters="", input="n\n", exit_code=1)
+    run_nyala("replica", "export", directory, tablet_id, tmp_path / "rows.parquet", masters="")
+    assert read_payloads(tmp_path / "rows.parquet") == dict(enumerate(payloads))
+
+    run_nyala("replica", "delete", directory, "--yes", masters="")
+    assert not list(directory.parent.glob("*retained*"))
+    wait_until(lambda: not has_warning())
+    assert table.scan(ordered=True).to_arrow()["payload"].to_pylist() == payloads

@@ -28,7 +28,13 @@ def _describe_outcome(tablet: dict[str, Any], is_dry_run: bool) -> str:
     elif tablet["corrupt"]:
         text += (
             "; the survivor is corrupt and some rows stay unreadable, so restore the table from a "
-            "backup, or copy its readable rows to a new table"
+            "backup, or export its replicas to a new table as docs/recovery.md describes"
+        )
+    if address := tablet["unreadable_log_server"]:
+        text += f"; later writes may be in the unreadable log of {address}, " + (
+            "so first restart that server if its read errors can end"
+            if is_dry_run
+            else "which retains that log"
         )
     return text
 
@@ -60,8 +66,9 @@ def recover_tablets(
     """Declare the tablet servers at ADDRESS... lost for good, and rebuild their tablets.
 
     Each tablet without a majority is rebuilt from its most recent replica, which may lack
-    acknowledged writes. That may be a quarantined one, if a server runs at ADDRESS again. A lost
-    server that returns quarantines its data and joins as a new server.
+    acknowledged writes or be damaged. That may be a quarantined one, if a server runs at ADDRESS
+    again. The other replicas are retained for `nyala replica export`. A lost server that returns
+    quarantines its data and joins as a new server.
     """
     if not is_dry_run and not is_confirmed:
         planned = client.recover_tablets(addresses, dry_run=True)

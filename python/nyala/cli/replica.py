@@ -1,6 +1,8 @@
 """`nyala replica`: reads a tablet server's files, without a cluster."""
 
 import json
+import re
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
@@ -16,6 +18,10 @@ MAX_PRINTED_RANGE_COUNT = 100
 MAX_PRINTED_COLUMN_COUNT = 4
 
 DIRECTORY_TYPE = click.Path(exists=True, file_okay=False, path_type=Path)
+# `damaged-replica` is from release 0.4.0.
+RETAINED_NAME_PATTERN = re.compile(
+    r"(retained-(\d+|log)|damaged-replica-\d+|incomplete-retained)-(?P<id>[0-9a-f]+)"
+)
 
 
 @click.group()
@@ -109,6 +115,28 @@ def export_rows(
             click.echo(escape_control_characters(line))
     if report["skipped_ranges"] or report["missing_entry_count"] or not report["is_log_end_known"]:
         raise click.ClickException(f"{path} was written, but damage may have left rows out of it")
+
+
+@replica.command("delete")
+@click.argument("directories", nargs=-1, required=True, metavar="DIRECTORY...", type=DIRECTORY_TYPE)
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+def delete_directories(directories: tuple[Path, ...], is_confirmed: bool) -> None:
+    """Delete the `retained-*` directories that `nyala cluster recover` has left.
+
+    They may have the only copy of some rows, so export those first. The server may keep running.
+    """
+    # A crash must not leave a partly deleted directory under its former name.
+    temporary_paths = {}
+    for directory in directories:
+        path = directory.resolve()
+        if not (match := RETAINED_NAME_PATTERN.fullmatch(path.name)):
+            raise click.ClickException(f"{directory} is not a `retained-*` directory")
+        temporary_paths[path] = path.with_name(f"incomplete-retained-{match['id']}")
+    if not is_confirmed:
+        click.confirm(f"Delete {len(temporary_paths)} directories for good?", abort=True, err=True)
+    for path, temporary_path in temporary_paths.items():
+        shutil.rmtree(path.rename(temporary_path))
+        click.echo(escape_control_characters(f"Deleted {path}."))
 
 
 def _format_replica(replica: Report) -> list[object]:

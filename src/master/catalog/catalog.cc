@@ -422,9 +422,23 @@ void Catalog::DeclareLosses(const proto::Losses& losses) {
     const Tablet* tablet = tablets_.Find(tablet_id);
     if (tablet == nullptr || CountLostMembers(tablet->configuration) == 0) continue;
     ServerId& survivor_id = survivor_ids_[tablet_id];
-    if (!survivor_id || lost_server_ids_.contains(survivor_id) || survivor.replaces_previous()) {
-      survivor_id = ServerId(survivor.server_id());
+    if (survivor_id && !lost_server_ids_.contains(survivor_id) && !survivor.replaces_previous()) {
+      continue;
     }
+    if (survivor.has_record()) {
+      proto::RecoveryRecord& record = recovery_records_[tablet_id];
+      const proto::RecoveryRecord previous = std::exchange(record, survivor.record());
+      // The new survivor may have entries that only the previous one's recovery has committed.
+      if (survivor_id && previous.has_commit_timestamp()) {
+        record.set_commit_timestamp(
+            std::min(record.commit_timestamp(), previous.commit_timestamp()));
+      }
+    }
+    survivor_id = ServerId(survivor.server_id());
+  }
+  for (const proto::RecoveryRecord& record : losses.recovery_records()) {
+    const TabletId tablet_id(record.tablet_id());
+    if (tablets_.Find(tablet_id) != nullptr) recovery_records_[tablet_id] = record;
   }
 }
 
@@ -462,6 +476,7 @@ void Catalog::RemoveTablet(TabletId tablet_id) {
   const Tablet tablet = std::move(*tablets_.Find(tablet_id));
   tablets_.Erase(tablet_id);
   survivor_ids_.erase(tablet_id);
+  recovery_records_.erase(tablet_id);
   load_.RemoveTablet(tablet_id, tablet.table_id, tablet.configuration);
   observer_->OnTabletChanged(tablet_id, tablet.configuration, nullptr);
 }

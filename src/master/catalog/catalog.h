@@ -142,6 +142,10 @@ class Catalog {
 
   // The replica from which the tablet is being recovered, or zero.
   ServerId FindSurvivor(TabletId tablet_id) const;
+  // Of the last forced recovery of each tablet, which may be unfinished.
+  const std::map<TabletId, proto::RecoveryRecord>& recovery_records() const {
+    return recovery_records_;
+  }
   size_t CountLostMembers(const Configuration& configuration) const;
 
   bool IsRequestRunning(uint64_t request_id) const;
@@ -179,6 +183,7 @@ class Catalog {
   absl::btree_set<ServerId> replaced_server_ids_;  // See CatalogSnapshot.
   absl::btree_set<std::string> removed_addresses_;
   std::map<TabletId, ServerId> survivor_ids_;
+  std::map<TabletId, proto::RecoveryRecord> recovery_records_;
   std::vector<uint64_t> unknown_tablet_id_bounds_;
   std::vector<uint64_t> retired_master_ids_;
   Timestamp recovery_timestamp_ = 0;

@@ -91,6 +91,9 @@ absl::AnyInvocable<std::string()> Catalog::CreateSnapshotEncoder() const {
     survivor.set_tablet_id(tablet_id.value());
     survivor.set_server_id(server_id.value());
   }
+  for (const auto& [tablet_id, record] : recovery_records_) {
+    *snapshot.mutable_losses()->add_recovery_records() = record;
+  }
 
   snapshot.mutable_unknown_tablet_id_bounds()->Assign(unknown_tablet_id_bounds_.begin(),
                                                       unknown_tablet_id_bounds_.end());

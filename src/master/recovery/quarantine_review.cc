@@ -12,7 +12,7 @@ bool IsExcludedNormally(const proto::QuarantinedReplica& replica, ServerId serve
                         const Configuration& configuration) {
   return configuration.index > replica.added_index() &&
          configuration.FindMember(server_id) == nullptr &&
-         configuration.index < replica.last_index() + replication::kRecoveryGap / 2;
+         !replication::HasRecoveryGap(replica.last_index(), configuration.index);
 }
 
 }  // namespace

@@ -10,58 +10,31 @@
 namespace nyala::master {
 namespace {
 
-using replication::FormatQuarantineAdvice;
-
-// In a joint configuration, both halves need a majority.
-bool HasMajorityWithout(const Configuration& configuration,
-                        const absl::btree_set<ServerId>& lost_ids) {
-  for (const Role role : {Role::kOutgoing, Role::kIncoming}) {
-    size_t voter_count = 0;
-    size_t remaining_count = 0;
-    for (const Member& member : configuration.members) {
-      if (member.role != Role::kVoter && member.role != role) continue;
-      ++voter_count;
-      if (!lost_ids.contains(member.id.server_id)) ++remaining_count;
-    }
-    if (remaining_count < GetMajority(voter_count)) return false;
-  }
-  return true;
+void CopyRecord(const proto::RecoveryRecord& record,
+                proto::RecoverTabletsResponse::Tablet& result) {
+  result.set_survivor_address(record.survivor().address());
+  result.set_last_timestamp(record.commit_timestamp());
+  result.set_uncommitted_entry_count(record.uncommitted_entry_count());
 }
 
-struct Candidate {
-  ServerId server_id;
-  uint64_t last_term = 0;
-  LogIndex last_index = 0;
-  bool is_corrupt = false;
-  bool may_corruption_pass = false;
-  bool is_quarantined = false;
-};
+// An address that is named only for the loss of a later server does not count.
+bool SharesNamedServer(const proto::RecoveryRecord& record, const auto& named_servers) {
+  const auto is_same_server = [](const auto& named, const auto& earlier) {
+    return named.address() == earlier.address() &&
+           (named.server_id() == 0 || named.server_id() == earlier.server_id());
+  };
+  return std::ranges::find_first_of(named_servers, record.named_servers(), is_same_server) !=
+         named_servers.end();
+}
 
-// Adds the server's replica of the tablet, if it has one. Returns false if it has not answered.
+// Null if the server has not answered, or has no replica of the tablet.
 template <typename Replica>
-bool AddCandidate(const std::map<ServerId, std::map<TabletId, Replica>>& answers,
-                  ServerId server_id, TabletId tablet_id, std::vector<Candidate>& candidates) {
+const Replica* FindReplica(const std::map<ServerId, std::map<TabletId, Replica>>& answers,
+                           ServerId server_id, TabletId tablet_id) {
   const auto answer = answers.find(server_id);
-  if (answer == answers.end()) return false;
-  if (const auto found = answer->second.find(tablet_id); found != answer->second.end()) {
-    Candidate candidate{server_id, found->second.last_term(), found->second.last_index()};
-    if constexpr (std::is_same_v<Replica, proto::QuarantinedReplica>) {
-      candidate.is_quarantined = true;
-    } else {
-      candidate.is_corrupt = found->second.is_corrupt();
-      candidate.may_corruption_pass = found->second.may_corruption_pass();
-    }
-    candidates.push_back(candidate);
-  }
-  return true;
-}
-
-void CopyOutcome(const proto::RecoverReplicasResponse::TabletResult& outcome,
-                 proto::RecoverTabletsResponse::Tablet& result) {
-  result.set_refusal(outcome.refusal());
-  result.set_last_timestamp(outcome.last_timestamp());
-  result.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
-  result.set_is_corrupt(!outcome.is_joined() && (result.is_corrupt() || outcome.is_corrupt()));
+  if (answer == answers.end()) return nullptr;
+  const auto found = answer->second.find(tablet_id);
+  return found == answer->second.end() ? nullptr : &found->second;
 }
 
 }  // namespace
@@ -126,7 +99,6 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     proto::RecoverTabletsResponse::Tablet& result = recovery->results[tablet_id];
     result.set_tablet_id(tablet_id.value());
     result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
-    recovery->configuration_indexes[tablet_id] = tablet->configuration.index;
     ServerIds member_ids;
     size_t successor_count = 0;
     for (const Member& member : tablet->configuration.members) {
@@ -146,6 +118,13 @@ void TabletRecovery::SurveySurvivors(const RecoveryRef& recovery) {
     }
     if (const ServerId id = FindPreviousSurvivor(*recovery, tablet_id))
       preparations.try_emplace(id);
+  }
+  for (const auto& [tablet_id, record] : context_.catalog.recovery_records()) {
+    const ServerId server_id(record.survivor().server_id());
+    if (context_.view.IsServerLive(server_id) &&
+        SharesNamedServer(record, recovery->named_servers)) {
+      preparations.try_emplace(server_id);  // For AddEarlierResults().
+    }
   }
   recovery->revocation_index = context_.FindCatalogReplica()->GetAppliedEntry().index + 1;
   recovery->open_call_count = preparations.size() + inspections.size();
@@ -197,10 +176,16 @@ void TabletRecovery::SurveyServer(const RecoveryRef& recovery, ServerId server_i
             recovery->damaged_log_boot_ids[server_id] = boot_id;
           }
           if (reply->message.has_unreadable_log()) recovery->unreadable_log_ids.insert(server_id);
+          if (reply->message.info().has_retained_directory_count()) {
+            recovery->retaining_ids.insert(server_id);
+          }
           auto& replicas = recovery->surveyed_replicas[server_id];
           for (const proto::ReplicaStatus& status : reply->message.replicas()) {
-            const TabletId tablet_id(status.tablet_id());
-            if (recovery->results.contains(tablet_id)) replicas[tablet_id] = status;
+            const TabletId id(status.tablet_id());
+            if (recovery->results.contains(id) ||
+                context_.catalog.recovery_records().contains(id)) {
+              replicas[id] = status;
+            }
           }
         }
         if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
@@ -226,9 +211,14 @@ void TabletRecovery::InspectQuarantine(const RecoveryRef& recovery, ServerId ser
         if (reply.ok()) {
           recovery->entry_source_ids.insert(server_id);
           auto& replicas = recovery->quarantined_replicas[server_id];
-          for (const proto::QuarantinedReplica& replica : reply->message.replicas()) {
-            auto& best = replicas.try_emplace(TabletId(replica.tablet_id()), replica).first->second;
-            if (replication::IsMoreRecent(replica, best)) best = replica;
+          for (const bool is_corrupt : {false, true}) {
+            for (const proto::QuarantinedReplica& summary :
+                 is_corrupt ? reply->message.corrupt_replicas() : reply->message.replicas()) {
+              const auto [best, is_new] = replicas.try_emplace(TabletId(summary.tablet_id()));
+              if (is_new || replication::IsMoreRecent(summary, best->second.summary)) {
+                best->second = {summary, is_corrupt};
+              }
+            }
           }
         }
         if (--recovery->open_call_count == 0) CommitSurvivors(recovery);
@@ -240,57 +230,41 @@ ServerId TabletRecovery::FindPreviousSurvivor(const Recovery& recovery, TabletId
   return recovery.lost_ids.contains(server_id) ? ServerId() : server_id;
 }
 
-ServerIds TabletRecovery::ListDamagedSurvivors(const Recovery& recovery, TabletId tablet_id,
-                                               ServerId survivor_id) const {
-  std::vector<Candidate> candidates;
-  AddCandidate(recovery.surveyed_replicas, survivor_id, tablet_id, candidates);
-  if (std::ranges::none_of(candidates, &Candidate::is_corrupt)) return {};
-  for (const Member& member : context_.catalog.tablets().Find(tablet_id)->configuration.members) {
-    AddCandidate(recovery.surveyed_replicas, member.id.server_id, tablet_id, candidates);
-  }
-  ServerIds server_ids;
-  for (const Candidate& candidate : candidates) {
-    if (candidate.server_id != survivor_id) server_ids.push_back(candidate.server_id);
-  }
-  return server_ids;
-}
-
-bool TabletRecovery::HasIntactReplica(const Recovery& recovery, TabletId tablet_id,
-                                      ServerId server_id) {
-  return !recovery.surveyed_replicas.at(server_id).at(tablet_id).is_corrupt();
-}
-
-// A previous survivor that has founded its group has the highest term, and so is chosen again.
-absl::StatusOr<ServerId> TabletRecovery::ChooseSurvivor(const Recovery& recovery,
-                                                        TabletId tablet_id) const {
-  NYALA_ASSIGN_OR_RETURN(const ServerId best_id, FindMostRecentReplica(recovery, tablet_id));
-  // Release 0.3.0 would found its group without a copy of the others.
-  if (context_.catalog.feature_level() < kFencingFeatureLevel &&
-      !ListDamagedSurvivors(recovery, tablet_id, best_id).empty()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "its survivors are all corrupt, and joining them needs feature level %d; finalize the "
-        "upgrade, or keep %s and %s",
-        kFencingFeatureLevel, context_.GetTabletServerAddress(best_id).address(),
-        FormatQuarantineAdvice("each other survivor")));
-  }
+// A previous survivor that has bootstrapped its group has the highest term, and so is chosen again.
+absl::StatusOr<RecoverySource> TabletRecovery::ChooseSource(const Recovery& recovery,
+                                                            TabletId tablet_id) const {
+  NYALA_ASSIGN_OR_RETURN(const auto candidates, ListCandidates(recovery, tablet_id));
   const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
-  if (!previous_id || previous_id == best_id) return best_id;
-  const std::string address = context_.GetTabletServerAddress(previous_id).address();
-  if (context_.catalog.feature_level() < kFencingFeatureLevel) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("an earlier run has chosen %s, whose replica is not the most recent; %s",
-                        address, FormatQuarantineAdvice("that server")));
+  RecoverySource source = SelectRecoverySource(candidates, previous_id);
+  const bool replaces_previous = previous_id && previous_id != source.replica.server_id;
+  std::vector<ServerId> holder_ids = source.peer_ids;  // They may have rows that `source` lacks.
+  holder_ids.push_back(FindUnreadableLog(recovery, tablet_id, source.replica));
+  for (const ServerId server_id : holder_ids) {
+    if (!server_id || recovery.retaining_ids.contains(server_id)) continue;
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the release on %s would delete rows that only it may have; upgrade that server, and "
+        "repeat the command",
+        context_.GetTabletServerAddress(server_id).address()));
   }
-  if (recovery.request.is_dry_run() || (recovery.revoked_ids.contains(previous_id) &&
-                                        last_declaration_index_ < recovery.revocation_index)) {
-    return best_id;
+  // Release 0.3.0 neither joins survivors nor revokes requests.
+  if (context_.catalog.feature_level() < kFencingFeatureLevel &&
+      (replaces_previous || !source.peer_ids.empty())) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "its recovery needs feature level %d; finalize the upgrade, and repeat the command",
+        kFencingFeatureLevel));
+  }
+  if (!replaces_previous || recovery.request.is_dry_run() ||
+      (recovery.revoked_ids.contains(previous_id) &&
+       last_declaration_index_ < recovery.revocation_index)) {
+    return source;
   }
   return absl::UnavailableError(
-      absl::StrFormat("%s may still be running an earlier recovery; repeat the command", address));
+      absl::StrFormat("%s may still be running an earlier recovery; repeat the command",
+                      context_.GetTabletServerAddress(previous_id).address()));
 }
 
-absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& recovery,
-                                                               TabletId tablet_id) const {
+absl::StatusOr<std::vector<RecoveryCandidate>> TabletRecovery::ListCandidates(
+    const Recovery& recovery, TabletId tablet_id) const {
   const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
   if (tablet == nullptr) return absl::NotFoundError("the tablet was dropped");
   if (const auto unverified = recovery.unverified_replicas.find(tablet_id);
@@ -300,29 +274,39 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
                         context_.GetTabletServerAddress(unverified->second).address()));
   }
 
-  std::vector<Candidate> candidates;
-  // It is no member if it has imported a quarantined replica.
-  const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
-  if (previous_id &&
-      !AddCandidate(recovery.surveyed_replicas, previous_id, tablet_id, candidates)) {
-    return absl::UnavailableError(
-        absl::StrFormat("its survivor %s does not answer; start it, or name it as lost",
-                        context_.GetTabletServerAddress(previous_id).address()));
-  }
-  std::string damaged_log_address;
+  ServerIds member_ids;
   for (const Member& member : tablet->configuration.members) {
-    const bool is_lost = recovery.lost_ids.contains(member.id.server_id);
-    const ServerId server_id = is_lost ? FindSuccessor(member.id.server_id) : member.id.server_id;
+    member_ids.push_back(member.id.server_id);
+  }
+  // The previous survivor is no member if it has imported a quarantined replica.
+  if (const ServerId previous_id = FindPreviousSurvivor(recovery, tablet_id);
+      previous_id && tablet->configuration.FindMember(previous_id) == nullptr) {
+    member_ids.push_back(previous_id);
+  }
+  std::vector<RecoveryCandidate> candidates;
+  std::string damaged_log_address;
+  for (const ServerId member_id : member_ids) {
+    const bool is_lost = recovery.lost_ids.contains(member_id);
+    const ServerId server_id = is_lost ? FindSuccessor(member_id) : member_id;
     if (!server_id) continue;
     const std::string address = context_.GetTabletServerAddress(server_id).address();
     if (is_lost) {
-      if (!AddCandidate(recovery.quarantined_replicas, server_id, tablet_id, candidates)) {
+      if (!recovery.quarantined_replicas.contains(server_id)) {
         return absl::UnavailableError(absl::StrFormat(
             "%s has not verified its quarantined data yet; repeat the command", address));
       }
-    } else if (!AddCandidate(recovery.surveyed_replicas, server_id, tablet_id, candidates)) {
+      if (const auto* replica = FindReplica(recovery.quarantined_replicas, server_id, tablet_id)) {
+        candidates.push_back({server_id, replica->summary.last_term(),
+                              replica->summary.last_index(), replica->is_corrupt,
+                              /*is_quarantined=*/true});
+      }
+    } else if (!recovery.surveyed_replicas.contains(server_id)) {
       return absl::UnavailableError(
           absl::StrFormat("its member %s does not answer; start it, or name it as lost", address));
+    } else if (const auto* replica =
+                   FindReplica(recovery.surveyed_replicas, server_id, tablet_id)) {
+      candidates.push_back(
+          {server_id, replica->last_term(), replica->last_index(), replica->is_corrupt()});
     }
     const auto surveyed_boot = recovery.damaged_log_boot_ids.find(server_id);
     if (surveyed_boot == recovery.damaged_log_boot_ids.end()) continue;
@@ -343,66 +327,63 @@ absl::StatusOr<ServerId> TabletRecovery::FindMostRecentReplica(const Recovery& r
   }
   if (candidates.empty()) {
     return absl::DataLossError(
-        "no intact replica was found; start every named server that still has its disk, and repeat "
-        "the command. Only if that finds none, drop its range or its table");
+        "no replica was found; start every named server that still has its disk, and repeat the "
+        "command. Only if that finds none, export any retained replica of it as docs/recovery.md "
+        "describes, and drop its range or its table");
   }
-  const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& each) {
-    return std::tuple(each.last_term, each.last_index, !each.is_corrupt,
-                      each.server_id == previous_id, !each.is_quarantined);
-  });
-  // The server would delete an unreadable log that may have later entries than `best`.
+  return candidates;
+}
+
+ServerId TabletRecovery::FindUnreadableLog(const Recovery& recovery, TabletId tablet_id,
+                                           const RecoveryCandidate& source) const {
+  const Configuration& configuration = context_.catalog.tablets().Find(tablet_id)->configuration;
   for (const ServerId server_id : recovery.unreadable_log_ids) {
-    if (server_id != previous_id && tablet->configuration.FindMember(server_id) == nullptr)
-      continue;
-    const auto& replicas = recovery.surveyed_replicas.at(server_id);
-    const auto replica = replicas.find(tablet_id);
-    if (replica == replicas.end() ||
-        std::pair(best.last_term, best.last_index) <
-            std::pair(replica->second.lost_last_term(), replica->second.lost_last_index())) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "its last writes may be in the unreadable log of %s; restart that server once its disk "
-          "gives no read errors. To recover without the unreadable blocks, stop it, replace its "
-          "damaged log with a copy that has zeros for them as docs/recovery.md describes, and "
-          "start it. Alternatively %s, which loses each tablet whose only replica has a corrupt "
-          "extent",
-          context_.GetTabletServerAddress(server_id).address(), FormatQuarantineAdvice("it")));
+    const auto* replica = FindReplica(recovery.surveyed_replicas, server_id, tablet_id);
+    if (replica == nullptr ? configuration.FindMember(server_id) != nullptr ||
+                                 server_id == FindPreviousSurvivor(recovery, tablet_id)
+                           : std::pair(source.last_term, source.last_index) <
+                                 std::pair(replica->lost_last_term(), replica->lost_last_index())) {
+      return server_id;
     }
   }
-  // Without an intact candidate, the rebuilt tablet fails only the reads of the damaged blocks.
-  if (!best.is_corrupt || std::ranges::all_of(candidates, &Candidate::is_corrupt)) {
-    return best.server_id;
+  return {};
+}
+
+proto::RecoveryRecord TabletRecovery::MakeRecord(const Recovery& recovery, TabletId tablet_id,
+                                                 const RecoveryCandidate& source) const {
+  proto::RecoveryRecord record;
+  record.set_tablet_id(tablet_id.value());
+  *record.mutable_survivor() = context_.GetTabletServerAddress(source.server_id);
+  *record.mutable_named_servers() = recovery.named_servers;
+  const auto copy_commit_position = [&](const auto& replica) {
+    if (!replica.has_commit_timestamp()) return;
+    record.set_commit_timestamp(replica.commit_timestamp());
+    record.set_uncommitted_entry_count(replica.last_index() - replica.commit_index());
+  };
+  if (source.is_quarantined) {
+    copy_commit_position(recovery.quarantined_replicas.at(source.server_id).at(tablet_id).summary);
+  } else {
+    copy_commit_position(recovery.surveyed_replicas.at(source.server_id).at(tablet_id));
   }
-  // The new group would delete that replica, with the only copy of its last entries.
-  const std::string address = context_.GetTabletServerAddress(best.server_id).address();
-  if (best.may_corruption_pass) {
-    return absl::UnavailableError(
-        absl::StrFormat("its most recent replica, on %s, had a failed read that may be transient; "
-                        "repeat the command",
-                        address));
-  }
-  // Its server joins it with the intact one, and refuses the recovery if any row stays damaged.
-  if (context_.catalog.feature_level() >= kFencingFeatureLevel &&
-      std::ranges::any_of(
-          ListDamagedSurvivors(recovery, tablet_id, best.server_id),
-          [&](ServerId server_id) { return HasIntactReplica(recovery, tablet_id, server_id); })) {
-    return best.server_id;
-  }
-  return absl::FailedPreconditionError(
-      absl::StrFormat("its most recent replica, on %s, is corrupt; %s", address,
-                      FormatQuarantineAdvice("that server")));
+  return record;
 }
 
 // A joint configuration takes effect before it commits, and so before the catalog has it.
 bool TabletRecovery::HasLostMajority(const Recovery& recovery, TabletId tablet_id) const {
   const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
   if (tablet == nullptr) return false;
-  return !HasMajorityWithout(tablet->configuration, recovery.lost_ids) ||
+  const auto has_quorum = [&](const Configuration& configuration) {
+    return configuration.HasQuorum([&](size_t index) {
+      return !recovery.lost_ids.contains(configuration.members[index].id.server_id);
+    });
+  };
+  return !has_quorum(tablet->configuration) ||
          std::ranges::any_of(recovery.surveyed_replicas, [&](const auto& server) {
            const auto replica = server.second.find(tablet_id);
            if (replica == server.second.end()) return false;
            const auto latest = replication::FromProto(replica->second.uncommitted_configuration());
            return latest.ok() && latest->index > tablet->configuration.index &&
-                  !HasMajorityWithout(*latest, recovery.lost_ids);
+                  !has_quorum(*latest);
          });
 }
 
@@ -413,20 +394,25 @@ void TabletRecovery::CommitSurvivors(const RecoveryRef& recovery) {
   proto::Losses& losses = *command.mutable_declare_losses();
   for (const ServerId server_id : recovery->lost_ids) losses.add_server_ids(server_id.value());
   for (auto& [tablet_id, result] : recovery->results) {
-    const absl::StatusOr<ServerId> survivor_id = ChooseSurvivor(*recovery, tablet_id);
-    if (!survivor_id.ok()) {
-      result.set_refusal(std::string(survivor_id.status().message()));
+    const absl::StatusOr<RecoverySource> source = ChooseSource(*recovery, tablet_id);
+    if (!source.ok()) {
+      result.set_refusal(std::string(source.status().message()));
       continue;
     }
-    result.set_survivor_address(context_.GetTabletServerAddress(*survivor_id).address());
-    std::vector<Candidate> candidates;
-    AddCandidate(recovery->surveyed_replicas, *survivor_id, tablet_id, candidates);
-    result.set_is_corrupt(std::ranges::any_of(candidates, &Candidate::is_corrupt));
+    recovery->sources[tablet_id] = *source;
+    const ServerId survivor_id = source->replica.server_id;
+    const ServerId previous_id = FindPreviousSurvivor(*recovery, tablet_id);
+    if (context_.catalog.FindSurvivor(tablet_id)) recovery->resumed_tablet_ids.insert(tablet_id);
     proto::Losses::Survivor& survivor = *losses.add_survivors();
     survivor.set_tablet_id(tablet_id.value());
-    survivor.set_server_id(survivor_id->value());
-    const ServerId previous_id = FindPreviousSurvivor(*recovery, tablet_id);
-    survivor.set_replaces_previous(previous_id && previous_id != *survivor_id);
+    survivor.set_server_id(survivor_id.value());
+    survivor.set_replaces_previous(previous_id && previous_id != survivor_id);
+    *survivor.mutable_record() = MakeRecord(*recovery, tablet_id, source->replica);
+    CopyRecord(survivor.record(), result);
+    result.set_is_corrupt(source->replica.is_corrupt);
+    if (const ServerId id = FindUnreadableLog(*recovery, tablet_id, source->replica)) {
+      result.set_unreadable_log_address(context_.GetTabletServerAddress(id).address());
+    }
   }
   if (recovery->request.is_dry_run()) return Respond(*recovery);
 
@@ -449,32 +435,33 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
   std::map<ServerId, absl::btree_set<TableId>> table_ids;
   for (auto& [tablet_id, result] : recovery->results) {
     if (!result.refusal().empty()) continue;
-    // A concurrent request may have committed another survivor first.
-    const ServerId survivor_id = context_.catalog.FindSurvivor(tablet_id);
-    result.set_survivor_address(context_.GetTabletServerAddress(survivor_id).address());
-    result.set_refusal("the survivor did not answer; repeat the command");
-    if (!survivor_id) continue;
+    const RecoverySource& source = recovery->sources.at(tablet_id);
+    const ServerId survivor_id = source.replica.server_id;
+    if (context_.catalog.FindSurvivor(tablet_id) != survivor_id) {
+      result.set_refusal("a concurrent request has changed the tablet; repeat the command");
+      continue;
+    }
+    result.set_refusal(
+        "the survivor did not answer, and may still be rebuilding; repeat the command");
     requests[survivor_id].add_tablet_ids(tablet_id.value());
     const Tablet& tablet = *context_.catalog.tablets().Find(tablet_id);
     *requests[survivor_id].add_configurations() = ToProto(tablet.configuration);
     if (context_.catalog.FindVisibleTable(tablet.table_id) != nullptr) {
       table_ids[survivor_id].insert(tablet.table_id);
     }
-    for (const ServerId server_id : ListDamagedSurvivors(*recovery, tablet_id, survivor_id)) {
+    for (const ServerId server_id : source.peer_ids) {
       auto& damaged = *requests[survivor_id].add_damaged_survivors();
       damaged.set_tablet_id(tablet_id.value());
       *damaged.mutable_server() = context_.GetTabletServerAddress(server_id);
-      damaged.set_is_intact(HasIntactReplica(*recovery, tablet_id, server_id));
     }
     if (auto quarantined = recovery->quarantined_replicas[survivor_id].extract(tablet_id)) {
-      *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped());
+      *requests[survivor_id].add_quarantined_replicas() = std::move(quarantined.mapped().summary);
     }
   }
   if (requests.empty()) return SendBans(recovery);
 
   recovery->open_call_count = requests.size();
   for (auto& [survivor_id, request] : requests) {
-    *request.mutable_named_servers() = recovery->named_servers;
     request.set_catalog_index(recovery->commit_index);
     request.set_boot_id(recovery->boot_ids[survivor_id].value());
     for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
@@ -494,13 +481,7 @@ void TabletRecovery::SendRecoverReplicas(const RecoveryRef& recovery) {
         survivor_id, proto::METHOD_RECOVER_REPLICAS, request,
         guard_.Wrap([this, recovery](const auto& reply) {
           for (int index = 0; reply.ok() && index < reply->message.results_size(); ++index) {
-            const auto& outcome = reply->message.results(index);
-            const auto result = recovery->results.find(TabletId(outcome.tablet_id()));
-            if (result == recovery->results.end()) continue;
-            CopyOutcome(outcome, result->second);
-            if (!outcome.refusal().empty()) continue;
-            ++recovery->recovered_count;
-            recovery->configuration_indexes[result->first] = UINT64_MAX;
+            RecordOutcome(*recovery, reply->message.results(index));
           }
           if (--recovery->open_call_count == 0) SendBans(recovery);
         }));
@@ -514,7 +495,6 @@ void TabletRecovery::SendBans(const RecoveryRef& recovery) {
   for (const ServerId lost_id : context_.catalog.lost_server_ids()) {
     request.add_lost_server_ids(lost_id.value());
   }
-  *request.mutable_named_servers() = recovery->named_servers;
   std::vector<proto::ServerAddress> recipients = context_.ListMasters();
   for (const auto& [server_id, server] : context_.view.servers()) {
     if (server.state != ServerState::kLost && server.state != ServerState::kDead) {
@@ -526,36 +506,53 @@ void TabletRecovery::SendBans(const RecoveryRef& recovery) {
     context_.command_client.Call<proto::RecoverReplicasResponse>(
         {server.address(), context_.host.GetClusterId(), ServerId(server.server_id()), kBanTimeout},
         proto::METHOD_RECOVER_REPLICAS, request,
-        guard_.Wrap([this, recovery, address = server.address()](const auto& reply) {
-          for (int index = 0; reply.ok() && index < reply->message.rebuilt_tablets_size();
-               ++index) {
-            AddEarlierResult(*recovery, address, reply->message.rebuilt_tablets(index));
-          }
+        guard_.Wrap([this, recovery](const auto& /*reply*/) {
           if (--recovery->open_call_count == 0) Respond(*recovery);
         }));
   }
 }
 
-// The request that rebuilt the tablet may have timed out. A tablet that has lost its majority again
-// since then keeps its refusal.
-void TabletRecovery::AddEarlierResult(
-    Recovery& recovery, const std::string& survivor_address,
-    const proto::RecoverReplicasResponse::TabletResult& outcome) const {
+void TabletRecovery::RecordOutcome(
+    Recovery& recovery, const proto::RecoverReplicasResponse::TabletResult& outcome) const {
   const TabletId tablet_id(outcome.tablet_id());
-  const Tablet* tablet = context_.catalog.tablets().Find(tablet_id);
-  if (tablet == nullptr) return;
-  const auto [entry, is_new] = recovery.results.try_emplace(tablet_id);
-  LogIndex& configuration_index = recovery.configuration_indexes[tablet_id];
-  if (!is_new && outcome.configuration_index() <= configuration_index) return;
-  configuration_index = outcome.configuration_index();
-  proto::RecoverTabletsResponse::Tablet& result = entry->second;
-  result.set_tablet_id(tablet_id.value());
-  result.set_table_name(context_.catalog.GetTable(tablet->table_id).info.name());
-  result.set_survivor_address(survivor_address);
-  CopyOutcome(outcome, result);
+  if (!recovery.results.contains(tablet_id)) return;
+  proto::RecoverTabletsResponse::Tablet& result = recovery.results[tablet_id];
+  result.set_refusal(outcome.refusal());
+  result.set_last_timestamp(outcome.last_timestamp());
+  result.set_uncommitted_entry_count(outcome.uncommitted_entry_count());
+  result.set_is_corrupt(!outcome.is_joined() && (result.is_corrupt() || outcome.is_corrupt()));
+  if (outcome.refusal().empty()) ++recovery.recovered_count;
+  // After an earlier request, the survivor may count the entries of its forced commit as committed.
+  const auto record = context_.catalog.recovery_records().find(tablet_id);
+  if (record != context_.catalog.recovery_records().end() &&
+      record->second.has_commit_timestamp() &&
+      (recovery.resumed_tablet_ids.contains(tablet_id) || outcome.last_timestamp() == 0)) {
+    CopyRecord(record->second, result);
+    result.set_uncommitted_entry_count(
+        std::max(result.uncommitted_entry_count(), outcome.uncommitted_entry_count()));
+  }
+}
+
+// The response to the request that rebuilt a tablet may have been lost.
+void TabletRecovery::AddEarlierResults(Recovery& recovery) const {
+  for (const auto& [tablet_id, record] : context_.catalog.recovery_records()) {
+    if (recovery.results.contains(tablet_id) ||
+        !SharesNamedServer(record, recovery.named_servers)) {
+      continue;
+    }
+    const TableId table_id = context_.catalog.tablets().Find(tablet_id)->table_id;
+    proto::RecoverTabletsResponse::Tablet& result = recovery.results[tablet_id];
+    result.set_tablet_id(tablet_id.value());
+    result.set_table_name(context_.catalog.GetTable(table_id).info.name());
+    CopyRecord(record, result);
+    const auto* replica =
+        FindReplica(recovery.surveyed_replicas, ServerId(record.survivor().server_id()), tablet_id);
+    result.set_is_corrupt(replica != nullptr && replica->is_corrupt());
+  }
 }
 
 void TabletRecovery::Respond(Recovery& recovery) const {
+  if (!recovery.request.is_dry_run()) AddEarlierResults(recovery);
   proto::RecoverTabletsResponse response;
   size_t recovered_count = 0;
   for (auto& [tablet_id, result] : recovery.results) {

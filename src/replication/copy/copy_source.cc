@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "replication/log/server_state.h"
 #include "runtime/scheduler.h"
+#include "storage/zero_filling_extent.h"
 
 namespace nyala::replication {
 namespace {
@@ -37,8 +38,7 @@ bool CanServeCopy(const HostedReplica& replica, const proto::BeginCopyRequest::T
 // Reads [offset, offset + size) of the concatenation of `extents`. Sets `failed_tablet_id` if a
 // read fails.
 absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extents, uint64_t offset,
-                                         uint64_t size, const Clock& clock,
-                                         TabletId& failed_tablet_id) {
+                                         uint64_t size, TabletId& failed_tablet_id) {
   std::string bytes(size, '\0');
   std::span<char> unread(bytes);
   for (const CopiedExtent& copied : extents) {
@@ -47,9 +47,8 @@ absl::StatusOr<SharedBuffer> ReadExtents(const std::vector<CopiedExtent>& extent
     const uint64_t count = std::min(unread.size(), extent->location().size - skipped);
     offset -= skipped;
     if (count == 0) continue;
-    absl::Status status = ReadDamagedExtent(*extent, skipped, unread.first(count),
-                                            storage::GetSinglePassCacheMode(*extent),
-                                            copied.damaged_ranges.get(), clock);
+    absl::Status status =
+        extent->Read(skipped, unread.first(count), storage::GetSinglePassCacheMode(*extent));
     if (!status.ok()) {
       failed_tablet_id = copied.tablet_id;
       return status;
@@ -102,6 +101,7 @@ void CopySource::BeginCopy(const proto::BeginCopyRequest& request, rpc::ServerCa
     }
     if (replica->is_corrupt() || tablet.is_for_join()) {
       copy.response.add_damaged_tablet_ids(tablet.tablet_id());
+      if (!tablet.fails_on_read_error()) copy.zero_filled_tablet_ids.emplace(tablet.tablet_id());
     }
     uint64_t extent_bytes = 0;
     for (const storage::ExtentRef& extent : replica->recovery().extents) {
@@ -126,12 +126,14 @@ void CopySource::OnCheckpoint(uint64_t copy_id, const StoredCheckpoint* checkpoi
   if (checkpoint != nullptr) {
     *copy.response.add_checkpoints() = checkpoint->record;
     const TabletId tablet_id(checkpoint->record.tablet_id());
-    const HostedReplica* replica = replicas_.FindReplica(tablet_id);
-    const auto damaged_ranges = replica != nullptr ? replica->GetDamagedRanges() : nullptr;
+    const bool is_zero_filled = copy.zero_filled_tablet_ids.contains(tablet_id);
     for (const storage::ExtentRef& extent : checkpoint->extents) {
       if (!copy.held_extents.contains(
               {checkpoint->record.tablet_id(), extent->location().checksum})) {
-        copy.extents.push_back({extent, tablet_id, damaged_ranges});
+        copy.extents.push_back(
+            {is_zero_filled ? storage::MakeZeroFillingExtent(extent, environment_.runtime.clock)
+                            : extent,
+             tablet_id});
       }
     }
   }
@@ -168,28 +170,27 @@ void CopySource::FetchCopy(const proto::FetchCopyRequest& request, rpc::ServerCa
   const MonotonicTime start_time = rate_limiter_.Reserve(request.size(), environment_.GetTime());
   ExtendExpiry(request.copy_id(), start_time);
   const Runtime& runtime = environment_.runtime;
-  runtime.executor.ScheduleTimer(
-      start_time,
-      [this, &runtime, request, extents = found->second.extents, call = std::move(call)]() mutable {
-        const auto failed_tablet_id = std::make_shared<TabletId>();
-        auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
-                           &clock = runtime.clock,
-                           &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
-          NYALA_ASSIGN_OR_RETURN(
-              SharedBuffer bytes,
-              ReadExtents(extents, request.offset(), request.size(), clock, *failed_tablet_id));
-          return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
-        };
-        ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
-                        [this, failed_tablet_id,
-                         call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
-                          if (absl::IsDataLoss(response.status())) {
-                            ReportReadError(*failed_tablet_id, response.status());
-                          }
-                          if (!response.ok()) return call->RespondWithError(response.status());
-                          call->SendResponse(*std::move(response), /*is_last=*/true);
-                        });
-      });
+  runtime.executor.ScheduleTimer(start_time, [this, &runtime, request,
+                                              extents = found->second.extents,
+                                              call = std::move(call)]() mutable {
+    const auto failed_tablet_id = std::make_shared<TabletId>();
+    auto read_chunk = [request, failed_tablet_id, extents = std::move(extents),
+
+                       &call = *call]() -> absl::StatusOr<rpc::EncodedResponse> {
+      NYALA_ASSIGN_OR_RETURN(SharedBuffer bytes, ReadExtents(extents, request.offset(),
+                                                             request.size(), *failed_tablet_id));
+      return call.PrepareResponse(proto::FetchCopyResponse(), {std::move(bytes)});
+    };
+    ComputeOnWorker(runtime.scheduler, SchedulingGroup::kRepair, std::move(read_chunk),
+                    [this, failed_tablet_id,
+                     call = std::move(call)](absl::StatusOr<rpc::EncodedResponse> response) {
+                      if (absl::IsDataLoss(response.status())) {
+                        ReportReadError(*failed_tablet_id, response.status());
+                      }
+                      if (!response.ok()) return call->RespondWithError(response.status());
+                      call->SendResponse(*std::move(response), /*is_last=*/true);
+                    });
+  });
 }
 
 // The learner may have no other source, and gets a damaged copy only from a corrupt replica.
@@ -197,7 +198,6 @@ void CopySource::ReportReadError(TabletId tablet_id, const absl::Status& cause) 
   HostedReplica* replica = replicas_.FindReplica(tablet_id);
   if (replica == nullptr) return;
   if (FindAddedLearner(*replica) != nullptr) replica->ReportCorruption(cause);
-  replica->RecordReadError();
 }
 
 void CopySource::EndCopy(const proto::EndCopyRequest& request, rpc::ServerCallPtr call) {

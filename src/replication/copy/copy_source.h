@@ -17,7 +17,6 @@ namespace nyala::replication {
 struct CopiedExtent {
   storage::ExtentRef extent;
   TabletId tablet_id;
-  std::shared_ptr<const ExtentRangeMap> damaged_ranges;  // May be null.
 };
 
 class CopySource {
@@ -33,6 +32,7 @@ class CopySource {
     size_t awaited_checkpoint_count = 0;
     std::set<std::pair<uint64_t, uint64_t>> held_extents;  // The tablet ID and the checksum.
     std::vector<CopiedExtent> extents;                     // Those to send.
+    std::set<TabletId> zero_filled_tablet_ids;
     Timer expiry_timer;
   };
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "proto/replication.pb.h"
+#include "replication/host/replica_summary.h"
 #include "replication/log/server_state.h"
 #include "replication/proto_conversion.h"
 
@@ -16,10 +17,11 @@ proto::ReplicaStatus GetDetailedStatus(const HostedReplica& replica) {
   status.set_has_pending_change(active.HasPendingChange() ||
                                 active.index != group.applied_configuration().index);
   status.set_is_corrupt(replica.is_corrupt());
-  status.set_may_corruption_pass(replica.has_failed_read() && !replica.is_damage_confirmed());
   status.set_applied_index(group.applied_index());
   status.set_last_index(group.log().last_index());
   status.set_last_term(group.log().last_term().value());
+  status.set_commit_index(group.commit_index());
+  status.set_commit_timestamp(GetEntryTimestamp(group, group.commit_index()));
   if (group.HasLostEntries()) {
     status.set_lost_last_term(group.lost_log_end().first.value());
     status.set_lost_last_index(group.lost_log_end().second);
@@ -58,6 +60,8 @@ void GetServerStatus(Host& host, ReplicaSet& replicas, size_t unreadable_block_c
       if (!status.is_leader()) status.clear_committed_configuration();
       status.clear_last_index();
       status.clear_last_term();
+      status.clear_commit_index();
+      status.clear_commit_timestamp();
     }
   }
   call->Respond(response);

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "replication/host/extent_verification.h"
-#include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
 
 namespace nyala::replication {
@@ -14,19 +13,12 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kMinDelay = 2s;
 constexpr Duration kMaxDelay = 10min;
 
-struct ExtentFailure {
-  size_t extent_index = 0;
-  bool is_read_error = false;
-};
-
-// Blocks.
-std::optional<ExtentFailure> FindDamagedExtent(const std::vector<storage::ExtentRef>& extents,
-                                               size_t first_index) {
+// Returns an index into `extents`. Blocks.
+std::optional<size_t> FindDamagedExtent(const std::vector<storage::ExtentRef>& extents,
+                                        size_t first_index) {
   for (size_t count = 0; count < extents.size(); ++count) {
     const size_t index = (first_index + count) % extents.size();
-    ExtentVerifier verifier(*extents[index]);
-    if (!verifier.ReadNextBytes(UINT64_MAX).ok())
-      return ExtentFailure{index, verifier.has_read_error()};
+    if (!VerifyExtent(*extents[index]).ok()) return index;
   }
   return std::nullopt;
 }
@@ -39,9 +31,7 @@ CorruptionRechecker::CorruptionRechecker(ReplicaSet& replicas)
       timer_(environment_.runtime.executor) {}
 
 void CorruptionRechecker::AddTablet(TabletId tablet_id) {
-  Check& check = checks_[tablet_id];
-  check.corruption_time = environment_.GetTime();
-  PostponeCheck(check);
+  PostponeCheck(checks_[tablet_id]);
   if (is_verifying_ || timer_.is_pending()) return;
   timer_.Start(environment_.GetTime() + kPollInterval, [this] { StartNextCheck(); });
 }
@@ -73,17 +63,13 @@ void CorruptionRechecker::VerifyExtents(TabletId tablet_id,
     return FindDamagedExtent(extents, first_index);
   };
   ComputeOnWorker(environment_.runtime.scheduler, SchedulingGroup::kRepair, std::move(find_damage),
-                  [this, tablet_id](std::optional<ExtentFailure> failure) {
+                  [this, tablet_id](std::optional<size_t> damaged_index) {
                     is_verifying_ = false;
                     Check& check = checks_.at(tablet_id);
                     HostedReplica* replica = replicas_.FindReplica(tablet_id);
-                    if (failure) {
-                      check.first_extent_index = failure->extent_index;
+                    if (damaged_index) {
+                      check.first_extent_index = *damaged_index;
                       PostponeCheck(check);
-                      const bool is_confirmed =
-                          !failure->is_read_error ||
-                          environment_.GetTime() - check.corruption_time >= kReadErrorTimeout;
-                      if (replica != nullptr && is_confirmed) replica->ConfirmDamage();
                     } else if (replica != nullptr && replica->has_failed_read()) {
                       // The scrub verifies the extents that flushes have added meanwhile.
                       replica->ClearCorruption();

@@ -19,7 +19,6 @@ class CorruptionRechecker {
   // checksums do not show recurs, until a copy has the time to finish.
   struct Check {
     Duration delay{};
-    MonotonicTime corruption_time;
     MonotonicTime due_time;
     size_t first_extent_index = 0;  // The one that failed last.
   };

@@ -18,10 +18,12 @@
 #include "replication/host/leadership_handover.h"
 #include "replication/host/log_summarizer.h"
 #include "replication/host/quarantine_store.h"
-#include "replication/host/recovery_service.h"
+#include "replication/host/replica_retainer.h"
+#include "replication/host/replica_summary.h"
 #include "replication/host/scrubber.h"
 #include "replication/host/server_info.h"
 #include "replication/host/space_controller.h"
+#include "replication/host/tablet_rebuilder.h"
 #include "replication/liveness/liveness.h"
 #include "replication/log/server_state.h"
 #include "replication/log/shared_log.h"
@@ -60,7 +62,8 @@ class AssembledHost final : public Host {
 
     environment_.rpc_server.SetIdentity(GetClusterId(), GetServerId());
     RegisterAdminService(*this, replicas_, catch_up_sender_, data_.unreadable_block_count);
-    RegisterRecoveryService(replicas_, quarantine_, *data_.extent_store);
+    NYALA_RETURN_IF_ERROR(retainer_.Start());
+    rebuilder_.Start();
     quarantine_.Start();
     copy_source_.emplace(replicas_);
     transport_.Start();
@@ -87,6 +90,7 @@ class AssembledHost final : public Host {
   proto::ServerInfo GetServerInfo() override {
     proto::ServerInfo info = info_collector_.CollectInfo();
     info.set_has_quarantined_data(HasQuarantinedData());
+    info.set_retained_directory_count(retainer_.directory_count());
     info.set_missing_witnesses(activation_.DescribeMissingWitnesses());
     for (const TabletId id : ListAbsentTablets()) info.add_absent_tablet_ids(id.value());
     return info;
@@ -149,9 +153,11 @@ class AssembledHost final : public Host {
                              const proto::Configuration& configuration) override {
     const HostedReplica* replica = replicas_.FindReplica(tablet_id);
     const absl::StatusOr<raft::Configuration> proof = FromProto(configuration);
-    if (replica != nullptr && proof.ok() && proof->Excludes(replica->group().self())) {
-      replicas_.DeleteReplica(tablet_id, replica->group().self().added_index);
+    if (replica == nullptr || !proof.ok() || !proof->Excludes(replica->group().self())) return;
+    if (HasRecoveryGap(replica->group().log().last_index(), proof->index)) {
+      return retainer_.RetainAndDeleteReplica(*replica);
     }
+    replicas_.DeleteReplica(tablet_id, replica->group().self().added_index);
   }
 
   void DeleteDroppedReplica(TabletId tablet_id) override {
@@ -210,7 +216,7 @@ class AssembledHost final : public Host {
   void OnClusterHealthy() override { damage_cleaner_.OnClusterHealthy(); }
 
   proto::QuarantinedReplica SummarizeReplica(TabletId tablet_id) const override {
-    return SummarizeLog(*replicas_.FindReplica(tablet_id));
+    return replication::SummarizeReplica(*replicas_.FindReplica(tablet_id));
   }
 
   absl::StatusOr<std::vector<CommittedCommand>> ListUnappliedCommands(
@@ -221,7 +227,7 @@ class AssembledHost final : public Host {
   }
 
   absl::Status FoundGroup(const proto::QuarantinedReplica& origin, std::string state) override {
-    return FoundGroupFromState(replicas_, origin, std::move(state));
+    return BootstrapGroupFromState(replicas_, origin, std::move(state));
   }
 
   void RejoinAsNewServer(const std::string& reason) override {
@@ -350,6 +356,8 @@ class AssembledHost final : public Host {
                   copy_receiver_.RequestRestoration(replica);
                   rechecker_.AddTablet(replica.GetTabletId());
                 },
+            .on_replica_superseded =
+                [this](const HostedReplica& replica) { retainer_.RetainAndDeleteReplica(replica); },
             .on_sending_deferred =
                 [this](ServerId server_id, TabletId tablet_id) {
                   catch_up_sender_.AddTablet(server_id, tablet_id);
@@ -402,6 +410,8 @@ class AssembledHost final : public Host {
                                 data_.has_damaged_log};
   QuarantineStore quarantine_{environment_, *data_.extent_store, damage_cleaner_,
                               data_.quarantined_names};
+  ReplicaRetainer retainer_{replicas_};
+  TabletRebuilder rebuilder_{replicas_, quarantine_, retainer_, *data_.extent_store};
   CatchUpSender catch_up_sender_{replicas_};
   CopyReceiver copy_receiver_{replicas_, *data_.extent_store};
   std::optional<CopySource> copy_source_;

@@ -7,11 +7,13 @@
 #include "replication/entry_coding.h"
 #include "replication/host/data_directory.h"
 #include "replication/host/extent_verification.h"
+#include "replication/host/replica_summary.h"
 #include "replication/host/salvaged_entry_transfer.h"
 #include "replication/log/damaged_logs.h"
 #include "replication/proto_conversion.h"
 #include "runtime/read_retry.h"
 #include "runtime/scheduler.h"
+#include "storage/zero_filling_extent.h"
 
 namespace nyala::replication {
 namespace {
@@ -46,56 +48,33 @@ std::vector<storage::ExtentLocation> ListExtents(const RecoveredReplica& replica
   return locations;
 }
 
-absl::Status CopyExtents(storage::ExtentStore& store,
-                         const std::vector<storage::ExtentLocation>& locations,
-                         storage::ExtentFileWriter& writer) {
-  for (const storage::ExtentLocation& location : locations) {
-    NYALA_ASSIGN_OR_RETURN(const storage::ExtentRef extent, store.RecoverExtent(location));
-    NYALA_RETURN_IF_ERROR(VerifyExtent(*extent, &writer));
-    writer.EndExtent();
-  }
-  return absl::OkStatus();
+absl::Status CopyExtent(const Runtime& runtime, storage::ExtentStore& store,
+                        const storage::ExtentLocation& location, bool may_be_corrupt,
+                        storage::ExtentFileWriter& writer) {
+  storage::ExtentRef extent = store.ReferenceLostExtent(location);  // Also reads an existing one.
+  if (may_be_corrupt) extent = storage::MakeZeroFillingExtent(extent, runtime.clock);
+  absl::Status status = VerifyExtent(*extent, &writer);
+  writer.EndDamagedExtent(location.checksum);
+  return may_be_corrupt && absl::IsDataLoss(status) ? absl::OkStatus() : status;
 }
 
+// Fills in `replicas`, of which only `is_corrupt` is set.
 absl::StatusOr<ImportedDirectory> ImportDirectory(const Runtime& runtime, const std::string& path,
-                                                  const std::vector<TabletId>& tablet_ids,
+                                                  std::map<TabletId, ImportedReplica> replicas,
                                                   size_t max_unreadable_block_count,
                                                   storage::ExtentStore& target_store) {
   NYALA_ASSIGN_OR_RETURN(SalvagedLog log, ReadLog(runtime, path, max_unreadable_block_count));
   NYALA_ASSIGN_OR_RETURN(const auto source_store, OpenExtents(runtime, path));
-  ImportedDirectory imported{std::move(log.replay.server())};
-  for (const TabletId tablet_id : tablet_ids) {
-    ImportedReplica& replica = imported.replicas[tablet_id];
+  for (auto& [tablet_id, replica] : replicas) {
     NYALA_ASSIGN_OR_RETURN(replica.recovered, TakeReplica(log.replay, tablet_id));
     const std::unique_ptr<storage::ExtentFileWriter> writer = target_store.CreateFileWriter();
-    NYALA_RETURN_IF_ERROR(CopyExtents(*source_store, ListExtents(replica.recovered), *writer));
+    for (const storage::ExtentLocation& location : ListExtents(replica.recovered)) {
+      NYALA_RETURN_IF_ERROR(
+          CopyExtent(runtime, *source_store, location, replica.is_corrupt, *writer));
+    }
     NYALA_ASSIGN_OR_RETURN(replica.extents, writer->Finish());
   }
-  return imported;
-}
-
-proto::QuarantinedReplica SummarizeReplica(const RecoveredReplica& replica) {
-  const proto::Checkpoint& checkpoint = *replica.checkpoint;
-  proto::QuarantinedReplica summary;
-  summary.set_tablet_id(checkpoint.tablet_id());
-  summary.set_added_index(checkpoint.added_index());
-  *summary.mutable_configuration() = checkpoint.configuration();
-  for (const raft::Entry& entry : replica.entries) {
-    if (entry.type != raft::EntryType::kConfiguration) continue;
-    ByteReader reader(entry.payload.view());
-    *summary.mutable_configuration() = ToProto(raft::DecodeConfiguration(reader));
-  }
-  summary.set_last_index(checkpoint.index() + replica.entries.size());
-  summary.set_commit_index(replica.GetCommitIndex());
-  const size_t committed_count = summary.commit_index() - checkpoint.index();
-  summary.set_commit_timestamp(committed_count > 0 ? replica.entries[committed_count - 1].timestamp
-                                                   : checkpoint.index_timestamp());
-  const bool has_entries = !replica.entries.empty();
-  summary.set_last_term(has_entries ? replica.entries.back().term.value()
-                                    : checkpoint.index_term());
-  summary.set_last_timestamp(has_entries ? replica.entries.back().timestamp
-                                         : checkpoint.index_timestamp());
-  return summary;
+  return ImportedDirectory{std::move(log.replay.server()), std::move(replicas)};
 }
 
 }  // namespace
@@ -208,7 +187,7 @@ void QuarantineStore::VerifyReplicas(const std::string& directory_name,
     for (storage::ExtentLocation& location : replica.extents) {
       const absl::StatusOr<storage::ExtentRef> extent = store.RecoverExtent(location);
       if (!extent.ok()) {
-        return absl::IsDataLoss(extent.status()) ? Integrity::kMissing : Integrity::kUnknown;
+        return absl::IsDataLoss(extent.status()) ? Integrity::kUnreadable : Integrity::kUnknown;
       }
       ExtentVerifier verifier(**extent);
       const absl::Status status = verifier.ReadNextBytes(UINT64_MAX);
@@ -301,12 +280,14 @@ bool QuarantineStore::AnswerInspection(const Inspection& inspection) {
         continue;
       }
       if (replica.integrity == Integrity::kVerifying) return false;
-      if (replica.integrity == Integrity::kIntact) *response.add_replicas() = replica.summary;
       if (replica.integrity == Integrity::kUnknown) {
         inspection.call->RespondWithError(
             absl::UnavailableError("cannot read the extents in " + GetPath(name)));
         return true;
       }
+      *(replica.integrity == Integrity::kIntact ? response.add_replicas()
+                                                : response.add_corrupt_replicas()) =
+          replica.summary;
     }
   }
   inspection.call->Respond(response);
@@ -317,29 +298,44 @@ std::optional<std::string> QuarantineStore::FindDirectory(
     const proto::QuarantinedReplica& replica) const {
   const auto copies = replicas_.find(TabletId(replica.tablet_id()));
   if (copies == replicas_.end()) return std::nullopt;
+  std::optional<std::string> found_name;
   for (const auto& [name, copy] : copies->second) {
-    if (copy.integrity == Integrity::kIntact &&
-        copy.summary.SerializeAsString() == replica.SerializeAsString()) {
-      return name;
+    if (copy.IsVerified() && copy.summary.SerializeAsString() == replica.SerializeAsString() &&
+        (!found_name || copy.integrity == Integrity::kIntact)) {
+      found_name = name;
     }
   }
-  return std::nullopt;
+  return found_name;
 }
 
 void QuarantineStore::ImportReplicas(
     const std::string& directory_name, std::vector<TabletId> tablet_ids,
     absl::AnyInvocable<void(absl::StatusOr<ImportedDirectory>)> on_done) {
+  std::map<TabletId, ImportedReplica> replicas;
+  for (const TabletId id : tablet_ids) {
+    replicas[id].is_corrupt = replicas_.at(id).at(directory_name).integrity != Integrity::kIntact;
+  }
   ++import_count_;
   ComputeOnWorker(
       environment_.runtime.scheduler, SchedulingGroup::kRepair,
-      [this, path = GetPath(directory_name), tablet_ids = std::move(tablet_ids),
+      [this, path = GetPath(directory_name), replicas = std::move(replicas),
        unreadable_count = log_states_[directory_name].unreadable_block_count] {
-        return ImportDirectory(environment_.runtime, path, tablet_ids, unreadable_count,
+        return ImportDirectory(environment_.runtime, path, replicas, unreadable_count,
                                extent_store_);
       },
-      [this, on_done = std::move(on_done)](absl::StatusOr<ImportedDirectory> imported) mutable {
+      [this, directory_name, tablet_ids = std::move(tablet_ids),
+       on_done = std::move(on_done)](absl::StatusOr<ImportedDirectory> imported) mutable {
         --import_count_;
-        on_done(std::move(imported));
+        if (!absl::IsDataLoss(imported.status())) return on_done(std::move(imported));
+        // The damage is newer than the verification, which the next inspection repeats.
+        for (const TabletId id : tablet_ids) {
+          if (const auto copy = replicas_[id].find(directory_name);
+              copy != replicas_[id].end() && copy->second.integrity == Integrity::kIntact) {
+            copy->second.integrity = Integrity::kUnknown;
+          }
+        }
+        on_done(absl::UnavailableError(
+            absl::StrCat(imported.status().message(), "; repeat the command")));
       });
 }
 

@@ -16,6 +16,7 @@ namespace nyala::replication {
 struct ImportedReplica {
   RecoveredReplica recovered;
   std::vector<storage::ExtentRef> extents;  // In the server's current extent store.
+  bool is_corrupt = false;
 };
 
 struct ImportedDirectory {
@@ -34,7 +35,8 @@ class QuarantineStore final : public Quarantine {
   // The directory of a replica that InspectQuarantine has listed.
   std::optional<std::string> FindDirectory(const proto::QuarantinedReplica& replica) const;
 
-  // Reads the replicas, and copies their extents. The directory stays as it is.
+  // Reads the replicas, and copies their extents. The directory stays as it is. The copies of a
+  // corrupt replica keep the original checksums, and have zeros for unreadable blocks.
   void ImportReplicas(const std::string& directory_name, std::vector<TabletId> tablet_ids,
                       absl::AnyInvocable<void(absl::StatusOr<ImportedDirectory>)> on_done);
   bool is_importing() const { return import_count_ > 0; }
@@ -48,10 +50,14 @@ class QuarantineStore final : public Quarantine {
   void RemoveDirectory(const std::string& directory_name) override;
 
  private:
-  // Only kIntact and kCorrupt are final. Each inspection verifies the others again.
-  enum class Integrity { kUnknown, kVerifying, kIntact, kMissing, kUnreadable, kCorrupt };
+  // kUnreadable covers missing files. Each inspection verifies such a replica again.
+  enum class Integrity { kUnknown, kVerifying, kIntact, kUnreadable, kCorrupt };
 
   struct StoredReplica {
+    bool IsVerified() const {
+      return integrity != Integrity::kUnknown && integrity != Integrity::kVerifying;
+    }
+
     proto::QuarantinedReplica summary;
     ClusterId cluster_id;  // Zero if unknown.
     std::vector<storage::ExtentLocation> extents;

@@ -50,7 +50,16 @@ void RecoveryPreparer::PrepareReplicas(const proto::RecoverReplicasRequest& requ
     const VerificationKey key = keys.emplace_back(TabletId(id), replica->group().log().last_term());
     if (verification_times_.try_emplace(key).second) VerifyReplica(*replica, key);
   }
-  RespondAfterVerification(std::move(keys), now + kMaxResponseDelay, std::move(call));
+  auto respond = [this, now, keys = std::move(keys),
+                  call = std::move(call)](const absl::Status& status) mutable {
+    if (!status.ok()) return call->RespondWithError(status);
+    RespondAfterVerification(std::move(keys), now + kMaxResponseDelay, std::move(call));
+  };
+  if (replicas_.dependencies().server_state.damaged_replicas().empty()) {
+    return respond(absl::OkStatus());
+  }
+  // The server deletes its damaged logs once their tablets are rebuilt.
+  retainer_.RetainDamagedLogs(std::move(respond));
 }
 
 void RecoveryPreparer::VerifyReplica(HostedReplica& replica, VerificationKey key) {
@@ -62,13 +71,13 @@ void RecoveryPreparer::VerifyReplica(HostedReplica& replica, VerificationKey key
         }
         return absl::OkStatus();
       },
-      [self = shared_from_this(), key](const absl::Status& status) {
-        HostedReplica* verified = self->replicas_.FindReplica(key.first);
+      [this, key](const absl::Status& status) {
+        HostedReplica* verified = replicas_.FindReplica(key.first);
         if (verified != nullptr && absl::IsDataLoss(status)) verified->ReportCorruption(status);
         if (status.ok() || absl::IsDataLoss(status)) {
-          self->verification_times_[key] = self->environment().GetTime();
+          verification_times_[key] = environment().GetTime();
         } else {
-          self->verification_times_.erase(key);
+          verification_times_.erase(key);
         }
       });
 }
@@ -82,9 +91,9 @@ void RecoveryPreparer::RespondAfterVerification(std::vector<VerificationKey> key
   const MonotonicTime now = environment().GetTime();
   if (!keys.empty() && now < deadline) {
     environment().runtime.executor.ScheduleTimer(
-        now + kPollInterval, [self = shared_from_this(), keys = std::move(keys), deadline,
-                              call = std::move(call)]() mutable {
-          self->RespondAfterVerification(std::move(keys), deadline, std::move(call));
+        now + kPollInterval,
+        [this, keys = std::move(keys), deadline, call = std::move(call)]() mutable {
+          RespondAfterVerification(std::move(keys), deadline, std::move(call));
         });
     return;
   }

@@ -7,17 +7,19 @@
 #include <utility>
 
 #include "proto/replication.pb.h"
+#include "replication/host/replica_retainer.h"
 #include "replication/replicas/replica_set.h"
 #include "rpc/rpc_server.h"
 
 namespace nyala::replication {
 
-// The masters delete the other replicas of a rebuilt tablet, so the survivor's extents are verified
-// first. They may choose another survivor only after no request to the previous one can take
-// effect, since two survivors must never both found a group.
-class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
+// The masters prefer an intact replica to an equally recent corrupt one, so the extents are
+// verified first. They may choose another survivor only after no request to the previous one can
+// take effect, since two survivors must never both bootstrap a group.
+class RecoveryPreparer {
  public:
-  explicit RecoveryPreparer(ReplicaSet& replicas) : replicas_(replicas) {}
+  RecoveryPreparer(ReplicaSet& replicas, ReplicaRetainer& retainer)
+      : replicas_(replicas), retainer_(retainer) {}
 
   // Revokes the requests with a lower `catalog_index`. Fails if this one is revoked. A recovery
   // counts as running while the result exists.
@@ -37,6 +39,7 @@ class RecoveryPreparer : public std::enable_shared_from_this<RecoveryPreparer> {
   HostEnvironment& environment() const { return replicas_.dependencies().environment; }
 
   ReplicaSet& replicas_;
+  ReplicaRetainer& retainer_;
   LogIndex min_catalog_index_ = 0;
   std::weak_ptr<const void> running_recoveries_;
   // The end of each verification, or nullopt while it runs.

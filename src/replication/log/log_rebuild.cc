@@ -40,30 +40,6 @@ proto::HostRecord MakeBootRecord(SalvagedLog& salvaged, BootId boot_id) {
   return record;
 }
 
-absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, RecoveredReplica& replica) {
-  proto::Checkpoint& checkpoint = *replica.checkpoint;
-  checkpoint.set_term(replica.hard_state.term.value());
-  checkpoint.set_has_voted(replica.hard_state.has_voted);
-  checkpoint.set_last_index(checkpoint.index() + replica.entries.size());
-  NYALA_RETURN_IF_ERROR(builder.AppendRecord(
-      {EncodeRecordType(RecordType::kCheckpoint), checkpoint.SerializeAsString()}));
-  const LogIndex commit_index = std::min(replica.commit_index, checkpoint.last_index());
-  LogIndex index = checkpoint.index();
-  for (const raft::Entry& entry : replica.entries) {
-    const EntryRecord record{tablet_id,  ++index,         commit_index,
-                             entry.term, entry.timestamp, EncodeEntryKind(entry)};
-    char buffer[EntryRecord::kMaxPrefixBytes];
-    NYALA_RETURN_IF_ERROR(
-        builder.AppendRecord({record.EncodePrefix(buffer), entry.payload.view()}));
-    const Term previous_term(replica.FindTerm(index - 1).value());
-    if (previous_term == entry.term) continue;
-    NYALA_RETURN_IF_ERROR(builder.AppendRecord(
-        {EncodeRecordType(RecordType::kServer),
-         MakeTermStartRecord(tablet_id, index, entry.term, previous_term).SerializeAsString()}));
-  }
-  return absl::OkStatus();
-}
-
 absl::Status WriteLog(const HostEnvironment& environment, const std::string& directory,
                       SalvagedLog& salvaged) {
   const Runtime runtime = environment.space->GetRuntime(space::WriteClass::kData);
@@ -110,6 +86,30 @@ absl::StatusOr<SalvagedLog> SalvageCurrentLog(const HostEnvironment& environment
 }
 
 }  // namespace
+
+absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, RecoveredReplica& replica) {
+  proto::Checkpoint& checkpoint = *replica.checkpoint;
+  checkpoint.set_term(replica.hard_state.term.value());
+  checkpoint.set_has_voted(replica.hard_state.has_voted);
+  checkpoint.set_last_index(checkpoint.index() + replica.entries.size());
+  NYALA_RETURN_IF_ERROR(builder.AppendRecord(
+      {EncodeRecordType(RecordType::kCheckpoint), checkpoint.SerializeAsString()}));
+  const LogIndex commit_index = std::min(replica.commit_index, checkpoint.last_index());
+  LogIndex index = checkpoint.index();
+  for (const raft::Entry& entry : replica.entries) {
+    const EntryRecord record{tablet_id,  ++index,         commit_index,
+                             entry.term, entry.timestamp, EncodeEntryKind(entry)};
+    char buffer[EntryRecord::kMaxPrefixBytes];
+    NYALA_RETURN_IF_ERROR(
+        builder.AppendRecord({record.EncodePrefix(buffer), entry.payload.view()}));
+    const Term previous_term(replica.FindTerm(index - 1).value());
+    if (previous_term == entry.term) continue;
+    NYALA_RETURN_IF_ERROR(builder.AppendRecord(
+        {EncodeRecordType(RecordType::kServer),
+         MakeTermStartRecord(tablet_id, index, entry.term, previous_term).SerializeAsString()}));
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<bool> RebuildLog(const HostEnvironment& environment,
                                 const std::string& state_directory) {

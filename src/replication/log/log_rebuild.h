@@ -5,10 +5,15 @@
 
 #include "absl/status/statusor.h"
 #include "replication/host_environment.h"
+#include "replication/log/log_replay.h"
+#include "wal/log_builder.h"
 
 namespace nyala::replication {
 
 // All functions block. `state_directory` is the parent of the log's directory.
+
+// Appends the checkpoint and the entries of `replica`, which must be complete.
+absl::Status WriteReplica(wal::LogBuilder& builder, TabletId tablet_id, RecoveredReplica& replica);
 
 // Returns false, and changes nothing, unless it is known which replicas the damage has affected,
 // and the disk has space. The damaged log stays in `state_directory`, under another name. Gives

@@ -22,6 +22,7 @@ class ServerState {
   // Begins a new boot, as a new server if `recovered` has no identity. Stores nothing yet.
   ServerState(HostEnvironment& environment, SharedLog& log, RecoveredServer recovered);
 
+  const proto::HostRecord::Identity& identity() const { return identity_; }
   ServerId server_id() const { return ServerId(identity_.server_id()); }
   BootId boot_id() const { return BootId(identity_.boot_id()); }
   ClusterId cluster_id() const { return ClusterId(identity_.cluster_id()); }

@@ -57,7 +57,6 @@ absl::Status HostedReplica::RestoreStateMachine(Snapshot snapshot) {
     state_machine_.reset();
   }
   is_corrupt_ = false;
-  read_error_tracker_.reset();
   environment_.hybrid_clock.RecordDurableTimestamp(group_.applied_timestamp());
   GetGroupForInput().SetAvoidsLeadership(replicas_.AvoidsLeaderships());
   NYALA_ASSIGN_OR_RETURN(state_machine_,
@@ -373,7 +372,6 @@ void HostedReplica::RequestCheckpoint() { replicas_.checkpointer().RequestCheckp
 void HostedReplica::ReportCorruption(const absl::Status& cause) {
   if (std::exchange(is_corrupt_, true)) return;
   has_failed_read_ = absl::IsDataLoss(cause);
-  is_damage_confirmed_ = false;
   CountEvent("corrupt_replicas_total");
   environment_.runtime.logger.LogError("Tablet %d is corrupt and will be copied from a peer: %s",
                                        tablet_id_.value(), cause.ToString());
@@ -381,21 +379,8 @@ void HostedReplica::ReportCorruption(const absl::Status& cause) {
   replicas_.callbacks().on_replica_corrupt(*this);
 }
 
-void HostedReplica::RecordReadError() {
-  if (!has_failed_read()) return;
-  if (!read_error_tracker_) {
-    read_error_tracker_ = std::make_unique<ReadErrorTracker>(environment_.runtime);
-  }
-  read_error_tracker_->ScanExtents(recovery_.extents);
-}
-
-std::shared_ptr<const ExtentRangeMap> HostedReplica::GetDamagedRanges() const {
-  return read_error_tracker_ ? read_error_tracker_->GetDamagedRanges() : nullptr;
-}
-
 void HostedReplica::ClearCorruption() {
   is_corrupt_ = false;
-  read_error_tracker_.reset();
   EndApplyPause();
   CountEvent("cleared_corruptions_total");
   environment_.runtime.logger.LogWarning("Tablet %d is readable again, and passes its checksums",

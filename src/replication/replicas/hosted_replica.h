@@ -8,7 +8,6 @@
 #include "absl/container/inlined_vector.h"
 #include "raft/group.h"
 #include "replication/replica.h"
-#include "replication/replicas/read_error_tracker.h"
 #include "replication/replicas/replica_dependencies.h"
 #include "replication/transport/message_coding.h"
 #include "storage/pod_buffer.h"
@@ -68,13 +67,6 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_corrupt() const { return is_corrupt_; }
   // Whether it is corrupt because of a read, and not of a command that it does not know.
   bool has_failed_read() const { return is_corrupt_ && has_failed_read_; }
-  // Whether a recheck has found a checksum mismatch, or a read error after kReadErrorTimeout.
-  bool is_damage_confirmed() const { return is_damage_confirmed_; }
-  void ConfirmDamage() { is_damage_confirmed_ = true; }
-  // A copy or a join could not read an extent. A checksum mismatch is no such error.
-  void RecordReadError();
-  // See ReadErrorTracker. Null unless such an error was recorded since the replica became corrupt.
-  std::shared_ptr<const ExtentRangeMap> GetDamagedRanges() const;
   void ClearCorruption();
 
   // Keeps the applied index from passing the copy that is being fetched to replace corrupt data.
@@ -201,10 +193,8 @@ class HostedReplica final : public Replica, private raft::Environment {
   bool is_scheduled_ = false;
   bool is_corrupt_ = false;
   bool has_failed_read_ = false;
-  bool is_damage_confirmed_ = false;
   bool is_configuration_unsynced_ = false;
   bool is_apply_paused_ = false;
-  std::unique_ptr<ReadErrorTracker> read_error_tracker_;
   std::unique_ptr<StateMachine> state_machine_;  // Last, since its destructor may use the replica.
 };
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "replication/quarantine.h"
 
 namespace nyala::replication {
 namespace {
@@ -24,6 +25,18 @@ bool Involves(const raft::Group& group, ServerId server_id) {
 bool NeedsReplica(const raft::Message& message) {
   return std::holds_alternative<raft::AppendRequest>(message) ||
          std::holds_alternative<raft::LeaderCheck>(message);
+}
+
+// Whether `message` would remove the replica of `group`, and comes from a group that a forced
+// recovery has created since.
+bool IsRemovalAfterRecovery(const raft::Group& group, const MessageHeader& header,
+                            const raft::Message& message) {
+  const LogIndex added_index = group.self().added_index;
+  return ((std::holds_alternative<raft::CopyOrder>(message) &&
+           added_index < header.recipient_added_index) ||
+          (std::holds_alternative<raft::RemovalNotice>(message) &&
+           added_index == header.recipient_added_index)) &&
+         HasRecoveryGap(group.log().last_term().value(), header.term.value());
 }
 
 }  // namespace
@@ -164,6 +177,9 @@ void ReplicaSet::ReceiveMessage(ServerId sender_id, const MessageHeader& header,
   }
   const raft::ReplicaId sender{sender_id, header.sender_added_index};
   HostedReplica* replica = FindReplica(header.tablet_id);
+  if (replica != nullptr && IsRemovalAfterRecovery(replica->group(), header, message)) {
+    return callbacks_.on_replica_superseded(*replica);
+  }
   if (const auto* order = std::get_if<raft::CopyOrder>(&message)) {
     // An order names a committed replica, so an earlier one on this server has been removed. Other
     // messages prove nothing: a deposed leader may address a replica that never commits.

@@ -29,6 +29,9 @@ class ReplicaSet {
                             const raft::CopyOrder&)>
         on_copy_order;
     absl::AnyInvocable<void(const HostedReplica&)> on_replica_corrupt;
+    // A forced recovery has excluded the replica, which may have the only copy of some rows. The
+    // callee deletes it later.
+    absl::AnyInvocable<void(const HostedReplica&)> on_replica_superseded;
     // See raft::Environment::DeferSending().
     absl::AnyInvocable<void(ServerId, TabletId)> on_sending_deferred;
   };

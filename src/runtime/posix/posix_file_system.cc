@@ -245,6 +245,11 @@ class PosixFileSystem final : public FileSystem {
     return MakeError(errno, "rename", old_path);
   }
 
+  absl::Status CreateHardLink(const std::string& path, const std::string& link_path) override {
+    if (link(path.c_str(), link_path.c_str()) == 0) return absl::OkStatus();
+    return MakeError(errno, "link", path);
+  }
+
   absl::Status Remove(const std::string& path) override {
     std::error_code error;
     const uintmax_t removed_count = std::filesystem::remove_all(path, error);

@@ -9,7 +9,8 @@
 
 namespace nyala::storage {
 
-// See TabletStore::PrepareJoin(). Sets the history floor and the filters of `settings`. Blocks.
+// See TabletStore::PrepareReconstruction(). Sets the history floor and the filters of `settings`.
+// Blocks.
 absl::StatusOr<StoreSnapshot> JoinSnapshots(const std::vector<StoreSnapshot>& snapshots,
                                             SegmentMerger::Settings settings,
                                             const SegmentOptions& segment_options,

@@ -276,6 +276,8 @@ bool SimulatedCluster::CanLoseServer(const SimulatedServer& victim) const {
 }
 
 absl::Status SimulatedCluster::CheckEmpty() const {
+  const bool has_forced_recovery = std::ranges::any_of(
+      tservers_, [](const SimulatedServer* server) { return !server->recovered_ids.empty(); });
   for (const SimulatedServer* server : servers_) {
     replication::Host* host = server->GetHost();
     if (host == nullptr) continue;
@@ -291,6 +293,7 @@ absl::Status SimulatedCluster::CheckEmpty() const {
     uint64_t log_bytes = 0;
     for (const auto& [path, bytes] : server->node.disk().SaveImage().files) {
       if (IsInRetainedQuarantine(*server, path)) continue;
+      if (has_forced_recovery && absl::StrContains(path, "/retained-")) continue;
       if (!absl::StartsWith(path, absl::StrCat(kStateDirectory, "/log/"))) {
         return make_error(absl::StrCat("the file ", path));
       }

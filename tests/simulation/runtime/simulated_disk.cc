@@ -173,6 +173,19 @@ absl::Status SimulatedDisk::Rename(const std::string& old_path, const std::strin
   return absl::OkStatus();
 }
 
+absl::Status SimulatedDisk::CreateHardLink(const std::string& path, const std::string& link_path) {
+  NYALA_RETURN_IF_ERROR(BeginOperation());
+  NYALA_ASSIGN_OR_RETURN(InodePointer inode, FindInode(path));
+  NYALA_ASSIGN_OR_RETURN(DirectoryEntry target, FindEntry(link_path));
+  if (target.directory->entries.contains(target.name)) {
+    return absl::AlreadyExistsError(absl::StrCat(link_path, ": file exists"));
+  }
+  if (is_full_) return MakeDiskFullError(link_path);
+  inode->has_hard_link = true;
+  ApplyChange({.inode = std::move(inode), .target = std::move(target)});
+  return absl::OkStatus();
+}
+
 absl::Status SimulatedDisk::Remove(const std::string& path) {
   NYALA_RETURN_IF_ERROR(BeginOperation());
   NYALA_ASSIGN_OR_RETURN(InodePointer inode, FindInode(path));
@@ -221,9 +234,15 @@ absl::StatusOr<uint64_t> SimulatedDisk::ResizeReserveFile(const std::string& pat
                                       static_cast<int64_t>(GetFreeBytes()));
 }
 
-uint64_t SimulatedDisk::GetTreeBytes(const Inode& inode) {
+uint64_t SimulatedDisk::GetUsedBytes() const {
+  std::set<const Inode*> counted_links;
+  return GetTreeBytes(*root_, counted_links) + reserve_bytes_;
+}
+
+uint64_t SimulatedDisk::GetTreeBytes(const Inode& inode, std::set<const Inode*>& counted_links) {
+  if (inode.has_hard_link && !counted_links.insert(&inode).second) return 0;
   uint64_t byte_count = inode.contents.bytes().size();
-  for (const auto& [name, child] : inode.entries) byte_count += GetTreeBytes(*child);
+  for (const auto& [name, child] : inode.entries) byte_count += GetTreeBytes(*child, counted_links);
   return byte_count;
 }
 

@@ -32,6 +32,7 @@ class SimulatedDisk final : public FileSystem {
   absl::Status CreateDirectories(const std::string& path) override;
   absl::StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;
   absl::Status Rename(const std::string& old_path, const std::string& new_path) override;
+  absl::Status CreateHardLink(const std::string& path, const std::string& link_path) override;
   absl::Status Remove(const std::string& path) override;
   absl::Status SyncDirectory(const std::string& path) override;
   absl::StatusOr<DiskSpace> GetDiskSpace(const std::string& path) override;
@@ -52,7 +53,7 @@ class SimulatedDisk final : public FileSystem {
   // A write that would make the files exceed the capacity gives ResourceExhausted.
   static constexpr uint64_t kDefaultCapacityBytes = uint64_t{1} << 40;
   void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
-  uint64_t GetUsedBytes() const { return GetTreeBytes(*root_) + reserve_bytes_; }
+  uint64_t GetUsedBytes() const;
   // While set, File::Sync() and SyncDirectory() fail.
   void SetSyncFailing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Without direct I/O, a read in CacheMode::kBypass uses the page cache.
@@ -92,6 +93,7 @@ class SimulatedDisk final : public FileSystem {
 
   struct Inode {
     bool is_directory = false;
+    bool has_hard_link = false;
     SimulatedFileContents contents;
     std::map<std::string, InodePointer> entries;
     std::map<std::string, InodePointer> durable_entries;
@@ -118,7 +120,7 @@ class SimulatedDisk final : public FileSystem {
   void ApplyChange(DirectoryChange change);
   static void MakeDurable(const DirectoryChange& change);
   void RevertToDurableState(Inode& inode, uint64_t loss_percent);
-  static uint64_t GetTreeBytes(const Inode& inode);
+  static uint64_t GetTreeBytes(const Inode& inode, std::set<const Inode*>& counted_links);
   uint64_t GetFreeBytes() const;
   static void AddToImage(const Inode& directory, const std::string& path, DiskImage& image);
 

@@ -4,6 +4,7 @@
 
 #include "unit/master/model/table_requests.h"
 #include "unit/master_cluster/test_cluster.h"
+#include "unit/recovery/retained_directories.h"
 
 namespace nyala::master {
 namespace {
@@ -13,8 +14,9 @@ using testing::HasSubstr;
 
 constexpr TabletId kTabletId{2};
 constexpr std::string_view kNoReplicaRefusal =
-    "no intact replica was found; start every named server that still has its disk, and repeat the "
-    "command. Only if that finds none, drop its range or its table";
+    "no replica was found; start every named server that still has its disk, and repeat the "
+    "command. Only if that finds none, export any retained replica of it as docs/recovery.md "
+    "describes, and drop its range or its table";
 
 class LostMemberTest : public ::testing::Test {
  protected:
@@ -129,15 +131,20 @@ TEST_F(LostMemberTest, SurveyFromBeforeTheRestorationOfAReplicaIsNotUsed) {
   EXPECT_EQ(RecoverTablet({0, 1}), "");
 }
 
-TEST_F(LostMemberTest, OlderCandidateDoesNotReplaceAnUnreadableReplicaOfAnUnnamedServer) {
+TEST_F(LostMemberTest, UnreadableReplicaIsRetainedIfAnOlderCandidateReplacesIt) {
   cluster_.tservers[1].GetHost().RejoinAsNewServer("test");
   ASSERT_NO_FATAL_FAILURE(RestartWithUnreadableReplica());
   cluster_.tservers[1].node.Start();
   cluster_.world.RunFor(15s);
-  for (int attempt = 0; attempt < 10; ++attempt) ASSERT_NE(RecoverTablet({0, 1}), "");
-  EXPECT_THAT(RecoverTablet({0, 1}), HasSubstr("may be in the unreadable log"));
-  cluster_.tservers[2].node.Crash(CrashKind::kKill);
-  EXPECT_EQ(RecoverTablet({0, 1, 2}), "");
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    ASSERT_THAT(RecoverTablet({0, 1}), HasSubstr("read errors"));
+  }
+  EXPECT_EQ(RecoverTablet({0, 1}), "");
+  cluster_.world.RunFor(60s);
+  simulation::SimulatedDisk& disk = cluster_.tservers[2].node.disk();
+  disk.SetReadFault(nullptr);
+  const std::string path = client::ListRetainedDirectories(disk).at(0);
+  EXPECT_TRUE(client::ReadRetainedReplica(disk, path, kTabletId.value()).IsComplete());
 }
 
 TEST_F(LostMemberTest, TabletWhoseOnlyReplicaStaysUnreadableCanBeDropped) {

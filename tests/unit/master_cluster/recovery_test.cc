@@ -197,7 +197,7 @@ TEST(RecoveryTest, TableWithoutASurvivorCanBeDropped) {
   ASSERT_TRUE(cluster.CreateTable(MakeCreateRequest("a", 4, 1, 1)).ok());
   CrashServers(cluster, 1);
   EXPECT_TRUE(absl::IsUnavailable(cluster.DropTable("a", 1)));
-  EXPECT_THAT(RecoverTablets(cluster, 1)->tablets(0).refusal(), HasSubstr("no intact replica"));
+  EXPECT_THAT(RecoverTablets(cluster, 1)->tablets(0).refusal(), HasSubstr("no replica was found"));
   EXPECT_EQ(cluster.DropTable("a", 1), absl::OkStatus());
 }
 

@@ -32,7 +32,7 @@ void CheckJoinFailsAfterADroppedTombstone(Duration history_retention) {
                                8 * extent.location().offset);
 
   const auto joined =
-      base.store->PrepareJoin({base.checkpoint.snapshot, lagging.checkpoint.snapshot})();
+      base.store->PrepareReconstruction({base.checkpoint.snapshot, lagging.checkpoint.snapshot})();
   EXPECT_TRUE(absl::IsDataLoss(joined.status())) << joined.status();
 }
 

@@ -94,7 +94,8 @@ class ModelRun {
           server_.extent_store().GetFilePath(extent),
           8 * extent.location().offset + random_.GenerateBelow(8 * extent.location().size));
     }
-    absl::StatusOr<StoreSnapshot> joined = base.store->PrepareJoin(std::move(snapshots))();
+    absl::StatusOr<StoreSnapshot> joined =
+        base.store->PrepareReconstruction(std::move(snapshots))();
     if (absl::IsDataLoss(joined.status())) return false;
     base.checkpoint.snapshot = std::move(joined).value();
     server_.ReopenTablet(base);

@@ -485,7 +485,8 @@ TEST(TabletStoreTest, IndexOfKeysWithLongPrefixesIsSmallFromFeatureLevel3) {
                 id < kRowCount && id % 3 != 0);
     }
     EXPECT_EQ(CountRows(tablet), kRowCount * 2 / 3);
-    const StoreSnapshot joined = tablet.store->PrepareJoin({tablet.checkpoint.snapshot})().value();
+    const StoreSnapshot joined =
+        tablet.store->PrepareReconstruction({tablet.checkpoint.snapshot})().value();
     const SegmentSummary joined_summary =
         DecodeSnapshot(joined, next_cache_id).value().segments.live.at(0)->summary;
     EXPECT_EQ(joined_summary.index_size < joined_summary.row_count * kPrefixBytes / 8,

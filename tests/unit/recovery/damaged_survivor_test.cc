@@ -1,7 +1,9 @@
 // Tablets whose most recent replicas all have a damaged extent, and their forced recoveries.
 #include <gtest/gtest-spi.h>
 
+#include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
+#include "unit/recovery/retained_directories.h"
 
 namespace nyala::client {
 namespace {
@@ -72,11 +74,13 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     }
   }
 
+  // Returns the extent files, once the masters have had the time to remove the other survivors.
   std::vector<std::string> ReadRetainedFiles() {
+    world().RunFor(5s);
     std::vector<std::string> files;
     for (const std::string& address : survivors_) {
       for (const auto& [path, bytes] : GetNode(address).disk().SaveImage().files) {
-        if (path.starts_with("/data/damaged-replica-") && path.ends_with("/extents"))
+        if (path.starts_with("/data/retained-") && path.ends_with(".extents"))
           files.push_back(bytes);
       }
     }
@@ -94,42 +98,19 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
     EXPECT_FALSE(client().ScanSorted().ok());
   }
 
-  // Both survivors have long been corrupt when one of them gets a read error for 5 s and
-  // `extra_duration`, at intervals of a minute.
-  void CheckJoinAfterTransientReadError(size_t survivor_index, int error_count = 1,
-                                        Duration extra_duration = 0s) {
+  // Both survivors have long been corrupt. For the first 20 s of the recovery, one of them cannot
+  // read the rows that the other one lacks.
+  void LoseMajorityWithTransientReadError(bool is_on_source) {
     constexpr uint64_t kDamagedOffsets[] = {50'000, 150'000};
     LoseMajority(/*replication_factor=*/5);
-    DamageExtent(survivors_[0], kDamagedOffsets[0]);
-    DamageExtent(survivors_[1], kDamagedOffsets[1]);
-    const std::string& address = survivors_[survivor_index];
-    for (; error_count > 0; --error_count) {
-      world().RunFor(60s);
-      MakeByteUnreadable(address, kDamagedOffsets[1 - survivor_index]);
-      ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
-                  testing::HasSubstr("repeat the command"));
-      world().RunFor(extra_duration);
-      GetNode(address).disk().SetReadFault(nullptr);
+    for (const size_t index : {0, 1}) {
+      damaged_files_.push_back(DamageExtent(survivors_[index], kDamagedOffsets[index]));
     }
-    ASSERT_EQ(RecoverTablet().refusal, "");
-    EXPECT_TRUE(client().ScanSorted().value() == rows_);
-  }
-
-  // One survivor has an unreadable block for a minute, and then fails every read of an extent for
-  // 5 s. The other one has a checksum mismatch in other rows.
-  void CheckJoinAfterPersistentAndTransientReadErrors(size_t survivor_index) {
-    LoseMajority(/*replication_factor=*/5);
-    const std::string& address = survivors_[survivor_index];
-    DamageExtent(survivors_[1 - survivor_index], 50'000);
-    for (const Duration delay : {60s, 0s}) {
-      MakeExtentsUnreadable(address);
-      ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/5).refusal,
-                  testing::HasSubstr("repeat the command"));
-      MakeByteUnreadable(address, 150'000);
-      world().RunFor(delay);
-    }
-    ASSERT_EQ(RecoverTablet().refusal, "");
-    EXPECT_TRUE(client().ScanSorted().value() == rows_);
+    world().RunFor(60s);
+    const size_t index = is_on_source ? 0 : 1;
+    MakeByteUnreadable(survivors_[index], kDamagedOffsets[1 - index]);
+    world().events().ScheduleAfter(
+        20s, [this, index] { GetNode(survivors_[index]).disk().SetReadFault(nullptr); });
   }
 
   // Leaves two survivors, of which only the first has the last write. With
@@ -178,12 +159,21 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
         });
   }
 
-  // As the refusal for a corrupt survivor advises.
-  void RecoverWithoutTheFirstSurvivor() {
-    GetNode(survivors_[0]).Crash(CrashKind::kKill);
-    world().RunFor(5s);
-    lost_servers_.push_back(survivors_[0]);
-    ASSERT_EQ(RecoverTablet().refusal, "");
+  void QuarantineServer(const std::string& address) {
+    simulation::SimulatedNode& node = GetNode(address);
+    node.Crash(CrashKind::kKill);
+    simulation::QuarantineManually(node.disk(), world().random());
+    node.Start();
+    lost_servers_.push_back(address);
+    world().RunFor(10s);
+  }
+
+  std::string ReadExtentFile(const std::string& address) {
+    return GetNode(address).disk().SaveImage().files.at(GetExtentPath(address));
+  }
+
+  bool IsFileRetained(const std::string& bytes) {
+    return std::ranges::count(ReadRetainedFiles(), bytes) > 0;
   }
 
   // Only the first voter is intact, and misses a flushed write. It returns after the others have
@@ -211,6 +201,7 @@ class DamagedSurvivorTest : public SimulatedClusterFixture {
   Pairs rows_;
   Addresses survivors_;
   Addresses lost_servers_;
+  std::vector<std::string> damaged_files_;
 };
 
 TEST_F(DamagedSurvivorTest, SoleSurvivorWithAChecksumMismatchIsReplicated) {
@@ -231,47 +222,32 @@ TEST_F(DamagedSurvivorTest, SurvivorsWithDifferentReadErrorsAreJoinedOnceThoseHa
   LoseMajority(/*replication_factor=*/5);
   MakeByteUnreadable(survivors_[0], 50'000);
   MakeByteUnreadable(survivors_[1], 150'000);
-  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/10).refusal,
-              testing::HasSubstr("cannot copy the survivor"));
   const TabletRecoveryResult result = RecoverTablet();
   ASSERT_EQ(result.refusal, "");
   EXPECT_FALSE(result.is_corrupt);
   world().RunFor(20s);
   EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
-  EXPECT_TRUE(ReadRetainedFiles().empty());
+  EXPECT_EQ(ReadRetainedFiles().size(), 1);
 }
 
-TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheFirstSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/0);
+TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheOtherSurvivor) {
+  LoseMajorityWithTransientReadError(/*is_on_source=*/false);
+  const TabletRecoveryResult result = RecoverTablet();
+  ASSERT_EQ(result.refusal, "");
+  ASSERT_EQ(result.survivor_address, survivors_[0]);
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, JoinOutlastsATransientReadErrorOnTheSecondSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/1);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheFirstSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/0, /*error_count=*/2);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsTwoTransientReadErrorsOnTheSecondSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/1, /*error_count=*/2);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorAfterALongOneOnTheFirstSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/0, /*error_count=*/2, /*extra_duration=*/40s);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheFirstSurvivor) {
-  CheckJoinAfterPersistentAndTransientReadErrors(/*survivor_index=*/0);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorAfterALongOneOnTheSecondSurvivor) {
-  CheckJoinAfterTransientReadError(/*survivor_index=*/1, /*error_count=*/2, /*extra_duration=*/40s);
-}
-
-TEST_F(DamagedSurvivorTest, JoinOutlastsAReadErrorBesideAPersistentOneOnTheSecondSurvivor) {
-  CheckJoinAfterPersistentAndTransientReadErrors(/*survivor_index=*/1);
+TEST_F(DamagedSurvivorTest, JoinThatATransientReadErrorDefeatsChangesNoFile) {
+  LoseMajorityWithTransientReadError(/*is_on_source=*/true);
+  const TabletRecoveryResult result = RecoverTablet();
+  ASSERT_EQ(result.refusal, "");
+  ASSERT_EQ(result.survivor_address, survivors_[0]);
+  EXPECT_TRUE(result.is_corrupt);
+  world().RunFor(60s);
+  EXPECT_TRUE(ReadExtentFile(survivors_[0]) == damaged_files_[0]);
+  EXPECT_TRUE(IsFileRetained(damaged_files_[1]));
 }
 
 TEST_F(DamagedSurvivorTest, UnreadableBlocksOfASurvivorShareOneTimeout) {
@@ -333,13 +309,15 @@ TEST_F(DamagedSurvivorTest, SurvivorWhoseDamageOverlapsIsRetained) {
               std::vector{files[result.survivor_address == survivors_[0] ? 1 : 0]});
 }
 
-TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsNotCalledCorruptForATransientReadError) {
+TEST_F(DamagedSurvivorTest, TabletThatIsRebuiltDuringReadErrorsHasAllRowsOnceTheyEnd) {
   LoseMajorityWithALaggingSurvivor();
-  MakeByteUnreadable(survivors_[0], 50'000);
-  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/25).refusal,
-              testing::HasSubstr("may be transient; repeat the command"));
+  MakeExtentsUnreadable(survivors_[0]);
+  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6).refusal, "");
+  world().RunFor(60s);
+  ASSERT_EQ(LocateId(0).voter_addresses.size(), 5);
   GetNode(survivors_[0]).disk().SetReadFault(nullptr);
-  ASSERT_EQ(RecoverTablet().refusal, "");
+  world().RunFor(120s);
+  GetNode(survivors_[0]).Crash(CrashKind::kKill);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
@@ -361,64 +339,131 @@ TEST_F(DamagedSurvivorTest, OlderIntactSurvivorRepairsAChecksumMismatch) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsCalledCorruptForAPersistentReadError) {
+TEST_F(DamagedSurvivorTest, MostRecentSurvivorIsChosenAlthoughItsIndexIsUnreadable) {
   LoseMajorityWithALaggingSurvivor();
   // No join repairs a segment's index, which ends its extent.
   const std::string path = GetExtentPath(survivors_[0]);
   MakeByteUnreadable(survivors_[0],
                      GetNode(survivors_[0]).disk().SaveImage().files.at(path).size() - 1);
-  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/90).refusal,
-              testing::HasSubstr("is corrupt; stop that server"));
+  const std::string intact_file = ReadExtentFile(survivors_[1]);
+  const TabletRecoveryResult result = RecoverTablet(/*max_attempt_count=*/6);
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_TRUE(result.is_corrupt);
+  EXPECT_EQ(client().GetAmount(kRowCount), 7);
+  EXPECT_TRUE(IsFileRetained(intact_file));
 }
 
-TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheOlderIntactSurvivor) {
+TEST_F(DamagedSurvivorTest, FailedJoinKeepsTheNewestWritesAndTheOlderIntactSurvivor) {
   LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
-  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
-              testing::HasSubstr("is corrupt; stop that server"));
-  EXPECT_TRUE(ReadRetainedFiles().empty());
-  RecoverWithoutTheFirstSurvivor();
-  rows_.resize(kRowCount);
+  const std::string intact_file = ReadExtentFile(survivors_[1]);
+  ASSERT_EQ(RecoverTablet(/*max_attempt_count=*/6).refusal, "");
+  EXPECT_EQ(client().GetAmount(kRowCount - 1), rows_[kRowCount - 1].second);
+  EXPECT_EQ(client().GetAmount(kRowCount), 7);
+  world().RunFor(3 * kRepairDelay);
+  EXPECT_EQ(LocateId(0).voter_addresses.size(), 5);
+  EXPECT_TRUE(IsFileRetained(intact_file));
+  EXPECT_TRUE(RecoverTablet(/*max_attempt_count=*/6).is_corrupt);
+}
+
+TEST_F(DamagedSurvivorTest, RetainedReplicaOutlivesTheOnlyReplicaOfTheRebuiltTablet) {
+  LoseMajorityWithALaggingSurvivor();
+  const uint64_t tablet_id = LocateId(0).tablet_id;
+  const std::string intact_file = ReadExtentFile(survivors_[1]);
+  simulation::SimulatedNode& node = GetNode(survivors_[1]);
+  const Pending<absl::StatusOr<std::vector<TabletRecoveryResult>>> pending;
+  client().core().RecoverTablets(lost_servers_, /*is_dry_run=*/false, 60s, pending.MakeCallback());
+  ASSERT_TRUE(world().RunUntil(
+      [&] { return node.metrics().GetMetric("replicas_deleted_total").value() > 0; }, 30s));
+  GetNode(survivors_[0]).Crash(CrashKind::kKill);
+  GetNode(survivors_[0]).disk().Wipe();
+  node.Crash(CrashKind::kPowerLoss);
+  node.Start();
+  EXPECT_TRUE(IsFileRetained(intact_file));
+  const std::string path = ListRetainedDirectories(node.disk()).at(0);
+  EXPECT_EQ(ReadRetainedReplica(node.disk(), path, tablet_id).checkpoint->extents_size(), 1);
+}
+
+TEST_F(DamagedSurvivorTest, RetentionSurvivesAPowerLossBeforeEachDiskOperation) {
+  LoseMajorityWithALaggingSurvivor();
+  const uint64_t tablet_id = LocateId(0).tablet_id;
+  const std::string intact_file = ReadExtentFile(survivors_[1]);
+  simulation::SimulatedNode& node = GetNode(survivors_[1]);
+  const auto is_retaining = [&] {
+    return std::ranges::any_of(node.disk().ListDirectory("/data").value(), [](const auto& name) {
+      return name.starts_with("incomplete-retained-");
+    });
+  };
+  // Each attempt gets one operation further than the one before.
+  int crash_count = 0;
+  int operation_count = 0;
+  std::function<void()> count_operation = [&] {
+    node.disk().RunBeforeOperation(1, count_operation);
+    if (!is_retaining() || operation_count++ < crash_count) return;
+    ++crash_count;
+    operation_count = 0;
+    node.Crash(CrashKind::kPowerLoss);
+    world().events().ScheduleAfter(100ms, [&] {
+      node.Start();
+      count_operation();
+    });
+  };
+  count_operation();
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  world().RunFor(60s);
+  node.disk().RunBeforeOperation(0, nullptr);
+  EXPECT_GT(crash_count, 8);
+  EXPECT_FALSE(is_retaining());
+  EXPECT_TRUE(IsFileRetained(intact_file));
+  for (const std::string& path : ListRetainedDirectories(node.disk())) {
+    EXPECT_TRUE(ReadRetainedReplica(node.disk(), path, tablet_id).IsComplete());
+  }
+}
+
+TEST_F(DamagedSurvivorTest, SupersededReplicaStaysWhileItsDiskIsFull) {
+  LoseMajorityWithALaggingSurvivor();
+  const std::string intact_file = ReadExtentFile(survivors_[1]);
+  simulation::SimulatedNode& node = GetNode(survivors_[1]);
+  node.disk().SetFull(true);
+  ASSERT_EQ(RecoverTablet().refusal, "");
+  world().RunFor(30s);
+  EXPECT_EQ(node.metrics().GetMetric("replicas_deleted_total").value(), 0);
+  node.disk().SetFull(false);
+  world().RunFor(30s);
+  EXPECT_TRUE(IsFileRetained(intact_file));
+}
+
+TEST_F(DamagedSurvivorTest, CorruptQuarantinedReplicaIsJoinedWithAnOlderSurvivor) {
+  LoseMajorityWithALaggingSurvivor();
+  DamageExtent(survivors_[0], 50'000);
+  QuarantineServer(survivors_[0]);
+  const TabletRecoveryResult result = RecoverTablet();
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_FALSE(result.is_corrupt);
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-TEST_F(DamagedSurvivorTest, RepetitionGetsTheRefusalOfAJoinThatOutlastedItsCall) {
-  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
-  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
-              testing::HasSubstr("cannot repair it"));
-  // The damaged survivor's disk hangs from the last chunk of the copy until the call times out.
-  simulation::SimulatedNode& node = GetNode(survivors_[0]);
-  const auto& received_bytes = node.metrics().GetMetric("copy_bytes_received_total");
-  const int64_t initial_bytes = received_bytes.value();
-  RecoverTablet(/*max_attempt_count=*/1);
-  const int64_t bytes_per_copy = received_bytes.value() - initial_bytes;
-  const int64_t copied_bytes = received_bytes.value() + bytes_per_copy;
-  const Pending<absl::StatusOr<std::vector<TabletRecoveryResult>>> pending;
-  client().core().RecoverTablets(lost_servers_, /*is_dry_run=*/false, 60s, pending.MakeCallback());
-  ASSERT_TRUE(world().RunUntil([&] { return received_bytes.value() == copied_bytes; }, 30s));
-  node.SetDiskHanging(true);
-  ASSERT_THAT(pending.Await(world()).value().at(0).refusal, testing::HasSubstr("did not answer"));
-  node.SetDiskHanging(false);
-  world().RunFor(10s);
-
-  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/1).refusal,
-              testing::HasSubstr("cannot repair it"));
-  EXPECT_EQ(received_bytes.value(), copied_bytes);
-  // The refusal was delivered, so the next call starts a new join.
-  RecoverTablet(/*max_attempt_count=*/1);
-  EXPECT_GT(received_bytes.value(), copied_bytes);
+TEST_F(DamagedSurvivorTest, QuarantinedReplicaWithAMissingFileKeepsTheRowsOfItsLog) {
+  LoseMajorityWithALaggingSurvivor();
+  ASSERT_THAT(GetNode(survivors_[0]).disk().Remove(GetExtentPath(survivors_[0])), IsOk());
+  QuarantineServer(survivors_[0]);
+  const TabletRecoveryResult result = RecoverTablet();
+  ASSERT_EQ(result.refusal, "");
+  EXPECT_TRUE(result.is_corrupt);
+  EXPECT_EQ(client().GetAmount(kRowCount), 7);
+  EXPECT_TRUE(absl::IsDataLoss(client().GetRows({0}, 5s).status()));
 }
 
-TEST_F(DamagedSurvivorTest, JoinWithoutDiskSpaceNamesTheFullServer) {
+TEST_F(DamagedSurvivorTest, RecoveryOutlastsAFullDiskOnTheSource) {
   LoseMajorityWithALaggingSurvivor();
   DamageExtent(survivors_[0], 50'000);
   simulation::SimulatedDisk& disk = GetNode(survivors_[0]).disk();
   uint64_t used_bytes = 0;
   for (const auto& [path, bytes] : disk.SaveImage().files) used_bytes += bytes.size();
-  disk.SetCapacity(used_bytes + 100 * kKiB);
+  // The log can grow, but no copy fits.
+  disk.SetCapacity(used_bytes + ReadExtentFile(survivors_[1]).size() / 2);
   world().RunFor(10s);
-  const std::string refusal = RecoverTablet(/*max_attempt_count=*/6).refusal;
-  EXPECT_THAT(refusal, testing::HasSubstr(survivors_[0] + " lacks the disk space"));
-  EXPECT_THAT(refusal, testing::Not(testing::HasSubstr("quarantine")));
+  EXPECT_THAT(RecoverTablet(/*max_attempt_count=*/1).refusal,
+              testing::HasSubstr("repeat the command"));
   disk.SetCapacity(100 * kGiB);
   ASSERT_EQ(RecoverTablet().refusal, "");
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
@@ -430,30 +475,10 @@ TEST_F(DamagedSurvivorTest, JoinReadsBlocksThatFailMostReads) {
   EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
-// An expected failure: see journal/intermittent-blocks-refuse-recovery.md.
-TEST_F(DamagedSurvivorTest, KnownIssueManyRarelyReadableBlocksPreventAJoin) {
+TEST_F(DamagedSurvivorTest, ManyRarelyReadableBlocksDoNotPreventTheRecovery) {
   LoseMajorityWithIntermittentBlocks(/*failure_percent=*/99);
-  const bool is_rebuilt = RecoverTablet().refusal.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
-}
-
-TEST_F(DamagedSurvivorTest, LostServerThatReturnsAfterAFailedJoinIsChosen) {
-  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
-  ASSERT_THAT(RecoverTablet(/*max_attempt_count=*/6).refusal,
-              testing::HasSubstr("cannot repair it"));
-  GetNode(lost_servers_[0]).Start();
-  world().RunFor(10s);
   ASSERT_EQ(RecoverTablet().refusal, "");
-  EXPECT_EQ(client().ScanSorted().value().size(), 2 * rows_.size());
-}
-
-// An expected failure: see journal/read-error-condemns-survivor.md.
-TEST_F(DamagedSurvivorTest, KnownIssueOlderIntactSurvivorDiscardsTheWritesOfADamagedOne) {
-  LoseMajorityWithALaggingSurvivor(/*has_damaged_new_rows=*/true);
-  if (!RecoverTablet(/*max_attempt_count=*/6).refusal.empty()) RecoverWithoutTheFirstSurvivor();
-  ASSERT_EQ(client().GetAmount(kRowCount - 1), rows_[kRowCount - 1].second);
-  const bool has_last_write = client().GetAmount(kRowCount) == 7;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_write), "has_last_write");
+  EXPECT_TRUE(client().ScanSorted().value() == rows_);
 }
 
 // An expected failure: see journal/lagging-intact-replica-restores-nothing.md.

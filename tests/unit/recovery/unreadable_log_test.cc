@@ -3,6 +3,7 @@
 
 #include "simulation/cluster/log_damage.h"
 #include "unit/client/simulated_cluster_fixture.h"
+#include "unit/recovery/retained_directories.h"
 
 namespace nyala::client {
 namespace {
@@ -44,22 +45,20 @@ class UnreadableLogTest : public SimulatedClusterFixture {
         LocateId(0).voter_addresses.size() == 1 ? LocateId(0).voter_addresses[0] : addresses_[2];
     simulation::SimulatedNode& node = GetNode(damaged_address_);
     const auto& [log_path, old_size] = *old_sizes[damaged_address_].rbegin();
-    fault_start_offset_ = old_size;
-    fault_end_offset_ = GetLogSizes(damaged_address_).at(log_path);
-    fault_path_suffix_ = log_path.substr(log_path.rfind('/'));
     const auto count_rebuilds = [&node] {
       return node.metrics().GetMetric("log_rebuilds_total").value();
     };
-    node.disk().SetReadFault(
-        [count_rebuilds, rebuild_count = count_rebuilds(), suffix = fault_path_suffix_,
-         start_offset = fault_start_offset_,
-         end_offset = fault_end_offset_](const std::string& path, uint64_t offset, uint64_t size) {
-          // A rebuilt log has the path of the old one.
-          const bool is_rebuilt =
-              path.starts_with("/data/current/log/") && count_rebuilds() > rebuild_count;
-          return !is_rebuilt && path.ends_with(suffix) && offset < end_offset &&
-                 start_offset < offset + size;
-        });
+    node.disk().SetReadFault([count_rebuilds, rebuild_count = count_rebuilds(),
+                              suffix = log_path.substr(log_path.rfind('/')),
+                              start_offset = old_size,
+                              end_offset = GetLogSizes(damaged_address_).at(log_path)](
+                                 const std::string& path, uint64_t offset, uint64_t size) {
+      // A rebuilt log has the path of the old one.
+      const bool is_rebuilt =
+          path.starts_with("/data/current/log/") && count_rebuilds() > rebuild_count;
+      return !is_rebuilt && path.ends_with(suffix) && offset < end_offset &&
+             start_offset < offset + size;
+    });
   }
 
   void RestartDamagedServer() {
@@ -158,20 +157,14 @@ class UnreadableLogTest : public SimulatedClusterFixture {
     RestartDamagedServer();
   }
 
-  // Has the effect of the copy that docs/recovery.md describes.
-  void ReplaceUnreadableBytesWithZeros() {
-    simulation::SimulatedNode& node = GetNode(damaged_address_);
-    node.Crash(CrashKind::kKill);
-    simulation::DiskImage image = node.disk().SaveImage();
-    const size_t byte_count = fault_end_offset_ - fault_start_offset_;
-    for (auto& [path, bytes] : image.files) {
-      if (path.starts_with(kDamagedLogPathPrefix) && path.ends_with(fault_path_suffix_)) {
-        bytes.replace(fault_start_offset_, byte_count, byte_count, '\0');
-      }
-    }
-    node.disk().RestoreImage(image);
-    node.disk().SetReadFault(nullptr);
-    node.Start();
+  // Of a dry run that names the first two servers, for table `events`.
+  TabletRecoveryResult PlanRecovery() {
+    const auto results =
+        client().Run<absl::StatusOr<std::vector<TabletRecoveryResult>>>([&](auto on_done) {
+          client().core().RecoverTablets({addresses_[0], addresses_[1]}, /*is_dry_run=*/true, 60s,
+                                         on_done);
+        });
+    return *std::ranges::find(results.value(), "events", &TabletRecoveryResult::table_name);
   }
 
   bool HasDamagedLog() {
@@ -203,9 +196,6 @@ class UnreadableLogTest : public SimulatedClusterFixture {
 
   std::vector<std::string> addresses_;
   std::string damaged_address_;
-  std::string fault_path_suffix_;
-  size_t fault_start_offset_ = 0;
-  size_t fault_end_offset_ = 0;
 };
 
 TEST_F(UnreadableLogTest, MasterRecoveryWaitsForAnAbsentReplica) {
@@ -244,7 +234,7 @@ TEST_F(UnreadableLogTest, MasterRecoveryBansANamedServerWithAnAbsentReplicaAndKe
               Contains(testing::ContainsRegex("discarded-.*/damaged-log-")));
 }
 
-TEST_F(UnreadableLogTest, AdviceForAnUnreadableCheckpointKeepsTheReadableRows) {
+TEST_F(UnreadableLogTest, QuarantineOfAnUnreadableCheckpointKeepsTheReadableRows) {
   FailReadsOfRecords([&] {
     TableDefinition definition = DefineHashTable(0);
     definition.hash_columns.clear();
@@ -258,24 +248,41 @@ TEST_F(UnreadableLogTest, AdviceForAnUnreadableCheckpointKeepsTheReadableRows) {
   GetNode(addresses_[1]).Crash(CrashKind::kKill);
   ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(100, 110)), IsOk());
   LoseMajority();
-  EXPECT_THAT(RecoverTablets(2, /*attempt_count=*/1), HasSubstr("quarantine its data by hand"));
+  EXPECT_EQ(PlanRecovery().unreadable_log_address, damaged_address_);
   QuarantineServer(damaged_address_);
   EXPECT_EQ(RecoverTablets(3), "");
   ExpectRows("events", MakePairs(0, 110));
   ExpectRows("other", MakePairs(0, 200));
 }
 
-TEST_F(UnreadableLogTest, RecoveryWaitsForUnreadableEntriesThatNoCandidateHas) {
+TEST_F(UnreadableLogTest, RecoveryOutlastsTransientErrorsOfEntriesThatNoCandidateHas) {
   CreateTablet("events", 3);
   GetNode(addresses_[1]).Crash(CrashKind::kKill);
   FailReadsOfRecords(
       [&] { ASSERT_THAT(client().Write(Operation::kInsert, MakePairs(10, 3000)), IsOk()); });
   LoseMajority();
-  EXPECT_THAT(RecoverTablets(2), HasSubstr("unreadable log"));
-  ExpectRows("other", MakePairs(0, 200));
+  EXPECT_THAT(RecoverTablets(2, /*attempt_count=*/5), HasSubstr("read errors"));
   EndReadErrors();
   EXPECT_EQ(RecoverTablets(2), "");
   ExpectRows("events", MakePairs(0, 3000));
+}
+
+TEST_F(UnreadableLogTest, UnreadableEntriesThatNoCandidateHasAreRetained) {
+  CreateTablet("events", 3);
+  const uint64_t tablet_id = LocateId(0).tablet_id;
+  GetNode(addresses_[1]).Crash(CrashKind::kKill);
+  Timestamp timestamp = 0;
+  FailReadsOfRecords(
+      [&] { timestamp = client().Write(Operation::kInsert, MakePairs(10, 3000)).timestamp; });
+  LoseMajority();
+  EXPECT_EQ(PlanRecovery().unreadable_log_address, damaged_address_);
+  EXPECT_EQ(RecoverTablets(2), "");
+  ExpectRows("other", MakePairs(0, 200));
+  EndReadErrors();
+  ASSERT_FALSE(HasDamagedLog());
+  simulation::SimulatedDisk& disk = GetNode(damaged_address_).disk();
+  EXPECT_THAT(ReadRetainedReplica(disk, ListRetainedDirectories(disk).back(), tablet_id).entries,
+              Contains(testing::Field(&raft::Entry::timestamp, timestamp)));
 }
 
 TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateHas) {
@@ -285,14 +292,13 @@ TEST_F(UnreadableLogTest, RecoveryDoesNotWaitForUnreadableEntriesThatACandidateH
   world().RunFor(3s);
   GetNode(addresses_[1]).Crash(CrashKind::kKill);
   LoseMajority();
+  EXPECT_EQ(PlanRecovery().unreadable_log_address, "");
   EXPECT_EQ(RecoverTablets(2), "");
   ExpectRows("events", MakePairs(0, 3000));
 }
 
-TEST_F(UnreadableLogTest, AdviceForACorruptSoleSurvivorKeepsTheReadableRows) {
+TEST_F(UnreadableLogTest, CorruptSoleSurvivorWithAnUnreadableLogKeepsTheReadableRows) {
   LoseAllButACorruptSurvivor();
-  EXPECT_THAT(RecoverTablets(2), HasSubstr("a copy that has zeros"));
-  ReplaceUnreadableBytesWithZeros();
   ASSERT_EQ(RecoverTablets(2), "");
   EXPECT_EQ(client().GetAmount(10), 100);
   ExpectRows("other", MakePairs(0, 200));
@@ -300,20 +306,18 @@ TEST_F(UnreadableLogTest, AdviceForACorruptSoleSurvivorKeepsTheReadableRows) {
 
 TEST_F(UnreadableLogTest, CorruptSoleSurvivorKeepsItsEntriesUntilTheReadErrorsEnd) {
   LoseAllButACorruptSurvivor();
-  EXPECT_THAT(RecoverTablets(2), HasSubstr("unreadable log"));
+  EXPECT_THAT(RecoverTablets(2, /*attempt_count=*/5), HasSubstr("read errors"));
   EndReadErrors();
   ASSERT_EQ(RecoverTablets(2), "");
   EXPECT_EQ(client().GetAmount(-1), MakePairs(-1, 0)[0].second);
 }
 
-// An expected failure: see journal/quarantine-loses-corrupt-survivor.md.
-TEST_F(UnreadableLogTest, KnownIssueCorruptQuarantinedReplicaIsNoCandidate) {
+TEST_F(UnreadableLogTest, CorruptQuarantinedReplicaKeepsItsReadableRows) {
   LoseAllButACorruptSurvivor();
   QuarantineServer(damaged_address_);
-  const std::string refusal = RecoverTablets(3);
-  ASSERT_THAT(refusal, testing::AnyOf("", HasSubstr("no intact replica")));
-  const bool is_rebuilt = refusal.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  ASSERT_EQ(RecoverTablets(3), "");
+  EXPECT_EQ(client().GetAmount(10), 100);
+  EXPECT_TRUE(absl::IsDataLoss(client().ScanSorted().status()));
 }
 
 TEST_F(UnreadableLogTest, ReplicaIsNotAbsentAfterTheRemovalOfItsDamagedLog) {

@@ -1,5 +1,4 @@
 // The replica from which a forced recovery rebuilds a tablet.
-#include "gtest/gtest-spi.h"
 #include "unit/client/simulated_cluster_fixture.h"
 
 namespace nyala::client {
@@ -120,15 +119,14 @@ TEST_F(RecoveryReportTest, RepetitionReportsTheLostWritesAfterTheRepairAndAResta
   ExpectLossIsReported(RecoverTablets(lost_addresses_));
 }
 
-// An expected failure: see journal/slow-recovery-hides-lost-writes.md.
-TEST_F(RecoveryReportTest, KnownIssueRepetitionOmitsTheTabletsOfARestartedSurvivor) {
+TEST_F(RecoveryReportTest, RepetitionReportsTheTabletsOfASilentOrRestartedSurvivor) {
   ExpectLossIsReported(RecoverTablets(lost_addresses_));
   world().RunFor(1min);
   GetNode(survivor_address_).Crash(CrashKind::kKill);
+  ExpectLossIsReported(RecoverTablets(lost_addresses_));
   GetNode(survivor_address_).Start();
   world().RunFor(10s);
-  const bool is_reported = !RecoverTablets(lost_addresses_).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  ExpectLossIsReported(RecoverTablets(lost_addresses_));
 }
 
 TEST_F(RecoveryReportTest, EarlierResultDoesNotReplaceTheRefusalOfASecondLoss) {
